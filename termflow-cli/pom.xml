@@ -1,0 +1,33 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.termflow</groupId>
+    <artifactId>termflow</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>termflow-cli</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.termflow</groupId>
+      <artifactId>termflow-frontend</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.termflow</groupId>
+      <artifactId>termflow-coordinator</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.termflow</groupId>
+      <artifactId>termflow-worker</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.termflow</groupId>
+      <artifactId>termflow-log</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

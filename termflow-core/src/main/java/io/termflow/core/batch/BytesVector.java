@@ -1,0 +1,24 @@
+package io.termflow.core.batch;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A column of byte strings as codes into a dictionary. Every code is valid, also that of a NULL
+ * row. The dictionary may have duplicate and unreferenced entries.
+ */
+public record BytesVector(int[] codes, BytesDictionary dictionary, boolean @Nullable [] nulls)
+    implements Vector {
+  @Override
+  public Value getValue(int row) {
+    return isNull(row) ? Value.NULL : Value.of(dictionary.copyEntry(codes[row]));
+  }
+
+  @Override
+  public BytesVector gather(int[] rows, int rowCount) {
+    int[] result = new int[rowCount];
+    for (int index = 0; index < rowCount; index++) {
+      result[index] = codes[rows[index]];
+    }
+    return new BytesVector(result, dictionary, Gather.gatherNulls(nulls, rows, rowCount));
+  }
+}

@@ -1,0 +1,88 @@
+package io.termflow.core.codec;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/** A growing little-endian output buffer. */
+public final class ByteWriter {
+  static final VarHandle SHORTS =
+      MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.LITTLE_ENDIAN);
+  static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private byte[] buffer;
+  private int length;
+
+  public ByteWriter(int capacity) {
+    buffer = new byte[capacity];
+  }
+
+  /** Returns the backing array, which the next write may replace. */
+  public byte[] getBuffer() {
+    return buffer;
+  }
+
+  public int getLength() {
+    return length;
+  }
+
+  public void truncate(int newLength) {
+    length = newLength;
+  }
+
+  public byte[] toByteArray() {
+    return Arrays.copyOf(buffer, length);
+  }
+
+  /** Extends the output by {@code byteCount} unspecified bytes, and returns their position. */
+  public int reserveBytes(int byteCount) {
+    int position = length;
+    length = Math.addExact(length, byteCount);
+    if (length > buffer.length) {
+      buffer = Arrays.copyOf(buffer, Math.max(length, buffer.length * 2));
+    }
+    return position;
+  }
+
+  public void writeByte(int value) {
+    int position = reserveBytes(1);
+    buffer[position] = (byte) value;
+  }
+
+  public void writeInt(int value) {
+    setInt(reserveBytes(Integer.BYTES), value);
+  }
+
+  public void setInt(int position, int value) {
+    INTS.set(buffer, position, value);
+  }
+
+  public void writeLong(long value) {
+    int position = reserveBytes(Long.BYTES);
+    LONGS.set(buffer, position, value);
+  }
+
+  /** Writes a signed value in 1 to 10 bytes (zigzag LEB128). */
+  public void writeVarLong(long value) {
+    long remaining = (value << 1) ^ (value >> 63);
+    for (; (remaining & ~0x7FL) != 0; remaining >>>= 7) {
+      writeByte((int) remaining | 0x80);
+    }
+    writeByte((int) remaining);
+  }
+
+  public void writeRaw(byte[] source, int start, int byteCount) {
+    int position = reserveBytes(byteCount);
+    System.arraycopy(source, start, buffer, position, byteCount);
+  }
+
+  /** Writes the length and then the bytes. */
+  public void writeBytes(byte[] source) {
+    writeVarLong(source.length);
+    writeRaw(source, 0, source.length);
+  }
+}

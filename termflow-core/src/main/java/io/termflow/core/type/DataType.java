@@ -1,0 +1,53 @@
+package io.termflow.core.type;
+
+import java.util.UUID;
+
+/**
+ * A SQL type.
+ *
+ * @param precision digits of a numeric or maximum length of a varchar; -1 if unconstrained
+ * @param scale fraction digits of a numeric; -1 if each value has its own
+ */
+public record DataType(TypeKind kind, int precision, int scale) {
+  public static final int MAX_LONG_PRECISION = 18;
+  public static final DataType BOOLEAN = of(TypeKind.BOOLEAN);
+  public static final DataType SMALLINT = of(TypeKind.SMALLINT);
+  public static final DataType INTEGER = of(TypeKind.INTEGER);
+  public static final DataType BIGINT = of(TypeKind.BIGINT);
+  public static final DataType REAL = of(TypeKind.REAL);
+  public static final DataType DOUBLE = of(TypeKind.DOUBLE);
+  public static final DataType NUMERIC = of(TypeKind.NUMERIC);
+  public static final DataType TEXT = of(TypeKind.TEXT);
+  public static final DataType DATE = of(TypeKind.DATE);
+  public static final DataType TIMESTAMP = of(TypeKind.TIMESTAMP);
+  public static final DataType TIMESTAMPTZ = of(TypeKind.TIMESTAMPTZ);
+  public static final DataType INTERVAL = of(TypeKind.INTERVAL);
+  public static final DataType UUID = of(TypeKind.UUID);
+  public static final DataType JSONB = of(TypeKind.JSONB);
+  public static final DataType UNKNOWN = of(TypeKind.UNKNOWN);
+
+  public static DataType of(TypeKind kind) {
+    return new DataType(kind, -1, -1);
+  }
+
+  public static DataType ofNumeric(int precision, int scale) {
+    return new DataType(TypeKind.NUMERIC, precision, scale);
+  }
+
+  /** Returns whether values are stored in a {@code LongVector} and not a {@code BytesVector}. */
+  public boolean isLong() {
+    return switch (kind) {
+      case BOOLEAN, SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, DATE, TIMESTAMP, TIMESTAMPTZ -> true;
+      case NUMERIC -> precision > 0 && precision <= MAX_LONG_PRECISION;
+      case TEXT, VARCHAR, INTERVAL, UUID, JSONB, UNKNOWN -> false;
+    };
+  }
+
+  @Override
+  public String toString() {
+    if (precision < 0) {
+      return kind.getSqlName();
+    }
+    return kind.getSqlName() + "(" + precision + (scale < 0 ? "" : "," + scale) + ")";
+  }
+}

@@ -1,0 +1,22 @@
+package io.termflow.dataflow.plan;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The executable form of a view or one-off query, for any parallelism.
+ *
+ * @param root its output is the result
+ * @param uniqueKey result columns that identify a row, or null if rows can repeat
+ * @param partitionKeys result columns by which rows are distributed over tasks: empty if task 0 has
+ *     all rows, null if any task may have any row
+ */
+public record DataflowPlan(
+    List<Source> sources,
+    PlanNode root,
+    @Nullable List<Integer> uniqueKey,
+    @Nullable List<Integer> partitionKeys,
+    String timeZone) {
+  /** One read of a table or view. Sources of the same relation receive the same prefix of it. */
+  public record Source(long relationId, ScanSpec scan) {}
+}

@@ -1,0 +1,160 @@
+package io.termflow.dataflow.plan;
+
+import io.termflow.core.batch.Value;
+import io.termflow.core.type.DataType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A tree of incremental operators. Every task of a view runs the whole tree on its share of the
+ * rows.
+ *
+ * <p>Keys are compared by their physical value, with NULL equal to NULL; the planner canonicalizes
+ * keys of types that have several representations of one value. {@code partitionKeys} names the
+ * input columns by which an {@link Exchange} distributed the rows of a stateful node, so state can
+ * be redistributed when the parallelism changes. An empty list means that task 0 has all rows.
+ *
+ * <p>An {@code expiry} is a timestamptz expression on input rows. A row counts only while the
+ * epoch's time is before its expiry, and never if that is NULL: the operator ignores a row that has
+ * expired on arrival, and retracts the effect of the others when they expire.
+ */
+public sealed interface PlanNode {
+  List<DataType> getOutputTypes();
+
+  List<PlanNode> getInputs();
+
+  /** A node with one input, whose columns it passes through unless it overrides the types. */
+  sealed interface Unary extends PlanNode {
+    PlanNode input();
+
+    @Override
+    default List<DataType> getOutputTypes() {
+      return input().getOutputTypes();
+    }
+
+    @Override
+    default List<PlanNode> getInputs() {
+      return List.of(input());
+    }
+  }
+
+  /** A node without inputs. */
+  sealed interface Leaf extends PlanNode {
+    List<DataType> types();
+
+    @Override
+    default List<DataType> getOutputTypes() {
+      return types();
+    }
+
+    @Override
+    default List<PlanNode> getInputs() {
+      return List.of();
+    }
+  }
+
+  /** The rows of {@code DataflowPlan.sources[sourceIndex]}; each source has exactly one scan. */
+  record Scan(int sourceIndex, List<DataType> types) implements Leaf {}
+
+  /** Constant rows, which task 0 emits in epoch 1. */
+  record Values(List<List<Value>> rows, List<DataType> types) implements Leaf {}
+
+  /** The epoch's time as one row on task 0, replaced whenever the time advances. */
+  record Clock(List<DataType> types) implements Leaf {}
+
+  /** Stateless, so now() in {@code predicate} only discards rows that are irrelevant for good. */
+  record Filter(PlanNode input, Expression predicate) implements Unary {}
+
+  record Project(PlanNode input, List<Expression> expressions) implements Unary {
+    @Override
+    public List<DataType> getOutputTypes() {
+      return expressions.stream().map(Expression::type).toList();
+    }
+  }
+
+  /** The rows of all inputs, with the weights of those in {@code negatedInputs} negated. */
+  record Union(List<PlanNode> inputs, List<Integer> negatedInputs) implements PlanNode {
+    @Override
+    public List<DataType> getOutputTypes() {
+      return inputs.getFirst().getOutputTypes();
+    }
+
+    @Override
+    public List<PlanNode> getInputs() {
+      return inputs;
+    }
+  }
+
+  /**
+   * Sends each row to the task that the hash of {@code keys} selects, or to task 0 without keys.
+   * Directly below an {@link Aggregate} or {@link TopN}, rows are reduced before they are sent.
+   */
+  record Exchange(PlanNode input, List<Integer> keys) implements Unary {}
+
+  /**
+   * Passes each row while {@code validFrom <= time < expiry}; an absent bound is unlimited.
+   *
+   * @param partitionKeys null if rows may be on any task
+   */
+  record TemporalFilter(
+      PlanNode input,
+      @Nullable Expression validFrom,
+      @Nullable Expression expiry,
+      @Nullable List<Integer> partitionKeys)
+      implements Unary {}
+
+  /**
+   * Emits the group keys followed by the aggregates, once per epoch for each changed group. Without
+   * group keys, task 0 always has exactly one row.
+   *
+   * @param expiry depends on group keys only, so a group expires as a whole
+   */
+  record Aggregate(
+      PlanNode input,
+      List<Integer> groupKeys,
+      List<AggregateCall> calls,
+      boolean isInputAppendOnly,
+      @Nullable Expression expiry,
+      List<Integer> partitionKeys)
+      implements Unary {
+    @Override
+    public List<DataType> getOutputTypes() {
+      return Stream.concat(
+              groupKeys.stream().map(input.getOutputTypes()::get),
+              calls.stream().map(AggregateCall::type))
+          .toList();
+    }
+  }
+
+  /**
+   * Emits, per group, the rows at positions {@code (offset, offset + limit]} in {@code order}. Ties
+   * are broken by the remaining columns, so the result is deterministic.
+   *
+   * @param limit -1 for no limit
+   * @param hasRowNumber whether the position is appended as a bigint column
+   * @param expiry only with an append-only input; no row expires before one that follows it in its
+   *     group, so rows beyond the limit can be discarded
+   */
+  record TopN(
+      PlanNode input,
+      List<Integer> groupKeys,
+      List<SortKey> order,
+      long offset,
+      long limit,
+      boolean hasRowNumber,
+      boolean isInputAppendOnly,
+      @Nullable Expression expiry,
+      List<Integer> partitionKeys)
+      implements Unary {
+    @Override
+    public List<DataType> getOutputTypes() {
+      List<DataType> types = new ArrayList<>(input.getOutputTypes());
+      if (hasRowNumber) {
+        types.add(DataType.BIGINT);
+      }
+      return types;
+    }
+  }
+}

@@ -1,0 +1,20 @@
+package io.termflow.dataflow.plan;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What to read from a table or view; it is evaluated where the rows are stored.
+ *
+ * @param columns the relation's columns to return
+ * @param filter a predicate on the relation's columns, without now()
+ * @param order with {@code limit}, on the relation's columns; empty in the plan of a view
+ * @param limit the reader needs only the first rows in {@code order}; -1 for all
+ * @param timeZone the time zone in which {@code filter} is evaluated
+ */
+public record ScanSpec(
+    List<Integer> columns,
+    @Nullable Expression filter,
+    List<SortKey> order,
+    long limit,
+    String timeZone) {}

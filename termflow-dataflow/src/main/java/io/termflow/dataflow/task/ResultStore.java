@@ -1,0 +1,35 @@
+package io.termflow.dataflow.task;
+
+import io.termflow.core.batch.Batch;
+import io.termflow.dataflow.plan.ScanSpec;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One task's share of a view's rows, readable at its recently completed epochs while later ones are
+ * computed. It is used on the task's thread, and stays readable after its program is discarded.
+ */
+public interface ResultStore {
+  /** Reads one epoch in short steps, and retains that epoch until it is closed. */
+  interface Cursor extends AutoCloseable {
+    /** Returns more rows, possibly none, with positive weights; null at the end. */
+    @Nullable Batch readBatch();
+
+    @Override
+    void close();
+  }
+
+  /** Builds the result of one epoch from the result chunks of its chain, in order. */
+  interface Loader {
+    void loadChunk(byte[] chunk);
+
+    ResultStore finishLoad(long epoch);
+  }
+
+  boolean hasEpoch(long epoch);
+
+  /** Uses an index if the filter has an equality on the first column or on the unique key. */
+  Cursor openCursor(long epoch, ScanSpec scan);
+
+  /** Permits discarding the versions before {@code epoch}. */
+  void releaseEpochsBefore(long epoch);
+}

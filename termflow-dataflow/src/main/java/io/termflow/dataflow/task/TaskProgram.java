@@ -1,0 +1,74 @@
+package io.termflow.dataflow.task;
+
+import io.termflow.core.batch.Batch;
+import io.termflow.dataflow.plan.DataflowPlan;
+
+/**
+ * The operators and state of one task, driven in short steps by one thread. It performs no I/O.
+ *
+ * <p>Life cycle: {@link #restoreChunk} any number of times, {@link #finishRestore}, and then for
+ * each epoch {@link #beginEpoch}, input and {@link #runStep} until {@link #isEpochComplete}, and
+ * {@link #takeDelta}. After an exception only {@link #getResult} may be used.
+ *
+ * <p>Inputs are numbered: first the plan's sources, then its exchanges. Every call takes about a
+ * millisecond at most, whatever the size of the state and of the output.
+ */
+public interface TaskProgram {
+  /** Receives the rows that leave the task, including those addressed to the task itself. */
+  interface ExchangeOutput {
+    /** Returns false to suspend the operators that feed the exchange. */
+    boolean hasCapacity(int exchangeIndex);
+
+    void sendBatch(int exchangeIndex, int targetTask, Batch batch);
+
+    /** Called once per epoch, after the exchange's last batch. */
+    void sendBarrier(int exchangeIndex);
+  }
+
+  /** Creates the programs and result readers of plans. */
+  interface Factory {
+    /** With {@code taskCount} 1 the program has no exchanges. */
+    TaskProgram createProgram(
+        DataflowPlan plan, int taskIndex, int taskCount, ExchangeOutput output);
+
+    ResultStore.Loader createResultLoader(DataflowPlan plan);
+  }
+
+  int getExchangeCount();
+
+  /**
+   * Applies the next chunk of the chain that task {@code writerIndex} of {@code writerCount} wrote.
+   * If the parallelism changed, every writer's chain is applied, one after another; the program
+   * keeps the entries that it owns, and its next delta holds its whole state.
+   */
+  void restoreChunk(int writerIndex, int writerCount, byte[] chunk);
+
+  /**
+   * Rebuilds derived structures; called until it returns true. The result is then readable at
+   * {@code epoch}, which is 0 for a new view.
+   */
+  boolean finishRestore(long epoch, long timeMicros);
+
+  void beginEpoch(long epoch, long timeMicros);
+
+  boolean canAcceptInput(int inputIndex);
+
+  /** Requires {@link #canAcceptInput}. */
+  void addInput(int inputIndex, Batch batch);
+
+  /** Ends the input for this epoch; for an exchange, after the barriers of all tasks. */
+  void finishInput(int inputIndex);
+
+  /** Does some work; returns false if none is possible without more input or output capacity. */
+  boolean runStep();
+
+  boolean isEpochComplete();
+
+  /** Returns what changed in the completed epoch. */
+  StateDelta takeDelta();
+
+  /** Returns the memory that state and result occupy. */
+  long getStateBytes();
+
+  ResultStore getResult();
+}

@@ -1,0 +1,35 @@
+package io.termflow.log.client;
+
+import io.termflow.protocol.message.LogMessage.Mutation;
+import io.termflow.protocol.message.LogMessage.PartitionData;
+import io.termflow.protocol.message.LogMessage.PartitionRead;
+import io.termflow.protocol.message.LogMessage.WriteId;
+import io.termflow.protocol.message.LogMessage.WriteResult;
+import io.termflow.protocol.model.PartitionRange;
+import io.termflow.protocol.model.Relation;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Access to the log from one event loop. It finds the log servers, and changes replica and retries
+ * by itself; a call fails with a retryable error only after about 30 seconds without a server.
+ */
+public interface LogClient {
+  /**
+   * Executes one statement atomically, and completes when it is durable. Retries never apply it
+   * twice, also without a {@code writeId}.
+   */
+  CompletableFuture<WriteResult> write(
+      Relation.Table table, Mutation mutation, @Nullable WriteId writeId);
+
+  /**
+   * Returns, without waiting for new rows, the data of each read in order: a few MiB in total at
+   * most, and progress on at least one read that has rows left. An offset that retention has
+   * removed is {@code OBJECT_NOT_IN_PREREQUISITE_STATE}.
+   */
+  CompletableFuture<List<PartitionData>> fetch(List<PartitionRead> reads);
+
+  /** Returns every partition's retained range, which includes all writes acknowledged before. */
+  CompletableFuture<List<PartitionRange>> getOffsets(List<Relation.Table> tables);
+}

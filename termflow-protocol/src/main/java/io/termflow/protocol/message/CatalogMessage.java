@@ -1,0 +1,93 @@
+package io.termflow.protocol.message;
+
+import io.termflow.dataflow.plan.DataflowPlan;
+import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.model.PartitionRange;
+import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.ViewState;
+import io.termflow.protocol.model.WorkerEndpoint;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Requests to the coordinator leader about tables and views. All reads are linearizable. */
+public sealed interface CatalogMessage extends Message {
+  record GetCatalog() implements CatalogMessage, Request<CatalogSnapshot> {}
+
+  /** The version rises with every change of the relations. */
+  record CatalogSnapshot(long version, List<Relation> relations) implements CatalogMessage {}
+
+  /**
+   * Applies a change. Repeating a recent {@code requestId} changes nothing and gives the original
+   * response, so the request can be retried.
+   */
+  record ChangeCatalog(long requestId, CatalogChange change)
+      implements CatalogMessage, Request<CatalogChanged> {}
+
+  record CatalogChanged(long version, long relationId) implements CatalogMessage {}
+
+  sealed interface CatalogChange {}
+
+  /** The coordinator assigns the id. {@code parallelism} is 0 to let it choose, and for tables. */
+  record CreateRelation(Relation relation, int parallelism) implements CatalogChange {}
+
+  record DropRelations(List<Long> relationIds, boolean isCascade) implements CatalogChange {}
+
+  record SetRetention(long tableId, long retentionMillis) implements CatalogChange {}
+
+  record SetParallelism(long viewId, int parallelism) implements CatalogChange {}
+
+  /** Starts a new term, also for a suspended view. */
+  record ResetView(long viewId) implements CatalogChange {}
+
+  /** With no {@code viewIds}, this only reads the catalog version. */
+  record GetEpochs(List<Long> viewIds) implements CatalogMessage, Request<Epochs> {}
+
+  /**
+   * The latest committed epochs; dropped views are absent.
+   *
+   * @param workers those of the epochs' owners and holders that are alive
+   */
+  record Epochs(long catalogVersion, List<ViewEpoch> views, List<WorkerEndpoint> workers)
+      implements CatalogMessage {}
+
+  /** {@code term} is the current one; {@code committed} is null before the first commit. */
+  record ViewEpoch(
+      long viewId,
+      ViewState state,
+      long term,
+      @Nullable String lastError,
+      @Nullable CommittedEpoch committed) {}
+
+  record GetViewPlan(long viewId) implements CatalogMessage, Request<ViewPlan> {}
+
+  record ViewPlan(DataflowPlan plan) implements CatalogMessage {}
+
+  /**
+   * Waits until each view has committed an epoch that contains {@code offsets}, is suspended or is
+   * dropped. The response comes after 2 seconds at the latest.
+   */
+  record AwaitOffsets(List<Long> viewIds, List<PartitionRange> offsets)
+      implements CatalogMessage, Request<PendingViews> {}
+
+  record PendingViews(List<Long> viewIds) implements CatalogMessage {}
+
+  /** From a log server, every few seconds. */
+  record GetRetention() implements CatalogMessage, Request<Retention> {}
+
+  /** A table that is absent and whose id is at most {@code lastRelationId} was dropped. */
+  record Retention(long lastRelationId, List<TableRetention> tables) implements CatalogMessage {}
+
+  /**
+   * By partition, the lowest offset that the table's views have committed: 0 if one has no commit,
+   * and {@code Long.MAX_VALUE} without views.
+   *
+   * @param activeOffsets the same, ignoring suspended and stalled views
+   */
+  record TableRetention(Relation.Table table, long[] committedOffsets, long[] activeOffsets) {}
+
+  /**
+   * Fault injection: withholds the view's channel messages whose term is at most {@code maxTerm}; 0
+   * releases them. The leader forwards it to all workers, also to those that register later.
+   */
+  record HoldChannels(long viewId, long maxTerm) implements CatalogMessage, Request<Done> {}
+}

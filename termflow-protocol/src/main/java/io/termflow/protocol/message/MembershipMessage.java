@@ -1,0 +1,112 @@
+package io.termflow.protocol.message;
+
+import io.termflow.protocol.model.ViewState;
+import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.runtime.NodeConfig.Role;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sessions of workers, log servers and frontends with the coordinator leader.
+ *
+ * <p>Any coordinator answers {@link GetLeader}. One that is not the ready leader refuses every
+ * other request with {@code CANNOT_CONNECT_NOW}, and a leader that steps down closes all
+ * connections.
+ */
+public sealed interface MembershipMessage extends Message {
+  record GetLeader() implements MembershipMessage, Request<LeaderStatus> {}
+
+  record LeaderStatus(boolean isLeader, long leaderTerm) implements MembershipMessage {}
+
+  /**
+   * The identity of a node's process.
+   *
+   * @param processNonce random, and different after each start
+   * @param storageId random, stored in the data directory, so it changes if that is lost
+   */
+  record NodeInfo(
+      String nodeId,
+      Role role,
+      String hostId,
+      Address address,
+      long pid,
+      String dataDirectory,
+      long processNonce,
+      long storageId,
+      long memoryBytes) {}
+
+  /**
+   * Makes this connection the node's session, replacing an earlier one. A node whose session closes
+   * or falls silent is declared dead; it then registers again and receives a new incarnation. After
+   * a change of leader the node keeps its incarnation, and the leader adopts {@code tasks}.
+   *
+   * @param incarnation 0 at the first registration of a process
+   * @param logServers from a log server: the addresses of all log servers
+   */
+  record Register(
+      NodeInfo node,
+      long incarnation,
+      List<TaskMessage.RunningTask> tasks,
+      List<Address> logServers)
+      implements MembershipMessage, Request<Registered> {}
+
+  /** The leader sends nothing on a session before this response. */
+  record Registered(long leaderTerm, long incarnation) implements MembershipMessage {}
+
+  /**
+   * Sent every 200 ms on a second connection, from a thread that does nothing else.
+   *
+   * @param stallMillis for how long the node's main event loop has not responded
+   */
+  record Heartbeat(String nodeId, long incarnation, long stallMillis)
+      implements MembershipMessage, Request<HeartbeatResult> {}
+
+  /** If {@code hasSession} is false, the node must register again. */
+  record HeartbeatResult(boolean hasSession) implements MembershipMessage {}
+
+  record GetLogServers() implements MembershipMessage, Request<LogServers> {}
+
+  /** Empty until a log server has registered. */
+  record LogServers(List<Address> addresses) implements MembershipMessage {}
+
+  record GetClusterStatus() implements MembershipMessage, Request<ClusterStatus> {}
+
+  /** The content of the system tables. */
+  record ClusterStatus(List<NodeStatus> nodes, List<ViewStatus> views, List<ResetStatus> resets)
+      implements MembershipMessage {}
+
+  enum NodeState {
+    ALIVE,
+    DEAD,
+    QUARANTINED,
+    DRAINING
+  }
+
+  record NodeStatus(NodeInfo node, NodeState state, boolean isLeader) {}
+
+  /** {@code taskNodeIds} is indexed by task. */
+  record ViewStatus(
+      long viewId,
+      String name,
+      ViewState state,
+      long term,
+      long committedEpoch,
+      long stalenessMillis,
+      long stateBytes,
+      @Nullable String lastError,
+      List<String> taskNodeIds) {}
+
+  enum ResetOutcome {
+    IN_PROGRESS,
+    FINISHED,
+    SUPERSEDED
+  }
+
+  record ResetStatus(
+      String viewName,
+      long term,
+      String cause,
+      long startedMicros,
+      @Nullable Long finishedMicros,
+      ResetOutcome outcome) {}
+}

@@ -1,0 +1,38 @@
+package io.termflow.protocol.message;
+
+import io.termflow.core.batch.Batch;
+import io.termflow.dataflow.plan.ScanSpec;
+import io.termflow.protocol.model.Checkpoint;
+import java.util.List;
+
+/** Requests from a frontend to a worker. */
+public sealed interface ReadMessage extends Message {
+  /**
+   * Reads one task's rows at a committed epoch. The owner answers from memory, and any worker from
+   * the checkpoint, for at least 30 seconds after a later epoch has committed. The error is {@code
+   * SERIALIZATION_FAILURE} if this worker cannot obtain the epoch; another holder may.
+   */
+  record ReadResult(
+      long viewId, long term, long epoch, int taskIndex, Checkpoint checkpoint, ScanSpec scan)
+      implements ReadMessage, Request<ResultPage> {}
+
+  /** Continues a read on the same connection. An unused cursor is closed after 60 seconds. */
+  record ReadNextPage(long cursorId) implements ReadMessage, Request<ResultPage> {}
+
+  /** One-way; abandons a read. */
+  record CloseCursor(long cursorId) implements ReadMessage {}
+
+  /** {@code cursorId} is 0 on the last page. Rows have positive weights. */
+  record ResultPage(List<Batch> batches, long cursorId) implements ReadMessage {}
+
+  record GetRefusals() implements ReadMessage, Request<Refusals> {}
+
+  record Refusals(List<RefusalCount> counts) implements ReadMessage {}
+
+  enum RefusalReason {
+    STALE_TERM,
+    TERM_NOT_READY
+  }
+
+  record RefusalCount(long viewId, RefusalReason reason, long count) {}
+}

@@ -1,0 +1,111 @@
+package io.termflow.protocol.message;
+
+import io.termflow.dataflow.plan.DataflowPlan;
+import io.termflow.protocol.model.Checkpoint;
+import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.model.PartitionRange;
+import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.WorkerEndpoint;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One-way messages on the session between the coordinator leader and a worker. All are idempotent.
+ * The session belongs to one leader term and one incarnation, which fences both ends.
+ */
+public sealed interface TaskMessage extends Message {
+  /** Task {@code taskIndex} of a view in one term. */
+  record TaskId(long viewId, long term, int taskIndex) {}
+
+  /**
+   * Fences the view's older terms, restores {@code restoredEpoch} and opens the channels. Barriers
+   * may follow at once. Partition {@code p} of the n-th table is read by task {@code (n + p) %
+   * members.size()}.
+   *
+   * @param members by task index; all different workers
+   * @param tables the inputs
+   * @param restoredEpoch null for a view that has never committed
+   * @param checkpointWorkers those of the restored epoch's holders that are alive
+   */
+  record Deploy(
+      TaskId task,
+      String viewName,
+      DataflowPlan plan,
+      List<Relation.Table> tables,
+      List<WorkerEndpoint> members,
+      @Nullable CommittedEpoch restoredEpoch,
+      List<WorkerEndpoint> checkpointWorkers,
+      HolderPolicy holders)
+      implements TaskMessage {}
+
+  /**
+   * Where a task stores its checkpoint, besides on its own worker.
+   *
+   * @param candidates live workers, preferred first, each in a different failure domain that is not
+   *     the task's own; includes a few substitutes
+   * @param copyCount the copies that an acknowledgement needs, the task's own included
+   */
+  record HolderPolicy(List<WorkerEndpoint> candidates, int copyCount) {}
+
+  /** Sent when a candidate dies or returns, or the number of live failure domains changes. */
+  record UpdateHolders(TaskId task, HolderPolicy holders) implements TaskMessage {}
+
+  /** Stops the view's tasks of terms below {@code term}; {@code Long.MAX_VALUE} after a drop. */
+  record FenceView(long viewId, long term) implements TaskMessage {}
+
+  /**
+   * Starts an epoch: the task reads its partitions to their current end, and then emits the
+   * barrier. Epochs are consecutive, and at most two are uncommitted.
+   */
+  record Barrier(TaskId task, long epoch, long timeMicros, long committedEpoch)
+      implements TaskMessage {}
+
+  /**
+   * The task's state at {@code epoch} is synced on its holders. Sent in epoch order, and again
+   * after each registration while the worker does not know the epoch to be committed.
+   *
+   * @param offsets of the partitions that this task reads
+   * @param busyMicros processing time that the task spent on the epoch
+   * @param deltaBytes size of the chunks that the epoch added
+   * @param hasBacklog whether the task ended the epoch before the end of its input
+   */
+  record Acknowledge(
+      TaskId task,
+      long epoch,
+      long timeMicros,
+      List<PartitionRange> offsets,
+      Checkpoint checkpoint,
+      long busyMicros,
+      long deltaBytes,
+      boolean hasBacklog)
+      implements TaskMessage {}
+
+  /**
+   * Sent about once a second while a restore or an epoch takes longer than that, if it has advanced
+   * or is waiting for the log or for holders, which a reset would not help.
+   */
+  record TaskProgress(TaskId task) implements TaskMessage {}
+
+  enum FailureKind {
+    /** The query fails on its data or exceeds its memory limit: suspend the view. */
+    QUERY,
+    /** Worker {@code peerNodeId} has not answered this worker for over a second. */
+    PEER_UNREACHABLE,
+    /** No reachable holder has a chunk of the restored epoch. */
+    CHECKPOINT_UNAVAILABLE,
+    /** A failure of this worker, such as a full disk: reset, preferably elsewhere. */
+    WORKER
+  }
+
+  /** The task has stopped. Sent again after each registration until its term is fenced. */
+  record TaskFailed(TaskId task, FailureKind kind, String error, @Nullable String peerNodeId)
+      implements TaskMessage {}
+
+  /**
+   * Part of a registration. A new leader repeats open barriers unchanged, so that one epoch never
+   * has two times.
+   *
+   * @param openBarriers the received barriers that the worker does not know to be committed
+   */
+  record RunningTask(TaskId task, List<Barrier> openBarriers) {}
+}

@@ -1,0 +1,19 @@
+package io.termflow.protocol.model;
+
+import java.util.List;
+
+/**
+ * One committed epoch of a view. The first is epoch 1.
+ *
+ * @param term the term that committed it
+ * @param offsets the input that it contains, for every partition of every input
+ * @param checkpoints by task index
+ * @param owners the id of the worker that ran each task
+ */
+public record CommittedEpoch(
+    long term,
+    long epoch,
+    long timeMicros,
+    List<PartitionRange> offsets,
+    List<Checkpoint> checkpoints,
+    List<String> owners) {}

@@ -1,0 +1,41 @@
+package io.termflow.protocol.model;
+
+import io.termflow.core.type.DataType;
+import io.termflow.dataflow.plan.DataflowPlan;
+import io.termflow.dataflow.plan.Expression;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A table or view of the catalog. Its id is positive and is never reused. */
+public sealed interface Relation {
+  long id();
+
+  String name();
+
+  List<ColumnDefinition> columns();
+
+  default List<DataType> getColumnTypes() {
+    return columns().stream().map(ColumnDefinition::type).toList();
+  }
+
+  record ColumnDefinition(
+      String name, DataType type, boolean isNotNull, @Nullable Expression defaultValue) {}
+
+  /**
+   * An append-only stream or, with a primary key, a mutable table with one partition.
+   *
+   * @param retentionMillis -1 for unlimited
+   */
+  record Table(
+      long id,
+      String name,
+      List<ColumnDefinition> columns,
+      List<Integer> primaryKey,
+      int partitionCount,
+      long retentionMillis)
+      implements Relation {}
+
+  /** A materialized view; {@code query} is the text of its SELECT. */
+  record View(long id, String name, List<ColumnDefinition> columns, String query, DataflowPlan plan)
+      implements Relation {}
+}

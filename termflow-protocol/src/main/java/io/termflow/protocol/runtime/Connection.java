@@ -1,0 +1,44 @@
+package io.termflow.protocol.runtime;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.protocol.message.Message;
+import io.termflow.protocol.message.Request;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * An ordered message stream between two nodes, used on its event loop. A message is lost only if
+ * the connection closes, and then all later ones are lost too. A message is at most 256 MiB.
+ */
+public interface Connection {
+  /** Receives what the peer sends. */
+  interface Handler {
+    /** For connections on which the peer sends only responses. */
+    Handler NONE = new Handler() {};
+
+    default void handleMessage(Connection connection, Message message) {}
+
+    /** A thrown {@link TermflowException} or a failed future fails the peer's call. */
+    default CompletableFuture<? extends Message> handleRequest(
+        Connection connection, Request<?> request) {
+      throw new TermflowException(
+          SqlState.PROTOCOL_VIOLATION, "unexpected request " + request.getClass().getSimpleName());
+    }
+
+    /** Called once, also after a failure to connect, and never from within another call. */
+    default void handleClose(Connection connection) {}
+  }
+
+  /** Does nothing on a closed connection. */
+  void send(Message message);
+
+  /**
+   * Sends a request. The future fails with the peer's error, or with {@code CONNECTION_FAILURE} if
+   * the connection closes or {@code timeoutMillis} pass; the request may then have taken effect.
+   */
+  <R extends Message> CompletableFuture<R> call(Request<R> request, long timeoutMillis);
+
+  boolean isOpen();
+
+  void close();
+}

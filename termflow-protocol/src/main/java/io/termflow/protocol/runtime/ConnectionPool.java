@@ -1,0 +1,26 @@
+package io.termflow.protocol.runtime;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/** One outgoing connection per address, opened on first use and again after it closes. */
+public final class ConnectionPool {
+  private final EventLoop loop;
+  private final Connection.Handler handler;
+  private final Map<Address, Connection> connections = new HashMap<>();
+
+  public ConnectionPool(EventLoop loop, Connection.Handler handler) {
+    this.loop = loop;
+    this.handler = handler;
+  }
+
+  public Connection getConnection(Address address) {
+    Connection connection = connections.get(address);
+    if (connection == null || !connection.isOpen()) {
+      connections.values().removeIf(other -> !other.isOpen());
+      connection = loop.connect(address, handler);
+      connections.put(address, connection);
+    }
+    return connection;
+  }
+}

@@ -1,0 +1,49 @@
+package io.termflow.protocol.runtime;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** This node's membership of a replicated log of entries, used on one event loop. */
+public interface ConsensusGroup {
+  int MAX_ENTRY_BYTES = 3 << 20;
+
+  /** The replicated state. All calls are made on the loop, in log order. */
+  interface StateMachine {
+    /** Applies a committed entry. After a restart, the entries since the snapshot are repeated. */
+    void applyEntry(long index, byte[] entry);
+
+    /** Captures the state after the last applied entry; the log before it is then discarded. */
+    CompletableFuture<byte[]> takeSnapshot();
+
+    /** Replaces the state; no entry is applied until the future completes. */
+    CompletableFuture<?> restoreSnapshot(long index, byte[] snapshot);
+
+    /** This node leads {@code term}, and has applied every entry of the earlier terms. */
+    void handleLeadership(long term);
+
+    void handleStepDown();
+  }
+
+  /** Starts this node's member of a group. */
+  interface Factory {
+    /** {@code members} are the advertised addresses of all members, this node's included. */
+    ConsensusGroup joinGroup(
+        NodeEnvironment environment,
+        EventLoop loop,
+        List<Address> members,
+        StateMachine stateMachine);
+  }
+
+  /**
+   * Appends an entry if this node still leads {@code term}, in call order. The future completes
+   * after the entry was applied here. If it fails, the entry may still commit, no later entry of
+   * {@code term} commits without it, and {@link StateMachine#handleStepDown} follows.
+   */
+  CompletableFuture<?> appendEntry(long term, byte[] entry);
+
+  /**
+   * Completes if no other leader had committed anything at the time of the call, so the applied
+   * state can answer a linearizable read.
+   */
+  CompletableFuture<?> confirmLeadership(long term);
+}

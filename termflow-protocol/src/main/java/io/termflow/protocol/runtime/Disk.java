@@ -1,0 +1,63 @@
+package io.termflow.protocol.runtime;
+
+import java.util.List;
+
+/**
+ * The node's data directory; paths are relative to it, with "/" as the separator. Calls block, and
+ * report failures as {@link TermflowException}. Written bytes, and the creation, renaming and
+ * deletion of files, survive a power loss only after the corresponding sync.
+ */
+public interface Disk {
+  /** An open file, usable from several threads. */
+  interface File extends AutoCloseable {
+    long getSize();
+
+    /** Reads exactly {@code length} bytes. */
+    byte[] read(long position, int length);
+
+    void write(long position, byte[] bytes, int start, int length);
+
+    void truncate(long size);
+
+    void sync();
+
+    @Override
+    void close();
+  }
+
+  /** Opens a file, and creates it and (durably) its parent directories if they are missing. */
+  File openFile(String path);
+
+  boolean exists(String path);
+
+  /** Returns the sorted names in {@code directory}; none if it is missing. */
+  List<String> listFiles(String directory);
+
+  /** Replaces {@code targetPath} atomically. */
+  void renameFile(String sourcePath, String targetPath);
+
+  /** Deletes a file or an empty directory, if it exists. */
+  void deleteFile(String path);
+
+  void syncDirectory(String directory);
+
+  long getFreeBytes();
+
+  default byte[] readFile(String path) {
+    try (File file = openFile(path)) {
+      return file.read(0, Math.toIntExact(file.getSize()));
+    }
+  }
+
+  /** Replaces the content of {@code path} atomically and durably. */
+  default void replaceFile(String path, byte[] content) {
+    String temporaryPath = path + ".tmp";
+    try (File file = openFile(temporaryPath)) {
+      file.truncate(0);
+      file.write(0, content, 0, content.length);
+      file.sync();
+    }
+    renameFile(temporaryPath, path);
+    syncDirectory(path.substring(0, Math.max(0, path.lastIndexOf('/'))));
+  }
+}

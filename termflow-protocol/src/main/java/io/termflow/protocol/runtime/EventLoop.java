@@ -1,0 +1,46 @@
+package io.termflow.protocol.runtime;
+
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/**
+ * A thread with its clock and network. A component belongs to one loop, and all of its callbacks
+ * and futures complete there, so it needs no locks and runs unchanged in the simulator. Only {@link
+ * #execute} and the clock may be called from other threads. An exception that escapes a callback
+ * stops the node.
+ */
+public interface EventLoop extends Executor {
+  /** A scheduled action. */
+  interface Timer {
+    void cancel();
+  }
+
+  /** Returns monotonic time, for timeouts. */
+  long getMonotonicMillis();
+
+  /** Returns microseconds since 1970, for now(); it can jump in either direction. */
+  long getWallMicros();
+
+  RandomGenerator getRandom();
+
+  /** With a delay of 0, the action runs after pending network events have been handled. */
+  Timer schedule(long delayMillis, Runnable action);
+
+  /** Runs disk I/O on another thread. Operations may run concurrently and in any order. */
+  <T> CompletableFuture<T> runBlocking(Callable<T> operation);
+
+  /** Returns at once; messages sent before the connection is established are queued. */
+  Connection connect(Address address, Connection.Handler handler);
+
+  /** Runs {@code action} every {@code periodMillis} until the node stops. */
+  default void scheduleRepeating(long periodMillis, Runnable action) {
+    schedule(
+        periodMillis,
+        () -> {
+          scheduleRepeating(periodMillis, action);
+          action.run();
+        });
+  }
+}

@@ -1,0 +1,37 @@
+package io.termflow.protocol.runtime;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settings of one node.
+ *
+ * @param clusterId nodes refuse connections from another cluster
+ * @param hostId the failure domain
+ * @param listenAddress for other nodes; port 0 selects a free one, except on a coordinator or log
+ *     server, which also uses the next port for Raft
+ * @param advertiseHost the host by which other nodes reach this one
+ * @param sqlAddress where a frontend accepts SQL clients
+ * @param coordinators the advertised addresses of all coordinators
+ * @param logServers the advertised addresses of all log servers; required only on a log server
+ */
+public record NodeConfig(
+    String clusterId,
+    String nodeId,
+    Role role,
+    String hostId,
+    Path dataDirectory,
+    Address listenAddress,
+    String advertiseHost,
+    @Nullable Address sqlAddress,
+    List<Address> coordinators,
+    List<Address> logServers,
+    boolean isFaultInjectionEnabled) {
+  public enum Role {
+    COORDINATOR,
+    WORKER,
+    LOG,
+    FRONTEND
+  }
+}

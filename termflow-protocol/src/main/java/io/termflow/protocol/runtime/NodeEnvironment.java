@@ -1,0 +1,32 @@
+package io.termflow.protocol.runtime;
+
+import java.util.List;
+
+/** Everything that a node uses outside its own memory: threads, network and disk. */
+public interface NodeEnvironment {
+  /** A loop and the handler of the connections that it accepts. */
+  record Acceptor(EventLoop loop, Connection.Handler handler) {}
+
+  NodeConfig getConfig();
+
+  Disk getDisk();
+
+  long getProcessId();
+
+  /** Returns the number of threads that can usefully run at once. */
+  int getProcessorCount();
+
+  /** Returns the maximum heap size. */
+  long getMemoryBytes();
+
+  EventLoop createEventLoop(String name);
+
+  /**
+   * Listens on the configured address, and spreads connections over {@code acceptors}. Returns the
+   * address to advertise.
+   */
+  Address listen(List<Acceptor> acceptors);
+
+  /** Stops the node at once, with {@code cause} as its last log line. */
+  void halt(Throwable cause);
+}
