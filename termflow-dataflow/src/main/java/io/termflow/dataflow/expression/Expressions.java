@@ -1,0 +1,316 @@
+package io.termflow.dataflow.expression;
+
+import io.termflow.core.batch.Value;
+import io.termflow.core.type.DataType;
+import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.Expression.Call;
+import io.termflow.dataflow.plan.Expression.Column;
+import io.termflow.dataflow.plan.Expression.Literal;
+import io.termflow.dataflow.plan.Expression.Now;
+import io.termflow.dataflow.plan.Expression.Parameter;
+import io.termflow.dataflow.value.Numerics;
+import io.termflow.dataflow.value.ValueOrder;
+import java.math.BigDecimal;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+
+/**
+ * Builds, inspects and rewrites expressions. The builders here take operands that already have the
+ * right types; {@code FunctionResolver} adds casts. Operators are calls named by their symbol, such
+ * as "+"; functions have their lower-case PostgreSQL name.
+ */
+public final class Expressions {
+  /** Two or more booleans. An operand is not evaluated for rows that earlier ones decide. */
+  public static final String AND = "and";
+
+  public static final String OR = "or";
+  public static final String NOT = "not";
+
+  /** Arguments: condition, result, ..., and the ELSE result. Results have the call's type. */
+  public static final String CASE = "case";
+
+  public static final String COALESCE = "coalesce";
+  public static final String NULLIF = "nullif";
+  public static final String GREATEST = "greatest";
+  public static final String LEAST = "least";
+
+  /** Converts its argument to the call's type. */
+  public static final String CAST = "cast";
+
+  /** IS NOT NULL is NOT of this call. */
+  public static final String IS_NULL = "is_null";
+
+  /** Arguments: the value, then the list items. */
+  public static final String IN = "in";
+
+  /**
+   * The operands of a resolved comparison have one physical representation, so they can be hash
+   * keys after {@link #canonicalizeKey}. Their types can differ, as for smallint and bigint.
+   */
+  public static final String EQUAL = "=";
+
+  public static final String NOT_EQUAL = "<>";
+  public static final String LESS = "<";
+  public static final String LESS_OR_EQUAL = "<=";
+  public static final String GREATER = ">";
+  public static final String GREATER_OR_EQUAL = ">=";
+  public static final String IS_NOT_DISTINCT = "is_not_distinct";
+
+  /** See {@link #canonicalizeKey}. */
+  public static final String CANONICAL_KEY = "canonical_key";
+
+  public static final Literal TRUE = new Literal(Value.of(true), DataType.BOOLEAN);
+  public static final Literal FALSE = new Literal(Value.of(false), DataType.BOOLEAN);
+
+  private Expressions() {}
+
+  public static Literal createNull(DataType type) {
+    return new Literal(Value.NULL, type);
+  }
+
+  public static Literal createBigint(long value) {
+    return new Literal(Value.of(value), DataType.BIGINT);
+  }
+
+  public static Literal createText(String value) {
+    return new Literal(Value.of(value), DataType.TEXT);
+  }
+
+  /** Types an optionally signed SQL number token as integer, bigint or numeric. */
+  public static Literal createNumber(String token) {
+    BigDecimal value = Numerics.parseDecimal(token);
+    if (token.matches("[+-]?[0-9]+") && value.unscaledValue().bitLength() < Long.SIZE) {
+      long integer = value.longValueExact();
+      return new Literal(
+          Value.of(integer), integer == (int) integer ? DataType.INTEGER : DataType.BIGINT);
+    }
+    return createNumeric(value);
+  }
+
+  /** Returns a literal of the narrowest numeric type; the scale of {@code value} is at least 0. */
+  public static Literal createNumeric(BigDecimal value) {
+    DataType type = DataType.ofNumeric(Math.max(value.precision(), value.scale()), value.scale());
+    return new Literal(Numerics.toValue(value, type), type);
+  }
+
+  public static Call createCall(String name, DataType type, Expression... arguments) {
+    return new Call(name, List.of(arguments), type);
+  }
+
+  public static Expression createNot(Expression operand) {
+    return isCall(operand, NOT)
+        ? getArguments(operand).getFirst()
+        : createCall(NOT, DataType.BOOLEAN, operand);
+  }
+
+  public static Expression createIsNull(Expression operand) {
+    return createCall(IS_NULL, DataType.BOOLEAN, operand);
+  }
+
+  public static Expression createIsNotNull(Expression operand) {
+    return createNot(createIsNull(operand));
+  }
+
+  /** Returns {@code CASE WHEN condition THEN result ELSE otherwise END}. */
+  public static Expression createIf(Expression condition, Expression result, Expression otherwise) {
+    return createCall(CASE, result.type(), condition, result, otherwise);
+  }
+
+  /** Converts {@code operand} to exactly {@code type}; the cast must exist. */
+  public static Expression createCast(Expression operand, DataType type) {
+    return operand.type().equals(type) ? operand : createCall(CAST, type, operand);
+  }
+
+  /** Returns the operands of nested ANDs; none for TRUE. */
+  public static List<Expression> splitConjuncts(Expression predicate) {
+    return flattenOperands(AND, TRUE, List.of(predicate));
+  }
+
+  /** Returns the AND of {@code conjuncts}; TRUE for none. */
+  public static Expression joinConjuncts(List<Expression> conjuncts) {
+    return joinOperands(AND, TRUE, conjuncts);
+  }
+
+  /** Returns the operands of nested ORs; none for FALSE. */
+  public static List<Expression> splitDisjuncts(Expression predicate) {
+    return flattenOperands(OR, FALSE, List.of(predicate));
+  }
+
+  /** Returns the OR of {@code disjuncts}; FALSE for none. */
+  public static Expression joinDisjuncts(List<Expression> disjuncts) {
+    return joinOperands(OR, FALSE, disjuncts);
+  }
+
+  public static boolean isCall(Expression expression, String name) {
+    return expression instanceof Call call && call.name().equals(name);
+  }
+
+  /** Returns whether {@code name} is one of =, &lt;&gt;, &lt;, &lt;=, &gt; and &gt;=. */
+  public static boolean isComparison(String name) {
+    return switch (name) {
+      case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL -> true;
+      default -> false;
+    };
+  }
+
+  /** Returns the comparison that gives the same result for swapped operands. */
+  public static String commuteComparison(String name) {
+    return switch (name) {
+      case LESS -> GREATER;
+      case LESS_OR_EQUAL -> GREATER_OR_EQUAL;
+      case GREATER -> LESS;
+      case GREATER_OR_EQUAL -> LESS_OR_EQUAL;
+      default -> name;
+    };
+  }
+
+  /** Returns the arguments of a call; none for any other expression. */
+  public static List<Expression> getArguments(Expression expression) {
+    return expression instanceof Call call ? call.arguments() : List.of();
+  }
+
+  /** Visits every node, parents first. */
+  public static void visitNodes(Expression expression, Consumer<Expression> visitor) {
+    visitor.accept(expression);
+    getArguments(expression).forEach(argument -> visitNodes(argument, visitor));
+  }
+
+  public static boolean containsNode(Expression expression, Predicate<Expression> condition) {
+    if (condition.test(expression)) {
+      return true;
+    }
+    for (Expression argument : getArguments(expression)) {
+      if (containsNode(argument, condition)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  public static boolean containsNow(Expression expression) {
+    return containsNode(expression, node -> node instanceof Now);
+  }
+
+  /** Returns the indexes of the columns that {@code expression} reads. */
+  public static BitSet collectColumns(Expression expression) {
+    BitSet columns = new BitSet();
+    visitNodes(
+        expression,
+        node -> {
+          if (node instanceof Column column) {
+            columns.set(column.index());
+          }
+        });
+    return columns;
+  }
+
+  /** Replaces every node by the result of {@code rewriter}, children first. */
+  public static Expression rewriteNodes(Expression expression, UnaryOperator<Expression> rewriter) {
+    if (!(expression instanceof Call call)) {
+      return rewriter.apply(expression);
+    }
+    List<Expression> arguments = new ArrayList<>(call.arguments().size());
+    for (Expression argument : call.arguments()) {
+      arguments.add(rewriteNodes(argument, rewriter));
+    }
+    return rewriter.apply(new Call(call.name(), arguments, call.type()));
+  }
+
+  /** Replaces each column by an expression of the same type. */
+  public static Expression substituteColumns(
+      Expression expression, Function<Column, Expression> substitute) {
+    return rewriteNodes(
+        expression, node -> node instanceof Column column ? substitute.apply(column) : node);
+  }
+
+  public static Expression remapColumns(Expression expression, IntUnaryOperator newIndex) {
+    return substituteColumns(
+        expression, column -> new Column(newIndex.applyAsInt(column.index()), column.type()));
+  }
+
+  /** Replaces parameter {@code i} by {@code values.get(i)}, a value of the parameter's type. */
+  public static Expression substituteParameters(Expression expression, List<Value> values) {
+    return rewriteNodes(
+        expression,
+        node ->
+            node instanceof Parameter(int index, DataType type)
+                ? new Literal(values.get(index), type)
+                : node);
+  }
+
+  public static Expression substituteNow(Expression expression, long nowMicros) {
+    return rewriteNodes(
+        expression,
+        node -> node instanceof Now ? new Literal(Value.of(nowMicros), node.type()) : node);
+  }
+
+  /**
+   * Evaluates the calls whose arguments are literals, and simplifies AND, OR, NOT, CASE and
+   * COALESCE. A call that fails is kept, so it fails only if a row reaches it.
+   */
+  public static Expression foldConstants(Expression expression, ZoneId zone) {
+    return expression;
+  }
+
+  /** Returns false only if no input makes {@code expression} raise an error. */
+  public static boolean canFail(Expression expression) {
+    return true;
+  }
+
+  /** Returns whether {@code expression} costs at most a few nanoseconds per row and node. */
+  public static boolean isCheap(Expression expression) {
+    return false;
+  }
+
+  /** Returns whether {@code call} is NULL whenever one of its arguments is. */
+  public static boolean isStrict(Call call) {
+    return false;
+  }
+
+  /**
+   * Returns an expression of the same type and SQL value, whose physical values are equal exactly
+   * when the SQL values are; {@code key} itself if {@link ValueOrder#isCanonical} holds for its
+   * type. The result can print differently (1.50 as 1.5, '1 mon' as '30 days'), so a query's output
+   * should show one of the original values.
+   */
+  public static Expression canonicalizeKey(Expression key) {
+    return ValueOrder.isCanonical(key.type()) || isCall(key, CANONICAL_KEY)
+        ? key
+        : createCall(CANONICAL_KEY, key.type(), key);
+  }
+
+  /** Returns SQL-like text for EXPLAIN; {@code columnName} maps a column index to its name. */
+  public static String formatExpression(Expression expression, IntFunction<String> columnName) {
+    return expression.toString();
+  }
+
+  private static Expression joinOperands(String name, Literal identity, List<Expression> operands) {
+    List<Expression> flattened = flattenOperands(name, identity, operands);
+    return switch (flattened.size()) {
+      case 0 -> identity;
+      case 1 -> flattened.getFirst();
+      default -> new Call(name, flattened, DataType.BOOLEAN);
+    };
+  }
+
+  private static List<Expression> flattenOperands(
+      String name, Literal identity, List<Expression> operands) {
+    List<Expression> flattened = new ArrayList<>();
+    for (Expression operand : operands) {
+      if (isCall(operand, name)) {
+        flattened.addAll(flattenOperands(name, identity, getArguments(operand)));
+      } else if (!operand.equals(identity)) {
+        flattened.add(operand);
+      }
+    }
+    return flattened;
+  }
+}

@@ -1,0 +1,4 @@
+package io.termflow.dataflow.value;
+
+/** The three independent fields of an interval. */
+public record Interval(int months, int days, long micros) {}
