@@ -30,7 +30,7 @@
     <maven.compiler.release>25</maven.compiler.release>
     <slf4j.version>2.0.17</slf4j.version>
     <!-- Batches hold arrays by design; callbacks on an event loop observe their own failures. -->
-    <errorprone.options>-XepExcludedPaths:.*/generated-sources/.* -Xep:ArrayRecordComponent:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:MissingSummary:OFF</errorprone.options>
+    <errorprone.options>-XepExcludedPaths:.*/generated-sources/.* -Xep:ArrayRecordComponent:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:MissingSummary:OFF -Xep:ReferenceEquality:OFF</errorprone.options>
     <nullaway.options>-Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=io.termflow -XepOpt:NullAway:JSpecifyMode=true</nullaway.options>
     <test.jvm.options>--enable-native-access=ALL-UNNAMED</test.jvm.options>
   </properties>

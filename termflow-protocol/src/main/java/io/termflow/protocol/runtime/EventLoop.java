@@ -1,8 +1,10 @@
 package io.termflow.protocol.runtime;
 
+import io.termflow.core.TermflowException;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -33,6 +35,31 @@ public interface EventLoop extends Executor {
 
   /** Returns at once; messages sent before the connection is established are queued. */
   Connection connect(Address address, Connection.Handler handler);
+
+  /**
+   * Observes a future that completes on this loop. Unlike {@code whenComplete}, this does not
+   * swallow an exception that a callback throws: it stops the node.
+   */
+  default <T> void observe(
+      CompletableFuture<T> future,
+      Consumer<? super T> onSuccess,
+      Consumer<TermflowException> onFailure) {
+    future.whenComplete(
+        (result, failure) -> {
+          try {
+            if (failure == null) {
+              onSuccess.accept(result);
+            } else {
+              onFailure.accept(TermflowException.from(failure));
+            }
+          } catch (RuntimeException | Error unexpected) {
+            execute(
+                () -> {
+                  throw unexpected;
+                });
+          }
+        });
+  }
 
   /** Runs {@code action} every {@code periodMillis} until the node stops. */
   default void scheduleRepeating(long periodMillis, Runnable action) {

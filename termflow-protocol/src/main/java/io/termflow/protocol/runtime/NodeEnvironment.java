@@ -1,6 +1,7 @@
 package io.termflow.protocol.runtime;
 
 import java.util.List;
+import java.util.random.RandomGenerator;
 
 /** Everything that a node uses outside its own memory: threads, network and disk. */
 public interface NodeEnvironment {
@@ -19,11 +20,14 @@ public interface NodeEnvironment {
   /** Returns the maximum heap size. */
   long getMemoryBytes();
 
+  /** Returns a thread-safe generator for identifiers and seeds. */
+  RandomGenerator getSeedSource();
+
   EventLoop createEventLoop(String name);
 
   /**
    * Listens on the configured address, and spreads connections over {@code acceptors}. Returns the
-   * address to advertise.
+   * address to advertise. Call it outside the event loops.
    */
   Address listen(List<Acceptor> acceptors);
 

@@ -1,0 +1,257 @@
+package io.termflow.protocol.runtime;
+
+import io.termflow.core.Checks;
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.core.codec.ByteReader;
+import io.termflow.core.codec.ByteWriter;
+import io.termflow.core.codec.RecordCodec;
+import io.termflow.protocol.message.Message;
+import io.termflow.protocol.message.Request;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Messages, calls and errors over a stream of frames, which a subclass transports.
+ *
+ * <p>A frame is a kind byte, a call id and a {@link RecordCodec} payload. The first frame of the
+ * connecting side names its protocol version and cluster, and a mismatch closes the connection.
+ */
+public abstract class FramedConnection implements Connection {
+  public static final int MAX_FRAME_BYTES = 256 << 20;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(FramedConnection.class);
+  private static final int PROTOCOL_VERSION = 1;
+  private static final int HELLO = 0;
+  private static final int MESSAGE = 1;
+  private static final int REQUEST = 2;
+  private static final int RESPONSE = 3;
+  private static final int ERROR = 4;
+
+  private record RemoteError(SqlState sqlState, String message) {}
+
+  private record PendingCall(CompletableFuture<Message> future, EventLoop.Timer timeout) {}
+
+  private final EventLoop loop;
+  private final Handler handler;
+  private final String clusterId;
+  private final String peerName;
+  private final Map<Long, PendingCall> pendingCalls = new LinkedHashMap<>();
+  private long lastCallId;
+  private boolean isPeerAccepted;
+  private @Nullable String closeReason;
+
+  protected FramedConnection(EventLoop loop, Handler handler, String clusterId, String peerName) {
+    this.loop = loop;
+    this.handler = handler;
+    this.clusterId = clusterId;
+    this.peerName = peerName;
+  }
+
+  /** Returns an empty buffer for {@link #transmitFrame}. */
+  protected ByteWriter allocateFrame() {
+    return new ByteWriter(256);
+  }
+
+  protected abstract void transmitFrame(ByteWriter frame);
+
+  protected abstract void closeTransport();
+
+  /** Must be the first call on the connecting side. */
+  public final void sendHello() {
+    isPeerAccepted = true;
+    sendFrame(HELLO, PROTOCOL_VERSION, String.class, clusterId);
+  }
+
+  @Override
+  public final void send(Message message) {
+    sendFrame(MESSAGE, 0, Message.class, message);
+  }
+
+  @Override
+  @SuppressWarnings("unchecked")
+  public final <R extends Message> CompletableFuture<R> call(
+      Request<R> request, long timeoutMillis) {
+    long callId = ++lastCallId;
+    CompletableFuture<Message> future = new CompletableFuture<>();
+    sendFrame(REQUEST, callId, Message.class, (Message) request);
+    Runnable expire =
+        () ->
+            failCall(
+                callId,
+                createFailure(
+                    closeReason != null ? closeReason : "no response in " + timeoutMillis + " ms"));
+    pendingCalls.put(
+        callId, new PendingCall(future, loop.schedule(isOpen() ? timeoutMillis : 0, expire)));
+    return (CompletableFuture<R>) future;
+  }
+
+  @Override
+  public final boolean isOpen() {
+    return closeReason == null;
+  }
+
+  @Override
+  public final void close() {
+    closeWithReason("closed by this node");
+  }
+
+  /** Closes the connection, if it is open, and fails its calls with {@code reason}. */
+  public final void closeWithReason(String reason) {
+    if (!isOpen()) {
+      return;
+    }
+    closeReason = reason;
+    closeTransport();
+    loop.execute(
+        () -> {
+          for (long callId : List.copyOf(pendingCalls.keySet())) {
+            failCall(callId, createFailure(reason));
+          }
+          handler.handleClose(this);
+        });
+  }
+
+  /** Handles one frame; nothing refers to its bytes afterwards. */
+  public final void receiveFrame(ByteReader frame) {
+    if (!isOpen()) {
+      return;
+    }
+    Runnable action;
+    try {
+      action = decodeFrame(frame);
+    } catch (RuntimeException malformed) {
+      LOGGER.warn(
+          "closing the connection with {}: malformed frame: {}", peerName, malformed.toString());
+      closeWithReason("malformed frame");
+      return;
+    }
+    action.run();
+  }
+
+  private Runnable decodeFrame(ByteReader frame) {
+    int kind = frame.readByte();
+    long callId = frame.readVarLong();
+    if (!isPeerAccepted) {
+      Checks.checkState(kind == HELLO, "the first frame is not a greeting");
+      String peerClusterId = RecordCodec.read(frame, String.class);
+      return () -> acceptPeer(callId, peerClusterId);
+    }
+    if (kind == ERROR) {
+      RemoteError error = RecordCodec.read(frame, RemoteError.class);
+      return () -> handleError(callId, error);
+    }
+    Message message = RecordCodec.read(frame, Message.class);
+    return switch (kind) {
+      case MESSAGE -> () -> handler.handleMessage(this, message);
+      case REQUEST -> {
+        Request<?> request = (Request<?>) message;
+        yield () -> answerRequest(callId, request);
+      }
+      case RESPONSE ->
+          () -> {
+            CompletableFuture<Message> future = removeCall(callId);
+            if (future != null) {
+              future.complete(message);
+            }
+          };
+      default ->
+          throw new TermflowException(SqlState.PROTOCOL_VIOLATION, "unknown frame kind " + kind);
+    };
+  }
+
+  private void acceptPeer(long peerVersion, String peerClusterId) {
+    isPeerAccepted = peerVersion == PROTOCOL_VERSION && peerClusterId.equals(clusterId);
+    if (!isPeerAccepted) {
+      String reason =
+          peerVersion == PROTOCOL_VERSION
+              ? "the peer belongs to another cluster than \"" + peerClusterId + "\""
+              : "the peer has protocol version " + PROTOCOL_VERSION + ", not " + peerVersion;
+      sendError(0, new TermflowException(SqlState.CONNECTION_FAILURE, reason));
+      closeWithReason(reason);
+    }
+  }
+
+  private void handleError(long callId, RemoteError error) {
+    if (callId == 0) {
+      closeWithReason(error.message());
+    } else {
+      failCall(callId, new TermflowException(error.sqlState(), error.message()));
+    }
+  }
+
+  private void answerRequest(long callId, Request<?> request) {
+    CompletableFuture<? extends Message> response;
+    try {
+      response =
+          request instanceof Message.Ping
+              ? CompletableFuture.completedFuture(Message.DONE)
+              : handler.handleRequest(this, request);
+    } catch (TermflowException refusal) {
+      response = CompletableFuture.failedFuture(refusal);
+    }
+    loop.observe(
+        response,
+        result -> {
+          try {
+            sendFrame(RESPONSE, callId, Message.class, result);
+          } catch (TermflowException tooLarge) {
+            sendError(callId, tooLarge);
+          }
+        },
+        failure -> sendError(callId, failure));
+  }
+
+  private void sendError(long callId, TermflowException failure) {
+    if (failure.getSqlState() == SqlState.INTERNAL_ERROR) {
+      LOGGER.error("a request from {} failed", peerName, failure);
+    }
+    sendFrame(
+        ERROR,
+        callId,
+        RemoteError.class,
+        new RemoteError(failure.getSqlState(), failure.getMessage()));
+  }
+
+  private <T> void sendFrame(int kind, long callId, Class<T> type, T payload) {
+    if (!isOpen()) {
+      return;
+    }
+    ByteWriter frame = allocateFrame();
+    frame.writeByte(kind);
+    frame.writeVarLong(callId);
+    RecordCodec.write(frame, type, payload);
+    if (frame.getLength() > MAX_FRAME_BYTES) {
+      throw new TermflowException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a message of " + frame.getLength() + " bytes exceeds the limit of " + MAX_FRAME_BYTES);
+    }
+    transmitFrame(frame);
+  }
+
+  private @Nullable CompletableFuture<Message> removeCall(long callId) {
+    PendingCall call = pendingCalls.remove(callId);
+    if (call == null) {
+      return null;
+    }
+    call.timeout().cancel();
+    return call.future();
+  }
+
+  private void failCall(long callId, TermflowException failure) {
+    CompletableFuture<Message> future = removeCall(callId);
+    if (future != null) {
+      future.completeExceptionally(failure);
+    }
+  }
+
+  private TermflowException createFailure(String reason) {
+    return new TermflowException(
+        SqlState.CONNECTION_FAILURE, "connection with " + peerName + " failed: " + reason);
+  }
+}

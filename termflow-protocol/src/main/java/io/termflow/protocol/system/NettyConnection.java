@@ -1,0 +1,135 @@
+package io.termflow.protocol.system;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.termflow.core.codec.ByteReader;
+import io.termflow.core.codec.ByteWriter;
+import io.termflow.protocol.runtime.FramedConnection;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Frames over TCP, each preceded by its length. */
+final class NettyConnection extends FramedConnection {
+  private final NettyEventLoop loop;
+  private final List<ByteBuf> unsentFrames = new ArrayList<>();
+  private @Nullable Channel channel;
+  private boolean isActive;
+  private boolean isFlushPending;
+
+  private int headerByteCount;
+  private int frameLength;
+  private @Nullable ByteWriter partialFrame;
+
+  NettyConnection(NettyEventLoop loop, Handler handler, String clusterId, String peerName) {
+    super(loop, handler, clusterId, peerName);
+    this.loop = loop;
+  }
+
+  /** Binds this connection to {@code newChannel}, which need not be connected yet. */
+  void attachChannel(Channel newChannel) {
+    channel = newChannel;
+    newChannel.pipeline().addLast(new InboundHandler());
+    if (!isOpen()) {
+      newChannel.close();
+    }
+  }
+
+  @Override
+  protected ByteWriter allocateFrame() {
+    return loop.getSendBuffer();
+  }
+
+  @Override
+  protected void transmitFrame(ByteWriter frame) {
+    ByteBuf buffer = NettyEventLoop.ALLOCATOR.directBuffer(Integer.BYTES + frame.getLength());
+    buffer.writeInt(frame.getLength()).writeBytes(frame.getBuffer(), 0, frame.getLength());
+    if (!isActive) {
+      unsentFrames.add(buffer);
+      return;
+    }
+    Channel target = requireNonNull(channel);
+    target.write(buffer, target.voidPromise());
+    if (!target.isWritable()) {
+      closeWithReason("the peer does not read");
+    } else if (!isFlushPending) {
+      // One system call carries all frames that the current callback sends.
+      isFlushPending = true;
+      loop.execute(
+          () -> {
+            isFlushPending = false;
+            target.flush();
+          });
+    }
+  }
+
+  @Override
+  protected void closeTransport() {
+    unsentFrames.forEach(ByteBuf::release);
+    unsentFrames.clear();
+    if (channel != null) {
+      channel.flush().close();
+    }
+  }
+
+  private void receiveBytes(ByteBuf input) {
+    while (input.isReadable() && isOpen()) {
+      if (headerByteCount < Integer.BYTES) {
+        frameLength = frameLength << 8 | input.readUnsignedByte();
+        if (++headerByteCount == Integer.BYTES
+            && (frameLength <= 0 || frameLength > MAX_FRAME_BYTES)) {
+          closeWithReason("invalid frame length " + frameLength);
+        }
+        continue;
+      }
+      ByteWriter frame = partialFrame != null ? partialFrame : loop.acquireReceiveBuffer();
+      int byteCount = Math.min(input.readableBytes(), frameLength - frame.getLength());
+      int position = frame.reserveBytes(byteCount);
+      input.readBytes(frame.getBuffer(), position, byteCount);
+      partialFrame = frame;
+      if (frame.getLength() == frameLength) {
+        partialFrame = null;
+        headerByteCount = 0;
+        frameLength = 0;
+        receiveFrame(new ByteReader(frame.getBuffer(), 0, frame.getLength()));
+        loop.releaseReceiveBuffer(frame);
+      }
+    }
+  }
+
+  private final class InboundHandler extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+      isActive = true;
+      unsentFrames.forEach(context::write);
+      unsentFrames.clear();
+      context.flush();
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      ByteBuf input = (ByteBuf) message;
+      try {
+        receiveBytes(input);
+      } catch (RuntimeException | Error unexpected) {
+        loop.haltNode(unexpected);
+      } finally {
+        input.release();
+      }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      closeWithReason("closed by the peer");
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      closeWithReason(cause.toString());
+    }
+  }
+}

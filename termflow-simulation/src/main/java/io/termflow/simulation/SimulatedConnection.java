@@ -1,0 +1,126 @@
+package io.termflow.simulation;
+
+import io.termflow.core.codec.ByteReader;
+import io.termflow.core.codec.ByteWriter;
+import io.termflow.protocol.runtime.FramedConnection;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/** One end of a simulated TCP connection. It carries the same encoded frames as a real one. */
+public final class SimulatedConnection extends FramedConnection {
+  private static final long RETRANSMISSION_MICROS = 50_000;
+  private static final byte[] END_OF_STREAM = new byte[0];
+
+  private final SimulatedCluster cluster;
+  private final SimulatedProcess process;
+  private final String peerName;
+  private final Queue<byte[]> framesInFlight = new ArrayDeque<>();
+  private @Nullable SimulatedConnection peer;
+  private boolean isDeliveryScheduled;
+
+  private SimulatedConnection(
+      SimulatedCluster cluster, SimulatedProcess process, String peerName, Handler handler) {
+    super(process, handler, process.getConfig().clusterId(), peerName);
+    this.cluster = cluster;
+    this.process = process;
+    this.peerName = peerName;
+  }
+
+  static SimulatedConnection connect(
+      SimulatedCluster cluster, SimulatedProcess process, String peerName, Handler handler) {
+    SimulatedConnection connection = new SimulatedConnection(cluster, process, peerName, handler);
+    process.addConnection(connection);
+    connection.sendHello();
+    return connection;
+  }
+
+  public String getPeerName() {
+    return peerName;
+  }
+
+  /** Loses the frames in flight in both directions, and closes both ends. */
+  public void reset() {
+    framesInFlight.clear();
+    if (peer != null) {
+      peer.framesInFlight.clear();
+      peer.closeByPeer();
+    }
+    closeByPeer();
+  }
+
+  @Override
+  protected void transmitFrame(ByteWriter frame) {
+    if (process.isAlive()) {
+      enqueueFrame(frame.toByteArray());
+    }
+  }
+
+  @Override
+  protected void closeTransport() {
+    process.removeConnection(this);
+    enqueueFrame(END_OF_STREAM);
+  }
+
+  private void enqueueFrame(byte[] frame) {
+    framesInFlight.add(frame);
+    scheduleDelivery(cluster.getNetwork().drawDelayMicros());
+  }
+
+  private void scheduleDelivery(long delayMicros) {
+    if (!isDeliveryScheduled && !framesInFlight.isEmpty()) {
+      isDeliveryScheduled = true;
+      cluster.scheduleMicros(delayMicros, this::deliverFrames);
+    }
+  }
+
+  private void deliverFrames() {
+    isDeliveryScheduled = false;
+    SimulatedNetwork network = cluster.getNetwork();
+    if (network.isBlocked(process.getName(), peerName)
+        || (peer == null && network.isBlocked(peerName, process.getName()))) {
+      if (peer != null || isOpen()) {
+        scheduleDelivery(RETRANSMISSION_MICROS);
+      }
+      return;
+    }
+    SimulatedConnection receiver = peer != null ? peer : acceptAtPeer();
+    if (receiver == null || !receiver.process.isAlive()) {
+      // A machine without power is silent; one that runs again resets its old connections.
+      if (receiver == null || !receiver.isOpen() || cluster.getMachine(peerName).isRunning()) {
+        framesInFlight.clear();
+        closeByPeer();
+      } else if (isOpen() && process.isAlive()) {
+        scheduleDelivery(RETRANSMISSION_MICROS);
+      }
+      return;
+    }
+    for (int count = 1 + cluster.getRandom().nextInt(2 * framesInFlight.size() + 1);
+        count > 0 && !framesInFlight.isEmpty();
+        count--) {
+      byte[] frame = framesInFlight.remove();
+      if (frame.length == 0) {
+        receiver.closeByPeer();
+      } else {
+        receiver.process.runAction(() -> receiver.receiveFrame(new ByteReader(frame)));
+      }
+    }
+    scheduleDelivery(network.drawDelayMicros());
+  }
+
+  private @Nullable SimulatedConnection acceptAtPeer() {
+    SimulatedProcess target = cluster.findProcess(peerName);
+    Handler handler =
+        target == null || !isOpen() && framesInFlight.size() <= 1 ? null : target.getNextHandler();
+    if (target != null && handler != null) {
+      peer = new SimulatedConnection(cluster, target, process.getName(), handler);
+      peer.peer = this;
+      target.addConnection(peer);
+    }
+    return peer;
+  }
+
+  private void closeByPeer() {
+    process.runAction(() -> closeWithReason("closed by the peer"));
+  }
+}
