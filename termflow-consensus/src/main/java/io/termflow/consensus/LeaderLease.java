@@ -1,0 +1,38 @@
+package io.termflow.consensus;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * The period in which no other leader can be elected, because a majority refuses votes. It assumes
+ * only that the members' monotonic clocks run at about the same rate. Thread-safe.
+ */
+final class LeaderLease {
+  static final long RENEWAL_INTERVAL_MILLIS = 60;
+  static final long DURATION_MILLIS = VoteGuard.VOTE_DELAY_MILLIS * 9 / 10;
+
+  private record Grant(long term, long endMillis) {}
+
+  private final int majority;
+  private final Map<Integer, Grant> grants = new HashMap<>();
+
+  LeaderLease(int majority) {
+    this.majority = majority;
+  }
+
+  /** {@code requestMillis} is the time before the request was sent. */
+  synchronized void addGrant(int peerIndex, long term, long requestMillis) {
+    grants.put(peerIndex, new Grant(term, requestMillis + DURATION_MILLIS));
+  }
+
+  /** The caller checks that this member still leads {@code term}. */
+  synchronized boolean isValid(long term, long nowMillis) {
+    int grantCount = 1;
+    for (Grant grant : grants.values()) {
+      if (grant.term() == term && nowMillis < grant.endMillis()) {
+        grantCount++;
+      }
+    }
+    return grantCount >= majority;
+  }
+}

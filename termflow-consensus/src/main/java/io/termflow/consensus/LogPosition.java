@@ -1,0 +1,23 @@
+package io.termflow.consensus;
+
+import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
+
+/** The term and index of a log entry, ordered as Raft orders the last entries of two logs. */
+record LogPosition(long term, long index) {
+  static final LogPosition EMPTY = new LogPosition(0, -1);
+
+  static LogPosition fromTermIndex(@Nullable TermIndex termIndex) {
+    return termIndex == null || termIndex.getTerm() <= 0
+        ? EMPTY
+        : new LogPosition(termIndex.getTerm(), termIndex.getIndex());
+  }
+
+  boolean isAtLeast(LogPosition other) {
+    return term != other.term ? term > other.term : index >= other.index;
+  }
+
+  LogPosition selectLater(LogPosition other) {
+    return isAtLeast(other) ? this : other;
+  }
+}

@@ -1,0 +1,103 @@
+package io.termflow.consensus;
+
+import io.termflow.consensus.PeerSocket.Frame;
+import io.termflow.consensus.PeerSocket.FrameKind;
+import io.termflow.protocol.runtime.Address;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves the Raft port, with one thread per connection; each peer opens a few connections. */
+final class PeerListener {
+  private static final Logger LOG = LoggerFactory.getLogger(PeerListener.class);
+  private static final int IDLE_TIMEOUT_MILLIS = 60_000;
+  private static final int HANDSHAKE_TIMEOUT_MILLIS = 5000;
+
+  interface RequestHandler {
+    byte[] handleRequest(Frame request) throws IOException;
+  }
+
+  private final ServerSocket serverSocket = new ServerSocket();
+  private final byte[] expectedHandshake;
+  private final Set<PeerSocket> openSockets = ConcurrentHashMap.newKeySet();
+  private final AtomicBoolean hasLoggedMismatch = new AtomicBoolean();
+
+  PeerListener(GroupLayout layout) throws IOException {
+    expectedHandshake = PeerSocket.encodeHandshake(layout, layout.selfIndex());
+    Address address = layout.listenAddress();
+    try {
+      serverSocket.setReuseAddress(true);
+      serverSocket.bind(new InetSocketAddress(address.host(), address.port()));
+    } catch (IOException failure) {
+      serverSocket.close();
+      throw new IOException(
+          "cannot listen on Raft address " + address + ": " + failure.getMessage(), failure);
+    }
+  }
+
+  InetSocketAddress getLocalAddress() {
+    return (InetSocketAddress) serverSocket.getLocalSocketAddress();
+  }
+
+  void start(RequestHandler handler) {
+    Thread.ofPlatform().daemon().name("raft-accept").start(() -> acceptConnections(handler));
+  }
+
+  void close() throws IOException {
+    serverSocket.close();
+    openSockets.forEach(PeerSocket::close);
+  }
+
+  private void acceptConnections(RequestHandler handler) {
+    while (!serverSocket.isClosed()) {
+      try {
+        Socket socket = serverSocket.accept();
+        PeerSocket peerSocket = new PeerSocket(socket);
+        openSockets.add(peerSocket);
+        Thread.ofPlatform()
+            .daemon()
+            .name("raft-serve")
+            .start(() -> serveConnection(peerSocket, handler));
+      } catch (IOException failure) {
+        LOG.debug("cannot accept a Raft connection", failure);
+      }
+    }
+  }
+
+  private void serveConnection(PeerSocket socket, RequestHandler handler) {
+    try (socket) {
+      if (!Arrays.equals(socket.readFrame(HANDSHAKE_TIMEOUT_MILLIS).body(), expectedHandshake)) {
+        if (!hasLoggedMismatch.getAndSet(true)) {
+          LOG.warn(
+              "refused a Raft connection from another cluster, version or member list; this is {}",
+              new String(expectedHandshake, StandardCharsets.UTF_8));
+        }
+        return;
+      }
+      while (!serverSocket.isClosed()) {
+        Frame response = createResponse(socket.readFrame(IDLE_TIMEOUT_MILLIS), handler);
+        socket.writeFrame(response.kind(), response.body());
+      }
+    } catch (IOException failure) {
+      LOG.debug("a Raft connection closed", failure);
+    } finally {
+      openSockets.remove(socket);
+    }
+  }
+
+  private static Frame createResponse(Frame request, RequestHandler handler) {
+    try {
+      return new Frame(FrameKind.RESPONSE, handler.handleRequest(request));
+    } catch (IOException | RuntimeException failure) {
+      return new Frame(FrameKind.ERROR, failure.toString().getBytes(StandardCharsets.UTF_8));
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package io.termflow.consensus;
+
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+
+/** A blocking stream of frames between two members; each request frame has one response frame. */
+final class PeerSocket implements AutoCloseable {
+  private static final int PROTOCOL_VERSION = 1;
+  private static final int MAX_FRAME_BYTES = 16 << 20;
+
+  /** Encoded by ordinal. */
+  @SuppressWarnings("EnumOrdinal")
+  enum FrameKind {
+    HANDSHAKE,
+    PROBE,
+    REQUEST_VOTE,
+    APPEND_ENTRIES,
+    INSTALL_SNAPSHOT,
+    RESPONSE,
+    ERROR;
+
+    int getCode() {
+      return ordinal();
+    }
+
+    static FrameKind fromCode(int code) throws IOException {
+      if (code >= values().length) {
+        throw new IOException("unknown frame kind " + code);
+      }
+      return values()[code];
+    }
+  }
+
+  record Frame(FrameKind kind, byte[] body) {}
+
+  private final Socket socket;
+  private final DataInputStream input;
+  private final DataOutputStream output;
+
+  PeerSocket(Socket socket) throws IOException {
+    this.socket = socket;
+    socket.setTcpNoDelay(true);
+    input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
+    output = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
+  }
+
+  /** Returns the first frame's body, which names the member that the client expects to reach. */
+  static byte[] encodeHandshake(GroupLayout layout, int targetIndex) {
+    return "protocol %d, member %d of group %s"
+        .formatted(PROTOCOL_VERSION, targetIndex, layout.groupId())
+        .getBytes(StandardCharsets.UTF_8);
+  }
+
+  void writeFrame(FrameKind kind, byte[] body) throws IOException {
+    output.writeByte(kind.getCode());
+    output.writeInt(body.length);
+    output.write(body);
+    output.flush();
+  }
+
+  Frame readFrame(int timeoutMillis) throws IOException {
+    socket.setSoTimeout(timeoutMillis);
+    FrameKind kind = FrameKind.fromCode(input.readUnsignedByte());
+    int byteCount = input.readInt();
+    if (byteCount < 0 || byteCount > MAX_FRAME_BYTES) {
+      throw new IOException(
+          "frame length " + byteCount + " is not between 0 and " + MAX_FRAME_BYTES);
+    }
+    byte[] body = new byte[byteCount];
+    input.readFully(body);
+    return new Frame(kind, body);
+  }
+
+  @Override
+  public void close() {
+    try {
+      socket.close();
+    } catch (IOException ignored) {
+      // The socket is unusable either way.
+    }
+  }
+}

@@ -1,0 +1,253 @@
+package io.termflow.consensus;
+
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.consensus.PeerSocket.Frame;
+import io.termflow.consensus.PeerSocket.FrameKind;
+import io.termflow.core.codec.RecordCodec;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcFactory;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.jspecify.annotations.Nullable;
+
+/** Carries Ratis's calls and the probes between members, subject to the {@link VoteGuard}. */
+final class PeerTransport implements RaftServerRpc, ServerFactory {
+  private static final int PROBE_TIMEOUT_MILLIS = 1000;
+  private static final int CALL_TIMEOUT_MILLIS = 10_000;
+
+  /** Ratis instantiates this by name, and passes it the parameters that hold the transport. */
+  static final class Type implements RpcType {
+    @Override
+    public String name() {
+      return Type.class.getName();
+    }
+
+    @Override
+    public RpcFactory newFactory(Parameters parameters) {
+      return parameters.getNonNull(name(), PeerTransport.class);
+    }
+  }
+
+  private final VoteGuard guard;
+  private final PeerListener listener;
+  private final Map<Integer, PeerClient> clients = new HashMap<>();
+  private final Map<Integer, LogAppender> appenders = new ConcurrentHashMap<>();
+  private volatile RaftServer.@Nullable Division division;
+
+  PeerTransport(GroupLayout layout, VoteGuard guard) throws IOException {
+    this.guard = guard;
+    listener = new PeerListener(layout);
+    layout.getPeerIndexes().forEach(index -> clients.put(index, new PeerClient(layout, index)));
+  }
+
+  Parameters createParameters() {
+    Parameters parameters = new Parameters();
+    parameters.put(getRpcType().name(), this, PeerTransport.class);
+    return parameters;
+  }
+
+  /** Starts to answer the peers, once Ratis has loaded the log. */
+  void startServing(RaftServer.Division startedDivision) {
+    division = startedDivision;
+    listener.start(this::handleRequest);
+  }
+
+  /** Asks for the peer's status and, if {@code leaderTerm} is positive, for a lease. */
+  MemberStatus probePeer(int peerIndex, long leaderTerm) throws IOException {
+    PeerClient client = requireNonNull(clients.get(peerIndex));
+    byte[] request = ByteBuffer.allocate(Long.BYTES).putLong(leaderTerm).array();
+    try {
+      MemberStatus status =
+          RecordCodec.decode(
+              MemberStatus.class,
+              client.sendRequest(FrameKind.PROBE, request, PROBE_TIMEOUT_MILLIS));
+      LogAppender appender = appenders.get(peerIndex);
+      if (status.isLeaseGranted() && appender != null) {
+        // Without this, a slow sync on the followers would make the leader step down.
+        appender.getFollower().updateLastRpcResponseTime();
+      }
+      return status;
+    } catch (IOException failure) {
+      client.closeConnections();
+      throw failure;
+    }
+  }
+
+  /** Sends the commit index to the followers without waiting for the next entry or heartbeat. */
+  void triggerHeartbeats() {
+    appenders.values().forEach(LogAppender::triggerHeartbeat);
+  }
+
+  private byte[] handleRequest(Frame frame) throws IOException {
+    RaftServer.Division member = requireNonNull(division);
+    RaftServer server = member.getRaftServer();
+    return switch (frame.kind()) {
+      case PROBE ->
+          RecordCodec.encode(
+              MemberStatus.class, answerProbe(member, ByteBuffer.wrap(frame.body()).getLong()));
+      case REQUEST_VOTE -> {
+        RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(frame.body());
+        checkVote(request);
+        yield server.requestVote(request).toByteArray();
+      }
+      case APPEND_ENTRIES -> {
+        AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(frame.body());
+        checkLeader(request.getLeaderTerm());
+        yield server.appendEntries(request).toByteArray();
+      }
+      case INSTALL_SNAPSHOT -> {
+        InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(frame.body());
+        checkLeader(request.getLeaderTerm());
+        yield server.installSnapshot(request).toByteArray();
+      }
+      case HANDSHAKE, RESPONSE, ERROR -> throw new IOException("unexpected frame " + frame.kind());
+    };
+  }
+
+  private MemberStatus answerProbe(RaftServer.Division member, long leaderTerm) {
+    long term = member.getInfo().getCurrentTerm();
+    if (leaderTerm > 0) {
+      // Reading the log takes a lock that a slow disk can hold, and a leader has no use for it.
+      return new MemberStatus(term, LogPosition.EMPTY, false, guard.grantLease(leaderTerm, term));
+    }
+    LogPosition lastEntry = LogPosition.fromTermIndex(member.getRaftLog().getLastEntryTermIndex());
+    SnapshotInfo snapshot = member.getStateMachine().getLatestSnapshot();
+    if (snapshot != null) {
+      lastEntry = lastEntry.selectLater(LogPosition.fromTermIndex(snapshot.getTermIndex()));
+    }
+    return new MemberStatus(term, lastEntry, guard.isRecovered(), false);
+  }
+
+  private void checkVote(RequestVoteRequestProto request) throws IOException {
+    LogPosition lastEntry =
+        LogPosition.fromTermIndex(TermIndex.valueOf(request.getCandidateLastEntry()));
+    if (!guard.admitVote(request.getCandidateTerm(), lastEntry, request.getPreVote())) {
+      throw new IOException(
+          "no vote in term "
+              + request.getCandidateTerm()
+              + ": the member is recovering or has granted a lease");
+    }
+  }
+
+  private void checkLeader(long leaderTerm) throws IOException {
+    if (!guard.admitLeader(leaderTerm)) {
+      throw new IOException("the recovering member cannot follow the leader of term " + leaderTerm);
+    }
+  }
+
+  private static int getTargetIndex(RaftRpcRequestProto header) {
+    return GroupLayout.parseMemberIndex(RaftPeerId.valueOf(header.getReplyId()));
+  }
+
+  private byte[] sendRequest(RaftRpcRequestProto header, FrameKind kind, byte[] body)
+      throws IOException {
+    return requireNonNull(clients.get(getTargetIndex(header)))
+        .sendRequest(kind, body, CALL_TIMEOUT_MILLIS);
+  }
+
+  @Override
+  public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    checkVote(request);
+    return RequestVoteReplyProto.parseFrom(
+        sendRequest(request.getServerRequest(), FrameKind.REQUEST_VOTE, request.toByteArray()));
+  }
+
+  @Override
+  public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
+      throws IOException {
+    AppendEntriesReplyProto reply =
+        AppendEntriesReplyProto.parseFrom(
+            sendRequest(
+                request.getServerRequest(), FrameKind.APPEND_ENTRIES, request.toByteArray()));
+    FollowerInfo follower =
+        requireNonNull(appenders.get(getTargetIndex(request.getServerRequest()))).getFollower();
+    if (reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY
+        && reply.getNextIndex() <= follower.getMatchIndex()) {
+      // The follower lost entries. Only this call lowers the match index, below which Ratis would
+      // resend nothing while the group is idle.
+      follower.setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
+    }
+    return reply;
+  }
+
+  @Override
+  public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
+      throws IOException {
+    return InstallSnapshotReplyProto.parseFrom(
+        sendRequest(request.getServerRequest(), FrameKind.INSTALL_SNAPSHOT, request.toByteArray()));
+  }
+
+  @Override
+  public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+      throws IOException {
+    throw new IOException("leadership transfer is not supported");
+  }
+
+  @Override
+  public LogAppender newLogAppender(
+      RaftServer.Division member, LeaderState leader, FollowerInfo follower) {
+    LogAppender appender = LogAppender.newLogAppenderDefault(member, leader, follower);
+    appenders.put(GroupLayout.parseMemberIndex(follower.getId()), appender);
+    return appender;
+  }
+
+  @Override
+  public RaftServerRpc newRaftServerRpc(RaftServer server) {
+    return this;
+  }
+
+  @Override
+  public RpcType getRpcType() {
+    return new Type();
+  }
+
+  @Override
+  public InetSocketAddress getInetSocketAddress() {
+    return listener.getLocalAddress();
+  }
+
+  /** Serving starts later, with {@link #startServing}. */
+  @Override
+  public void start() {}
+
+  /** The addresses come from the node's configuration, not from the Raft log. */
+  @Override
+  public void addRaftPeers(Collection<RaftPeer> peers) {}
+
+  /** A {@link PeerClient} replaces failed connections by itself. */
+  @Override
+  public void handleException(RaftPeerId peerId, Exception failure, boolean shouldReconnect) {}
+
+  @Override
+  public void close() throws IOException {
+    listener.close();
+    clients.values().forEach(PeerClient::closeConnections);
+  }
+}

@@ -1,0 +1,59 @@
+package io.termflow.consensus;
+
+import io.termflow.core.TermflowException;
+import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.runtime.ConsensusGroup;
+import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.protocol.runtime.NodeEnvironment;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/**
+ * Consensus groups of 1, 3 or 5 members on Apache Ratis.
+ *
+ * <p>A member stores its log in the "raft" subdirectory of its data directory, and listens on the
+ * port after its node's. It is identified by its index in the member list, so every member needs
+ * the list in the same order, and the address at an index may change.
+ */
+public final class RatisConsensus implements ConsensusGroup.Factory, AutoCloseable {
+  private static final long DEFAULT_SNAPSHOT_INTERVAL_BYTES = 64L << 20;
+
+  private final long snapshotIntervalBytes;
+  private final List<RatisGroup> groups = new CopyOnWriteArrayList<>();
+
+  public RatisConsensus() {
+    this(DEFAULT_SNAPSHOT_INTERVAL_BYTES);
+  }
+
+  /** A snapshot is taken after about {@code snapshotIntervalBytes} of entries. */
+  public RatisConsensus(long snapshotIntervalBytes) {
+    this.snapshotIntervalBytes = snapshotIntervalBytes;
+    RatisSettings.configureLogging();
+  }
+
+  /** Binds the Raft port, and starts Ratis in the background. */
+  @Override
+  public ConsensusGroup joinGroup(
+      NodeEnvironment environment,
+      EventLoop loop,
+      List<Address> members,
+      ConsensusGroup.StateMachine stateMachine) {
+    GroupLayout layout = GroupLayout.create(environment.getConfig(), members);
+    try {
+      RatisGroup group =
+          new RatisGroup(environment, loop, layout, stateMachine, snapshotIntervalBytes);
+      groups.add(group);
+      loop.execute(group::start);
+      return group;
+    } catch (IOException failure) {
+      throw TermflowException.from(failure);
+    }
+  }
+
+  /** Stops every member that this factory started. */
+  @Override
+  public void close() {
+    groups.forEach(RatisGroup::close);
+  }
+}

@@ -1,0 +1,312 @@
+package io.termflow.consensus;
+
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.core.Checks;
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.protocol.runtime.ConsensusGroup;
+import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.protocol.runtime.NodeConfig;
+import io.termflow.protocol.runtime.NodeEnvironment;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One member: its Ratis server, its leadership as the event loop sees it, and its lease. */
+final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(RatisGroup.class);
+
+  private final NodeEnvironment environment;
+  private final EventLoop loop;
+  private final GroupLayout layout;
+  private final StateMachine target;
+  private final long snapshotIntervalBytes;
+  private final StorageMarker marker;
+  private final VoteGuard guard;
+  private final LeaderLease lease;
+  private final PeerTransport transport;
+  private final RatisStateMachine stateMachine;
+  private final ExecutorService submitter =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("raft-submit").factory());
+  private volatile RaftServer.@Nullable Division division;
+  private volatile boolean isClosed;
+  private volatile boolean hasWaitingReads;
+
+  // Confined to the submitter.
+  private final ClientId clientId = ClientId.randomId();
+  private long nextCallId;
+  private long submissionTerm;
+  private long refusedTerm;
+
+  // Confined to the loop.
+  private final Queue<CompletableFuture<Boolean>> pendingAppends = new ArrayDeque<>();
+  private final Queue<CompletableFuture<Boolean>> waitingReads = new ArrayDeque<>();
+  private long leaderTerm;
+
+  RatisGroup(
+      NodeEnvironment environment,
+      EventLoop loop,
+      GroupLayout layout,
+      StateMachine target,
+      long snapshotIntervalBytes)
+      throws IOException {
+    this.environment = environment;
+    this.loop = loop;
+    this.layout = layout;
+    this.target = target;
+    this.snapshotIntervalBytes = snapshotIntervalBytes;
+    marker =
+        new StorageMarker(environment.getDisk(), environment.getConfig().dataDirectory(), layout);
+    guard =
+        new VoteGuard(layout.getMemberCount(), marker.verifyStorage(), loop::getMonotonicMillis);
+    lease = new LeaderLease(layout.getMajority());
+    transport = new PeerTransport(layout, guard);
+    stateMachine = new RatisStateMachine(loop, target, this, snapshotIntervalBytes);
+  }
+
+  void start() {
+    submitter.execute(
+        () -> {
+          try {
+            startServer();
+          } catch (IOException | RuntimeException failure) {
+            handleFailure(failure);
+          }
+        });
+  }
+
+  private synchronized void startServer() throws IOException {
+    if (isClosed) {
+      return;
+    }
+    RaftGroup group = layout.toRaftGroup();
+    RaftServer server =
+        RaftServer.newBuilder()
+            .setServerId(GroupLayout.toPeerId(layout.selfIndex()))
+            .setGroup(group)
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .setStateMachine(stateMachine)
+            .setProperties(
+                RatisSettings.createProperties(
+                    marker.getRaftDirectory(), layout.getMemberCount(), snapshotIntervalBytes))
+            .setParameters(transport.createParameters())
+            .build();
+    RaftServer.Division member = server.getDivision(group.getGroupId());
+    division = member;
+    server.start();
+    transport.startServing(member);
+    for (int peerIndex : layout.getPeerIndexes()) {
+      Thread.ofPlatform()
+          .daemon()
+          .name("raft-probe-" + peerIndex)
+          .start(() -> monitorPeer(peerIndex, member.getInfo()));
+    }
+  }
+
+  synchronized void close() {
+    isClosed = true;
+    stateMachine.detachFromLoop();
+    submitter.shutdown();
+    RaftServer.Division member = division;
+    try {
+      transport.close();
+      if (member != null) {
+        member.getRaftServer().close();
+      }
+    } catch (IOException failure) {
+      throw TermflowException.from(failure);
+    }
+  }
+
+  private void monitorPeer(int peerIndex, DivisionInfo info) {
+    try {
+      while (!isClosed) {
+        long term = info.getCurrentTerm();
+        if (guard.needsPeerStatus() || isLeading(term)) {
+          probePeer(peerIndex, guard.needsPeerStatus() ? 0 : term);
+        }
+        if (guard.finishRecovery(stateMachine.getAppliedEntry()) && !isClosed) {
+          marker.markRecovered();
+          LOG.info(
+              "Raft member {} has recovered at {}",
+              layout.selfIndex(),
+              stateMachine.getAppliedEntry());
+        }
+        Thread.sleep(LeaderLease.RENEWAL_INTERVAL_MILLIS);
+      }
+    } catch (IOException | InterruptedException | RuntimeException failure) {
+      handleFailure(failure);
+    }
+  }
+
+  /** Asks for a lease in {@code term}, or for the peer's status if that is 0. */
+  private void probePeer(int peerIndex, long term) {
+    long requestMillis = loop.getMonotonicMillis();
+    try {
+      MemberStatus status = transport.probePeer(peerIndex, term);
+      if (term == 0) {
+        guard.addPeerStatus(peerIndex, status);
+      } else if (status.isLeaseGranted()) {
+        lease.addGrant(peerIndex, term, requestMillis);
+        if (hasWaitingReads) {
+          loop.execute(this::completeWaitingReads);
+        }
+      }
+    } catch (IOException failure) {
+      LOG.debug("cannot probe member {}", peerIndex, failure);
+    }
+  }
+
+  private boolean isLeading(long term) {
+    RaftServer.Division member = division;
+    return member != null
+        && member.getInfo().getCurrentTerm() == term
+        && member.getInfo().isLeader()
+        && member.getInfo().getCurrentTerm() == term;
+  }
+
+  @Override
+  public CompletableFuture<?> appendEntry(long term, byte[] entry) {
+    Checks.checkState(entry.length <= MAX_ENTRY_BYTES, "a Raft entry exceeds MAX_ENTRY_BYTES");
+    if (term != leaderTerm) {
+      return CompletableFuture.failedFuture(createNotLeaderError(term));
+    }
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    try {
+      submitter.execute(() -> submitEntry(term, entry));
+      pendingAppends.add(result);
+    } catch (RejectedExecutionException closed) {
+      result.completeExceptionally(createNotLeaderError(term));
+    }
+    return result;
+  }
+
+  /** Ratis appends to its log, or refuses, before the call returns; that preserves the order. */
+  private void submitEntry(long term, byte[] entry) {
+    if (term <= refusedTerm) {
+      return;
+    }
+    RaftServer.Division member = requireNonNull(division);
+    submissionTerm = term;
+    RaftClientRequest request =
+        RaftClientRequest.newBuilder()
+            .setClientId(clientId)
+            .setServerId(member.getId())
+            .setGroupId(member.getMemberId().getGroupId())
+            .setCallId(nextCallId++)
+            .setType(RaftClientRequest.writeRequestType())
+            .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(entry)))
+            .build();
+    try {
+      RaftClientReply reply = member.getRaftServer().submitClientRequestAsync(request).getNow(null);
+      if (reply != null && !reply.isSuccess()) {
+        throw reply.getException();
+      }
+    } catch (IOException | RuntimeException failure) {
+      refusedTerm = term;
+      if (isLeading(term)) {
+        handleFailure(failure);
+      }
+    }
+  }
+
+  @Override
+  public CompletableFuture<?> confirmLeadership(long term) {
+    if (term != leaderTerm) {
+      return CompletableFuture.failedFuture(createNotLeaderError(term));
+    }
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    if (hasLease()) {
+      result.complete(true);
+    } else {
+      waitingReads.add(result);
+      hasWaitingReads = true;
+    }
+    return result;
+  }
+
+  private boolean hasLease() {
+    return lease.isValid(leaderTerm, loop.getMonotonicMillis()) && isLeading(leaderTerm);
+  }
+
+  private void completeWaitingReads() {
+    while (!waitingReads.isEmpty() && hasLease()) {
+      waitingReads.remove().complete(true);
+    }
+    hasWaitingReads = !waitingReads.isEmpty();
+  }
+
+  @Override
+  public void handleEntryApplied(long term) {
+    if (term == leaderTerm) {
+      pendingAppends.remove().complete(true);
+      if (environment.getConfig().role() == NodeConfig.Role.LOG && pendingAppends.isEmpty()) {
+        // Log followers serve reads, so they need the commit index at once.
+        transport.triggerHeartbeats();
+      }
+    }
+  }
+
+  @Override
+  public void handleLeaderReady(long term) {
+    handleRoleChange();
+    if (leaderTerm == 0 && isLeading(term)) {
+      leaderTerm = term;
+      LOG.info("Raft member {} leads term {}", layout.selfIndex(), term);
+      target.handleLeadership(term);
+    }
+  }
+
+  @Override
+  public void handleRoleChange() {
+    if (leaderTerm == 0 || isLeading(leaderTerm)) {
+      return;
+    }
+    LOG.info("Raft member {} no longer leads term {}", layout.selfIndex(), leaderTerm);
+    TermflowException error = createNotLeaderError(leaderTerm);
+    leaderTerm = 0;
+    for (Queue<CompletableFuture<Boolean>> futures : List.of(pendingAppends, waitingReads)) {
+      while (!futures.isEmpty()) {
+        futures.remove().completeExceptionally(error);
+      }
+    }
+    target.handleStepDown();
+  }
+
+  @Override
+  public boolean isSubmissionCurrent() {
+    return isLeading(submissionTerm);
+  }
+
+  @Override
+  public void handleFailure(Throwable failure) {
+    if (!isClosed) {
+      environment.halt(TermflowException.from(failure));
+    }
+  }
+
+  /** Not CANNOT_CONNECT_NOW, because an appended entry may still commit. */
+  private TermflowException createNotLeaderError(long term) {
+    return new TermflowException(
+        SqlState.CONNECTION_FAILURE,
+        "node " + environment.getConfig().nodeId() + " no longer leads Raft term " + term);
+  }
+}

@@ -1,0 +1,66 @@
+package io.termflow.consensus;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.RaftConfigKeys;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+
+/** The settings that differ from Ratis's defaults; journal/raft-on-ratis.md gives the reasons. */
+final class RatisSettings {
+  /** A follower detects a silent leader after one to two election timeouts. */
+  static final long MIN_ELECTION_TIMEOUT_MILLIS = 300;
+
+  private static final long MAX_ELECTION_TIMEOUT_MILLIS = 420;
+  private static final TimeDuration NEVER = TimeDuration.valueOf(3650, TimeUnit.DAYS);
+
+  private RatisSettings() {}
+
+  static RaftProperties createProperties(
+      Path directory, int memberCount, long snapshotIntervalBytes) {
+    RaftProperties properties = new RaftProperties();
+    RaftConfigKeys.Rpc.setType(properties, new PeerTransport.Type());
+    RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
+    RaftServerConfigKeys.setCloseThreshold(properties, NEVER);
+
+    RaftServerConfigKeys.Rpc.setTimeoutMin(properties, toDuration(MIN_ELECTION_TIMEOUT_MILLIS));
+    RaftServerConfigKeys.Rpc.setTimeoutMax(properties, toDuration(MAX_ELECTION_TIMEOUT_MILLIS));
+    if (memberCount == 1) {
+      RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, toDuration(5));
+      RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, toDuration(10));
+    }
+    // Both the JVM pause after which a leader steps down, and its delay before the next candidacy.
+    RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(
+        properties, memberCount == 1 ? NEVER : toDuration(1000));
+
+    // A refused append stops the node, so callers bound the appends in flight.
+    RaftServerConfigKeys.Write.setElementLimit(properties, 1 << 20);
+    RaftServerConfigKeys.Write.setByteLimit(properties, SizeInBytes.valueOf("8GB"));
+    RaftServerConfigKeys.RetryCache.setExpiryTime(properties, toDuration(1000));
+
+    RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
+    long segmentBytes = Math.clamp(snapshotIntervalBytes / 4, 64L << 10, 16L << 20);
+    RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(segmentBytes));
+    RaftServerConfigKeys.Log.setSegmentCacheNumMax(properties, 2);
+    RaftServerConfigKeys.Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf("48MB"));
+    RaftServerConfigKeys.Log.setPurgeGap(properties, 1);
+    RaftServerConfigKeys.Log.Appender.setSnapshotChunkSizeMax(
+        properties, SizeInBytes.valueOf("2MB"));
+    return properties;
+  }
+
+  /** Ratis logs each election step, and a stack trace four times a second per dead follower. */
+  static void configureLogging() {
+    String prefix = "org.slf4j.simpleLogger.log.org.apache.ratis";
+    System.getProperties().putIfAbsent(prefix, "warn");
+    System.getProperties().putIfAbsent(prefix + ".server.leader.LogAppender", "error");
+    System.getProperties().putIfAbsent(prefix + ".util.JvmPauseMonitor", "error");
+  }
+
+  private static TimeDuration toDuration(long millis) {
+    return TimeDuration.valueOf(millis, TimeUnit.MILLISECONDS);
+  }
+}

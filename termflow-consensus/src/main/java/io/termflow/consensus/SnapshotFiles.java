@@ -1,0 +1,99 @@
+package io.termflow.consensus;
+
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+import org.apache.ratis.io.MD5Hash;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.statemachine.SnapshotRetentionPolicy;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.util.MD5FileUtil;
+
+/** Snapshot files in Ratis's directory: a format version, a CRC-32C and the state. */
+final class SnapshotFiles {
+  private static final int FORMAT_VERSION = 1;
+  private static final int HEADER_BYTES = 2 * Integer.BYTES;
+  private static final SnapshotRetentionPolicy RETENTION =
+      new SnapshotRetentionPolicy() {
+        /** The older one may still be on its way to a follower. */
+        @Override
+        public int getNumSnapshotsRetained() {
+          return 2;
+        }
+      };
+
+  private SnapshotFiles() {}
+
+  /** Makes {@code state} the latest snapshot, durably, and deletes old ones. */
+  static void writeSnapshot(SimpleStateMachineStorage storage, LogPosition position, byte[] state)
+      throws IOException {
+    Path path = storage.getSnapshotFile(position.term(), position.index()).toPath();
+    Path temporaryPath = path.resolveSibling("snapshot-in-progress");
+    byte[] content =
+        ByteBuffer.allocate(HEADER_BYTES + state.length)
+            .putInt(FORMAT_VERSION)
+            .putInt(computeChecksum(state))
+            .put(state)
+            .array();
+    Files.write(temporaryPath, content);
+    syncPath(temporaryPath);
+    Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
+    MD5Hash digest = MD5FileUtil.computeAndSaveMd5ForFile(path.toFile());
+    syncPath(requireNonNull(path.getParent()));
+    storage.updateLatestSnapshot(
+        new SingleFileSnapshotInfo(new FileInfo(path, digest), position.term(), position.index()));
+    storage.cleanupOldSnapshots(RETENTION);
+  }
+
+  /** Also syncs the file, which Ratis does not do after receiving it from the leader. */
+  static byte[] readSnapshot(SingleFileSnapshotInfo snapshot) throws IOException {
+    Path path = snapshot.getFile().getPath();
+    Path directory = requireNonNull(path.getParent());
+    syncPath(path);
+    syncPath(directory);
+    syncPath(requireNonNull(directory.getParent()));
+    ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(path));
+    if (content.remaining() >= HEADER_BYTES) {
+      int version = content.getInt();
+      if (version > FORMAT_VERSION) {
+        throw new TermflowException(
+            SqlState.CONFIG_FILE_ERROR,
+            "snapshot "
+                + path
+                + " has format "
+                + version
+                + ", but the newest supported is "
+                + FORMAT_VERSION);
+      }
+      byte[] state = Arrays.copyOfRange(content.array(), HEADER_BYTES, content.limit());
+      if (content.getInt() == computeChecksum(state)) {
+        return state;
+      }
+    }
+    throw new TermflowException(
+        SqlState.DATA_CORRUPTED, "snapshot " + path + " fails its checksum");
+  }
+
+  private static int computeChecksum(byte[] state) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(state);
+    return (int) checksum.getValue();
+  }
+
+  private static void syncPath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+      channel.force(true);
+    }
+  }
+}

@@ -1,0 +1,121 @@
+package io.termflow.consensus;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.LongSupplier;
+
+/**
+ * Restricts a member's part in Raft beyond what Ratis checks. Thread-safe.
+ *
+ * <p>Recovery: the disk may be empty or an older copy, so after every start the member may have
+ * lost entries, its term and its vote. It first asks its peers for their terms and last entries,
+ * whose maxima bound what it can have lost. It then follows only leaders of at least that term, and
+ * votes only in later terms, for candidates (itself included) whose log reaches that entry. It has
+ * recovered once it has applied that entry. A member whose storage shows no sign of replacement
+ * also stops waiting after {@link #RECOVERY_TIMEOUT_MILLIS} without a leader, so that a majority of
+ * intact members is enough to resume.
+ *
+ * <p>Leases: after granting a lease to a leader, the member refuses all votes for a while.
+ */
+final class VoteGuard {
+  static final long VOTE_DELAY_MILLIS = RatisSettings.MIN_ELECTION_TIMEOUT_MILLIS;
+  static final long RECOVERY_TIMEOUT_MILLIS = 5000;
+
+  private final int memberCount;
+  private final boolean isStorageIntact;
+  private final LongSupplier clock;
+  private final Map<Integer, MemberStatus> peerStatuses = new HashMap<>();
+  private boolean hasBounds;
+  private boolean isRecovered;
+  private long minTerm;
+  private LogPosition minEntry = LogPosition.EMPTY;
+  private long lastLeaderContactMillis;
+  private long voteDelayEndMillis;
+  private long highestVoteTerm;
+
+  VoteGuard(int memberCount, boolean isStorageIntact, LongSupplier clock) {
+    this.memberCount = memberCount;
+    this.isStorageIntact = isStorageIntact;
+    this.clock = clock;
+    isRecovered = memberCount == 1;
+    lastLeaderContactMillis = clock.getAsLong();
+    // The previous process may have granted a lease just before it stopped.
+    voteDelayEndMillis = lastLeaderContactMillis + VOTE_DELAY_MILLIS;
+  }
+
+  synchronized boolean isRecovered() {
+    return isRecovered;
+  }
+
+  /** Returns whether the member still needs the statuses of its peers. */
+  synchronized boolean needsPeerStatus() {
+    return !isRecovered && !hasBounds;
+  }
+
+  synchronized void addPeerStatus(int peerIndex, MemberStatus status) {
+    if (!needsPeerStatus()) {
+      return;
+    }
+    peerStatuses.put(peerIndex, status);
+    long recoveredCount = peerStatuses.values().stream().filter(MemberStatus::isRecovered).count();
+    // A majority without this member intersects every quorum that included it.
+    if (peerStatuses.size() == memberCount - 1 || recoveredCount > memberCount / 2) {
+      hasBounds = true;
+      for (MemberStatus peer : peerStatuses.values()) {
+        minTerm = Math.max(minTerm, peer.term());
+        minEntry = minEntry.selectLater(peer.lastEntry());
+      }
+    }
+  }
+
+  /** Returns true once, when the member has recovered. */
+  synchronized boolean finishRecovery(LogPosition appliedEntry) {
+    if (isRecovered) {
+      return false;
+    }
+    boolean hasCaughtUp =
+        hasBounds
+            && appliedEntry.isAtLeast(minEntry)
+            && appliedEntry.term() >= Math.max(minTerm, 1);
+    isRecovered =
+        hasCaughtUp
+            || (isStorageIntact
+                && clock.getAsLong() - lastLeaderContactMillis >= RECOVERY_TIMEOUT_MILLIS);
+    return isRecovered;
+  }
+
+  /**
+   * Returns whether entries or a snapshot from the leader of {@code leaderTerm} may be accepted.
+   */
+  synchronized boolean admitLeader(long leaderTerm) {
+    if (needsPeerStatus() || leaderTerm < minTerm) {
+      return false;
+    }
+    lastLeaderContactMillis = clock.getAsLong();
+    return true;
+  }
+
+  /** Returns whether the member may vote for a candidate, which may be the member itself. */
+  synchronized boolean admitVote(long term, LogPosition candidateLastEntry, boolean isPreVote) {
+    if (needsPeerStatus()
+        || clock.getAsLong() < voteDelayEndMillis
+        || (!isRecovered && !candidateLastEntry.isAtLeast(minEntry))) {
+      return false;
+    } else if (isPreVote) {
+      return true;
+    } else if (term <= minTerm) {
+      return false;
+    }
+    highestVoteTerm = Math.max(highestVoteTerm, term);
+    return true;
+  }
+
+  /** {@code currentTerm} is this member's Raft term. */
+  synchronized boolean grantLease(long leaderTerm, long currentTerm) {
+    if (leaderTerm < Math.max(currentTerm, highestVoteTerm) || !admitLeader(leaderTerm)) {
+      return false;
+    }
+    voteDelayEndMillis = clock.getAsLong() + VOTE_DELAY_MILLIS;
+    return true;
+  }
+}
