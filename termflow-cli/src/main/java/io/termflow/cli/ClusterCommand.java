@@ -1,0 +1,139 @@
+package io.termflow.cli;
+
+import io.termflow.cli.cluster.ClusterLayout;
+import io.termflow.cli.cluster.ClusterSize;
+import io.termflow.cli.cluster.LocalCluster;
+import io.termflow.cli.cluster.NodeProcess;
+import io.termflow.cli.cluster.Ports;
+import io.termflow.protocol.runtime.NodeConfig.Role;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code termflow cluster}: the commands for a cluster whose nodes all run on this machine. */
+@Command(
+    name = "cluster",
+    description = "Manage a cluster whose nodes all run on this machine.",
+    subcommands = ClusterCommand.Start.class)
+final class ClusterCommand {
+  /** The option that every subcommand has. */
+  static final class DataDirectory {
+    @Option(
+        names = "--data-dir",
+        required = true,
+        paramLabel = "DIRECTORY",
+        showDefaultValue = picocli.CommandLine.Help.Visibility.NEVER,
+        description = "The directory of the cluster's layout, data and logs.")
+    Path path = Path.of("");
+  }
+
+  @Command(
+      name = "start",
+      description =
+          "Start every node in the background, and return when SQL is ready. An existing directory resumes with its saved layout.")
+  static final class Start implements Callable<Integer> {
+    private static final int DEFAULT_PORT = 4566;
+
+    @Mixin DataDirectory directory = new DataDirectory();
+
+    @Option(
+        names = "--port",
+        paramLabel = "PORT",
+        description = "Frontend i accepts SQL on PORT + i. Default: the saved port, or 4566.")
+    @Nullable Integer port;
+
+    @Option(names = "--workers", paramLabel = "N", description = "The number of workers.")
+    int workerCount = 4;
+
+    @Option(
+        names = "--hosts",
+        paramLabel = "N",
+        description = "The number of failure domains. Default: one per worker.")
+    @Nullable Integer hostCount;
+
+    @Option(
+        names = "--coordinators",
+        paramLabel = "N",
+        description = "The number of coordinators: 1, 3 or 5.")
+    int coordinatorCount = 1;
+
+    @Option(
+        names = "--log-servers",
+        paramLabel = "N",
+        description = "The number of log servers. With 3 or more, the log is replicated.")
+    int logServerCount = 1;
+
+    @Option(names = "--frontends", paramLabel = "N", description = "The number of frontends.")
+    int frontendCount = 1;
+
+    @Option(
+        names = "--fault-injection",
+        description = "Enable termflow.hold_channels and termflow.release_channels.")
+    boolean isFaultInjectionEnabled;
+
+    @Override
+    public Integer call() throws IOException {
+      ClusterLayout layout;
+      if (LocalCluster.exists(directory.path)) {
+        ClusterLayout saved = LocalCluster.open(directory.path).getLayout();
+        layout = saved.withSettings(port == null ? saved.sqlPort() : port, isFaultInjectionEnabled);
+        System.out.println("Resuming the cluster in " + directory.path + " with its saved layout.");
+      } else {
+        var size =
+            new ClusterSize(
+                workerCount,
+                hostCount == null ? workerCount : hostCount,
+                coordinatorCount,
+                logServerCount,
+                frontendCount);
+        layout =
+            ClusterLayout.create(size, port == null ? DEFAULT_PORT : port, isFaultInjectionEnabled);
+      }
+      LocalCluster.start(directory.path, layout);
+      System.out.printf(
+          "%d nodes are running. Connect with: psql -h %s -p %d -U termflow termflow%n",
+          layout.nodes().size(), Ports.LOOPBACK, layout.sqlPort());
+      return 0;
+    }
+  }
+
+  @Command(name = "start-node", description = "Start a stopped or killed node again.")
+  void startNode(
+      @Mixin DataDirectory directory,
+      @Parameters(paramLabel = "NODE_ID", description = "A node_id, such as worker-0.")
+          String nodeId)
+      throws IOException {
+    long processId = LocalCluster.open(directory.path).startNode(nodeId);
+    System.out.println("Launched " + nodeId + " as process " + processId + ".");
+  }
+
+  @Command(name = "status", description = "Show each node and its process.")
+  void printStatus(@Mixin DataDirectory directory) throws IOException {
+    LocalCluster cluster = LocalCluster.open(directory.path);
+    String format = "%-15s %-12s %-10s %-8s %-8s %s%n";
+    System.out.printf(format, "NODE", "ROLE", "HOST", "STATE", "PID", "SQL PORT");
+    for (ClusterLayout.Node node : cluster.getLayout().nodes()) {
+      Optional<NodeProcess> process = cluster.findProcess(node.id());
+      System.out.printf(
+          format,
+          node.id(),
+          node.role().name().toLowerCase(Locale.ROOT),
+          node.hostId(),
+          process.map(running -> running.isFrozen() ? "frozen" : "running").orElse("stopped"),
+          process.map(running -> Long.toString(running.id())).orElse("-"),
+          node.role() == Role.FRONTEND ? cluster.getLayout().getSqlAddress(node).port() : "-");
+    }
+  }
+
+  @Command(name = "stop", description = "Stop every node. The data stays.")
+  void stopCluster(@Mixin DataDirectory directory) throws IOException {
+    System.out.println("Stopped " + LocalCluster.open(directory.path).stop() + " nodes.");
+  }
+}

@@ -1,0 +1,139 @@
+package io.termflow.cli;
+
+import io.termflow.cli.cluster.Ports;
+import io.termflow.cli.node.NodeJvm;
+import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.runtime.NodeConfig;
+import io.termflow.protocol.runtime.NodeConfig.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Option;
+
+/**
+ * {@code termflow node}: validates the options, and writes the JVM command that {@code
+ * bin/termflow} executes.
+ */
+@Command(name = "node", description = "Run one node in the foreground.")
+final class NodeCommand implements Callable<Integer> {
+  @Option(
+      names = "--role",
+      required = true,
+      showDefaultValue = Visibility.NEVER,
+      description = "One of coordinator, log, worker and frontend.")
+  Role role = Role.WORKER;
+
+  @Option(
+      names = "--node-id",
+      required = true,
+      paramLabel = "ID",
+      showDefaultValue = Visibility.NEVER,
+      description = "A name that is unique in the cluster.")
+  String nodeId = "";
+
+  @Option(
+      names = "--data-dir",
+      required = true,
+      paramLabel = "DIRECTORY",
+      showDefaultValue = Visibility.NEVER,
+      description = "This node's own directory.")
+  Path dataDirectory = Path.of("");
+
+  @Option(
+      names = "--coordinators",
+      required = true,
+      split = ",",
+      paramLabel = "HOST:PORT",
+      showDefaultValue = Visibility.NEVER,
+      description =
+          "The advertised addresses of all coordinators, in the same order on every node.")
+  List<Address> coordinators = new ArrayList<>();
+
+  @Option(
+      names = "--log-servers",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      showDefaultValue = Visibility.NEVER,
+      description = "The advertised addresses of all log servers. Required on a log server.")
+  List<Address> logServers = new ArrayList<>();
+
+  @Option(
+      names = "--cluster-id",
+      paramLabel = "ID",
+      description = "Nodes refuse connections from another cluster.")
+  String clusterId = "termflow";
+
+  @Option(
+      names = "--host-id",
+      paramLabel = "ID",
+      description = "The failure domain. Default: the advertised host.")
+  @Nullable String hostId;
+
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST:PORT",
+      description =
+          "The address for other nodes. Port 0 selects a free port. A coordinator or log server needs a fixed port, and also uses PORT + 1.")
+  Address listenAddress = new Address(Ports.LOOPBACK, 0);
+
+  @Option(
+      names = "--advertise-host",
+      paramLabel = "HOST",
+      description = "The host by which other nodes reach this one. Default: the host of --listen.")
+  @Nullable String advertiseHost;
+
+  @Option(
+      names = "--sql-listen",
+      paramLabel = "HOST:PORT",
+      description = "The address on which a frontend accepts SQL clients.")
+  Address sqlAddress = new Address(Ports.LOOPBACK, 4566);
+
+  @Option(
+      names = "--fault-injection",
+      description = "Enable termflow.hold_channels and termflow.release_channels.")
+  boolean isFaultInjectionEnabled;
+
+  @Override
+  public Integer call() throws IOException {
+    String host = advertiseHost == null ? listenAddress.host() : advertiseHost;
+    Address advertised = new Address(host, listenAddress.port());
+    CommandException.check(
+        role != Role.COORDINATOR || coordinators.contains(advertised),
+        "--coordinators must include this coordinator's address "
+            + advertised
+            + "; set --listen and --advertise-host to one of its entries");
+    CommandException.check(
+        role != Role.LOG || logServers.contains(advertised),
+        "--log-servers must include this log server's address "
+            + advertised
+            + "; set --listen and --advertise-host to one of its entries");
+    var config =
+        new NodeConfig(
+            clusterId,
+            nodeId,
+            role,
+            hostId == null ? host : hostId,
+            dataDirectory.toAbsolutePath(),
+            listenAddress,
+            host,
+            role == Role.FRONTEND ? sqlAddress : null,
+            coordinators,
+            logServers,
+            isFaultInjectionEnabled);
+    Ports.checkAvailable(config);
+    String commandFile = System.getProperty("termflow.command.file");
+    if (commandFile == null) {
+      throw new CommandException(
+          "system property termflow.command.file is not set; start the node with bin/termflow");
+    }
+    List<String> command = NodeJvm.buildCommand(config, NodeJvm.getOwnClassPath(), 1);
+    Files.writeString(Path.of(commandFile), String.join("\0", command) + "\0");
+    return 0;
+  }
+}

@@ -1,0 +1,31 @@
+package io.termflow.cli;
+
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/**
+ * The entry point of {@code bin/termflow}. That script starts the demo, which is in the benchmark
+ * module.
+ */
+@Command(
+    name = "termflow",
+    description = "A distributed streaming SQL engine with per-view recovery.",
+    version = Commands.VERSION,
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    sortOptions = false,
+    scope = ScopeType.INHERIT,
+    subcommands = {TermflowCommand.DemoEntry.class, ClusterCommand.class, NodeCommand.class})
+public final class TermflowCommand {
+  /** Lists the demo in the help text. */
+  @Command(
+      name = "demo",
+      description = "Show live views on a small cluster while a worker is killed.")
+  static final class DemoEntry {}
+
+  private TermflowCommand() {}
+
+  public static void main(String[] arguments) {
+    System.exit(Commands.execute(new TermflowCommand(), arguments));
+  }
+}

@@ -1,0 +1,175 @@
+package io.termflow.cli.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.cli.CommandException;
+import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.runtime.NodeConfig;
+import io.termflow.protocol.runtime.NodeConfig.Role;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.UUID;
+
+/**
+ * The nodes of a local cluster, in start order. The text form is one line per setting or node.
+ *
+ * @param sqlPort the port of the first frontend
+ */
+public record ClusterLayout(
+    String clusterId, int sqlPort, boolean isFaultInjectionEnabled, List<Node> nodes) {
+  private static final int FORMAT_VERSION = 1;
+
+  /** One node. {@code port} is 0 for a worker or frontend, which selects a free one. */
+  public record Node(String id, Role role, String hostId, int port) {}
+
+  public ClusterLayout {
+    long maximumPort = 65536 - nodes.stream().filter(node -> node.role() == Role.FRONTEND).count();
+    CommandException.check(
+        sqlPort >= 1 && sqlPort <= maximumPort,
+        "--port is " + sqlPort + "; it must be between 1 and " + maximumPort);
+  }
+
+  /** Creates a layout with a new cluster id, and ports that are free now. */
+  public static ClusterLayout create(
+      ClusterSize size, int sqlPort, boolean isFaultInjectionEnabled) {
+    int portCount = 2 * (size.coordinatorCount() + size.logServerCount());
+    int nextPort;
+    do {
+      nextPort = Ports.findFreeRange(portCount);
+    } while (nextPort < sqlPort + size.frontendCount() && sqlPort < nextPort + portCount);
+    List<Node> nodes = new ArrayList<>();
+    for (Role role : List.of(Role.COORDINATOR, Role.LOG, Role.FRONTEND, Role.WORKER)) {
+      boolean hasFixedPort = role == Role.COORDINATOR || role == Role.LOG;
+      for (int index = 0; index < size.getNodeCount(role); index++) {
+        nodes.add(
+            new Node(
+                role.name().toLowerCase(Locale.ROOT) + "-" + index,
+                role,
+                "host-" + index % size.hostCount(),
+                hasFixedPort ? nextPort : 0));
+        nextPort += hasFixedPort ? 2 : 0;
+      }
+    }
+    return new ClusterLayout(
+        UUID.randomUUID().toString(), sqlPort, isFaultInjectionEnabled, List.copyOf(nodes));
+  }
+
+  static ClusterLayout read(Path file) throws IOException {
+    List<String[]> lines = Files.readAllLines(file).stream().map(line -> line.split(" ")).toList();
+    try {
+      int version = Integer.parseInt(lines.getFirst()[1]);
+      CommandException.check(
+          version == FORMAT_VERSION,
+          file
+              + " has format version "
+              + version
+              + ", and this release reads version "
+              + FORMAT_VERSION
+              + "; use a newer release of Termflow");
+      List<Node> nodes =
+          lines.stream()
+              .skip(4)
+              .map(
+                  fields ->
+                      new Node(
+                          fields[1],
+                          Role.valueOf(fields[2]),
+                          fields[3],
+                          Integer.parseInt(fields[4])))
+              .toList();
+      return new ClusterLayout(
+          lines.get(1)[1],
+          Integer.parseInt(lines.get(2)[1]),
+          Boolean.parseBoolean(lines.get(3)[1]),
+          nodes);
+    } catch (IllegalArgumentException
+        | IndexOutOfBoundsException
+        | java.util.NoSuchElementException failure) {
+      throw new CommandException(
+          file
+              + " is not a valid cluster layout; restore it from a backup, or use another --data-dir",
+          failure);
+    }
+  }
+
+  /** Replaces {@code file} atomically and durably. */
+  void write(Path file) throws IOException {
+    List<String> lines =
+        new ArrayList<>(
+            List.of(
+                "format-version " + FORMAT_VERSION,
+                "cluster-id " + clusterId,
+                "sql-port " + sqlPort,
+                "fault-injection " + isFaultInjectionEnabled));
+    nodes.forEach(
+        node ->
+            lines.add(
+                "node " + node.id() + " " + node.role() + " " + node.hostId() + " " + node.port()));
+    Path temporary = file.resolveSibling(file.getFileName() + ".new");
+    Files.write(
+        temporary,
+        lines,
+        StandardOpenOption.CREATE,
+        StandardOpenOption.TRUNCATE_EXISTING,
+        StandardOpenOption.SYNC);
+    Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+    try (FileChannel directory = FileChannel.open(requireNonNull(file.getParent()))) {
+      directory.force(true);
+    }
+  }
+
+  /** Returns the same nodes with the settings that may change between two starts. */
+  public ClusterLayout withSettings(int newSqlPort, boolean enablesFaultInjection) {
+    return new ClusterLayout(clusterId, newSqlPort, enablesFaultInjection, nodes);
+  }
+
+  public List<Node> getNodes(Role role) {
+    return nodes.stream().filter(node -> node.role() == role).toList();
+  }
+
+  public Node getNode(String nodeId) {
+    return nodes.stream()
+        .filter(node -> node.id().equals(nodeId))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new CommandException(
+                    "node \""
+                        + nodeId
+                        + "\" is not in this cluster; termflow cluster status lists the nodes"));
+  }
+
+  public Address getSqlAddress(Node frontend) {
+    return new Address(Ports.LOOPBACK, sqlPort + getNodes(Role.FRONTEND).indexOf(frontend));
+  }
+
+  public List<Address> getSqlAddresses() {
+    return getNodes(Role.FRONTEND).stream().map(this::getSqlAddress).toList();
+  }
+
+  NodeConfig createConfig(Node node, Path nodeDirectory) {
+    return new NodeConfig(
+        clusterId,
+        node.id(),
+        node.role(),
+        node.hostId(),
+        nodeDirectory,
+        new Address(Ports.LOOPBACK, node.port()),
+        Ports.LOOPBACK,
+        node.role() == Role.FRONTEND ? getSqlAddress(node) : null,
+        getAddresses(Role.COORDINATOR),
+        getAddresses(Role.LOG),
+        isFaultInjectionEnabled);
+  }
+
+  private List<Address> getAddresses(Role role) {
+    return getNodes(role).stream().map(node -> new Address(Ports.LOOPBACK, node.port())).toList();
+  }
+}

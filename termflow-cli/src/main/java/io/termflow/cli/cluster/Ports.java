@@ -1,0 +1,86 @@
+package io.termflow.cli.cluster;
+
+import io.termflow.cli.CommandException;
+import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.runtime.NodeConfig;
+import io.termflow.protocol.runtime.NodeConfig.Role;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Selects and checks TCP ports by binding them. */
+public final class Ports {
+  public static final String LOOPBACK = "127.0.0.1";
+
+  /** Below Linux's ephemeral range, so an outgoing connection cannot take a stopped node's port. */
+  private static final int FIRST_PORT = 20_000;
+
+  private static final int END_PORT = 32_000;
+  private static final int MAX_ATTEMPT_COUNT = 200;
+
+  private Ports() {}
+
+  /**
+   * Returns the first of {@code portCount} consecutive free loopback ports, at a random position.
+   */
+  public static int findFreeRange(int portCount) {
+    for (int attempt = 0;
+        attempt < MAX_ATTEMPT_COUNT && portCount < END_PORT - FIRST_PORT;
+        attempt++) {
+      int first = ThreadLocalRandom.current().nextInt(FIRST_PORT, END_PORT - portCount);
+      if (IntStream.range(first, first + portCount)
+          .allMatch(port -> findBindFailure(new Address(LOOPBACK, port)) == null)) {
+        return first;
+      }
+    }
+    throw new CommandException(
+        "no "
+            + portCount
+            + " consecutive ports between "
+            + FIRST_PORT
+            + " and "
+            + END_PORT
+            + " are free; stop another cluster");
+  }
+
+  /** Fails unless every fixed port of the node can be bound. */
+  public static void checkAvailable(NodeConfig config) {
+    Address listen = config.listenAddress();
+    if (config.sqlAddress() != null) {
+      checkAvailable(config, config.sqlAddress(), ", or select another SQL port");
+    }
+    if (listen.port() != 0) {
+      checkAvailable(config, listen, "");
+      if (config.role() == Role.COORDINATOR || config.role() == Role.LOG) {
+        checkAvailable(config, new Address(listen.host(), listen.port() + 1), "");
+      }
+    }
+  }
+
+  private static void checkAvailable(NodeConfig config, Address address, String alternative) {
+    String failure = findBindFailure(address);
+    CommandException.check(
+        failure == null,
+        config.nodeId()
+            + " cannot listen on "
+            + address
+            + " ("
+            + failure
+            + "); stop the program that uses port "
+            + address.port()
+            + alternative);
+  }
+
+  private static @Nullable String findBindFailure(Address address) {
+    try (var socket = new ServerSocket()) {
+      socket.setReuseAddress(true);
+      socket.bind(new InetSocketAddress(address.host(), address.port()));
+      return null;
+    } catch (IOException | IllegalArgumentException failure) {
+      return String.valueOf(failure.getMessage());
+    }
+  }
+}

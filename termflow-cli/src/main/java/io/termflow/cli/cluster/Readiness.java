@@ -1,0 +1,97 @@
+package io.termflow.cli.cluster;
+
+import io.termflow.cli.CommandException;
+import io.termflow.cli.node.NodeMain;
+import io.termflow.protocol.runtime.Address;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Waits until a cluster that was just launched answers SQL and lists every node as alive. */
+final class Readiness {
+  private static final Duration TIMEOUT = Duration.ofMinutes(5);
+
+  private final LocalCluster cluster;
+  private final Map<String, NodeProcess> processes;
+  private String pendingCondition = "";
+
+  Readiness(LocalCluster cluster, Map<String, NodeProcess> processes) {
+    this.cluster = cluster;
+    this.processes = processes;
+  }
+
+  void waitUntilReady() {
+    if (!Waiting.waitUntil(TIMEOUT, Duration.ofMillis(100), this::isReady)) {
+      throw new CommandException(
+          "the cluster is not ready after "
+              + TIMEOUT.toSeconds()
+              + " s ("
+              + pendingCondition
+              + "); see the files in "
+              + cluster.getLogDirectory());
+    }
+  }
+
+  private boolean isReady() {
+    processes.forEach(
+        (nodeId, process) -> {
+          if (!process.isRunning()) {
+            Path logFile = cluster.getLogFile(nodeId);
+            throw new CommandException(
+                nodeId
+                    + " exited during start-up: "
+                    + readLastLine(logFile)
+                    + " (see "
+                    + logFile
+                    + ")");
+          }
+        });
+    return cluster.getLayout().getSqlAddresses().stream().allMatch(this::areAllNodesListed);
+  }
+
+  private boolean areAllNodesListed(Address frontend) {
+    Map<String, NodeProcess> missing = new TreeMap<>(processes);
+    try (Connection connection = SqlConnections.connect(frontend, Duration.ofSeconds(10));
+        Statement statement = connection.createStatement();
+        ResultSet rows = statement.executeQuery("SELECT node_id, pid, state FROM termflow.nodes")) {
+      while (rows.next()) {
+        // After a restart, a row may still describe the node's previous process.
+        NodeProcess process = missing.get(rows.getString(1));
+        if (process != null
+            && process.id() == rows.getLong(2)
+            && !rows.getString(3).equals("DEAD")) {
+          missing.remove(rows.getString(1));
+        }
+      }
+    } catch (SQLException failure) {
+      pendingCondition = frontend + ": " + String.valueOf(failure.getMessage()).replace('\n', ' ');
+      return false;
+    }
+    pendingCondition =
+        missing.size()
+            + " nodes are not ALIVE, such as "
+            + missing.keySet().stream().limit(3).toList();
+    return missing.isEmpty();
+  }
+
+  private static String readLastLine(Path logFile) {
+    try (Stream<String> lines = Files.lines(logFile, StandardCharsets.ISO_8859_1)) {
+      return lines
+          .filter(line -> !line.isBlank() && !line.startsWith("\t"))
+          .reduce((_, last) -> last)
+          .orElse("no output")
+          .replace(NodeMain.ERROR_PREFIX, "");
+    } catch (IOException failure) {
+      return failure.toString();
+    }
+  }
+}

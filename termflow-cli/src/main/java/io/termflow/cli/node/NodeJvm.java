@@ -1,0 +1,120 @@
+package io.termflow.cli.node;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.termflow.protocol.runtime.NodeConfig;
+import io.termflow.protocol.runtime.NodeConfig.Role;
+import java.io.File;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Builds the command line of a node's JVM: its class path, heap, collector and the user's options.
+ */
+public final class NodeJvm {
+  private static final Pattern TOOL_LIBRARIES =
+      Pattern.compile(
+          "(duckdb|picocli|postgresql|checker-qual|HdrHistogram|google-java-format|junit|termflow-benchmark).*");
+  private static final Pattern LIBRARIES_OF_OTHER_ROLES =
+      Pattern.compile(
+          "(ratis|antlr|calcite|gson|termflow-(sql|frontend|coordinator|consensus|log-\\d)).*");
+  private static final Pattern COLLECTOR_OPTION = Pattern.compile("-XX:\\+Use\\w+GC");
+
+  private NodeJvm() {}
+
+  /** Returns the entries of this JVM's class path that some node may need. */
+  public static List<Path> getOwnClassPath() {
+    return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
+        .map(entry -> Path.of(entry).toAbsolutePath())
+        .filter(entry -> !isMatch(TOOL_LIBRARIES, entry))
+        .toList();
+  }
+
+  /** Returns the command for a node on a machine that runs {@code workerCount} workers. */
+  public static List<String> buildCommand(
+      NodeConfig config, List<Path> classPath, int workerCount) {
+    Role role = config.role();
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Dtermflow.node=" + config.nodeId(),
+                "-XX:+UseCompactObjectHeaders",
+                "-XX:-UsePerfData",
+                "-XX:+ExitOnOutOfMemoryError",
+                "--enable-native-access=ALL-UNNAMED",
+                "-Dorg.slf4j.simpleLogger.showDateTime=true",
+                "-Dorg.slf4j.simpleLogger.dateTimeFormat=yyyy-MM-dd HH:mm:ss.SSS",
+                "-Dorg.slf4j.simpleLogger.showShortLogName=true",
+                "-Dorg.slf4j.simpleLogger.log.org.apache.ratis=warn"));
+    if (role == Role.COORDINATOR || role == Role.LOG) {
+      command.add("--sun-misc-unsafe-memory-access=allow");
+    }
+    command.addAll(getResourceOptions(role, workerCount));
+    List<String> userOptions =
+        Stream.of("TERMFLOW_JAVA_OPTIONS", "TERMFLOW_" + role + "_JAVA_OPTIONS")
+            .flatMap(name -> Arrays.stream(System.getenv().getOrDefault(name, "").split("\\s+")))
+            .filter(option -> !option.isEmpty())
+            .map(option -> option.replace("{node}", config.nodeId()))
+            .toList();
+    if (userOptions.stream().anyMatch(COLLECTOR_OPTION.asMatchPredicate())) {
+      command.removeIf(COLLECTOR_OPTION.asMatchPredicate());
+    }
+    if (userOptions.stream().anyMatch(option -> option.startsWith("-Xmx"))) {
+      command.removeIf(option -> option.startsWith("-Xms") || option.startsWith("-Xmn"));
+    }
+    command.addAll(userOptions);
+    command.add("-cp");
+    command.add(
+        classPath.stream()
+            .filter(entry -> role != Role.WORKER || !isMatch(LIBRARIES_OF_OTHER_ROLES, entry))
+            .map(Path::toString)
+            .collect(Collectors.joining(File.pathSeparator)));
+    command.add(NodeMain.class.getName());
+    command.addAll(NodeArguments.format(config));
+    return command;
+  }
+
+  private static List<String> getResourceOptions(Role role, int workerCount) {
+    long memoryMib =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+    int processorCount = Runtime.getRuntime().availableProcessors();
+    List<String> options = new ArrayList<>();
+    long youngMib;
+    long maximumMib;
+    if (role == Role.WORKER) {
+      // The young generations of all workers take at most an eighth of memory. Heap maximums
+      // overlap, because state is uneven and an untouched heap costs only address space.
+      youngMib = Math.clamp(memoryMib / 8 / workerCount, 16, 128);
+      maximumMib = Math.clamp(memoryMib / 2 / workerCount, Math.min(6144, memoryMib / 2), 30720);
+      options.addAll(
+          List.of(
+              "-XX:+UseSerialGC",
+              "-XX:CICompilerCount=2",
+              "-XX:ActiveProcessorCount=" + Math.ceilDiv(processorCount, workerCount)));
+    } else {
+      youngMib = Math.clamp(memoryMib / (role == Role.COORDINATOR ? 512 : 128), 32, 1024);
+      maximumMib = Math.clamp(memoryMib / 8, 1024, 16384);
+      options.addAll(
+          List.of(
+              "-XX:+UseParallelGC",
+              "-XX:ParallelGCThreads=" + Math.min(processorCount, 4),
+              "-XX:CICompilerCount=3"));
+    }
+    options.addAll(
+        List.of(
+            "-Xmn" + youngMib + "m",
+            "-Xms" + Math.min(3 * youngMib, maximumMib) + "m",
+            "-Xmx" + maximumMib + "m"));
+    return options;
+  }
+
+  private static boolean isMatch(Pattern pattern, Path entry) {
+    return pattern.matcher(String.valueOf(entry.getFileName())).matches();
+  }
+}
