@@ -1,0 +1,154 @@
+package io.termflow.dataflow.state;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Batch;
+import io.termflow.core.codec.ByteReader;
+import io.termflow.core.codec.ByteWriter;
+import io.termflow.dataflow.task.StateDelta;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Writes and applies the chunks of one task. A chunk is a format version, the number of its sweep
+ * and sections of tables.
+ *
+ * <p>A sweep is complete when it has written every live row in full, and the chain then starts with
+ * it. Insertions count, so a table whose rows expire before they change is never rewritten. Other
+ * rows are rewritten as fast as the sweep accumulates obsolete cells, which limits a sweep to twice
+ * the live state.
+ */
+final class CheckpointChain {
+  private static final int FORMAT_VERSION = 1;
+  private static final int TARGET_CHUNK_BYTES = 128 * 1024;
+
+  /** The cost of storing and fetching one more chunk, which keeps small tables' chains short. */
+  private static final int CHUNK_OVERHEAD_CELLS = 2048;
+
+  final List<TableCheckpoint> tables = new ArrayList<>();
+  private final int[] rows = new int[Batch.TARGET_ROW_COUNT];
+  private final ByteWriter output = new ByteWriter(1024);
+  private final List<StateDelta.Chunk> chunks = new ArrayList<>();
+  private boolean isResultChunk;
+  private long sweepNumber;
+  private long sweepCellCount;
+  private long sweepChunkCount;
+  private long chainLength;
+  private boolean hasChanges;
+  private int nextTableIndex;
+
+  /** Selects what the epoch's delta contains. */
+  void planDelta() {
+    long changedCells = 0;
+    long liveCells = 0;
+    long unsweptCells = 0;
+    for (TableCheckpoint table : tables) {
+      changedCells += table.planChanges();
+      liveCells += table.getLiveCells();
+      unsweptCells += table.getUnsweptCells();
+    }
+    hasChanges = changedCells > 0;
+    nextTableIndex = hasChanges ? 0 : tables.size();
+    sweepCellCount += changedCells;
+    long obsoleteCells =
+        sweepCellCount + (sweepChunkCount + 1) * CHUNK_OVERHEAD_CELLS + unsweptCells - liveCells;
+    long dueCells = Math.min(unsweptCells, unsweptCells + obsoleteCells - liveCells);
+    if (hasChanges && dueCells > 0) {
+      for (TableCheckpoint table : tables) {
+        sweepCellCount += table.planSweep((double) dueCells / unsweptCells);
+      }
+    }
+  }
+
+  /** Encodes one section of the planned delta; returns true when the delta is complete. */
+  boolean writeStep() {
+    for (; nextTableIndex < tables.size(); nextTableIndex++) {
+      TableCheckpoint table = tables.get(nextTableIndex);
+      boolean isResult = table.table.spec.history == TableSpec.History.VERSIONS;
+      if (isResult != isResultChunk || output.getLength() >= TARGET_CHUNK_BYTES) {
+        finishChunk();
+        isResultChunk = isResult;
+      }
+      if (table.writeSection(nextTableIndex, output, rows)) {
+        return false;
+      }
+    }
+    finishChunk();
+    return true;
+  }
+
+  StateDelta takeDelta() {
+    chainLength += chunks.size();
+    sweepChunkCount += chunks.size();
+    if (hasChanges) {
+      finishSweepIfComplete();
+    }
+    StateDelta delta = new StateDelta(List.copyOf(chunks), chainLength);
+    chunks.clear();
+    return delta;
+  }
+
+  void applyChunk(byte[] chunk) {
+    ByteReader input = new ByteReader(chunk);
+    int version = input.readByte();
+    if (version != FORMAT_VERSION) {
+      throw new TermflowException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "checkpoint chunk has format version "
+              + version
+              + ", but this release reads version "
+              + FORMAT_VERSION);
+    }
+    long chunkSweepNumber = input.readVarLong();
+    if (chunkSweepNumber != sweepNumber) {
+      startSweep(chunkSweepNumber);
+    }
+    chainLength++;
+    sweepChunkCount++;
+    while (input.getRemaining() > 0) {
+      int tableIndex = input.readVarInt();
+      if (tableIndex < 0 || tableIndex >= tables.size()) {
+        throw new TermflowException(
+            SqlState.DATA_CORRUPTED,
+            "checkpoint chunk names table " + tableIndex + ", but the plan has " + tables.size());
+      }
+      sweepCellCount += tables.get(tableIndex).applySection(input, rows);
+    }
+  }
+
+  /** Resumes the sweep of the applied chunks, so that frequent restores cannot lengthen a chain. */
+  void finishChunks() {
+    tables.forEach(TableCheckpoint::finishSections);
+    finishSweepIfComplete();
+  }
+
+  private void finishSweepIfComplete() {
+    for (TableCheckpoint table : tables) {
+      if (table.getUnsweptCells() > 0) {
+        return;
+      }
+    }
+    chainLength = sweepChunkCount;
+    startSweep(sweepNumber + 1);
+  }
+
+  private void startSweep(long number) {
+    sweepNumber = number;
+    sweepCellCount = sweepChunkCount = 0;
+    tables.forEach(TableCheckpoint::restartSweep);
+  }
+
+  private void finishChunk() {
+    if (output.getLength() == 0) {
+      return;
+    }
+    ByteWriter header = new ByteWriter(16);
+    header.writeByte(FORMAT_VERSION);
+    header.writeVarLong(sweepNumber);
+    byte[] bytes = Arrays.copyOf(header.getBuffer(), header.getLength() + output.getLength());
+    System.arraycopy(output.getBuffer(), 0, bytes, header.getLength(), output.getLength());
+    chunks.add(new StateDelta.Chunk(isResultChunk, bytes));
+    output.truncate(0);
+  }
+}

@@ -1,0 +1,76 @@
+package io.termflow.dataflow.state;
+
+import io.termflow.core.batch.Batch;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Row ids in one bucket per second. Entries are never updated or removed early: each is checked
+ * against its row when its bucket is due.
+ */
+final class ExpiryIndex {
+  private static final int CACHE_SIZE = 256;
+
+  private final StateTable table;
+  private final int column;
+  private final TreeMap<Long, IntList> buckets = new TreeMap<>();
+  private final long[] cachedSeconds = new long[CACHE_SIZE];
+  private final @Nullable IntList[] cachedBuckets = new IntList[CACHE_SIZE];
+  private final RowSet polledRows = new RowSet();
+  private long entryCount;
+
+  ExpiryIndex(StateTable table, int column) {
+    this.table = table;
+    this.column = column;
+  }
+
+  void scheduleRow(int row) {
+    long second = table.getWord(row, column);
+    if (second == StateTable.NEVER) {
+      return;
+    }
+    int slot = (int) second & (CACHE_SIZE - 1);
+    IntList bucket = cachedBuckets[slot];
+    if (bucket == null || cachedSeconds[slot] != second) {
+      bucket = cachedBuckets[slot] = buckets.computeIfAbsent(second, _ -> new IntList());
+      cachedSeconds[slot] = second;
+    }
+    bucket.add(row);
+    entryCount++;
+  }
+
+  boolean hasDueBucket(long second) {
+    return !buckets.isEmpty() && buckets.firstKey() <= second;
+  }
+
+  int pollRows(long second, int[] rows) {
+    int count = 0;
+    int budget = Batch.TARGET_ROW_COUNT;
+    while (budget > 0 && hasDueBucket(second)) {
+      IntList bucket = buckets.firstEntry().getValue();
+      for (; budget > 0 && !bucket.isEmpty(); budget--, entryCount--) {
+        int row = bucket.removeLast();
+        if (!table.isLive(row) || polledRows.contains(row)) {
+          continue;
+        }
+        if (table.getWord(row, column) > second) {
+          scheduleRow(row);
+        } else {
+          polledRows.add(row);
+          rows[count++] = row;
+        }
+      }
+      if (bucket.isEmpty()) {
+        cachedBuckets[(int) (buckets.pollFirstEntry().getKey() & (CACHE_SIZE - 1))] = null;
+      }
+    }
+    for (int index = 0; index < count; index++) {
+      polledRows.remove(rows[index]);
+    }
+    return count;
+  }
+
+  long getMemoryBytes() {
+    return 6 * entryCount + 128L * buckets.size();
+  }
+}

@@ -1,0 +1,166 @@
+package io.termflow.dataflow.state;
+
+import io.termflow.core.Checks;
+import java.util.Arrays;
+
+/**
+ * An open-addressing multimap from 32-bit hashes to non-negative ids; the caller compares the keys.
+ * A large index consists of segments that grow independently, so no insertion rehashes more than a
+ * small fraction of it.
+ */
+final class HashIndex {
+  private static final int SEGMENT_BITS = 8;
+  private static final int MIN_SLOT_COUNT = 64;
+  private static final int MAX_UNSEGMENTED_ENTRY_COUNT = 1 << 15;
+  private static final int MIN_PREFETCH_ENTRY_COUNT = 1 << 12;
+
+  /** A slot holds the hash in its high half and the id plus 1 in its low half, or 0. */
+  private long[][] segments = {new long[MIN_SLOT_COUNT]};
+
+  private int[] segmentSizes = new int[1];
+  private int entryCount;
+  private long slotCount = MIN_SLOT_COUNT;
+
+  /** Keeps the compiler from eliminating the loads of {@link #prefetchSlots}. */
+  @SuppressWarnings("unused")
+  private long prefetchChecksum;
+
+  /** Returns the first id with {@code hash}, or -1. */
+  int findFirst(int hash) {
+    long[] slots = segments[hash & (segments.length - 1)];
+    return findFrom(slots, hash >>> SEGMENT_BITS, hash);
+  }
+
+  /** Returns the id with {@code hash} that follows {@code id}, or -1. */
+  int findNext(int hash, int id) {
+    long[] slots = segments[hash & (segments.length - 1)];
+    return findFrom(slots, findSlot(slots, hash, id) + 1, hash);
+  }
+
+  /** Loads the slots of the hashes without branching on them, so that the cache misses overlap. */
+  void prefetchSlots(int[] hashes, int count) {
+    if (slotCount < 8L * MIN_PREFETCH_ENTRY_COUNT) {
+      return;
+    }
+    long[][] allSlots = segments;
+    long checksum = 0;
+    for (int index = 0; index < count; index++) {
+      int hash = hashes[index];
+      long[] slots = allSlots[hash & (allSlots.length - 1)];
+      checksum += slots[(hash >>> SEGMENT_BITS) & (slots.length - 1)];
+    }
+    prefetchChecksum = checksum;
+  }
+
+  void insertId(int hash, int id) {
+    if (++entryCount > MAX_UNSEGMENTED_ENTRY_COUNT && segments.length == 1) {
+      reserveEntries(entryCount);
+    }
+    int segment = hash & (segments.length - 1);
+    long[] slots = segments[segment];
+    if (++segmentSizes[segment] > getCapacity(slots.length)) {
+      long[] grown = new long[slots.length * 2];
+      for (long entry : slots) {
+        if (entry != 0) {
+          storeEntry(grown, entry);
+        }
+      }
+      slotCount += slots.length;
+      segments[segment] = slots = grown;
+    }
+    storeEntry(slots, createEntry(hash, id));
+  }
+
+  void replaceId(int hash, int oldId, int newId) {
+    long[] slots = segments[hash & (segments.length - 1)];
+    slots[findSlot(slots, hash, oldId)] = createEntry(hash, newId);
+  }
+
+  /** Removes an entry and shifts its successors back, so that no tombstones accumulate. */
+  void removeId(int hash, int id) {
+    int segment = hash & (segments.length - 1);
+    long[] slots = segments[segment];
+    int mask = slots.length - 1;
+    int gap = findSlot(slots, hash, id);
+    for (int slot = (gap + 1) & mask; slots[slot] != 0; slot = (slot + 1) & mask) {
+      int homeSlot = (int) (slots[slot] >>> (Integer.SIZE + SEGMENT_BITS));
+      if (((slot - homeSlot) & mask) >= ((slot - gap) & mask)) {
+        slots[gap] = slots[slot];
+        gap = slot;
+      }
+    }
+    slots[gap] = 0;
+    segmentSizes[segment]--;
+    entryCount--;
+  }
+
+  /** Sizes an unsegmented index for {@code expectedCount} entries. */
+  void reserveEntries(int expectedCount) {
+    long[] oldSlots = segments[0];
+    int segmentCount = expectedCount > MAX_UNSEGMENTED_ENTRY_COUNT ? 1 << SEGMENT_BITS : 1;
+    segments = new long[segmentCount][];
+    int length = MIN_SLOT_COUNT;
+    while (getCapacity(length) < expectedCount / segmentCount * 17L / 16) {
+      length *= 2;
+    }
+    for (int segment = 0; segment < segmentCount; segment++) {
+      segments[segment] = new long[length];
+    }
+    segmentSizes = new int[segmentCount];
+    slotCount = (long) segmentCount * length;
+    for (long entry : oldSlots) {
+      if (entry != 0) {
+        entryCount--;
+        insertId((int) (entry >>> Integer.SIZE), (int) entry - 1);
+      }
+    }
+  }
+
+  void clear() {
+    for (long[] slots : segments) {
+      Arrays.fill(slots, 0);
+    }
+    Arrays.fill(segmentSizes, 0);
+    entryCount = 0;
+  }
+
+  long getMemoryBytes() {
+    return slotCount * Long.BYTES;
+  }
+
+  /** A cache-resident index is limited by mispredicted probes, so it gets a lower load factor. */
+  private int getCapacity(int length) {
+    return segments.length == 1 && length <= 1 << 14 ? length / 4 : length / 8 * 5;
+  }
+
+  private static long createEntry(int hash, int id) {
+    return (long) hash << Integer.SIZE | (id + 1);
+  }
+
+  private static int findFrom(long[] slots, int startSlot, int hash) {
+    for (int slot = startSlot; ; slot++) {
+      long entry = slots[slot & (slots.length - 1)];
+      if ((int) (entry >>> Integer.SIZE) == hash || entry == 0) {
+        return (int) entry - 1;
+      }
+    }
+  }
+
+  private static int findSlot(long[] slots, int hash, int id) {
+    long entry = createEntry(hash, id);
+    int mask = slots.length - 1;
+    int slot = (hash >>> SEGMENT_BITS) & mask;
+    for (; slots[slot] != entry; slot = (slot + 1) & mask) {
+      Checks.checkState(slots[slot] != 0, "the hash index lacks the entry of a live row");
+    }
+    return slot;
+  }
+
+  private static void storeEntry(long[] slots, long entry) {
+    int slot = (int) (entry >>> (Integer.SIZE + SEGMENT_BITS));
+    while (slots[slot & (slots.length - 1)] != 0) {
+      slot++;
+    }
+    slots[slot & (slots.length - 1)] = entry;
+  }
+}

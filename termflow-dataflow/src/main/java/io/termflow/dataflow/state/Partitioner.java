@@ -1,0 +1,65 @@
+package io.termflow.dataflow.state;
+
+import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.BytesDictionary;
+import io.termflow.core.batch.BytesVector;
+import io.termflow.core.batch.Hashing;
+import io.termflow.core.batch.LongVector;
+import io.termflow.core.batch.Vector;
+import java.util.Arrays;
+import java.util.List;
+
+/** Assigns rows to tasks. Exchanges and restores share it, so it is part of the disk format. */
+public final class Partitioner {
+  private static final long SEED = 0x5851F42D4C957F2DL;
+
+  private Partitioner() {}
+
+  /** Returns the task of each row by the values of {@code keys}; task 0 if there are no keys. */
+  public static int[] assignTasks(Batch batch, List<Integer> keys, int taskCount) {
+    int rowCount = batch.rowCount();
+    int[] tasks = new int[rowCount];
+    if (keys.isEmpty()) {
+      return tasks;
+    }
+    long[] hashes = new long[rowCount];
+    for (int key : keys) {
+      Vector vector = batch.getColumn(key);
+      long[] words =
+          vector instanceof LongVector longs
+              ? longs.values()
+              : hashValues((BytesVector) vector, rowCount);
+      boolean[] nulls = vector.nulls();
+      for (int row = 0; row < rowCount; row++) {
+        long word = nulls != null && nulls[row] ? RowStore.NULL_WORD : words[row];
+        hashes[row] = Hashing.combineHash(hashes[row] + SEED, word);
+      }
+    }
+    for (int row = 0; row < rowCount; row++) {
+      tasks[row] = (int) ((hashes[row] >>> Integer.SIZE) * taskCount >>> Integer.SIZE);
+    }
+    return tasks;
+  }
+
+  /** Stores the positions at which {@code tasks} equals {@code task}, and returns their number. */
+  public static int selectRows(int[] tasks, int task, int[] positions) {
+    int count = 0;
+    for (int row = 0; row < tasks.length; row++) {
+      positions[count] = row;
+      count += tasks[row] == task ? 1 : 0;
+    }
+    return count;
+  }
+
+  private static long[] hashValues(BytesVector vector, int rowCount) {
+    BytesDictionary dictionary = vector.dictionary();
+    long[] hashes = new long[rowCount];
+    long[] entryHashes = new long[dictionary.entryCount() < rowCount ? dictionary.entryCount() : 0];
+    Arrays.setAll(entryHashes, dictionary::hashEntry);
+    for (int row = 0; row < rowCount; row++) {
+      int code = vector.codes()[row];
+      hashes[row] = entryHashes.length > 0 ? entryHashes[code] : dictionary.hashEntry(code);
+    }
+    return hashes;
+  }
+}

@@ -1,0 +1,59 @@
+package io.termflow.dataflow.state;
+
+import java.util.Arrays;
+
+/** A bitmap of row ids. Unlike {@code BitSet}, it exposes its words and maintains nothing else. */
+final class RowSet {
+  private long[] words = new long[16];
+
+  boolean contains(int row) {
+    return (getWord(row >>> 6) & 1L << row) != 0;
+  }
+
+  void add(int row) {
+    setWord(row >>> 6, getWord(row >>> 6) | 1L << row);
+  }
+
+  void remove(int row) {
+    setWord(row >>> 6, getWord(row >>> 6) & ~(1L << row));
+  }
+
+  long getWord(int index) {
+    return index < words.length ? words[index] : 0;
+  }
+
+  void setWord(int index, long word) {
+    if (index >= words.length) {
+      words = Arrays.copyOf(words, Math.max(index + 1, words.length * 2));
+    }
+    words[index] = word;
+  }
+
+  /** Returns the lowest row id from {@code startRow} on that is not in the set. */
+  int findAbsent(int startRow) {
+    int index = startRow >>> 6;
+    long absent = ~getWord(index) & -1L << startRow;
+    while (absent == 0) {
+      absent = ~getWord(++index);
+    }
+    return index * Long.SIZE + Long.numberOfTrailingZeros(absent);
+  }
+
+  /** Stores the lowest ids from {@code startRow} on in {@code rows}, and returns their number. */
+  int collectRows(int startRow, int[] rows) {
+    int count = 0;
+    long mask = -1L << startRow;
+    for (int index = startRow >>> 6;
+        index < words.length && count < rows.length;
+        index++, mask = -1L) {
+      for (long word = words[index] & mask; word != 0 && count < rows.length; word &= word - 1) {
+        rows[count++] = index * Long.SIZE + Long.numberOfTrailingZeros(word);
+      }
+    }
+    return count;
+  }
+
+  void clear() {
+    Arrays.fill(words, 0);
+  }
+}

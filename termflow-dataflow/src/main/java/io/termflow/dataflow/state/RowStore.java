@@ -1,0 +1,308 @@
+package io.termflow.dataflow.state;
+
+import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.BytesDictionary;
+import io.termflow.core.batch.BytesVector;
+import io.termflow.core.batch.LongVector;
+import io.termflow.core.batch.Vector;
+import io.termflow.core.type.DataType;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rows of fixed-width 64-bit words in pages, addressed by row id. A column is one word: a LONG
+ * value, or the id of a BYTES value in the task's {@link BytesPool}. Derived words follow the
+ * columns, and are addressed like columns of type {@link TableSpec#WORD}.
+ */
+public sealed class RowStore permits StateTable {
+  /** The word of a NULL. The rare value that equals it is recorded in {@code literalCells}. */
+  public static final long NULL_WORD = 0x8D3A_61C5_F27B_49E7L;
+
+  static final int PAGE_BITS = 10;
+  static final int PAGE_ROW_COUNT = 1 << PAGE_BITS;
+
+  final List<DataType> types;
+  final BytesPool pool;
+  final int stride;
+  final int[] bytesColumns;
+  private final boolean[] isBytes;
+  private final boolean[] isNullable;
+  private final Set<Long> literalCells = new HashSet<>();
+  private long[][] pages = new long[4][];
+  private int pageCount;
+
+  RowStore(List<DataType> types, int derivedWordCount, BytesPool pool) {
+    this.types = types;
+    this.pool = pool;
+    stride = types.size() + derivedWordCount;
+    isBytes = new boolean[stride];
+    isNullable = new boolean[stride];
+    for (int column = 0; column < types.size(); column++) {
+      isBytes[column] = !types.get(column).isLong();
+      isNullable[column] = !types.get(column).equals(TableSpec.WORD);
+    }
+    bytesColumns = IntStream.range(0, stride).filter(column -> isBytes[column]).toArray();
+  }
+
+  public final List<DataType> getTypes() {
+    return types;
+  }
+
+  public final BytesPool getPool() {
+    return pool;
+  }
+
+  /** Returns the array in which the row's words start at {@link #getOffset}. */
+  public final long[] getPage(int row) {
+    return pages[row >>> PAGE_BITS];
+  }
+
+  public final int getOffset(int row) {
+    return (row & (PAGE_ROW_COUNT - 1)) * stride;
+  }
+
+  public final long getWord(int row, int column) {
+    return getPage(row)[getOffset(row) + column];
+  }
+
+  /** Sets a derived word or a column of type {@link TableSpec#WORD}. */
+  public final void setWord(int row, int column, long word) {
+    getPage(row)[getOffset(row) + column] = word;
+  }
+
+  public final boolean isNull(int row, int column) {
+    return getWord(row, column) == NULL_WORD && isNullWord(row, column);
+  }
+
+  /** Sets a nullable LONG column. */
+  public final void setLong(int row, int column, long value) {
+    setWord(row, column, value);
+    if (value == NULL_WORD) {
+      literalCells.add(getCellId(row, column));
+    }
+  }
+
+  public final void setNull(int row, int column) {
+    if (isBytes[column]) {
+      pool.releaseId(getWord(row, column));
+    }
+    storeNull(row, column);
+  }
+
+  public final void setBytes(int row, int column, byte[] value) {
+    replaceId(row, column, pool.findId(value, 0, value.length, true));
+  }
+
+  /** Returns a copy of a BYTES value that is not NULL. */
+  public final byte[] getBytes(int row, int column) {
+    long id = getWord(row, column);
+    return Arrays.copyOfRange(pool.getData(), pool.getStart(id), pool.getEnd(id));
+  }
+
+  /** Sets a column to the value at {@code index} of {@code vector}. */
+  public final void setValue(int row, int column, Vector vector, int index) {
+    if (vector.isNull(index)) {
+      setNull(row, column);
+    } else if (vector instanceof LongVector longs) {
+      setLong(row, column, longs.values()[index]);
+    } else {
+      BytesVector bytes = (BytesVector) vector;
+      replaceId(row, column, pool.findId(bytes.dictionary(), bytes.codes()[index], true));
+    }
+  }
+
+  /** Sets a column to the value of a column of the same type in a store of the same task. */
+  public final void copyValue(
+      int row, int column, RowStore source, int sourceRow, int sourceColumn) {
+    if (source.isNull(sourceRow, sourceColumn)) {
+      setNull(row, column);
+    } else if (isBytes[column]) {
+      replaceId(row, column, source.getWord(sourceRow, sourceColumn));
+    } else {
+      setLong(row, column, source.getWord(sourceRow, sourceColumn));
+    }
+  }
+
+  /** Returns whether a column physically equals the value at {@code index} of {@code vector}. */
+  public final boolean hasValue(int row, int column, Vector vector, int index) {
+    if (vector.isNull(index) || isNull(row, column)) {
+      return vector.isNull(index) && isNull(row, column);
+    }
+    long word = getWord(row, column);
+    if (vector instanceof LongVector longs) {
+      return word == longs.values()[index];
+    }
+    BytesDictionary dictionary = ((BytesVector) vector).dictionary();
+    int code = ((BytesVector) vector).codes()[index];
+    return Arrays.equals(
+        pool.getData(),
+        pool.getStart(word),
+        pool.getEnd(word),
+        dictionary.data(),
+        dictionary.getStart(code),
+        dictionary.getEnd(code));
+  }
+
+  /** Returns whether a column is physically equal in a row of a store with the same layout. */
+  public final boolean hasSameValue(int row, int column, RowStore other, int otherRow) {
+    long word = getWord(row, column);
+    return word == other.getWord(otherRow, column)
+        && (word != NULL_WORD || isNullWord(row, column) == other.isNullWord(otherRow, column));
+  }
+
+  /** Copies one word of each of {@code rows[0..count)} to {@code words}. */
+  public final void gatherWords(int column, int[] rows, int count, long[] words) {
+    for (int index = 0; index < count; index++) {
+      words[index] = getWord(rows[index], column);
+    }
+  }
+
+  public final Vector gatherColumn(int column, int[] rows, int count) {
+    long[] words = new long[count];
+    gatherWords(column, rows, count, words);
+    boolean[] nulls = findNulls(column, rows, count, words);
+    if (isBytes[column]) {
+      return pool.createVector(words, nulls, count);
+    }
+    if (nulls != null) {
+      // A NULL takes a value that occurs, which keeps the encoded range of the column narrow.
+      long filler = 0;
+      for (int index = 0; index < count; index++) {
+        filler = nulls[index] ? filler : words[index];
+      }
+      for (int index = 0; index < count; index++) {
+        words[index] = nulls[index] ? filler : words[index];
+      }
+    }
+    return new LongVector(words, nulls);
+  }
+
+  /** Returns the columns {@code [0, columnCount)} of {@code rows[0..count)}. */
+  public final Batch gatherRows(int columnCount, int[] rows, int count, long @Nullable [] weights) {
+    List<Vector> columns = new ArrayList<>(columnCount);
+    for (int column = 0; column < columnCount; column++) {
+      columns.add(gatherColumn(column, rows, count));
+    }
+    return new Batch(count, columns, weights);
+  }
+
+  /** Returns which of the gathered {@code words} are NULL, or null if none is. */
+  final boolean @Nullable [] findNulls(int column, int[] rows, int count, long[] words) {
+    boolean[] nulls = null;
+    for (int index = 0; isNullable[column] && index < count; index++) {
+      if (words[index] == NULL_WORD && isNullWord(rows[index], column)) {
+        nulls = nulls == null ? new boolean[count] : nulls;
+        nulls[index] = true;
+      }
+    }
+    return nulls;
+  }
+
+  /** Overwrites a column of {@code rows} with a vector, without changing reference counts. */
+  final void scatterColumn(int column, int[] rows, int count, Vector vector) {
+    long[] words;
+    if (vector instanceof BytesVector bytes) {
+      words = new long[count];
+      pool.findIds(bytes, count, true, words);
+    } else {
+      words = ((LongVector) vector).values();
+    }
+    boolean[] nulls = vector.nulls();
+    for (int index = 0; index < count; index++) {
+      storeWord(rows[index], column, words[index], nulls != null && nulls[index]);
+    }
+  }
+
+  /** Overwrites a word without changing reference counts. */
+  final void storeWord(int row, int column, long word, boolean isNull) {
+    if (isNull) {
+      storeNull(row, column);
+    } else {
+      setLong(row, column, word);
+    }
+  }
+
+  /** Sets the words {@code [startColumn, endColumn)} to NULL, or to 0 if they cannot be NULL. */
+  final void resetWords(int startColumn, int endColumn, int[] rows, int count) {
+    for (int column = startColumn; column < endColumn; column++) {
+      for (int index = 0; index < count; index++) {
+        storeWord(rows[index], column, 0, isNullable[column]);
+      }
+    }
+  }
+
+  /** Copies a row of a store with the same columns to an unused row. */
+  final void copyRow(int row, RowStore source, int sourceRow) {
+    long[] page = getPage(row);
+    int offset = getOffset(row);
+    long[] sourcePage = source.getPage(sourceRow);
+    int sourceOffset = source.getOffset(sourceRow);
+    System.arraycopy(sourcePage, sourceOffset, page, offset, source.stride);
+    if (!literalCells.isEmpty() || !source.literalCells.isEmpty()) {
+      for (int column = 0; column < types.size(); column++) {
+        storeWord(row, column, page[offset + column], source.isNull(sourceRow, column));
+      }
+    }
+    retainValues(row);
+  }
+
+  final void retainValues(int row) {
+    for (int column : bytesColumns) {
+      pool.retainId(getWord(row, column));
+    }
+  }
+
+  final void releaseValues(int row) {
+    for (int column : bytesColumns) {
+      pool.releaseId(getWord(row, column));
+    }
+  }
+
+  /** Allocates the pages of all row ids below {@code rowLimit}. */
+  final void reserveRows(int rowLimit) {
+    while ((long) pageCount << PAGE_BITS < rowLimit) {
+      if (pageCount == pages.length) {
+        pages = Arrays.copyOf(pages, pageCount * 2);
+      }
+      pages[pageCount++] = new long[stride << PAGE_BITS];
+    }
+  }
+
+  /** Frees the pages that hold no row id below {@code rowLimit}. */
+  final void truncateRows(int rowLimit) {
+    int retainedPageCount = Math.min(pageCount, Math.ceilDiv(rowLimit, PAGE_ROW_COUNT));
+    Arrays.fill(pages, retainedPageCount, pageCount, null);
+    pageCount = retainedPageCount;
+  }
+
+  final long getPageBytes() {
+    return (long) pageCount * PAGE_ROW_COUNT * stride * Long.BYTES;
+  }
+
+  private void replaceId(int row, int column, long id) {
+    pool.retainId(id);
+    pool.releaseId(getWord(row, column));
+    setWord(row, column, id);
+  }
+
+  private void storeNull(int row, int column) {
+    setWord(row, column, NULL_WORD);
+    if (!literalCells.isEmpty()) {
+      literalCells.remove(getCellId(row, column));
+    }
+  }
+
+  private boolean isNullWord(int row, int column) {
+    return isNullable[column]
+        && (literalCells.isEmpty() || !literalCells.contains(getCellId(row, column)));
+  }
+
+  private long getCellId(int row, int column) {
+    return (long) row * stride + column;
+  }
+}

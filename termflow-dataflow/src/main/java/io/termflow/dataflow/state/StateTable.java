@@ -1,0 +1,391 @@
+package io.termflow.dataflow.state;
+
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.core.batch.Batch;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of a stateful operator, with stable ids, the indexes that its {@link TableSpec} names,
+ * and change tracking for checkpoints. Call {@link #markUpdated} before changing a column.
+ *
+ * <p>Methods take at most {@link Batch#TARGET_ROW_COUNT} rows. Keys are compared physically, with
+ * NULL equal to NULL. A deleted row's id may be reused by the next insertion.
+ */
+public final class StateTable extends RowStore {
+  /** The expiry second of a row that never expires. */
+  public static final long NEVER = Long.MAX_VALUE;
+
+  final TableSpec spec;
+  final RowSet liveRows = new RowSet();
+
+  /** The row ids that were inserted, updated or deleted in the current epoch. */
+  final RowSet changedRows = new RowSet();
+
+  /** The row ids whose immutable columns the next checkpoint must write too. */
+  final RowSet insertedRows = new RowSet();
+
+  private final KeyBatch keys;
+  private final int[] insertedIndexes = new int[Batch.TARGET_ROW_COUNT];
+  private final @Nullable KeyIndex keyIndex;
+  private final @Nullable ChainIndex chainIndex;
+  private final @Nullable ExpiryIndex expiryIndex;
+  private final @Nullable UndoLog undoLog;
+  private int rowCount;
+  private int rowLimit;
+  private int freeRowSearchStart;
+
+  StateTable(TableSpec spec, BytesPool pool, KeyBatch keys) {
+    super(
+        spec.types,
+        spec.derivedWordCount
+            + (spec.chainColumns == null ? 0 : 1)
+            + (spec.history == TableSpec.History.VERSIONS ? 1 : 0),
+        pool);
+    this.spec = spec;
+    this.keys = keys;
+    keyIndex =
+        spec.keyCount < 0 ? null : new KeyIndex(this, IntStream.range(0, spec.keyCount).toArray());
+    List<Integer> chainColumns = spec.chainColumns;
+    chainIndex =
+        chainColumns == null
+            ? null
+            : new ChainIndex(
+                this,
+                chainColumns.stream().mapToInt(Integer::intValue).toArray(),
+                types.size() + spec.derivedWordCount);
+    expiryIndex = spec.expiryColumn < 0 ? null : new ExpiryIndex(this, spec.expiryColumn);
+    undoLog =
+        switch (spec.history) {
+          case NONE -> null;
+          case EPOCH -> new UndoLog(this, -1);
+          case VERSIONS -> new UndoLog(this, stride - 1);
+        };
+  }
+
+  public int getRowCount() {
+    return rowCount;
+  }
+
+  /** Returns a bound on all row ids that were ever used. */
+  public int getRowLimit() {
+    return rowLimit;
+  }
+
+  public boolean isLive(int row) {
+    return liveRows.contains(row);
+  }
+
+  public UndoLog getUndoLog() {
+    return requireNonNull(undoLog);
+  }
+
+  /** Stores the lowest live ids from {@code startRow} on in {@code rows}; returns their number. */
+  public int scanRows(int startRow, int[] rows) {
+    return liveRows.collectRows(startRow, rows);
+  }
+
+  /** Stores the row, or -1, whose key equals the first columns of each row of {@code batch}. */
+  public void findRows(Batch batch, int[] rows) {
+    keys.loadBatch(batch, spec.keyCount, pool, false);
+    requireNonNull(keyIndex).findRows(keys, rows);
+  }
+
+  /** Stores the first row, or -1, of the chain whose key equals the first columns of each row. */
+  public void findChains(Batch batch, int[] rows) {
+    KeyIndex heads = requireNonNull(chainIndex).heads;
+    keys.loadBatch(batch, heads.columns.length, pool, false);
+    heads.findRows(keys, rows);
+  }
+
+  /** Returns the next row of the chain, or -1. The order of a chain is unspecified. */
+  public int getNextInChain(int row) {
+    return requireNonNull(chainIndex).getNext(row);
+  }
+
+  /**
+   * Returns distinct row ids that include all whose unique key or chain key equalled the single row
+   * of {@code key} at a retained {@code version}.
+   */
+  public int[] findCandidateRows(Batch key, boolean isChainKey, long version) {
+    IntList candidates = new IntList();
+    int[] first = new int[1];
+    if (isChainKey) {
+      findChains(key, first);
+    } else {
+      findRows(key, first);
+    }
+    for (int row = first[0]; row >= 0; row = isChainKey ? getNextInChain(row) : -1) {
+      candidates.add(row);
+    }
+    int liveCount = candidates.size();
+    getUndoLog().findDeletedRows(keys.hashes[0], version, candidates);
+    int[] rows = Arrays.copyOf(candidates.getArray(), candidates.size());
+    return rows.length == liveCount ? rows : Arrays.stream(rows).distinct().toArray();
+  }
+
+  /**
+   * Like {@link #findRows}, but inserts the missing keys. A new row takes its first columns from
+   * the first batch row with its key; columns that the batch lacks are NULL or 0. Weights are
+   * ignored.
+   *
+   * @return the number of new rows; see {@link #getInsertedIndexes}
+   */
+  public int findOrInsertRows(Batch batch, int[] rows) {
+    KeyIndex index = requireNonNull(keyIndex);
+    keys.loadBatch(batch, spec.keyCount, pool, true);
+    index.findRows(keys, rows);
+    int insertedCount = 0;
+    for (int position = 0; position < batch.rowCount(); position++) {
+      if (rows[position] < 0 && (rows[position] = index.findRow(keys, position)) < 0) {
+        rows[position] = keys.insertedRows[insertedCount] = insertKey(index, position);
+        insertedIndexes[insertedCount++] = position;
+      }
+    }
+    if (insertedCount > 0) {
+      for (int column = spec.keyCount; column < batch.columns().size(); column++) {
+        scatterColumn(
+            column,
+            keys.insertedRows,
+            insertedCount,
+            batch.getColumn(column).gather(insertedIndexes, insertedCount));
+      }
+      initializeRows(batch.columns().size(), keys.insertedRows, insertedCount);
+    }
+    return insertedCount;
+  }
+
+  /** Returns the ascending batch positions that the last {@link #findOrInsertRows} inserted. */
+  public int[] getInsertedIndexes() {
+    return insertedIndexes;
+  }
+
+  /** Inserts every row of {@code batch} into a table without a unique key, and stores the ids. */
+  public void insertRows(Batch batch, int[] rows) {
+    for (int position = 0; position < batch.rowCount(); position++) {
+      rows[position] = allocateRow();
+    }
+    for (int column = 0; column < batch.columns().size(); column++) {
+      scatterColumn(column, rows, batch.rowCount(), batch.getColumn(column));
+    }
+    initializeRows(batch.columns().size(), rows, batch.rowCount());
+  }
+
+  /**
+   * Adds the batch's weights to the weight column, inserting rows as {@link #findOrInsertRows} does
+   * and deleting those whose weight becomes 0. The batch must not contain the weight column.
+   *
+   * @param rows scratch space
+   */
+  public void addWeightedRows(Batch batch, int[] rows) {
+    findOrInsertRows(batch, rows);
+    int zeroCount = 0;
+    for (int position = 0; position < batch.rowCount(); position++) {
+      if (addWeight(rows[position], batch.getWeight(position)) == 0) {
+        rows[zeroCount++] = rows[position];
+      }
+    }
+    deleteZeroWeightRows(rows, zeroCount);
+  }
+
+  /** Adds to the weight column, and returns the new weight. */
+  public long addWeight(int row, long weight) {
+    markUpdated(row);
+    return getPage(row)[getOffset(row) + spec.weightColumn] += weight;
+  }
+
+  /** Deletes those of {@code rows}, which may repeat and are overwritten, whose weight is 0. */
+  public void deleteZeroWeightRows(int[] rows, int count) {
+    int zeroCount = 0;
+    for (int index = 0; index < count; index++) {
+      int row = rows[index];
+      if (getWord(row, spec.weightColumn) == 0 && isLive(row)) {
+        liveRows.remove(row);
+        rows[zeroCount++] = row;
+      }
+    }
+    deleteRows(rows, zeroCount);
+  }
+
+  /** Announces that a column of a live row is about to change. Derived words need no call. */
+  public void markUpdated(int row) {
+    if (!changedRows.contains(row)) {
+      recordChange(row, true);
+    }
+  }
+
+  /**
+   * Omits from the checkpoint a row whose changes cancelled; it must not change again this epoch.
+   */
+  public void markUnchanged(int row) {
+    changedRows.remove(row);
+  }
+
+  /** Deletes distinct live rows. Their columns must be gathered before. */
+  public void deleteRows(int[] rows, int count) {
+    if (count == 0) {
+      return;
+    }
+    if (keyIndex != null) {
+      keyIndex.loadKeys(keys, rows, count);
+      for (int index = 0; index < count; index++) {
+        keyIndex.hashIndex.removeId(keys.hashes[index], rows[index]);
+      }
+      saveDeletedKeys(rows, count);
+    }
+    if (chainIndex != null) {
+      chainIndex.unlinkRows(keys, rows, count);
+      saveDeletedKeys(rows, count);
+    }
+    for (int index = 0; index < count; index++) {
+      int row = rows[index];
+      markUpdated(row);
+      releaseValues(row);
+      liveRows.remove(row);
+      freeRowSearchStart = Math.min(freeRowSearchStart, row);
+    }
+    rowCount -= count;
+  }
+
+  /**
+   * Sets and schedules the expiry of a row that was inserted without it, or that {@link
+   * #pollExpiredRows} returned. To postpone a scheduled expiry, just update the column.
+   */
+  public void setExpiry(int row, long second) {
+    markUpdated(row);
+    setWord(row, spec.expiryColumn, second);
+    requireNonNull(expiryIndex).scheduleRow(row);
+  }
+
+  /** Returns whether {@link #pollExpiredRows} has work; false without an expiry column. */
+  public boolean hasExpiredRows(long second) {
+    return expiryIndex != null && expiryIndex.hasDueBucket(second);
+  }
+
+  /**
+   * Stores some distinct live rows whose expiry is at most {@code second}, and returns their
+   * number, which may be 0. The caller deletes them or calls {@link #setExpiry}.
+   */
+  public int pollExpiredRows(long second, int[] rows) {
+    return requireNonNull(expiryIndex).pollRows(second, rows);
+  }
+
+  /** Deletes all rows of a transient table without expiry and history. */
+  public void clear() {
+    if (rowLimit == 0) {
+      return;
+    }
+    for (int row = 0; bytesColumns.length > 0 && row < rowLimit; row++) {
+      if (isLive(row)) {
+        releaseValues(row);
+      }
+    }
+    if (keyIndex != null) {
+      keyIndex.hashIndex.clear();
+    }
+    if (chainIndex != null) {
+      chainIndex.heads.hashIndex.clear();
+    }
+    liveRows.clear();
+    rowCount = rowLimit = freeRowSearchStart = 0;
+  }
+
+  /** Makes room for row ids that a checkpoint names. */
+  void reserveRowIds(int newRowLimit) {
+    rowLimit = Math.max(rowLimit, newRowLimit);
+    reserveRows(rowLimit);
+  }
+
+  void reserveIndex(int expectedRowCount) {
+    if (keyIndex != null) {
+      keyIndex.hashIndex.reserveEntries(expectedRowCount);
+    }
+  }
+
+  /** Adds rows that were loaded from a checkpoint to the indexes. */
+  void indexLoadedRows(int[] rows, int count) {
+    if (keyIndex != null) {
+      keyIndex.loadKeys(keys, rows, count);
+      for (int index = 0; index < count; index++) {
+        keyIndex.hashIndex.insertId(keys.hashes[index], rows[index]);
+      }
+    }
+    rowCount += count;
+    linkRows(rows, count, true);
+  }
+
+  void finishEpoch() {
+    changedRows.clear();
+    if (undoLog != null) {
+      undoLog.finishEpoch();
+    }
+  }
+
+  long getMemoryBytes() {
+    return getPageBytes()
+        + rowLimit
+        + (keyIndex == null ? 0 : keyIndex.hashIndex.getMemoryBytes())
+        + (chainIndex == null ? 0 : chainIndex.heads.hashIndex.getMemoryBytes())
+        + (expiryIndex == null ? 0 : expiryIndex.getMemoryBytes())
+        + (undoLog == null ? 0 : undoLog.getMemoryBytes());
+  }
+
+  private int insertKey(KeyIndex index, int position) {
+    int row = allocateRow();
+    for (int column = 0; column < spec.keyCount; column++) {
+      long word = keys.words[column][position];
+      storeWord(row, column, word, word == NULL_WORD && keys.isNull(column, position));
+    }
+    index.hashIndex.insertId(keys.hashes[position], row);
+    return row;
+  }
+
+  /** Takes the lowest unused id, which keeps the rows of one epoch adjacent. */
+  private int allocateRow() {
+    int row = liveRows.findAbsent(freeRowSearchStart);
+    freeRowSearchStart = row + 1;
+    if (row >= rowLimit) {
+      reserveRowIds(row + 1);
+    }
+    if (!changedRows.contains(row)) {
+      recordChange(row, false);
+    }
+    liveRows.add(row);
+    insertedRows.add(row);
+    rowCount++;
+    return row;
+  }
+
+  private void initializeRows(int storedColumnCount, int[] rows, int count) {
+    resetWords(storedColumnCount, types.size() + spec.derivedWordCount, rows, count);
+    linkRows(rows, count, spec.expiryColumn < storedColumnCount);
+  }
+
+  private void linkRows(int[] rows, int count, boolean hasExpiry) {
+    for (int index = 0; bytesColumns.length > 0 && index < count; index++) {
+      retainValues(rows[index]);
+    }
+    if (chainIndex != null) {
+      chainIndex.linkRows(keys, rows, count);
+    }
+    for (int index = 0; hasExpiry && expiryIndex != null && index < count; index++) {
+      expiryIndex.scheduleRow(rows[index]);
+    }
+  }
+
+  private void recordChange(int row, boolean isLive) {
+    changedRows.add(row);
+    if (undoLog != null) {
+      undoLog.saveRow(row, isLive);
+    }
+  }
+
+  private void saveDeletedKeys(int[] rows, int count) {
+    if (undoLog != null) {
+      undoLog.saveDeletedKeys(keys.hashes, rows, count);
+    }
+  }
+}

@@ -1,0 +1,183 @@
+package io.termflow.dataflow.state;
+
+import io.termflow.core.codec.ByteReader;
+import io.termflow.core.codec.ByteWriter;
+import java.util.List;
+
+/**
+ * Writes and applies the changes of one table as sections of chunks. Sections address rows by id,
+ * so an update or deletion carries no key, and a restore needs no hash lookup until it builds the
+ * indexes once at the end. Sizes are counted in cells: one per row id and one per column value.
+ */
+@SuppressWarnings("EnumOrdinal")
+final class TableCheckpoint {
+  /** The kinds of section; their order is part of the disk format. */
+  private enum SectionKind {
+    /** Row ids with all columns. */
+    ROWS,
+    /** Row ids with the mutable columns. */
+    UPDATES,
+    /** Row ids. */
+    DELETIONS
+  }
+
+  private static final List<SectionKind> SECTION_KINDS = List.of(SectionKind.values());
+
+  final StateTable table;
+
+  /** The rows that were live at the last checkpoint. */
+  private final RowSet persistedRows = new RowSet();
+
+  /** The live rows whose columns the current sweep has all written. */
+  private final RowSet sweptRows = new RowSet();
+
+  private final List<RowSet> pendingRows = List.of(new RowSet(), new RowSet(), new RowSet());
+  private int pendingKindIndex = SECTION_KINDS.size();
+  private int nextRow;
+  private long unsweptRowCount;
+
+  TableCheckpoint(StateTable table) {
+    this.table = table;
+  }
+
+  long getLiveCells() {
+    return table.getRowCount() * countCells(SectionKind.ROWS);
+  }
+
+  /** Returns the cells that the sweep lacks after the last {@link #planChanges}. */
+  long getUnsweptCells() {
+    return unsweptRowCount * countCells(SectionKind.ROWS);
+  }
+
+  /** Selects the epoch's changes for writing, and returns their cells. */
+  long planChanges() {
+    long cellCount = 0;
+    unsweptRowCount = 0;
+    for (int index = 0; index < getWordCount(); index++) {
+      long live = table.liveRows.getWord(index);
+      long inserted = table.insertedRows.getWord(index) & live;
+      long updated = table.changedRows.getWord(index) & live & ~inserted;
+      long deleted = persistedRows.getWord(index) & ~live;
+      long swept = (sweptRows.getWord(index) & live) | inserted;
+      if ((inserted | updated | deleted) != 0) {
+        cellCount +=
+            planWord(SectionKind.ROWS, index, inserted)
+                + planWord(SectionKind.UPDATES, index, updated)
+                + planWord(SectionKind.DELETIONS, index, deleted);
+        persistedRows.setWord(index, live);
+        sweptRows.setWord(index, swept);
+      }
+      unsweptRowCount += Long.bitCount(live & ~swept);
+    }
+    table.insertedRows.clear();
+    pendingKindIndex = nextRow = 0;
+    return cellCount;
+  }
+
+  /** Selects a fraction of the unswept rows, preferring updated ones; returns the added cells. */
+  long planSweep(double fraction) {
+    long targetRowCount = (long) (unsweptRowCount * (1 - fraction));
+    RowSet fullRows = pendingRows.get(SectionKind.ROWS.ordinal());
+    RowSet updatedRows = pendingRows.get(SectionKind.UPDATES.ordinal());
+    long cellCount = 0;
+    for (RowSet candidates : List.of(updatedRows, table.liveRows)) {
+      for (int index = 0; index < getWordCount() && unsweptRowCount > targetRowCount; index++) {
+        long selected = candidates.getWord(index) & ~sweptRows.getWord(index);
+        long updated = updatedRows.getWord(index);
+        cellCount +=
+            Long.bitCount(selected) * countCells(SectionKind.ROWS)
+                - Long.bitCount(selected & updated) * countCells(SectionKind.UPDATES);
+        fullRows.setWord(index, fullRows.getWord(index) | selected);
+        updatedRows.setWord(index, updated & ~selected);
+        sweptRows.setWord(index, sweptRows.getWord(index) | selected);
+        unsweptRowCount -= Long.bitCount(selected);
+      }
+    }
+    return cellCount;
+  }
+
+  void restartSweep() {
+    sweptRows.clear();
+  }
+
+  /** Writes the next planned section; returns false if there is none. */
+  boolean writeSection(int tableIndex, ByteWriter output, int[] rows) {
+    for (; pendingKindIndex < SECTION_KINDS.size(); pendingKindIndex++, nextRow = 0) {
+      int count = pendingRows.get(pendingKindIndex).collectRows(nextRow, rows);
+      if (count == 0) {
+        pendingRows.get(pendingKindIndex).clear();
+        continue;
+      }
+      nextRow = rows[count - 1] + 1;
+      output.writeVarLong(tableIndex);
+      output.writeByte(pendingKindIndex);
+      output.writeVarLong(count);
+      ColumnCodec.writeRowIds(output, rows, count);
+      for (int column = getFirstColumn(SECTION_KINDS.get(pendingKindIndex));
+          column < table.types.size();
+          column++) {
+        ColumnCodec.writeColumn(output, table.gatherColumn(column, rows, count), count);
+      }
+      return true;
+    }
+    return false;
+  }
+
+  /**
+   * Applies a section whose table index was read, and returns its cells. An update of a row whose
+   * insertion precedes the chain has no effect, because the sweep writes that row later.
+   */
+  long applySection(ByteReader input, int[] rows) {
+    SectionKind kind = SECTION_KINDS.get(input.readByte());
+    int count = input.readVarInt();
+    ColumnCodec.readRowIds(input, rows, count);
+    table.reserveRowIds(rows[count - 1] + 1);
+    for (int column = getFirstColumn(kind); column < table.types.size(); column++) {
+      table.scatterColumn(column, rows, count, ColumnCodec.readColumn(input, count));
+    }
+    for (int index = 0; kind != SectionKind.UPDATES && index < count; index++) {
+      if (kind == SectionKind.ROWS) {
+        table.liveRows.add(rows[index]);
+        sweptRows.add(rows[index]);
+      } else {
+        table.liveRows.remove(rows[index]);
+        sweptRows.remove(rows[index]);
+      }
+    }
+    return count * countCells(kind);
+  }
+
+  /** Ends the application of sections, and sizes the table's index. */
+  void finishSections() {
+    int rowCount = 0;
+    unsweptRowCount = 0;
+    for (int index = 0; index < getWordCount(); index++) {
+      long live = table.liveRows.getWord(index);
+      persistedRows.setWord(index, live);
+      rowCount += Long.bitCount(live);
+      unsweptRowCount += Long.bitCount(live & ~sweptRows.getWord(index));
+    }
+    table.reserveIndex(rowCount);
+  }
+
+  private long planWord(SectionKind kind, int index, long word) {
+    pendingRows.get(kind.ordinal()).setWord(index, word);
+    return Long.bitCount(word) * countCells(kind);
+  }
+
+  private int getFirstColumn(SectionKind kind) {
+    return switch (kind) {
+      case ROWS -> 0;
+      case UPDATES -> table.spec.immutableCount;
+      case DELETIONS -> table.types.size();
+    };
+  }
+
+  private long countCells(SectionKind kind) {
+    return 1L + table.types.size() - getFirstColumn(kind);
+  }
+
+  private int getWordCount() {
+    return Math.ceilDiv(table.getRowLimit(), Long.SIZE);
+  }
+}

@@ -1,0 +1,91 @@
+package io.termflow.dataflow.state;
+
+import io.termflow.core.type.DataType;
+import io.termflow.core.type.TypeKind;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The layout and the indexes of a {@link StateTable}; each setter returns this object. */
+public final class TableSpec {
+  /** The type of a bookkeeping column: never NULL, and 0 in a new row. */
+  public static final DataType WORD = new DataType(TypeKind.BIGINT, Long.SIZE, 0);
+
+  /** Which earlier images of changed rows a table keeps in its {@link UndoLog}. */
+  public enum History {
+    NONE,
+    /** The images at the start of the current epoch. */
+    EPOCH,
+    /** The images of all epochs that were not released. The table holds the task's result. */
+    VERSIONS
+  }
+
+  final List<DataType> types;
+  int keyCount = -1;
+  int immutableCount;
+  int derivedWordCount;
+  int expiryColumn = -1;
+  int weightColumn = -1;
+  History history = History.NONE;
+  @Nullable List<Integer> chainColumns;
+  @Nullable List<Integer> partitionColumns;
+
+  public TableSpec(List<DataType> types) {
+    this.types = List.copyOf(types);
+  }
+
+  /** Makes the first {@code count} columns, possibly none, an immutable unique key. */
+  public TableSpec setKeyCount(int count) {
+    keyCount = count;
+    return setImmutableCount(count);
+  }
+
+  /** Promises that the first {@code count} columns are not updated after the epoch of insertion. */
+  public TableSpec setImmutableCount(int count) {
+    immutableCount = Math.max(immutableCount, count);
+    return this;
+  }
+
+  /** Links the rows that are equal in {@code columns}, which must never be updated. */
+  public TableSpec setChainColumns(List<Integer> columns) {
+    chainColumns = columns;
+    return this;
+  }
+
+  /** Names the {@link #WORD} column that holds the second at which a row expires. */
+  public TableSpec setExpiryColumn(int column) {
+    expiryColumn = column;
+    return this;
+  }
+
+  /** Names the {@link #WORD} column that holds the multiplicity of a row. */
+  public TableSpec setWeightColumn(int column) {
+    weightColumn = column;
+    return this;
+  }
+
+  /**
+   * Names the columns that equal the keys of the exchange that distributed the rows, in that order.
+   * With an empty list task 0 has all rows. With null, the default, any task may have any row; a
+   * change of parallelism then moves all rows of a task together, and adds the weights of equal
+   * keys.
+   */
+  public TableSpec setPartitionColumns(@Nullable List<Integer> columns) {
+    partitionColumns = columns;
+    return this;
+  }
+
+  /** Appends words that are not checkpointed; they are 0 in a new or restored row. */
+  public TableSpec setDerivedWordCount(int count) {
+    derivedWordCount = count;
+    return this;
+  }
+
+  public TableSpec setHistory(History newHistory) {
+    history = newHistory;
+    return this;
+  }
+
+  public int getKeyCount() {
+    return keyCount;
+  }
+}

@@ -1,0 +1,194 @@
+package io.termflow.dataflow.state;
+
+import java.util.ArrayDeque;
+
+/**
+ * The images that rows had before their first change in an epoch. They yield the retractions of an
+ * operator, and the earlier versions of a result. A row id can hold different keys over time, so a
+ * version of a row id is an image or the absence of a row.
+ */
+public final class UndoLog {
+  /** The result of {@link #findVersion} if the table's own row is the requested version. */
+  public static final int CURRENT = -1;
+
+  /** The result of {@link #findVersion} if the row id was unused. */
+  public static final int ABSENT = -2;
+
+  /** The changes of one epoch. */
+  private static final class Segment {
+    final long sequence;
+    final IntList pages = new IntList();
+
+    /** For each deleted row and each of its indexes, the hash of its key and then its id. */
+    final IntList deletedKeys = new IntList();
+
+    int changeCount;
+
+    Segment(long sequence) {
+      this.sequence = sequence;
+    }
+  }
+
+  private final StateTable table;
+  private final RowStore images;
+
+  /**
+   * The derived word with the sequence of the row's last change in its high half, and the image
+   * before that change in its low half; -1 if only the current epoch is logged.
+   */
+  private final int versionWord;
+
+  /** The word of an image with its row id, complemented if that id was unused. */
+  private final int rowWord;
+
+  private final ArrayDeque<Segment> retainedSegments = new ArrayDeque<>();
+  private final RowSet usedPages = new RowSet();
+  private Segment current = new Segment(1);
+  private int pageLimit;
+  private int nextImage;
+
+  UndoLog(StateTable table, int versionWord) {
+    this.table = table;
+    this.versionWord = versionWord;
+    rowWord = table.stride;
+    images = new RowStore(table.types, table.stride - table.types.size() + 1, table.pool);
+  }
+
+  public RowStore getImages() {
+    return images;
+  }
+
+  /** Returns the number of row ids that have changed in the current epoch. */
+  public int getChangeCount() {
+    return current.changeCount;
+  }
+
+  /** Returns the image of the current epoch's change number {@code index}. */
+  public int getImage(int index) {
+    return getImage(current, index);
+  }
+
+  public int getRow(int image) {
+    int row = (int) images.getWord(image, rowWord);
+    return row < 0 ? ~row : row;
+  }
+
+  /** Returns whether the image holds a row, as opposed to an unused row id. */
+  public boolean isLive(int image) {
+    return images.getWord(image, rowWord) >= 0;
+  }
+
+  /** Returns the number of the table's last completed version, which counts epochs. */
+  public long getVersion() {
+    return current.sequence - 1;
+  }
+
+  /** Returns the image of a row id at {@code version}, {@link #CURRENT} or {@link #ABSENT}. */
+  public int findVersion(int row, long version) {
+    long pointer = table.getWord(row, versionWord);
+    if (pointer >>> Integer.SIZE <= version) {
+      return table.isLive(row) ? CURRENT : ABSENT;
+    }
+    int image;
+    do {
+      image = (int) pointer;
+      pointer = images.getWord(image, versionWord);
+    } while (pointer >>> Integer.SIZE > version);
+    return isLive(image) ? image : ABSENT;
+  }
+
+  /** Discards the images that only versions before {@code version} need. */
+  public void releaseVersionsBefore(long version) {
+    while (!retainedSegments.isEmpty() && retainedSegments.getFirst().sequence <= version) {
+      releaseSegment(retainedSegments.removeFirst());
+    }
+  }
+
+  void saveRow(int row, boolean isLive) {
+    if ((current.changeCount++ & (RowStore.PAGE_ROW_COUNT - 1)) == 0) {
+      allocatePage();
+    }
+    int image = nextImage++;
+    if (isLive) {
+      images.copyRow(image, table, row);
+    } else if (versionWord >= 0) {
+      images.setWord(image, versionWord, table.getWord(row, versionWord));
+    }
+    images.setWord(image, rowWord, isLive ? row : ~row);
+    if (versionWord >= 0) {
+      table.setWord(row, versionWord, current.sequence << Integer.SIZE | image);
+    }
+  }
+
+  /** Records the keys of deleted rows, which the table's indexes no longer find. */
+  void saveDeletedKeys(int[] hashes, int[] rows, int count) {
+    for (int index = 0; versionWord >= 0 && index < count; index++) {
+      current.deletedKeys.add(hashes[index]);
+      current.deletedKeys.add(rows[index]);
+    }
+  }
+
+  /** Adds the row ids whose key had {@code hash} when they were deleted after {@code version}. */
+  void findDeletedRows(int hash, long version, IntList rows) {
+    for (Segment segment : retainedSegments) {
+      if (segment.sequence > version) {
+        findDeletedRows(segment, hash, rows);
+      }
+    }
+    findDeletedRows(current, hash, rows);
+  }
+
+  void finishEpoch() {
+    if (versionWord < 0) {
+      releaseSegment(current);
+    } else if (current.changeCount > 0) {
+      retainedSegments.add(current);
+    }
+    // Frees the pages of an exceptionally large epoch gradually.
+    int minimumPageLimit = Math.max(pageLimit - 1 - pageLimit / 64, current.pages.size());
+    while (pageLimit > minimumPageLimit && !usedPages.contains(pageLimit - 1)) {
+      pageLimit--;
+    }
+    images.truncateRows(pageLimit << RowStore.PAGE_BITS);
+    current = new Segment(current.sequence + 1);
+  }
+
+  long getMemoryBytes() {
+    return images.getPageBytes();
+  }
+
+  private void allocatePage() {
+    int page = usedPages.findAbsent(0);
+    usedPages.add(page);
+    current.pages.add(page);
+    pageLimit = Math.max(pageLimit, page + 1);
+    images.reserveRows(pageLimit << RowStore.PAGE_BITS);
+    nextImage = page << RowStore.PAGE_BITS;
+  }
+
+  private void releaseSegment(Segment segment) {
+    for (int index = 0; images.bytesColumns.length > 0 && index < segment.changeCount; index++) {
+      int image = getImage(segment, index);
+      if (isLive(image)) {
+        images.releaseValues(image);
+      }
+    }
+    for (int index = 0; index < segment.pages.size(); index++) {
+      usedPages.remove(segment.pages.get(index));
+    }
+  }
+
+  private static int getImage(Segment segment, int index) {
+    return segment.pages.get(index >>> RowStore.PAGE_BITS) << RowStore.PAGE_BITS
+        | (index & (RowStore.PAGE_ROW_COUNT - 1));
+  }
+
+  private static void findDeletedRows(Segment segment, int hash, IntList rows) {
+    int[] entries = segment.deletedKeys.getArray();
+    for (int index = 0; index < segment.deletedKeys.size(); index += 2) {
+      if (entries[index] == hash) {
+        rows.add(entries[index + 1]);
+      }
+    }
+  }
+}
