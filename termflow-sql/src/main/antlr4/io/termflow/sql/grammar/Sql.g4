@@ -1,0 +1,307 @@
+// The PostgreSQL dialect. SqlTokenizer produces the tokens, and takes the keywords and punctuation
+// from the literals of this file. A new keyword is reserved unless it is listed in nonReserved.
+grammar Sql;
+
+tokens {
+    IDENTIFIER, QUOTED_IDENTIFIER, STRING, INTEGER, DECIMAL, PARAMETER, OPERATOR,
+    // A row of VALUES that has only constants, already converted to syntax nodes.
+    CONSTANT_ROW
+}
+
+root : (statement | utilityStatement) EOF ;
+
+statement
+    : query                                                                    # queryStatement
+    | withClause? 'INSERT' 'INTO' qualifiedName ('AS' identifier)?
+      (identifierList? query | 'DEFAULT' 'VALUES') onConflict? returning?      # insert
+    | withClause? 'UPDATE' targetTable 'SET' assignments fromClause? whereClause? returning? # update
+    | withClause? 'DELETE' 'FROM' targetTable ('USING' fromItem (',' fromItem)*)?
+      whereClause? returning?                                                  # delete
+    | 'CREATE' 'TABLE' ifNotExists? qualifiedName
+      '(' (tableElement (',' tableElement)*)? ')' ('WITH' optionList)? tableSuffix? # createTable
+    | 'CREATE' 'TABLE' ifNotExists? qualifiedName identifierList? 'AS' query   # createTableAs
+    | 'CREATE' 'MATERIALIZED' 'VIEW' ifNotExists? qualifiedName identifierList?
+      ('WITH' optionList)? 'AS' query ('WITH' noData='NO'? 'DATA')?            # createView
+    | 'ALTER' relationKind ifExists? qualifiedName
+      ('SET' optionList | 'RESET' optionList? | action=alterAction .*?)        # alterRelation
+    | 'DROP' relationKind ifExists? qualifiedName (',' qualifiedName)*
+      (cascade='CASCADE' | 'RESTRICT')?                                        # dropRelations
+    | 'COPY' qualifiedName identifierList? direction=('FROM' | 'TO') copyTail  # copyTable
+    | 'COPY' '(' 'SUBSCRIBE' 'TO'? qualifiedName ('FROM' 'EPOCH' INTEGER)? ')' 'TO' copyTail # subscribe
+    | 'COPY' '(' query ')' 'TO' copyTail                                       # copyQuery
+    | 'CALL' qualifiedName '(' expressionList? ')'                             # callProcedure
+    | 'EXPLAIN' ('(' copyOption (',' copyOption)* ')' | analyze='ANALYZE'? 'VERBOSE'?)
+      (statement | 'MATERIALIZED' 'VIEW' qualifiedName)                        # explain
+    ;
+
+utilityStatement
+    : 'SET' ('SESSION' 'CHARACTERISTICS' 'AS')? 'TRANSACTION' transactionModes # setTransaction
+    | 'SET' (local='LOCAL' | 'SESSION')?
+      ( qualifiedName ('TO' | '=') (isDefault='DEFAULT' | optionValue (',' optionValue)*)
+      | timeZone='TIME' 'ZONE' (isDefault=('DEFAULT' | 'LOCAL') | 'INTERVAL'? optionValue)
+      | alias=('SCHEMA' | 'NAMES') optionValue
+      )                                                                        # setVariable
+    | 'RESET' variableName                                                     # resetVariable
+    | 'SHOW' variableName                                                      # showVariable
+    | ('BEGIN' ('WORK' | 'TRANSACTION')? | start='START' 'TRANSACTION') transactionModes? # begin
+    | verb=('COMMIT' | 'END' | 'ROLLBACK' | 'ABORT') ('WORK' | 'TRANSACTION')?
+      ('AND' noChain='NO'? chain='CHAIN' | savepoint='TO' 'SAVEPOINT'? identifier)? # endTransaction
+    | 'DEALLOCATE' 'PREPARE'? (identifier | 'ALL')                             # deallocate
+    | 'DISCARD' label                                                          # discard
+    | 'FLUSH'                                                                  # flush
+    | verb=('CREATE' | 'ALTER') ('ROLE' | user='USER') identifier 'WITH'? roleOption* # defineRole
+    | 'DROP' ('ROLE' | 'USER') ifExists? identifier (',' identifier)*          # dropRoles
+    ;
+
+ifExists : 'IF' 'EXISTS' ;
+ifNotExists : 'IF' 'NOT' 'EXISTS' ;
+relationKind : 'TABLE' | view='MATERIALIZED' 'VIEW' ;
+alterAction : IDENTIFIER | 'ALTER' | 'DROP' | 'SET' (IDENTIFIER | 'SCHEMA') ;
+tableSuffix : (IDENTIFIER | 'PARTITION' | 'USING' | 'ON') .*? ;
+targetTable : 'ONLY'? qualifiedName ('AS'? identifier)? ;
+returning : 'RETURNING' selectItem (',' selectItem)* ;
+assignments : assignment (',' assignment)* ;
+assignment : (identifier | identifierList) '=' expression ;
+
+onConflict
+    : 'ON' 'CONFLICT' (identifierList | 'ON' 'CONSTRAINT' identifier)?
+      'DO' ('NOTHING' | 'UPDATE' 'SET' assignments whereClause?)
+    ;
+
+tableElement
+    : identifier typeName columnConstraint*
+    | ('CONSTRAINT' identifier)? ('PRIMARY' 'KEY' identifierList | otherConstraint)
+    ;
+
+columnConstraint
+    : ('CONSTRAINT' identifier)?
+      ( not='NOT'? 'NULL' | 'DEFAULT' operand | primary='PRIMARY' 'KEY' | 'COLLATE' qualifiedName
+      | otherConstraint )
+    ;
+
+otherConstraint : ('UNIQUE' | 'CHECK' | 'REFERENCES' | 'FOREIGN' | 'GENERATED' | 'LIKE') .*? ;
+
+optionList : '(' option (',' option)* ')' ;
+option : label ('=' optionValue)? ;
+optionValue : STRING | ('+' | '-')? (INTEGER | DECIMAL) | identifier | 'TRUE' | 'FALSE' | 'ON' | 'BINARY' ;
+
+copyTail
+    : (stream=('STDIN' | 'STDOUT') | 'PROGRAM'? STRING) 'WITH'?
+      ('(' copyOption (',' copyOption)* ')' | legacyCopyOption*) whereClause?
+    ;
+
+copyOption : label (optionValue | identifierList | star='*')? ;
+
+legacyCopyOption
+    : name=('BINARY' | 'CSV' | 'HEADER' | 'FREEZE')
+    | name=('DELIMITER' | 'NULL' | 'QUOTE' | 'ESCAPE' | 'ENCODING') 'AS'? STRING
+    | name='FORCE' (quote='QUOTE' | not='NOT'? 'NULL') (star='*' | identifier (',' identifier)*)
+    ;
+
+variableName
+    : qualifiedName | 'ALL' | 'TIME' 'ZONE' | 'TRANSACTION' 'ISOLATION' 'LEVEL' | 'SESSION' 'AUTHORIZATION'
+    ;
+
+transactionModes : transactionMode (','? transactionMode)* ;
+
+transactionMode
+    : 'ISOLATION' 'LEVEL' isolationLevel | 'READ' access=('ONLY' | 'WRITE') | 'NOT'? 'DEFERRABLE'
+    ;
+
+isolationLevel : 'SERIALIZABLE' | 'REPEATABLE' 'READ' | 'READ' ('COMMITTED' | 'UNCOMMITTED') ;
+roleOption : 'ENCRYPTED'? password='PASSWORD' (STRING | 'NULL') | label (STRING | '-'? INTEGER)? ;
+
+// Queries
+
+query : withClause? queryBody orderBy? (limit offset? | offset limit?)? locking? ;
+withClause : 'WITH' recursive='RECURSIVE'? commonTable (',' commonTable)* ;
+commonTable : identifier identifierList? 'AS' ('NOT'? 'MATERIALIZED')? '(' statement ')' ;
+orderBy : 'ORDER' 'BY' sortItem (',' sortItem)* ;
+
+sortItem
+    : expression (direction=('ASC' | 'DESC') | 'USING' direction=('<' | '>'))?
+      ('NULLS' nulls=('FIRST' | 'LAST'))?
+    ;
+
+limit
+    : 'LIMIT' (expression | 'ALL')
+    | fetch='FETCH' ('FIRST' | 'NEXT') operand? ('ROW' | 'ROWS') ('ONLY' | ties='WITH' 'TIES')
+    ;
+
+offset : 'OFFSET' expression ('ROW' | 'ROWS')? ;
+locking : 'FOR' ('UPDATE' | 'NO' | 'KEY' | IDENTIFIER) .*? ;
+
+queryBody
+    : 'SELECT' ('ALL' | distinct='DISTINCT' ('ON' '(' expressionList ')')?)?
+      (selectItem (',' selectItem)*)? ('INTO' into=qualifiedName)? fromClause? whereClause? groupBy?
+      ('HAVING' having=expression)? ('WINDOW' namedWindow (',' namedWindow)*)?  # select
+    | 'VALUES' valuesRow (',' valuesRow)*                                       # values
+    | 'TABLE' qualifiedName                                                     # tableQuery
+    | '(' query ')'                                                             # nestedQuery
+    | queryBody operator='INTERSECT' (all='ALL' | 'DISTINCT')? queryBody        # setOperation
+    | queryBody operator=('UNION' | 'EXCEPT') (all='ALL' | 'DISTINCT')? queryBody # setOperation
+    ;
+
+valuesRow : CONSTANT_ROW | '(' expressionList ')' ;
+selectItem : '*' | expression ('AS' label | identifier)? ;
+fromClause : 'FROM' fromItem (',' fromItem)* ;
+whereClause : 'WHERE' expression ;
+groupBy : 'GROUP' 'BY' ('ALL' | distinct='DISTINCT')? groupingElement (',' groupingElement)* ;
+
+groupingElement
+    : '(' ')'
+    | kind=('ROLLUP' | 'CUBE') '(' expressionList ')'
+    | kind='GROUPING' 'SETS' '(' groupingElement (',' groupingElement)* ')'
+    | expression
+    ;
+
+namedWindow : identifier 'AS' windowSpecification ;
+windowSpecification : '(' identifier?? ('PARTITION' 'BY' expressionList)? orderBy? frame? ')' ;
+
+frame
+    : unit=('ROWS' | 'RANGE' | 'GROUPS') ('BETWEEN' frameBound 'AND' frameBound | frameBound)
+      ('EXCLUDE' (exclusion='CURRENT' 'ROW' | exclusion=('GROUP' | 'TIES') | 'NO' 'OTHERS'))?
+    ;
+
+frameBound : 'CURRENT' 'ROW' | (unbounded='UNBOUNDED' | operand) direction=('PRECEDING' | 'FOLLOWING') ;
+
+fromItem : fromPrimary join* ;
+
+join
+    : ('CROSS' | natural='NATURAL' joinKind?) 'JOIN' fromPrimary
+    | joinKind? 'JOIN' fromItem ('ON' expression | 'USING' identifierList ('AS' identifier)?)
+    ;
+
+joinKind : 'INNER' | ('LEFT' | 'RIGHT' | 'FULL') 'OUTER'? ;
+
+fromPrimary
+    : 'ONLY'? qualifiedName tableAlias? (sample='TABLESAMPLE' .*?)?             # namedTable
+    | lateral='LATERAL'? '(' query ')' tableAlias?                              # derivedTable
+    | 'LATERAL'? functionName '(' expressionList? ')' ('WITH' ordinality='ORDINALITY')? tableAlias? # functionTable
+    | '(' fromItem ')' tableAlias?                                              # nestedJoin
+    ;
+
+tableAlias : 'AS'? identifier identifierList? ;
+
+// Expressions. Alternatives are in order of falling precedence.
+
+expressionList : expression (',' expression)* ;
+
+expression
+    : operand                                                                   # plainOperand
+    | expression not='NOT'? 'BETWEEN' (symmetric='SYMMETRIC' | 'ASYMMETRIC')? operand 'AND' operand # between
+    | expression not='NOT'? 'IN' '(' (query | expressionList) ')'               # in
+    | expression (comparisonOperator | otherOperator | not='NOT'? like=('LIKE' | 'ILIKE'))
+      quantifier=('ANY' | 'SOME' | 'ALL') '(' (query | expression) ')'          # quantified
+    | expression not='NOT'? (kind=('LIKE' | 'ILIKE') | kind='SIMILAR' 'TO') operand ('ESCAPE' operand)? # like
+    | expression comparisonOperator expression                                  # comparison
+    | expression ('IS' not='NOT'? test=('NULL' | 'TRUE' | 'FALSE' | 'UNKNOWN') | test=('ISNULL' | 'NOTNULL')) # isTest
+    | expression 'IS' not='NOT'? 'DISTINCT' 'FROM' expression                   # isDistinct
+    | 'NOT' expression                                                          # negation
+    | expression operator='AND' expression                                      # logical
+    | expression operator='OR' expression                                       # logical
+    ;
+
+operand
+    : primary                                                                   # plainPrimary
+    | operand '::' typeName                                                     # postfixCast
+    | operand '[' expression? (':' expression?)? ']'                            # subscript
+    | operator=('+' | '-') operand                                              # sign
+    | operand 'COLLATE' qualifiedName                                           # collate
+    | operand 'AT' 'TIME' 'ZONE' operand                                        # atTimeZone
+    | operand operator='^' operand                                              # arithmetic
+    | operand operator=('*' | '/' | '%') operand                                # arithmetic
+    | operand operator=('+' | '-') operand                                      # arithmetic
+    | otherOperator operand                                                     # prefixOperation
+    | operand otherOperator operand                                             # infixOperation
+    ;
+
+comparisonOperator : '=' | '<>' | '<' | '<=' | '>' | '>=' ;
+
+otherOperator
+    : OPERATOR
+    | 'OPERATOR' '(' (identifier '.')? symbol=(OPERATOR | '=' | '<>' | '<' | '<=' | '>' | '>=' | '+' | '-' | '*' | '/' | '%' | '^') ')'
+    ;
+
+primary
+    : (STRING | INTEGER | DECIMAL | PARAMETER | 'NULL' | 'TRUE' | 'FALSE' | 'DEFAULT') # constant
+    | 'INTERVAL' STRING intervalFields?                                         # intervalLiteral
+    | simpleType STRING                                                         # typedLiteral
+    | 'CASE' subject=expression? whenClause+ ('ELSE' otherwise=expression)? 'END' # case
+    | 'CAST' '(' expression 'AS' typeName ')'                                   # cast
+    | 'EXISTS' '(' query ')'                                                    # exists
+    | 'ARRAY' ('[' expressionList? ']' | '(' query ')')                         # array
+    | 'ROW' '(' expressionList? ')'                                             # row
+    | 'EXTRACT' '(' (label | STRING) 'FROM' expression ')'                      # extract
+    | 'POSITION' '(' operand 'IN' operand ')'                                   # position
+    | 'SUBSTRING' '(' source=expression
+      ('FROM' from=expression ('FOR' count=expression)? | 'FOR' count=expression ('FROM' from=expression)?
+      | ',' expressionList) ')'                                                 # substring
+    | 'OVERLAY' '(' expression 'PLACING' expression 'FROM' expression ('FOR' expression)? ')' # overlay
+    | 'TRIM' '(' side=('BOTH' | 'LEADING' | 'TRAILING')?
+      ('FROM' expressionList | expressionList ('FROM' source=expression)?) ')'  # trim
+    | name=('CURRENT_DATE' | 'CURRENT_TIME' | 'CURRENT_TIMESTAMP' | 'LOCALTIME' | 'LOCALTIMESTAMP'
+      | 'CURRENT_USER' | 'CURRENT_ROLE' | 'SESSION_USER' | 'USER' | 'CURRENT_CATALOG' | 'CURRENT_SCHEMA')
+      ('(' INTEGER? ')')?                                                       # keywordFunction
+    | functionName '(' (star='*' | ('ALL' | distinct='DISTINCT')? argument (',' argument)* orderBy?)? ')'
+      withinGroup? ('FILTER' '(' whereClause ')')? ('OVER' (identifier | windowSpecification))? # functionCall
+    | qualifiedName ('.' star='*')?                                             # columnReference
+    | '(' query ')'                                                             # scalarSubquery
+    | '(' expressionList ')' ('.' (field=label | star='*'))?                    # parenthesized
+    ;
+
+argument : (identifier '=>')? expression ;
+whenClause : 'WHEN' expression 'THEN' expression ;
+withinGroup : 'WITHIN' 'GROUP' '(' orderBy ')' ;
+
+typeName : (simpleType | 'INTERVAL' intervalFields) (array='[' INTEGER? ']' | array='ARRAY')* ;
+
+simpleType
+    : 'DOUBLE' precision='PRECISION'
+    | ('CHARACTER' | 'CHAR') varying='VARYING' typeModifiers?
+    | ('TIMESTAMP' | 'TIME') typeModifiers? zone=('WITH' | 'WITHOUT') 'TIME' 'ZONE'
+    | qualifiedName typeModifiers?
+    ;
+
+typeModifiers : '(' INTEGER (',' negative='-'? INTEGER)? ')' ;
+intervalFields : intervalField ('TO' intervalField)? ;
+intervalField : 'YEAR' | 'MONTH' | 'DAY' | 'HOUR' | 'MINUTE' | 'SECOND' ;
+
+// Names
+
+functionName : qualifiedName | 'LEFT' | 'RIGHT' ;
+qualifiedName : identifier ('.' label)* ;
+identifierList : '(' identifier (',' identifier)* ')' ;
+identifier : IDENTIFIER | QUOTED_IDENTIFIER | nonReserved ;
+label : identifier | reserved ;
+
+nonReserved
+    : 'ABORT' | 'ALTER' | 'AT' | 'BEGIN' | 'BETWEEN' | 'BY' | 'CALL' | 'CASCADE' | 'CHAIN' | 'CHAR'
+    | 'CHARACTER' | 'CHARACTERISTICS' | 'COMMIT' | 'COMMITTED' | 'CONFLICT' | 'COPY' | 'CSV' | 'CUBE'
+    | 'CURRENT' | 'DATA' | 'DAY' | 'DEALLOCATE' | 'DELETE' | 'DELIMITER' | 'DISCARD' | 'DOUBLE' | 'DROP'
+    | 'ENCODING' | 'ENCRYPTED' | 'EPOCH' | 'ESCAPE' | 'EXCLUDE' | 'EXISTS' | 'EXPLAIN' | 'EXTRACT'
+    | 'FILTER' | 'FIRST' | 'FLUSH' | 'FOLLOWING' | 'FORCE' | 'GENERATED' | 'GROUPING' | 'GROUPS'
+    | 'HEADER' | 'HOUR' | 'IF' | 'INSERT' | 'INTERVAL' | 'ISOLATION' | 'KEY' | 'LAST' | 'LEVEL' | 'LOCAL'
+    | 'MATERIALIZED' | 'MINUTE' | 'MONTH' | 'NAMES' | 'NEXT' | 'NO' | 'NOTHING' | 'NULLS' | 'OPERATOR'
+    | 'ORDINALITY' | 'OTHERS' | 'OVER' | 'OVERLAY' | 'PARTITION' | 'PASSWORD' | 'POSITION' | 'PRECEDING'
+    | 'PRECISION' | 'PREPARE' | 'PROGRAM' | 'QUOTE' | 'RANGE' | 'READ' | 'RECURSIVE' | 'REPEATABLE'
+    | 'RESET' | 'RESTRICT' | 'ROLE' | 'ROLLBACK' | 'ROLLUP' | 'ROW' | 'ROWS' | 'SAVEPOINT' | 'SCHEMA'
+    | 'SECOND' | 'SERIALIZABLE' | 'SESSION' | 'SET' | 'SETS' | 'SHOW' | 'START' | 'STDIN' | 'STDOUT'
+    | 'SUBSCRIBE' | 'SUBSTRING' | 'TIES' | 'TIME' | 'TIMESTAMP' | 'TRANSACTION' | 'TRIM' | 'UNBOUNDED'
+    | 'UNCOMMITTED' | 'UNKNOWN' | 'UPDATE' | 'VALUES' | 'VARYING' | 'VIEW' | 'WITHIN' | 'WITHOUT'
+    | 'WORK' | 'WRITE' | 'YEAR' | 'ZONE'
+    ;
+
+reserved
+    : 'ALL' | 'ANALYZE' | 'AND' | 'ANY' | 'ARRAY' | 'AS' | 'ASC' | 'ASYMMETRIC' | 'AUTHORIZATION'
+    | 'BINARY' | 'BOTH' | 'CASE' | 'CAST' | 'CHECK' | 'COLLATE' | 'COLUMN' | 'CONSTRAINT' | 'CREATE'
+    | 'CROSS' | 'CURRENT_CATALOG' | 'CURRENT_DATE' | 'CURRENT_ROLE' | 'CURRENT_SCHEMA' | 'CURRENT_TIME'
+    | 'CURRENT_TIMESTAMP' | 'CURRENT_USER' | 'DEFAULT' | 'DEFERRABLE' | 'DESC' | 'DISTINCT' | 'DO'
+    | 'ELSE' | 'END' | 'EXCEPT' | 'FALSE' | 'FETCH' | 'FOR' | 'FOREIGN' | 'FREEZE' | 'FROM' | 'FULL'
+    | 'GRANT' | 'GROUP' | 'HAVING' | 'ILIKE' | 'IN' | 'INNER' | 'INTERSECT' | 'INTO' | 'IS' | 'ISNULL'
+    | 'JOIN' | 'LATERAL' | 'LEADING' | 'LEFT' | 'LIKE' | 'LIMIT' | 'LOCALTIME' | 'LOCALTIMESTAMP'
+    | 'NATURAL' | 'NOT' | 'NOTNULL' | 'NULL' | 'OFFSET' | 'ON' | 'ONLY' | 'OR' | 'ORDER' | 'OUTER'
+    | 'PLACING' | 'PRIMARY' | 'REFERENCES' | 'RETURNING' | 'RIGHT' | 'SELECT' | 'SESSION_USER'
+    | 'SIMILAR' | 'SOME' | 'SYMMETRIC' | 'TABLE' | 'TABLESAMPLE' | 'THEN' | 'TO' | 'TRAILING' | 'TRUE'
+    | 'UNION' | 'UNIQUE' | 'USER' | 'USING' | 'VERBOSE' | 'WHEN' | 'WHERE' | 'WINDOW' | 'WITH'
+    ;

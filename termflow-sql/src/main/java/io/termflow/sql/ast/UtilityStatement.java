@@ -1,0 +1,47 @@
+package io.termflow.sql.ast;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A statement that names no relation, and so needs no binding. Variable names are lower case. */
+public sealed interface UtilityStatement extends StatementNode {
+  /** {@code value} is null for DEFAULT; a list is joined with ", ". SET TIME ZONE sets "timezone". */
+  record SetVariable(String name, @Nullable String value, boolean isLocal) implements UtilityStatement {}
+
+  /** {@code name} is "all" for RESET ALL. */
+  record ResetVariable(String name) implements UtilityStatement {}
+
+  /** {@code name} is "all" for SHOW ALL. */
+  record ShowVariable(String name) implements UtilityStatement {}
+
+  /** A component is null if it is absent. {@code isolationLevel} is such as "read committed". */
+  record TransactionModes(@Nullable String isolationLevel, @Nullable Boolean isReadOnly) {}
+
+  /** SET TRANSACTION or, if {@code isSession}, SET SESSION CHARACTERISTICS AS TRANSACTION. */
+  record SetTransaction(TransactionModes modes, boolean isSession) implements UtilityStatement {}
+
+  /** {@code commandTag} is "BEGIN" or "START TRANSACTION". */
+  record Begin(TransactionModes modes, String commandTag) implements UtilityStatement {}
+
+  record Commit() implements UtilityStatement {}
+
+  record Rollback() implements UtilityStatement {}
+
+  /** {@code name} is null for ALL. */
+  record Deallocate(@Nullable String name) implements UtilityStatement {}
+
+  /** {@code target} is ALL, PLANS, SEQUENCES or TEMP. */
+  record Discard(String target) implements UtilityStatement {}
+
+  record Flush() implements UtilityStatement {}
+
+  /** A component is null if it is absent. {@code password} is empty for PASSWORD NULL. */
+  record RoleOptions(@Nullable String password, @Nullable Boolean isSuperuser, @Nullable Boolean canLogin) {}
+
+  /** CREATE USER implies LOGIN. */
+  record CreateRole(String name, RoleOptions options) implements UtilityStatement {}
+
+  record AlterRole(String name, RoleOptions options) implements UtilityStatement {}
+
+  record DropRoles(List<String> names, boolean isIfExists) implements UtilityStatement {}
+}
