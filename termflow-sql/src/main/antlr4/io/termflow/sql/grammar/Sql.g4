@@ -75,7 +75,7 @@ tableElement
 
 columnConstraint
     : ('CONSTRAINT' identifier)?
-      ( not='NOT'? 'NULL' | 'DEFAULT' operand | primary='PRIMARY' 'KEY' | 'COLLATE' qualifiedName
+      ( not='NOT'? 'NULL' | 'DEFAULT' operand | key='PRIMARY' 'KEY' | 'COLLATE' qualifiedName
       | otherConstraint )
     ;
 
