@@ -1,0 +1,108 @@
+package io.termflow.sql.binder;
+
+import io.termflow.core.batch.Batch;
+import io.termflow.core.type.DataType;
+import io.termflow.dataflow.plan.Expression;
+import io.termflow.protocol.message.LogMessage;
+import io.termflow.protocol.model.Relation;
+import io.termflow.sql.ast.QualifiedName;
+import io.termflow.sql.ast.UtilityStatement;
+import io.termflow.sql.logical.LogicalPlan;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A statement with resolved names and types. Its expressions can contain parameters and now(),
+ * which the caller substitutes. In those of a mutation, a column index is a position in the table.
+ */
+public sealed interface BoundStatement {
+  /**
+   * A query whose result is the columns of {@code plan}.
+   *
+   * @param relations the distinct relations that it reads
+   */
+  record Query(LogicalPlan plan, List<String> columnNames, List<Relation> relations)
+      implements BoundStatement {
+    public List<DataType> getColumnTypes() {
+      return plan.getColumns().stream().map(Expression.Column::type).toList();
+    }
+  }
+
+  /** The id of {@code table} is 0. The caller checks whether the name is in use. */
+  record CreateTable(Relation.Table table, boolean isIfNotExists) implements BoundStatement {}
+
+  /** {@code parallelism} is 0 if it is absent. The caller checks whether the name is in use. */
+  record CreateView(
+      String name, Query query, String queryText, int parallelism, boolean isIfNotExists)
+      implements BoundStatement {
+    public List<Relation.ColumnDefinition> getColumns() {
+      List<DataType> types = query.getColumnTypes();
+      return IntStream.range(0, types.size())
+          .mapToObj(
+              index ->
+                  new Relation.ColumnDefinition(
+                      query.columnNames().get(index), types.get(index), false, null))
+          .toList();
+    }
+  }
+
+  /** {@code retentionMillis} is -1 for unlimited. */
+  record SetRetention(Relation.Table table, long retentionMillis) implements BoundStatement {}
+
+  /** {@code parallelism} is 0 to let the coordinator choose. */
+  record SetParallelism(Relation.View view, int parallelism) implements BoundStatement {}
+
+  record ResetView(Relation.View view) implements BoundStatement {}
+
+  /** {@code notices} name the relations that IF EXISTS skipped; {@code relations} can be empty. */
+  record DropRelations(
+      List<Relation> relations, boolean isView, boolean isCascade, List<String> notices)
+      implements BoundStatement {}
+
+  /** An ALTER ... IF EXISTS of a missing relation. */
+  record Skipped(String commandTag, String notice) implements BoundStatement {}
+
+  /** The caller checks NOT NULL. */
+  record Insert(
+      Relation.Table table, InsertSource source, LogMessage.@Nullable ConflictAction onConflict)
+      implements BoundStatement {}
+
+  /** Rows with all of the table's columns, in its order and types, with defaults filled in. */
+  sealed interface InsertSource {}
+
+  /** VALUES that consist of constants. */
+  record ConstantRows(Batch rows) implements InsertSource {}
+
+  /** VALUES with parameters or other expressions; none reads a column. */
+  record ExpressionRows(List<List<Expression>> rows) implements InsertSource {}
+
+  record QueryRows(Query query) implements InsertSource {}
+
+  /** {@code newValues} has one expression per column. */
+  record Update(Relation.Table table, @Nullable Expression filter, List<Expression> newValues)
+      implements BoundStatement {}
+
+  record Delete(Relation.Table table, @Nullable Expression filter) implements BoundStatement {}
+
+  /** {@code columns} has the table position of each field; the other columns get their defaults. */
+  record CopyFrom(Relation.Table table, List<Integer> columns, CopyOptions options)
+      implements BoundStatement {}
+
+  record CopyTo(Query query, CopyOptions options) implements BoundStatement {}
+
+  /** {@code fromEpoch} is -1 if it is absent. */
+  record Subscribe(Relation.View view, long fromEpoch, CopyOptions options)
+      implements BoundStatement {}
+
+  /** The caller resolves the procedure. No argument reads a column; a string has the type text. */
+  record CallProcedure(QualifiedName name, List<Expression> arguments) implements BoundStatement {}
+
+  /** EXPLAIN of a query or, if {@code isView}, of CREATE MATERIALIZED VIEW. */
+  record Explain(Query query, boolean isView) implements BoundStatement {}
+
+  /** EXPLAIN MATERIALIZED VIEW v. */
+  record ExplainView(Relation.View view) implements BoundStatement {}
+
+  record Utility(UtilityStatement statement) implements BoundStatement {}
+}
