@@ -13,6 +13,15 @@ public record BytesVector(int[] codes, BytesDictionary dictionary, boolean @Null
     return isNull(row) ? Value.NULL : Value.of(dictionary.copyEntry(codes[row]));
   }
 
+  /** Returns where the value of {@code row} starts in the dictionary's data. */
+  public int getStart(int row) {
+    return dictionary.getStart(codes[row]);
+  }
+
+  public int getEnd(int row) {
+    return dictionary.getEnd(codes[row]);
+  }
+
   @Override
   public BytesVector gather(int[] rows, int rowCount) {
     int[] result = new int[rowCount];

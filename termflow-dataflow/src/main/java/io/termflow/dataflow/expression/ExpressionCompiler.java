@@ -1,24 +1,146 @@
 package io.termflow.dataflow.expression;
 
+import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.LongVector;
 import io.termflow.core.batch.Value;
+import io.termflow.core.batch.Vector;
+import io.termflow.core.batch.VectorBuilder;
+import io.termflow.core.type.DataType;
+import io.termflow.dataflow.function.Functions;
+import io.termflow.dataflow.function.InList;
 import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.Expression.Call;
+import io.termflow.dataflow.plan.Expression.Column;
+import io.termflow.dataflow.plan.Expression.Literal;
+import io.termflow.dataflow.plan.Expression.Now;
+import io.termflow.dataflow.plan.Expression.Parameter;
 import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Compiles resolved expressions that have no parameters. Column indexes are batch positions. */
 public final class ExpressionCompiler {
-  private ExpressionCompiler() {}
+  private final ZoneId zone;
+
+  private ExpressionCompiler(ZoneId zone) {
+    this.zone = zone.normalized();
+  }
 
   public static CompiledExpression compile(Expression expression, ZoneId zone) {
-    throw TermflowException.createUnsupported("expression evaluation");
+    Evaluator root = new ExpressionCompiler(zone).compileNode(expression);
+    return (batch, nowMicros) ->
+        batch.rowCount() == 0
+            ? VectorBuilder.create(expression.type(), 0).build()
+            : root.evaluate(new Rows(batch.rowCount(), batch.columns(), nowMicros));
   }
 
   public static CompiledPredicate compilePredicate(Expression predicate, ZoneId zone) {
-    throw TermflowException.createUnsupported("expression evaluation");
+    Evaluator root = new ExpressionCompiler(zone).compileNode(predicate);
+    return (batch, nowMicros, selectedRows) ->
+        batch.rowCount() == 0
+            ? 0
+            : root.selectRows(
+                new Rows(batch.rowCount(), batch.columns(), nowMicros),
+                null,
+                batch.rowCount(),
+                selectedRows);
   }
 
   /** Evaluates an expression that reads no column. */
   public static Value evaluateConstant(Expression expression, ZoneId zone, long nowMicros) {
-    throw TermflowException.createUnsupported("expression evaluation");
+    return expression instanceof Literal literal
+        ? literal.value()
+        : compile(expression, zone).evaluate(new Batch(1, List.of(), null), nowMicros).getValue(0);
+  }
+
+  private Evaluator compileNode(Expression expression) {
+    return switch (expression) {
+      case Column column -> new Evaluator.ColumnReader(column.index());
+      case Literal(Value value, DataType type) -> {
+        VectorBuilder builder = VectorBuilder.create(type, 1);
+        builder.appendValue(value);
+        Vector scalar = builder.build();
+        yield new ConstantEvaluator(_ -> scalar, false);
+      }
+      case Now _ ->
+          new ConstantEvaluator(
+              rows -> new LongVector(new long[] {rows.getNowMicros()}, null), true);
+      case Parameter parameter ->
+          throw new TermflowException(
+              SqlState.UNDEFINED_PARAMETER,
+              "there is no value for parameter $" + (parameter.index() + 1));
+      case Call call -> {
+        Evaluator evaluator = compileCall(call);
+        yield Expressions.containsNode(call, node -> node instanceof Column)
+            ? evaluator
+            : new ConstantEvaluator(evaluator, Expressions.containsNow(call));
+      }
+    };
+  }
+
+  private Evaluator compileCall(Call call) {
+    List<Expression> arguments = call.arguments();
+    if (call.name().equals(Expressions.IN)) {
+      return compileIn(arguments);
+    }
+    List<Evaluator> operands = new ArrayList<>(arguments.size());
+    for (int index = 0; index < arguments.size(); index++) {
+      operands.add(
+          index > 0 && arguments.get(index).equals(arguments.get(index - 1))
+              ? operands.getLast()
+              : compileNode(arguments.get(index)));
+    }
+    return switch (call.name()) {
+      case Expressions.AND, Expressions.OR ->
+          new LogicalEvaluator(call.name().equals(Expressions.OR), operands);
+      case Expressions.CASE -> new CaseEvaluator(call.type(), operands);
+      case Expressions.COALESCE -> new CoalesceEvaluator(call.type(), operands);
+      default -> {
+        // Comparison kernels are fastest with the constant on the right.
+        boolean isSwapped =
+            Expressions.isComparison(call.name())
+                && operands.getFirst() instanceof ConstantEvaluator;
+        Call oriented =
+            isSwapped
+                ? new Call(
+                    Expressions.commuteComparison(call.name()), arguments.reversed(), call.type())
+                : call;
+        yield new CallEvaluator(
+            oriented,
+            zone,
+            isSwapped ? operands.reversed() : operands,
+            Functions.getOverload(oriented));
+      }
+    };
+  }
+
+  /** Looks the value up among the literals, and compares it with any other item separately. */
+  private Evaluator compileIn(List<Expression> arguments) {
+    Expression value = arguments.getFirst();
+    List<Value> literals = new ArrayList<>();
+    List<Evaluator> disjuncts = new ArrayList<>();
+    for (Expression item : arguments.subList(1, arguments.size())) {
+      if (Expressions.foldConstants(item, zone) instanceof Literal(Value literal, _)
+          && !literal.isNull()) {
+        literals.add(literal);
+      } else {
+        disjuncts.add(
+            compileNode(Expressions.createCall(Expressions.EQUAL, DataType.BOOLEAN, value, item)));
+      }
+    }
+    if (!literals.isEmpty()) {
+      disjuncts.addFirst(
+          new CallEvaluator(
+              Expressions.createCall(Expressions.IN, DataType.BOOLEAN, value),
+              zone,
+              List.of(compileNode(value)),
+              new InList(value.type(), literals),
+              /* isStrict= */ true,
+              /* isCheap= */ true,
+              /* canFail= */ false));
+    }
+    return disjuncts.size() == 1 ? disjuncts.getFirst() : new LogicalEvaluator(true, disjuncts);
   }
 }

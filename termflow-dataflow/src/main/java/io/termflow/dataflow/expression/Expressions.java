@@ -2,6 +2,7 @@ package io.termflow.dataflow.expression;
 
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
+import io.termflow.dataflow.function.Functions;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Call;
 import io.termflow.dataflow.plan.Expression.Column;
@@ -257,22 +258,34 @@ public final class Expressions {
    * COALESCE. A call that fails is kept, so it fails only if a row reaches it.
    */
   public static Expression foldConstants(Expression expression, ZoneId zone) {
-    return expression;
+    return rewriteNodes(
+        expression, node -> node instanceof Call call ? ConstantFolder.foldCall(call, zone) : node);
   }
 
   /** Returns false only if no input makes {@code expression} raise an error. */
   public static boolean canFail(Expression expression) {
-    return true;
+    return containsNode(
+        expression,
+        node ->
+            node instanceof Call call
+                && !isConditional(call)
+                && Functions.getOverload(call).canFail(call));
   }
 
   /** Returns whether {@code expression} costs at most a few nanoseconds per row and node. */
   public static boolean isCheap(Expression expression) {
-    return false;
+    return !containsNode(
+        expression,
+        node ->
+            node instanceof Call call
+                && !isConditional(call)
+                && !Functions.getOverload(call).isCheap(call)
+                && !collectColumns(call).isEmpty());
   }
 
   /** Returns whether {@code call} is NULL whenever one of its arguments is. */
   public static boolean isStrict(Call call) {
-    return false;
+    return !isConditional(call) && Functions.getOverload(call).isStrict();
   }
 
   /**
@@ -289,7 +302,15 @@ public final class Expressions {
 
   /** Returns SQL-like text for EXPLAIN; {@code columnName} maps a column index to its name. */
   public static String formatExpression(Expression expression, IntFunction<String> columnName) {
-    return expression.toString();
+    return ExpressionFormatter.formatExpression(expression, columnName);
+  }
+
+  /** Returns whether {@code call} decides for itself which rows its arguments are evaluated for. */
+  private static boolean isConditional(Call call) {
+    return switch (call.name()) {
+      case AND, OR, CASE, COALESCE, IN -> true;
+      default -> false;
+    };
   }
 
   private static Expression joinOperands(String name, Literal identity, List<Expression> operands) {

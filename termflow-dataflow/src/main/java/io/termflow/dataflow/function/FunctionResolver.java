@@ -1,19 +1,58 @@
 package io.termflow.dataflow.function;
 
+import static io.termflow.core.type.TypeKind.DOUBLE;
+import static io.termflow.core.type.TypeKind.NUMERIC;
+import static io.termflow.core.type.TypeKind.REAL;
+import static io.termflow.core.type.TypeKind.TIMESTAMPTZ;
+import static io.termflow.core.type.TypeKind.UNKNOWN;
+import static io.termflow.core.type.TypeKind.VARCHAR;
+import static io.termflow.dataflow.function.Overload.ANY;
+
+import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
+import io.termflow.dataflow.expression.ExpressionCompiler;
+import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.Expression.Call;
+import io.termflow.dataflow.plan.Expression.Literal;
+import io.termflow.dataflow.plan.Expression.Parameter;
+import io.termflow.dataflow.value.Numerics;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Set;
 
 /**
  * Types calls and casts by PostgreSQL's rules. A literal or parameter of type UNKNOWN comes back as
  * a literal or parameter of the type that its context needs.
  */
 public final class FunctionResolver {
+  private static final Set<String> VOLATILE_FUNCTIONS =
+      Set.of(
+          "random",
+          "random_normal",
+          "setseed",
+          "gen_random_uuid",
+          "uuid_generate_v1",
+          "uuid_generate_v4",
+          "clock_timestamp",
+          "timeofday",
+          "nextval",
+          "currval",
+          "setval",
+          "lastval",
+          "pg_sleep");
+
+  private final ZoneId zone;
+
   /** Creates a resolver that reads timestamptz literals in {@code zone}. */
-  public FunctionResolver(ZoneId zone) {}
+  public FunctionResolver(ZoneId zone) {
+    this.zone = zone;
+  }
 
   /**
    * Resolves a scalar function by its lower-case name, an operator by its symbol (one argument for
@@ -27,7 +66,32 @@ public final class FunctionResolver {
    * current_timestamp, current_date and localtimestamp are calls without arguments.
    */
   public Expression resolveCall(String name, List<Expression> arguments) {
-    throw TermflowException.createUnsupported("function " + name);
+    if (VOLATILE_FUNCTIONS.contains(name)) {
+      throw TermflowException.createUnsupported("non-deterministic function " + name + "()");
+    }
+    if (arguments.isEmpty()) {
+      return resolveOverload(name, arguments);
+    }
+    if (arguments.size() == 2
+        && (Expressions.isComparison(name) || name.equals(Expressions.IS_NOT_DISTINCT))) {
+      return new Call(name, alignOperands(name, arguments), DataType.BOOLEAN);
+    }
+    return switch (name) {
+      case "!=" -> resolveCall(Expressions.NOT_EQUAL, arguments);
+      case Expressions.AND -> Expressions.joinConjuncts(coerceConditions(name, arguments));
+      case Expressions.OR -> Expressions.joinDisjuncts(coerceConditions(name, arguments));
+      case Expressions.NOT -> Expressions.createNot(coerceConditions(name, arguments).getFirst());
+      case Expressions.CASE -> resolveCase(arguments);
+      case Expressions.COALESCE, Expressions.GREATEST, Expressions.LEAST -> {
+        List<Expression> unified = unifyTypes(name, arguments);
+        yield unified.size() == 1
+            ? unified.getFirst()
+            : new Call(name, unified, unified.getFirst().type());
+      }
+      case Expressions.NULLIF -> resolveNullIf(arguments);
+      case Expressions.IN -> resolveIn(arguments);
+      default -> resolveOverload(name, arguments);
+    };
   }
 
   public Expression resolveCall(String name, Expression... arguments) {
@@ -39,29 +103,223 @@ public final class FunctionResolver {
    * scale that the operand is known to have.
    */
   public Expression resolveCast(Expression operand, DataType type) {
-    throw TermflowException.createUnsupported("cast");
+    if (!type.equals(DataType.NUMERIC)) {
+      return coerceTo(operand, type, CastContext.EXPLICIT);
+    }
+    Expression cast =
+        coerceTo(operand, TypeRules.toNumericType(operand.type()), CastContext.EXPLICIT);
+    return cast instanceof Literal(Value value, DataType castType) && !value.isNull()
+        ? Expressions.createNumeric(Numerics.fromValue(value, castType))
+        : cast;
   }
 
   /** Converts {@code operand} to exactly {@code type}, or fails if {@code context} has no cast. */
   public Expression coerceTo(Expression operand, DataType type, CastContext context) {
-    throw TermflowException.createUnsupported("cast");
+    DataType source = operand.type();
+    if (source.equals(type)) {
+      return operand;
+    }
+    if (!canCast(source, type, context)) {
+      throw new TermflowException(
+          context == CastContext.EXPLICIT ? SqlState.CANNOT_COERCE : SqlState.DATATYPE_MISMATCH,
+          "cannot cast type "
+              + source.kind().getSqlName()
+              + " to "
+              + type.kind().getSqlName()
+              + (context == CastContext.EXPLICIT ? "" : " without an explicit cast"));
+    }
+    if (source.kind() == UNKNOWN && operand instanceof Parameter parameter) {
+      return coerceTo(new Parameter(parameter.index(), DataType.of(type.kind())), type, context);
+    }
+    Expression cast =
+        type.kind() == VARCHAR && type.precision() >= 0 && context != CastContext.EXPLICIT
+            ? Expressions.createCall(
+                CoreFunctions.ASSIGN_VARCHAR, type, coerceTo(operand, DataType.TEXT, context))
+            : Expressions.createCast(operand, type);
+    if (!(operand instanceof Literal)) {
+      return cast;
+    }
+    return source.kind() == UNKNOWN
+        ? new Literal(ExpressionCompiler.evaluateConstant(cast, zone, 0), type)
+        : Expressions.foldConstants(cast, zone);
   }
 
   /** Gives an operand of type UNKNOWN the type text, as a select list does. */
   public Expression resolveUnknown(Expression operand) {
-    return operand.type().kind() == TypeKind.UNKNOWN
+    return operand.type().kind() == UNKNOWN
         ? coerceTo(operand, DataType.TEXT, CastContext.IMPLICIT)
         : operand;
   }
 
   /**
    * Returns the type that holds all {@code types}; {@code construct}, such as UNION, is for errors.
+   * An UNKNOWN among them removes the precision, so leave out the types of NULL literals.
    */
   public static DataType findCommonType(String construct, List<DataType> types) {
-    throw TermflowException.createUnsupported(construct);
+    return TypeRules.findCommonType(construct, types);
   }
 
   public static boolean canCast(DataType source, DataType target, CastContext context) {
-    throw TermflowException.createUnsupported("cast");
+    return TypeRules.canCast(source.kind(), target.kind(), context);
+  }
+
+  private Expression resolveOverload(String name, List<Expression> arguments) {
+    if (name.equals(Expressions.CAST)
+        || name.equals(Expressions.CANONICAL_KEY)
+        || name.equals(CoreFunctions.ASSIGN_VARCHAR)) {
+      throw OverloadSelector.createError(SqlState.UNDEFINED_FUNCTION, name, arguments);
+    }
+    Overload overload = OverloadSelector.selectOverload(name, arguments);
+    List<Expression> coerced = new ArrayList<>();
+    for (Expression argument : arguments) {
+      TypeKind parameter = overload.getParameter(coerced.size());
+      coerced.add(parameter == ANY ? resolveUnknown(argument) : coerceKind(argument, parameter));
+    }
+    return overload.createCall(name, coerced);
+  }
+
+  private Expression coerceKind(Expression operand, TypeKind kind) {
+    return TypeRules.getBaseKind(operand.type()) == kind
+        ? operand
+        : resolveCast(operand, DataType.of(kind));
+  }
+
+  private List<Expression> coerceAll(List<Expression> operands, DataType type) {
+    return operands.stream().map(operand -> coerceTo(operand, type, CastContext.IMPLICIT)).toList();
+  }
+
+  private List<Expression> coerceConditions(String construct, List<Expression> conditions) {
+    for (Expression condition : conditions) {
+      if (!canCast(condition.type(), DataType.BOOLEAN, CastContext.IMPLICIT)) {
+        throw new TermflowException(
+            SqlState.DATATYPE_MISMATCH,
+            "argument of "
+                + construct.toUpperCase(Locale.ROOT)
+                + " must be type boolean, not type "
+                + condition.type().kind().getSqlName());
+      }
+    }
+    return coerceAll(conditions, DataType.BOOLEAN);
+  }
+
+  private List<Expression> unifyTypes(String construct, List<Expression> operands) {
+    List<DataType> types =
+        operands.stream()
+            .filter(operand -> !operand.equals(Expressions.createNull(DataType.UNKNOWN)))
+            .map(Expression::type)
+            .toList();
+    return coerceAll(operands, findCommonType(construct.toUpperCase(Locale.ROOT), types));
+  }
+
+  private Expression resolveCase(List<Expression> arguments) {
+    List<Expression> results = new ArrayList<>(List.of(arguments.getLast()));
+    for (int index = 1; index < arguments.size(); index += 2) {
+      results.add(arguments.get(index));
+    }
+    List<Expression> unified = unifyTypes(Expressions.CASE, results);
+    List<Expression> resolved = new ArrayList<>();
+    for (int index = 0; index + 1 < arguments.size(); index += 2) {
+      resolved.addAll(coerceConditions("CASE/WHEN", List.of(arguments.get(index))));
+      resolved.add(unified.get(1 + index / 2));
+    }
+    resolved.add(unified.getFirst());
+    return new Call(Expressions.CASE, resolved, unified.getFirst().type());
+  }
+
+  private Expression resolveNullIf(List<Expression> arguments) {
+    if (arguments.size() != 2) {
+      throw OverloadSelector.createError(
+          SqlState.UNDEFINED_FUNCTION, Expressions.NULLIF, arguments);
+    }
+    DataType original = arguments.getFirst().type();
+    List<Expression> aligned = alignOperands(Expressions.EQUAL, arguments);
+    DataType type = aligned.getFirst().type();
+    if (type.kind() == NUMERIC && type.scale() != TypeRules.toNumericType(original).scale()) {
+      // The result keeps the display scale of the first argument.
+      return new Call(Expressions.NULLIF, coerceAll(arguments, DataType.NUMERIC), DataType.NUMERIC);
+    }
+    Call call = new Call(Expressions.NULLIF, aligned, type);
+    return TypeRules.getPreferredKind(original.kind()) == TIMESTAMPTZ
+        ? Expressions.createCast(call, original)
+        : call;
+  }
+
+  /** Items without columns share one type with the value; any other item is a separate equality. */
+  private Expression resolveIn(List<Expression> arguments) {
+    Expression value = arguments.getFirst();
+    List<Expression> listed = new ArrayList<>(List.of(value));
+    List<Expression> separate = new ArrayList<>();
+    for (Expression item : arguments.subList(1, arguments.size())) {
+      (Expressions.collectColumns(item).isEmpty() ? listed : separate).add(item);
+    }
+    List<Expression> disjuncts = new ArrayList<>();
+    if (listed.size() > 2) {
+      TypeKind kind = findComparedKind(Expressions.EQUAL, listed);
+      for (int index = 1; index < listed.size(); index++) {
+        listed.set(index, coerceKind(listed.get(index), kind));
+      }
+      disjuncts.add(
+          new Call(Expressions.IN, alignOperands(Expressions.EQUAL, listed), DataType.BOOLEAN));
+    } else {
+      separate.addAll(0, listed.subList(1, listed.size()));
+    }
+    separate.forEach(item -> disjuncts.add(resolveCall(Expressions.EQUAL, value, item)));
+    return Expressions.joinDisjuncts(disjuncts);
+  }
+
+  private static TypeKind findComparedKind(String name, List<Expression> operands) {
+    List<DataType> types = operands.stream().map(Expression::type).toList();
+    if (types.stream()
+            .filter(type -> type.kind() != UNKNOWN)
+            .map(type -> TypeRules.getPreferredKind(type.kind()))
+            .distinct()
+            .count()
+        > 1) {
+      throw OverloadSelector.createError(
+          SqlState.UNDEFINED_FUNCTION,
+          name.equals(Expressions.IS_NOT_DISTINCT) ? Expressions.EQUAL : name,
+          operands);
+    }
+    return TypeRules.getBaseKind(findCommonType(name, types));
+  }
+
+  /**
+   * Gives the operands of a comparison one physical representation, with as few casts as possible.
+   */
+  private List<Expression> alignOperands(String name, List<Expression> operands) {
+    TypeKind kind = findComparedKind(name, operands);
+    List<Expression> aligned = new ArrayList<>();
+    for (Expression operand : operands) {
+      TypeKind source = operand.type().kind();
+      if (TypeRules.INTEGER_KINDS.contains(kind) ? source != UNKNOWN : source == REAL) {
+        aligned.add(operand);
+      } else {
+        aligned.add(coerceKind(operand, kind == REAL && source != UNKNOWN ? DOUBLE : kind));
+      }
+    }
+    return kind == NUMERIC ? alignNumerics(aligned) : aligned;
+  }
+
+  private List<Expression> alignNumerics(List<Expression> operands) {
+    int integerDigits = 0;
+    int scale = 0;
+    for (Expression operand : operands) {
+      if (!operand.type().isLong()) {
+        return coerceAll(operands, DataType.NUMERIC);
+      }
+      integerDigits = Math.max(integerDigits, TypeRules.getIntegerDigits(operand.type()));
+      scale = Math.max(scale, operand.type().scale());
+    }
+    DataType common = TypeRules.createNumericType(integerDigits, scale);
+    if (!common.isLong()) {
+      return coerceAll(operands, DataType.NUMERIC);
+    }
+    return operands.stream()
+        .map(
+            operand ->
+                operand.type().scale() == common.scale()
+                    ? operand
+                    : coerceTo(operand, common, CastContext.IMPLICIT))
+        .toList();
   }
 }

@@ -39,7 +39,7 @@ public final class Numerics {
 
   /** Returns the count of decimal digits of {@code magnitude}, which is not negative; 0 for 0. */
   public static int countDigits(long magnitude) {
-    int estimate = (64 - Long.numberOfLeadingZeros(magnitude)) * 1233 >>> 12;
+    int estimate = ((64 - Long.numberOfLeadingZeros(magnitude)) * 1233) >>> 12;
     return magnitude >= POWERS_OF_TEN[estimate] ? estimate + 1 : estimate;
   }
 

@@ -1,15 +1,110 @@
 package io.termflow.dataflow.value;
 
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
-/** Time zone names. */
+/** Time zone names. A zone whose offset never changes is returned as a {@link ZoneOffset}. */
 public final class TimeZones {
+  private static final Pattern POSIX_OFFSET =
+      Pattern.compile(
+          "(?:[a-z]{3,}|<[^>]*>)?([+-]?)([0-9]{1,2})(?::([0-9]{1,2}))?(?::([0-9]{1,2}))?");
+
   private TimeZones() {}
 
   /**
    * Resolves a value of the TimeZone setting. {@code ZoneId.of} restores the result from its id.
    */
   public static ZoneId parseZone(String name) {
-    return ZoneId.of(name);
+    if (name.matches("[+-]?[0-9]{1,2}(\\.[0-9]+)?")) {
+      return createOffset((long) (Double.parseDouble(name) * 3600));
+    }
+    ZoneId region =
+        Regions.BY_LOWER_CASE_NAME.containsKey(name.toLowerCase(Locale.ROOT))
+            ? findRegion(name)
+            : null;
+    return region != null ? region : parseZoneArgument(name);
+  }
+
+  /**
+   * Resolves the zone of AT TIME ZONE: an abbreviation, a region, or a POSIX offset, in which a
+   * positive number is west of Greenwich.
+   */
+  public static ZoneId parseZoneArgument(String name) {
+    ZoneId zone = findZone(name);
+    if (zone == null) {
+      throw new TermflowException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "time zone " + ValueFormat.quoteInput(name) + " not recognized");
+    }
+    return zone;
+  }
+
+  public static ZoneOffset createOffset(long seconds) {
+    if (seconds < -18 * 3600 || seconds > 18 * 3600) {
+      throw new TermflowException(
+          SqlState.INVALID_TIME_ZONE_DISPLACEMENT_VALUE,
+          "time zone displacement out of range: " + seconds + " seconds");
+    }
+    return ZoneOffset.ofTotalSeconds((int) seconds);
+  }
+
+  static @Nullable ZoneId findZone(String name) {
+    String lowerCase = name.toLowerCase(Locale.ROOT);
+    String offset =
+        switch (lowerCase) {
+          case "z", "zulu", "ut", "utc", "gmt", "wet" -> "Z";
+          case "cet", "met", "bst", "wat" -> "+01";
+          case "cest", "mest", "eet", "sast" -> "+02";
+          case "eest", "eat" -> "+03";
+          case "hkt", "awst" -> "+08";
+          case "jst", "kst" -> "+09";
+          case "acst" -> "+09:30";
+          case "aest" -> "+10";
+          case "aedt" -> "+11";
+          case "nzst" -> "+12";
+          case "nzdt" -> "+13";
+          case "adt", "brt" -> "-03";
+          case "ast", "edt" -> "-04";
+          case "est", "cdt" -> "-05";
+          case "cst", "mdt" -> "-06";
+          case "mst", "pdt" -> "-07";
+          case "pst", "akdt" -> "-08";
+          case "akst" -> "-09";
+          case "hst" -> "-10";
+          default -> null;
+        };
+    if (offset != null) {
+      return ZoneOffset.of(offset);
+    }
+    Matcher posix = POSIX_OFFSET.matcher(lowerCase);
+    if (!posix.matches()) {
+      return findRegion(name);
+    }
+    long seconds = 0;
+    for (int group = 2; group <= 4; group++) {
+      seconds =
+          seconds * 60 + (posix.group(group) == null ? 0 : Integer.parseInt(posix.group(group)));
+    }
+    return createOffset(posix.group(1).equals("-") ? seconds : -seconds);
+  }
+
+  private static @Nullable ZoneId findRegion(String name) {
+    String id = Regions.BY_LOWER_CASE_NAME.get(name.toLowerCase(Locale.ROOT));
+    return id == null ? null : ZoneId.of(id).normalized();
+  }
+
+  /** Loads the time zone database on first use. */
+  private static final class Regions {
+    static final Map<String, String> BY_LOWER_CASE_NAME =
+        ZoneId.getAvailableZoneIds().stream()
+            .collect(Collectors.toMap(id -> id.toLowerCase(Locale.ROOT), id -> id));
   }
 }

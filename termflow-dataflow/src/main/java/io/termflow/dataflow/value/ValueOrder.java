@@ -69,6 +69,10 @@ public enum ValueOrder {
    */
   public int compareBytes(
       byte[] left, int leftStart, int leftEnd, byte[] right, int rightStart, int rightEnd) {
+    if (this == JSONB) {
+      return Json.compareDocuments(
+          Json.parse(left, leftStart, leftEnd), Json.parse(right, rightStart, rightEnd));
+    }
     int suffixLength =
         this == NUMERIC ? Numerics.SCALE_LENGTH : this == INTERVAL ? Intervals.FIELDS_LENGTH : 0;
     return Arrays.compareUnsigned(

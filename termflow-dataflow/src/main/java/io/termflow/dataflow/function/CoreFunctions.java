@@ -1,0 +1,173 @@
+package io.termflow.dataflow.function;
+
+import static io.termflow.core.type.TypeKind.BOOLEAN;
+import static io.termflow.core.type.TypeKind.INTEGER;
+import static io.termflow.core.type.TypeKind.INTERVAL;
+import static io.termflow.core.type.TypeKind.JSONB;
+import static io.termflow.core.type.TypeKind.NUMERIC;
+import static io.termflow.core.type.TypeKind.TEXT;
+import static io.termflow.dataflow.function.Overload.ANY;
+
+import io.termflow.core.batch.LongVector;
+import io.termflow.core.batch.Vector;
+import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.value.Json;
+import io.termflow.dataflow.value.ValueOrder;
+
+/** Casts, comparisons, and the functions that work on every type. */
+final class CoreFunctions {
+  /** Like a cast to varchar(n), but a longer value is an error. */
+  static final String ASSIGN_VARCHAR = "assign_varchar";
+
+  private CoreFunctions() {}
+
+  static void defineOverloads(String name, Functions functions) {
+    if (Expressions.isComparison(name)) {
+      functions
+          .define(BOOLEAN, ANY, ANY)
+          .markInfallible()
+          .markCheap()
+          .computeVector(arguments -> Comparisons.compareVectors(name, arguments));
+    }
+    switch (name) {
+      case Expressions.CAST ->
+          functions
+              .define(ANY, ANY)
+              .markCheap()
+              .markInfallibleIf(Casts::isInfallible)
+              .computeVector(Casts::castVector);
+      case ASSIGN_VARCHAR -> functions.define(ANY, TEXT).computeVector(Casts::parseTexts);
+      case Expressions.NOT ->
+          functions
+              .define(BOOLEAN, BOOLEAN)
+              .markInfallible()
+              .markCheap()
+              .computeVector(CoreFunctions::negateBooleans);
+      case Expressions.IS_NULL ->
+          functions
+              .define(BOOLEAN, ANY)
+              .markNonStrict()
+              .markInfallible()
+              .markCheap()
+              .computeVector(CoreFunctions::findNulls);
+      case Expressions.IS_NOT_DISTINCT ->
+          functions
+              .define(BOOLEAN, ANY, ANY)
+              .markNonStrict()
+              .markInfallible()
+              .markCheap()
+              .computeBoolean(row -> (row.isNull(0) && row.isNull(1)) || areEqual(row));
+      case Expressions.NULLIF ->
+          functions
+              .define(ANY, ANY, ANY)
+              .markNonStrict()
+              .markInfallible()
+              .markCheap()
+              .appendRows(
+                  (row, builder) -> {
+                    if (areEqual(row)) {
+                      builder.appendNull();
+                    } else {
+                      row.appendArgument(0, builder);
+                    }
+                  });
+      case Expressions.GREATEST, Expressions.LEAST -> {
+        int sign = name.equals(Expressions.GREATEST) ? 1 : -1;
+        functions
+            .define(ANY, ANY)
+            .markVariadic()
+            .markNonStrict()
+            .markInfallible()
+            .markCheap()
+            .appendRows((row, builder) -> row.appendArgument(findExtreme(row, sign), builder));
+      }
+      case Expressions.CANONICAL_KEY ->
+          functions
+              .define(ANY, ANY)
+              .markInfallible()
+              .markCheap()
+              .computeVector(CoreFunctions::canonicalizeKeys);
+      case "num_nulls" ->
+          functions
+              .define(INTEGER, ANY)
+              .markVariadic()
+              .markNonStrict()
+              .markInfallible()
+              .computeLong(CoreFunctions::countNulls);
+      case "num_nonnulls" ->
+          functions
+              .define(INTEGER, ANY)
+              .markVariadic()
+              .markNonStrict()
+              .markInfallible()
+              .computeLong(row -> row.getCount() - countNulls(row));
+      default -> {}
+    }
+  }
+
+  private static boolean areEqual(Arguments row) {
+    return !row.isNull(0)
+        && !row.isNull(1)
+        && row.compareArguments(ValueOrder.of(row.getType(0)), 0, 1) == 0;
+  }
+
+  private static long countNulls(Arguments row) {
+    int count = 0;
+    for (int index = 0; index < row.getCount(); index++) {
+      count += row.isNull(index) ? 1 : 0;
+    }
+    return count;
+  }
+
+  private static int findExtreme(Arguments row, int sign) {
+    ValueOrder order = ValueOrder.of(row.getResultType());
+    int best = 0;
+    for (int index = 1; index < row.getCount(); index++) {
+      if (row.isNull(best)
+          || (!row.isNull(index) && sign * row.compareArguments(order, index, best) > 0)) {
+        best = index;
+      }
+    }
+    return best;
+  }
+
+  private static Vector negateBooleans(Arguments arguments) {
+    long[] values = arguments.getLongs(0);
+    long[] result = new long[arguments.getRowCount()];
+    for (int row = 0; row < result.length; row++) {
+      result[row] = values[row] ^ 1;
+    }
+    return new LongVector(result, null);
+  }
+
+  private static Vector findNulls(Arguments arguments) {
+    boolean[] nulls = arguments.getVector(0).nulls();
+    long[] result = new long[arguments.getRowCount()];
+    for (int row = 0; nulls != null && row < result.length; row++) {
+      result[row] = nulls[row] ? 1 : 0;
+    }
+    return new LongVector(result, null);
+  }
+
+  private static Vector canonicalizeKeys(Arguments arguments) {
+    if (ValueOrder.isCanonical(arguments.getType(0))) {
+      return arguments.getVector(0);
+    }
+    return switch (arguments.getType(0).kind()) {
+      case NUMERIC ->
+          RowKernels.computeObjects(arguments, row -> row.getDecimal(0).stripTrailingZeros());
+      case INTERVAL ->
+          RowKernels.computeObjects(
+              arguments, row -> IntervalMath.canonicalize(row.getInterval(0)));
+      case JSONB -> RowKernels.computeObjects(arguments, row -> Json.stripZeros(row.getJson(0)));
+      default -> {
+        long[] values = arguments.getLongs(0);
+        long[] result = new long[arguments.getRowCount()];
+        for (int row = 0; row < result.length; row++) {
+          result[row] = Double.doubleToLongBits(Double.longBitsToDouble(values[row]) + 0.0);
+        }
+        yield new LongVector(result, null);
+      }
+    };
+  }
+}

@@ -1,0 +1,132 @@
+package io.termflow.dataflow.function;
+
+import static io.termflow.core.type.TypeKind.TEXT;
+import static io.termflow.core.type.TypeKind.UNKNOWN;
+import static io.termflow.dataflow.function.Overload.ANY;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.core.type.TypeKind;
+import io.termflow.dataflow.plan.Expression;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+
+/** Chooses an overload as the chapter "Type Conversion" of PostgreSQL's manual describes. */
+final class OverloadSelector {
+  private final List<TypeKind> kinds;
+  private List<Overload> candidates;
+
+  private OverloadSelector(String name, List<Expression> arguments) {
+    kinds = arguments.stream().map(argument -> TypeRules.getBaseKind(argument.type())).toList();
+    candidates =
+        Functions.listOverloads(name).stream()
+            .filter(
+                overload -> overload.acceptsCount(kinds.size()) && acceptsKinds(overload, kinds))
+            .toList();
+  }
+
+  static Overload selectOverload(String name, List<Expression> arguments) {
+    OverloadSelector selector = new OverloadSelector(name, arguments);
+    if (selector.candidates.isEmpty()) {
+      throw createError(SqlState.UNDEFINED_FUNCTION, name, arguments);
+    }
+    selector.narrowCandidates(isOperator(name));
+    if (selector.candidates.size() > 1) {
+      throw createError(SqlState.AMBIGUOUS_FUNCTION, name, arguments);
+    }
+    return selector.candidates.getFirst();
+  }
+
+  static TermflowException createError(SqlState state, String name, List<Expression> arguments) {
+    List<String> types =
+        arguments.stream().map(argument -> argument.type().kind().getSqlName()).toList();
+    String problem = state == SqlState.AMBIGUOUS_FUNCTION ? "is not unique" : "does not exist";
+    return new TermflowException(
+        state,
+        isOperator(name) && !types.isEmpty()
+            ? "operator "
+                + problem
+                + ": "
+                + (types.size() > 1 ? types.getFirst() + " " : "")
+                + name
+                + " "
+                + types.getLast()
+            : "function " + name + "(" + String.join(", ", types) + ") " + problem);
+  }
+
+  private static boolean isOperator(String name) {
+    return !name.isEmpty() && "+-*/<>=~!@#%^&|?".indexOf(name.charAt(0)) >= 0;
+  }
+
+  private static boolean acceptsKinds(Overload overload, List<TypeKind> kinds) {
+    return IntStream.range(0, kinds.size())
+        .allMatch(
+            index ->
+                overload.getParameter(index) == ANY
+                    || TypeRules.canCast(
+                        kinds.get(index), overload.getParameter(index), CastContext.IMPLICIT));
+  }
+
+  private void narrowCandidates(boolean isOperator) {
+    List<TypeKind> knownKinds = kinds.stream().filter(kind -> kind != UNKNOWN).distinct().toList();
+    if (isOperator && kinds.size() == 2 && knownKinds.size() == 1) {
+      keepIfAny(
+          overload ->
+              overload.getParameter(0) == knownKinds.getFirst()
+                  && overload.getParameter(1) == knownKinds.getFirst());
+    }
+    keepMostMatches(false);
+    keepMostMatches(true);
+    List<Overload> beforeCategories = candidates;
+    for (int index = 0; index < kinds.size(); index++) {
+      if (kinds.get(index) == UNKNOWN && !keepCategory(index, beforeCategories)) {
+        candidates = beforeCategories;
+        break;
+      }
+    }
+    if (knownKinds.size() == 1) {
+      keepIfAny(
+          overload ->
+              acceptsKinds(overload, Collections.nCopies(kinds.size(), knownKinds.getFirst())));
+    }
+  }
+
+  private void keepMostMatches(boolean countsPreferred) {
+    ToLongFunction<Overload> countMatches =
+        overload ->
+            IntStream.range(0, kinds.size())
+                .filter(
+                    index ->
+                        kinds.get(index) != UNKNOWN
+                            && (overload.getParameter(index) == kinds.get(index)
+                                || (countsPreferred
+                                    && overload.getParameter(index)
+                                        == TypeRules.getPreferredKind(kinds.get(index)))))
+                .count();
+    long maxCount = candidates.stream().mapToLong(countMatches).max().orElseThrow();
+    keepIfAny(overload -> countMatches.applyAsLong(overload) == maxCount);
+  }
+
+  /** Decides the category of an unknown argument; returns false if {@code overloads} disagree. */
+  private boolean keepCategory(int index, List<Overload> overloads) {
+    List<TypeKind> categories =
+        overloads.stream()
+            .map(overload -> TypeRules.getPreferredKind(overload.getParameter(index)))
+            .distinct()
+            .toList();
+    if (categories.size() > 1 && !categories.contains(TEXT)) {
+      return false;
+    }
+    TypeKind preferred = categories.size() > 1 ? TEXT : categories.getFirst();
+    keepIfAny(overload -> overload.getParameter(index) == preferred);
+    return true;
+  }
+
+  private void keepIfAny(Predicate<Overload> condition) {
+    List<Overload> kept = candidates.stream().filter(condition).toList();
+    candidates = kept.isEmpty() ? candidates : kept;
+  }
+}

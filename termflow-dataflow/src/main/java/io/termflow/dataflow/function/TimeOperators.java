@@ -1,0 +1,195 @@
+package io.termflow.dataflow.function;
+
+import static io.termflow.core.type.TypeKind.DATE;
+import static io.termflow.core.type.TypeKind.DOUBLE;
+import static io.termflow.core.type.TypeKind.INTEGER;
+import static io.termflow.core.type.TypeKind.INTERVAL;
+import static io.termflow.core.type.TypeKind.TIMESTAMP;
+import static io.termflow.core.type.TypeKind.TIMESTAMPTZ;
+import static io.termflow.dataflow.value.DateTimes.MICROS_PER_DAY;
+
+import io.termflow.core.batch.BytesDictionary;
+import io.termflow.core.batch.BytesVector;
+import io.termflow.core.batch.LongVector;
+import io.termflow.core.batch.Value;
+import io.termflow.core.batch.Vector;
+import io.termflow.core.type.DataType;
+import io.termflow.core.type.TypeKind;
+import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.Expression.Call;
+import io.termflow.dataflow.plan.Expression.Literal;
+import io.termflow.dataflow.plan.Expression.Now;
+import io.termflow.dataflow.value.DateTimes;
+import io.termflow.dataflow.value.Interval;
+import io.termflow.dataflow.value.Intervals;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.List;
+
+/** The current time, and arithmetic on dates, timestamps and intervals. */
+final class TimeOperators {
+  static final List<TypeKind> TIMESTAMP_KINDS = List.of(TIMESTAMP, TIMESTAMPTZ);
+
+  /** Adding an interval of fewer days to the current time stays in range. */
+  private static final long SAFE_DAYS = 1_000_000;
+
+  private TimeOperators() {}
+
+  static void defineOverloads(String name, Functions functions) {
+    switch (name) {
+      case "now", "current_timestamp", "transaction_timestamp", "statement_timestamp" ->
+          functions.define(TIMESTAMPTZ).expandTo(_ -> new Now());
+      case "current_date" ->
+          functions.define(DATE).expandTo(_ -> Expressions.createCast(new Now(), DataType.DATE));
+      case "localtimestamp" ->
+          functions
+              .define(TIMESTAMP)
+              .expandTo(_ -> Expressions.createCast(new Now(), DataType.TIMESTAMP));
+      case "+" -> {
+        defineAddition(name, 1, functions);
+        functions
+            .define(DATE, INTEGER, DATE)
+            .expandTo(operands -> new Call(name, List.copyOf(operands.reversed()), DataType.DATE));
+        for (TypeKind kind : List.of(DATE, TIMESTAMP, TIMESTAMPTZ)) {
+          functions
+              .define(kind, INTERVAL, kind)
+              .expandTo(operands -> createShift(name, operands.get(1), operands.get(0)));
+        }
+      }
+      case "-" -> {
+        defineAddition(name, -1, functions);
+        functions
+            .define(INTERVAL, INTERVAL)
+            .computeObject(row -> IntervalMath.negate(row.getInterval(0)));
+        functions
+            .define(INTEGER, DATE, DATE)
+            .markCheap()
+            .markInfallible()
+            .computeVector(
+                arguments -> new LongVector(LongKernels.combineLinear(arguments, 1, -1), null));
+        TIMESTAMP_KINDS.forEach(
+            kind ->
+                functions
+                    .define(INTERVAL, kind, kind)
+                    .markInfallible()
+                    .computeVector(TimeOperators::subtractTimestamps));
+      }
+      case "*" -> {
+        functions
+            .define(INTERVAL, INTERVAL, DOUBLE)
+            .computeObject(row -> IntervalMath.scale(row.getInterval(0), row.getDouble(1), 1));
+        functions
+            .define(INTERVAL, DOUBLE, INTERVAL)
+            .expandTo(
+                operands -> new Call(name, List.copyOf(operands.reversed()), DataType.INTERVAL));
+      }
+      case "/" ->
+          functions
+              .define(INTERVAL, INTERVAL, DOUBLE)
+              .computeObject(row -> IntervalMath.scale(row.getInterval(0), 1, row.getDouble(1)));
+      case "justify_hours" ->
+          functions
+              .define(INTERVAL, INTERVAL)
+              .computeObject(row -> IntervalMath.justifyHours(row.getInterval(0)));
+      case "justify_days" ->
+          functions
+              .define(INTERVAL, INTERVAL)
+              .computeObject(row -> IntervalMath.justifyDays(row.getInterval(0)));
+      case "justify_interval" ->
+          functions
+              .define(INTERVAL, INTERVAL)
+              .computeObject(row -> IntervalMath.justify(row.getInterval(0)));
+      default -> {}
+    }
+  }
+
+  /** Returns the zone in which the calendar fields of argument {@code index} are read. */
+  static ZoneId getCalendarZone(Arguments arguments, int index) {
+    return arguments.getType(index).kind() == TIMESTAMPTZ ? arguments.getZone() : ZoneOffset.UTC;
+  }
+
+  private static void defineAddition(String name, long sign, Functions functions) {
+    functions
+        .define(DATE, DATE, INTEGER)
+        .markCheap()
+        .computeLong(row -> DateTimes.checkDate(row.getLong(0) + sign * row.getLong(1)));
+    functions
+        .define(INTERVAL, INTERVAL, INTERVAL)
+        .computeObject(row -> IntervalMath.add(row.getInterval(0), row.getInterval(1), sign));
+    functions
+        .define(TIMESTAMP, DATE, INTERVAL)
+        .expandTo(operands -> createShift(name, operands.get(0), operands.get(1)));
+    for (TypeKind kind : TIMESTAMP_KINDS) {
+      functions
+          .define(kind, kind, INTERVAL)
+          .markCheap()
+          .markInfallibleIf(TimeOperators::isNearNow)
+          .computeVector(arguments -> shiftTimestamps(arguments, sign));
+    }
+  }
+
+  private static Expression createShift(String name, Expression time, Expression interval) {
+    DataType type = time.type().kind() == TIMESTAMPTZ ? DataType.TIMESTAMPTZ : DataType.TIMESTAMP;
+    return Expressions.createCall(name, type, Expressions.createCast(time, type), interval);
+  }
+
+  private static boolean isNearNow(Call shift) {
+    if (shift.arguments().get(0) instanceof Now
+        && shift.arguments().get(1) instanceof Literal(Value.BytesValue value, _)) {
+      Interval interval = Intervals.fromValue(value);
+      return Math.abs(31L * interval.months())
+              + Math.abs((long) interval.days())
+              + Math.abs(interval.micros() / MICROS_PER_DAY)
+          < SAFE_DAYS;
+    }
+    return false;
+  }
+
+  private static Vector shiftTimestamps(Arguments arguments, long sign) {
+    ZoneId zone = getCalendarZone(arguments, 0);
+    Interval constant = arguments.isConstant(1) ? arguments.getInterval(1) : null;
+    if (constant != null
+        && constant.months() == 0
+        && (constant.days() == 0
+            || (zone instanceof ZoneOffset && Math.abs((long) constant.days()) < SAFE_DAYS))) {
+      long[] result =
+          LongKernels.transformLinear(
+              arguments.getLongs(0),
+              1,
+              sign * (constant.days() * MICROS_PER_DAY + constant.micros()),
+              arguments.getRowCount());
+      if (!LongKernels.isWithin(
+          result, result.length, DateTimes.MIN_MICROS, DateTimes.MAX_MICROS)) {
+        throw DateTimes.createOverflow("timestamp");
+      }
+      return new LongVector(result, null);
+    }
+    return RowKernels.computeLongs(
+        arguments,
+        row ->
+            DateTimes.addInterval(
+                row.getLong(0),
+                sign > 0 ? row.getInterval(1) : IntervalMath.negate(row.getInterval(1)),
+                zone));
+  }
+
+  private static Vector subtractTimestamps(Arguments arguments) {
+    long[] differences = LongKernels.combineLinear(arguments, 1, -1);
+    int rowCount = differences.length;
+    byte[] data = new byte[Math.multiplyExact(rowCount, Intervals.LENGTH)];
+    int[] offsets = new int[rowCount + 1];
+    int[] codes = new int[rowCount];
+    for (int row = 0; row < rowCount; row++) {
+      Intervals.encode(
+          0,
+          (int) (differences[row] / MICROS_PER_DAY),
+          differences[row] % MICROS_PER_DAY,
+          data,
+          row * Intervals.LENGTH);
+      codes[row] = row;
+      offsets[row + 1] = (row + 1) * Intervals.LENGTH;
+    }
+    return new BytesVector(codes, new BytesDictionary(data, offsets, rowCount), null);
+  }
+}

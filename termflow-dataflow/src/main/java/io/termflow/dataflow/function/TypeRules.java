@@ -1,0 +1,128 @@
+package io.termflow.dataflow.function;
+
+import static io.termflow.core.type.TypeKind.BIGINT;
+import static io.termflow.core.type.TypeKind.BOOLEAN;
+import static io.termflow.core.type.TypeKind.DATE;
+import static io.termflow.core.type.TypeKind.DOUBLE;
+import static io.termflow.core.type.TypeKind.INTEGER;
+import static io.termflow.core.type.TypeKind.JSONB;
+import static io.termflow.core.type.TypeKind.NUMERIC;
+import static io.termflow.core.type.TypeKind.REAL;
+import static io.termflow.core.type.TypeKind.SMALLINT;
+import static io.termflow.core.type.TypeKind.TEXT;
+import static io.termflow.core.type.TypeKind.TIMESTAMP;
+import static io.termflow.core.type.TypeKind.TIMESTAMPTZ;
+import static io.termflow.core.type.TypeKind.UNKNOWN;
+import static io.termflow.core.type.TypeKind.VARCHAR;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.core.type.DataType;
+import io.termflow.core.type.TypeKind;
+import io.termflow.dataflow.value.Numerics;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/** PostgreSQL's type categories, cast contexts and common types. */
+final class TypeRules {
+  static final List<TypeKind> INTEGER_KINDS = List.of(SMALLINT, INTEGER, BIGINT);
+
+  /** In these categories, a type converts implicitly to each later one. */
+  private static final List<TypeKind> NUMBER_KINDS =
+      List.of(SMALLINT, INTEGER, BIGINT, NUMERIC, REAL, DOUBLE);
+
+  private static final List<TypeKind> TIME_KINDS = List.of(DATE, TIMESTAMP, TIMESTAMPTZ);
+
+  private TypeRules() {}
+
+  /** Returns the kind that selects overloads, in which varchar is text. */
+  static TypeKind getBaseKind(DataType type) {
+    return type.kind() == VARCHAR ? TEXT : type.kind();
+  }
+
+  /** Returns the preferred type of the category of {@code kind}, which identifies the category. */
+  static TypeKind getPreferredKind(TypeKind kind) {
+    return NUMBER_KINDS.contains(kind)
+        ? DOUBLE
+        : TIME_KINDS.contains(kind) ? TIMESTAMPTZ : kind == VARCHAR ? TEXT : kind;
+  }
+
+  static boolean isInteger(DataType type) {
+    return INTEGER_KINDS.contains(type.kind());
+  }
+
+  static boolean canCast(TypeKind source, TypeKind target, CastContext context) {
+    TypeKind sourceCategory = getPreferredKind(source);
+    TypeKind targetCategory = getPreferredKind(target);
+    if (source == UNKNOWN || source == target) {
+      return true;
+    }
+    if (sourceCategory == targetCategory) {
+      List<TypeKind> order = sourceCategory == DOUBLE ? NUMBER_KINDS : TIME_KINDS;
+      return context != CastContext.IMPLICIT || order.indexOf(source) <= order.indexOf(target);
+    }
+    if (targetCategory == TEXT) {
+      return context != CastContext.IMPLICIT;
+    }
+    return context == CastContext.EXPLICIT
+        && (sourceCategory == TEXT
+            || (source == BOOLEAN && target == INTEGER)
+            || (source == INTEGER && target == BOOLEAN)
+            || (source == JSONB && (target == BOOLEAN || targetCategory == DOUBLE)));
+  }
+
+  /** Returns the narrowest numeric type that holds every value of {@code type} unchanged. */
+  static DataType toNumericType(DataType type) {
+    return switch (type.kind()) {
+      case SMALLINT -> DataType.ofNumeric(5, 0);
+      case INTEGER -> DataType.ofNumeric(10, 0);
+      case BIGINT -> DataType.ofNumeric(19, 0);
+      case NUMERIC -> type;
+      default -> DataType.NUMERIC;
+    };
+  }
+
+  /** Returns a numeric type with these digit counts, or the unconstrained one if they are large. */
+  static DataType createNumericType(int integerDigits, int scale) {
+    return integerDigits + scale > Numerics.MAX_DIGITS
+        ? DataType.NUMERIC
+        : DataType.ofNumeric(Math.max(1, integerDigits + scale), scale);
+  }
+
+  static int getIntegerDigits(DataType numeric) {
+    return numeric.precision() - numeric.scale();
+  }
+
+  static DataType findCommonType(String construct, List<DataType> types) {
+    TypeKind common = UNKNOWN;
+    for (DataType type : types) {
+      TypeKind kind = type.kind();
+      if (kind != UNKNOWN
+          && common != UNKNOWN
+          && getPreferredKind(kind) != getPreferredKind(common)) {
+        throw new TermflowException(
+            SqlState.DATATYPE_MISMATCH,
+            construct
+                + " types "
+                + common.getSqlName()
+                + " and "
+                + kind.getSqlName()
+                + " cannot be matched");
+      }
+      if (!canCast(kind, common, CastContext.IMPLICIT) || common == UNKNOWN) {
+        common = kind;
+      }
+    }
+    if (common == NUMERIC) {
+      List<DataType> numerics = types.stream().map(TypeRules::toNumericType).toList();
+      int scale = numerics.getFirst().scale();
+      return scale >= 0 && numerics.stream().allMatch(type -> type.scale() == scale)
+          ? Collections.max(numerics, Comparator.comparingInt(DataType::precision))
+          : DataType.NUMERIC;
+    }
+    return common == UNKNOWN
+        ? DataType.TEXT
+        : types.stream().distinct().count() == 1 ? types.getFirst() : DataType.of(common);
+  }
+}

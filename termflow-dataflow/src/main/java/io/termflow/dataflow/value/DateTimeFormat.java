@@ -1,0 +1,163 @@
+package io.termflow.dataflow.value;
+
+import io.termflow.core.batch.LongVectorBuilder;
+import io.termflow.core.batch.Vector;
+import io.termflow.core.batch.VectorBuilder;
+import io.termflow.core.codec.ByteWriter;
+import io.termflow.core.type.DataType;
+import io.termflow.core.type.TypeKind;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+
+/** The formats of date, timestamp and timestamptz, with DateStyle ISO. */
+final class DateTimeFormat extends ValueFormat {
+  private static final long NOT_ISO = Long.MIN_VALUE;
+  private static final int DATE_LENGTH = "2000-01-01".length();
+  private static final int TIMESTAMP_LENGTH = "2000-01-01 00:00:00".length();
+  private static final long EPOCH_SHIFT_MICROS =
+      DateTimes.POSTGRES_EPOCH_DAY * DateTimes.MICROS_PER_DAY;
+
+  private final boolean isDate;
+  private final boolean hasZone;
+  private final ZoneId zone;
+
+  DateTimeFormat(DataType type, ZoneId sessionZone) {
+    super(type);
+    isDate = type.kind() == TypeKind.DATE;
+    hasZone = type.kind() == TypeKind.TIMESTAMPTZ;
+    zone = hasZone ? sessionZone.normalized() : ZoneOffset.UTC;
+  }
+
+  @Override
+  public void parseText(byte[] source, int start, int end, VectorBuilder builder) {
+    long value = parseIso(source, start, end);
+    appendChecked(
+        value != NOT_ISO
+            ? value
+            : DateTimeParser.parse(Utf8.decode(source, start, end), type.kind(), zone),
+        builder);
+  }
+
+  @Override
+  public void parseBinary(byte[] source, int start, int end, VectorBuilder builder) {
+    long value =
+        BigEndian.readInteger(source, start, end, isDate ? Integer.BYTES : Long.BYTES, type);
+    appendChecked(value + (isDate ? DateTimes.POSTGRES_EPOCH_DAY : EPOCH_SHIFT_MICROS), builder);
+  }
+
+  @Override
+  public void formatText(Vector vector, int row, ByteWriter output) {
+    long value = getLong(vector, row);
+    long local = isDate ? value * DateTimes.MICROS_PER_DAY : DateTimes.toLocal(value, zone);
+    LocalDate date = DateTimes.toDate(local);
+    writeDigits(date.getYear() > 0 ? date.getYear() : 1 - date.getYear(), 4, output);
+    output.writeByte('-');
+    writeDigits(date.getMonthValue(), 2, output);
+    output.writeByte('-');
+    writeDigits(date.getDayOfMonth(), 2, output);
+    if (!isDate) {
+      output.writeByte(' ');
+      writeTime(Math.floorMod(local, DateTimes.MICROS_PER_DAY), output);
+    }
+    if (hasZone) {
+      long seconds = Math.abs(local - value) / DateTimes.MICROS_PER_SECOND;
+      output.writeByte(local < value ? '-' : '+');
+      writeDigits(seconds / 3600, 2, output);
+      for (int unit = 3600; seconds % unit != 0; unit /= 60) {
+        output.writeByte(':');
+        writeDigits(seconds % unit / (unit / 60), 2, output);
+      }
+    }
+    if (date.getYear() <= 0) {
+      Utf8.write(" BC", output);
+    }
+  }
+
+  @Override
+  public void formatBinary(Vector vector, int row, ByteWriter output) {
+    BigEndian.writeInteger(
+        getLong(vector, row) - (isDate ? DateTimes.POSTGRES_EPOCH_DAY : EPOCH_SHIFT_MICROS),
+        isDate ? Integer.BYTES : Long.BYTES,
+        output);
+  }
+
+  private void appendChecked(long value, VectorBuilder builder) {
+    ((LongVectorBuilder) builder)
+        .appendLong(
+            isDate
+                ? DateTimes.checkDate(value)
+                : DateTimes.roundTimestamp(DateTimes.checkTimestamp(value), type.precision()));
+  }
+
+  /** Parses YYYY-MM-DD[ HH:MM:SS[.FFFFFF][Z|+HH[:MM]]], or returns {@link #NOT_ISO}. */
+  private long parseIso(byte[] source, int start, int end) {
+    int length = end - start;
+    if ((length != DATE_LENGTH && (isDate || length < TIMESTAMP_LENGTH))
+        || source[start + 4] != '-'
+        || source[start + 7] != '-') {
+      return NOT_ISO;
+    }
+    int year = readPair(source, start) * 100 + readPair(source, start + 2);
+    int month = readPair(source, start + 5);
+    int dayOfMonth = readPair(source, start + 8);
+    if (year <= 0 || (month | dayOfMonth) < 0) {
+      return NOT_ISO;
+    }
+    long day = DateTimes.toDay(year, month, dayOfMonth);
+    if (length == DATE_LENGTH) {
+      return isDate ? day : DateTimes.toUtc(day * DateTimes.MICROS_PER_DAY, zone);
+    }
+    int hour = readPair(source, start + 11);
+    int minute = readPair(source, start + 14);
+    int second = readPair(source, start + 17);
+    if ((hour | minute | second | (23 - hour) | (59 - minute) | (59 - second)) < 0
+        || (source[start + 10] != ' ' && source[start + 10] != 'T')
+        || source[start + 13] != ':'
+        || source[start + 16] != ':') {
+      return NOT_ISO;
+    }
+    long local =
+        (day * 86_400 + hour * 3600L + minute * 60L + second) * DateTimes.MICROS_PER_SECOND;
+    int position = start + TIMESTAMP_LENGTH;
+    if (position < end && source[position] == '.') {
+      int fractionEnd = ++position + 6;
+      long fraction = 0;
+      for (int limit = Math.min(end, fractionEnd);
+          position < limit && source[position] >= '0' && source[position] <= '9';
+          position++) {
+        fraction = fraction * 10 + source[position] - '0';
+      }
+      local += fraction * Numerics.getPowerOfTen(fractionEnd - position);
+    }
+    return applyIsoOffset(local, source, position, end);
+  }
+
+  private long applyIsoOffset(long local, byte[] source, int start, int end) {
+    int length = end - start;
+    if (length == 0) {
+      return DateTimes.toUtc(local, zone);
+    }
+    if (length == 1 && source[start] == 'Z') {
+      return local;
+    }
+    if ((source[start] != '+' && source[start] != '-')
+        || (length != 3 && (length != 6 || source[start + 3] != ':'))) {
+      return NOT_ISO;
+    }
+    int hour = readPair(source, start + 1);
+    int minute = length == 3 ? 0 : readPair(source, start + 4);
+    if ((hour | minute | (15 - hour) | (59 - minute)) < 0) {
+      return NOT_ISO;
+    }
+    long offset = hasZone ? (hour * 60L + minute) * DateTimes.MICROS_PER_MINUTE : 0;
+    return source[start] == '+' ? local - offset : local + offset;
+  }
+
+  /** Returns the value of two digits, or a number below -10000 if either is not a digit. */
+  private static int readPair(byte[] source, int start) {
+    int tens = source[start] - '0';
+    int ones = source[start + 1] - '0';
+    return (tens | ones | (9 - tens) | (9 - ones)) < 0 ? -100_000 : tens * 10 + ones;
+  }
+}

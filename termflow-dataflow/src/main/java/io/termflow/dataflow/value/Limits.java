@@ -1,0 +1,33 @@
+package io.termflow.dataflow.value;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+
+/** Bounds on computed values, which keep one expression from exhausting a worker's memory. */
+public final class Limits {
+  public static final int MAX_VALUE_LENGTH = 16 << 20;
+  public static final int MAX_VECTOR_LENGTH = 64 << 20;
+
+  private Limits() {}
+
+  public static void checkValueLength(long length) {
+    checkLength("one value", length, MAX_VALUE_LENGTH);
+  }
+
+  public static void checkVectorLength(long length) {
+    checkLength("the values of one batch", length, MAX_VECTOR_LENGTH);
+  }
+
+  private static void checkLength(String subject, long length, int maxLength) {
+    if (length > maxLength) {
+      throw new TermflowException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "requested length too large: "
+              + length
+              + " bytes for "
+              + subject
+              + ", and the limit is "
+              + maxLength);
+    }
+  }
+}

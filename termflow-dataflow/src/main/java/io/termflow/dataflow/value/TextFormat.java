@@ -1,0 +1,48 @@
+package io.termflow.dataflow.value;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.core.batch.BytesVectorBuilder;
+import io.termflow.core.batch.Vector;
+import io.termflow.core.batch.VectorBuilder;
+import io.termflow.core.codec.ByteWriter;
+import io.termflow.core.type.DataType;
+
+final class TextFormat extends ValueFormat {
+  TextFormat(DataType type) {
+    super(type);
+  }
+
+  @Override
+  public void parseText(byte[] source, int start, int end, VectorBuilder builder) {
+    Utf8.validate(source, start, end);
+    int maxLength = type.precision();
+    int keptEnd =
+        maxLength < 0 || end - start <= maxLength
+            ? end
+            : Utf8.skipCodePoints(source, start, end, maxLength);
+    for (int position = keptEnd; position < end; position++) {
+      if (source[position] != ' ') {
+        throw new TermflowException(
+            SqlState.STRING_DATA_RIGHT_TRUNCATION,
+            "value too long for type " + type + ": " + quoteInput(Utf8.decode(source, start, end)));
+      }
+    }
+    ((BytesVectorBuilder) builder).appendBytes(source, start, keptEnd);
+  }
+
+  @Override
+  public void parseBinary(byte[] source, int start, int end, VectorBuilder builder) {
+    parseText(source, start, end, builder);
+  }
+
+  @Override
+  public void formatText(Vector vector, int row, ByteWriter output) {
+    copyBytes(vector, row, output);
+  }
+
+  @Override
+  public void formatBinary(Vector vector, int row, ByteWriter output) {
+    copyBytes(vector, row, output);
+  }
+}
