@@ -39,6 +39,16 @@ public sealed interface CatalogMessage extends Message {
   /** Starts a new term, also for a suspended view. */
   record ResetView(long viewId) implements CatalogChange {}
 
+  /**
+   * Moves the tasks and checkpoint copies off a worker, or off all workers of a host, a few views
+   * at a time; {@code target} is a node id or a host id. With {@code isDraining} false, they may
+   * receive tasks again.
+   */
+  record SetDraining(String target, boolean isDraining) implements CatalogChange {}
+
+  /** Moves tasks, a few views at a time, until the workers' task counts are even. */
+  record Rebalance() implements CatalogChange {}
+
   /** With no {@code viewIds}, this only reads the catalog version. */
   record GetEpochs(List<Long> viewIds) implements CatalogMessage, Request<Epochs> {}
 

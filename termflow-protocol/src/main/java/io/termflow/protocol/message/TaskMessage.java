@@ -42,7 +42,8 @@ public sealed interface TaskMessage extends Message {
    * Where a task stores its checkpoint, besides on its own worker.
    *
    * @param candidates live workers, preferred first, each in a different failure domain that is not
-   *     the task's own; includes a few substitutes
+   *     the task's own; includes a few substitutes. In a cluster with one domain, each worker
+   *     counts as a domain
    * @param copyCount the copies that an acknowledgement needs, the task's own included
    */
   record HolderPolicy(List<WorkerEndpoint> candidates, int copyCount) {}

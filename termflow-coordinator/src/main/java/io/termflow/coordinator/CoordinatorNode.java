@@ -1,0 +1,145 @@
+package io.termflow.coordinator;
+
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.coordinator.state.Change;
+import io.termflow.coordinator.state.ClusterState;
+import io.termflow.coordinator.state.LogEntry;
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.protocol.client.NodeSession;
+import io.termflow.protocol.message.MembershipMessage.GetLeader;
+import io.termflow.protocol.message.MembershipMessage.LeaderStatus;
+import io.termflow.protocol.message.Message;
+import io.termflow.protocol.message.Request;
+import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.runtime.Connection;
+import io.termflow.protocol.runtime.ConsensusGroup;
+import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.protocol.runtime.NodeEnvironment;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A coordinator: a replica of the cluster's state, and at times its {@link Leader}, on one loop.
+ */
+public final class CoordinatorNode {
+  private final NodeEnvironment environment;
+  private final EventLoop loop;
+
+  /** The connections that the current leader has served. */
+  private final Set<Connection> leaderConnections = new LinkedHashSet<>();
+
+  private ClusterState state = new ClusterState();
+  private @Nullable ConsensusGroup group;
+  private @Nullable Leader leader;
+
+  private CoordinatorNode(NodeEnvironment environment) {
+    this.environment = environment;
+    loop = environment.createEventLoop("coordinator");
+  }
+
+  /** Starts listening and joins the coordinators' group. Call it outside any event loop. */
+  public static CoordinatorNode start(
+      NodeEnvironment environment, ConsensusGroup.Factory consensus) {
+    CoordinatorNode node = new CoordinatorNode(environment);
+    Address address =
+        environment.listen(
+            List.of(new NodeEnvironment.Acceptor(node.loop, node.new RequestHandler())));
+    // Every coordinator has a session with the leader, so that it appears among the nodes.
+    NodeSession.start(environment, node.loop, address, new NodeSession.Listener() {});
+    node.loop.execute(
+        () ->
+            node.group =
+                consensus.joinGroup(
+                    environment,
+                    node.loop,
+                    environment.getConfig().coordinators(),
+                    node.new Replica()));
+    return node;
+  }
+
+  /** Returns whether this node is the ready leader. Call it on the node's loop. */
+  public boolean isLeader() {
+    return leader != null;
+  }
+
+  private final class Replica implements ConsensusGroup.StateMachine {
+    @Override
+    public void applyEntry(long index, byte[] bytes) {
+      LogEntry entry = LogEntry.decodeEntry(bytes);
+      for (Change change : entry.changes()) {
+        ClusterState.Outcome outcome = state.applyChange(change, index, entry.wallMicros());
+        if (leader != null) {
+          leader.handleOutcome(outcome);
+        }
+      }
+    }
+
+    @Override
+    public CompletableFuture<byte[]> takeSnapshot() {
+      return CompletableFuture.completedFuture(state.encodeSnapshot());
+    }
+
+    @Override
+    public CompletableFuture<?> restoreSnapshot(long index, byte[] snapshot) {
+      handleStepDown();
+      state = ClusterState.decodeSnapshot(snapshot);
+      return CompletableFuture.completedFuture(true);
+    }
+
+    @Override
+    public void handleLeadership(long term) {
+      handleStepDown();
+      Leader started =
+          new Leader(environment.getConfig(), loop, state, requireNonNull(group), term);
+      leader = started;
+      started.start();
+    }
+
+    @Override
+    public void handleStepDown() {
+      if (leader != null) {
+        leader.stop();
+        leader = null;
+        List<Connection> connections = List.copyOf(leaderConnections);
+        leaderConnections.clear();
+        connections.forEach(Connection::close);
+      }
+    }
+  }
+
+  private final class RequestHandler implements Connection.Handler {
+    @Override
+    public CompletableFuture<? extends Message> handleRequest(
+        Connection connection, Request<?> request) {
+      if (request instanceof GetLeader) {
+        return CompletableFuture.completedFuture(
+            new LeaderStatus(leader != null, leader == null ? 0 : leader.getTerm()));
+      } else if (leader == null) {
+        throw new TermflowException(
+            SqlState.CANNOT_CONNECT_NOW,
+            "coordinator " + environment.getConfig().nodeId() + " is not the leader");
+      }
+      leaderConnections.add(connection);
+      return leader.handleRequest(connection, request);
+    }
+
+    @Override
+    public void handleMessage(Connection connection, Message message) {
+      if (leader != null) {
+        leader.handleMessage(connection, message);
+      }
+    }
+
+    @Override
+    public void handleClose(Connection connection) {
+      if (leaderConnections.remove(connection) && leader != null) {
+        leader.handleClose(connection);
+      }
+    }
+  }
+}

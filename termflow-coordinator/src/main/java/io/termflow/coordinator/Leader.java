@@ -1,0 +1,218 @@
+package io.termflow.coordinator;
+
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.coordinator.membership.ActiveClock;
+import io.termflow.coordinator.membership.Membership;
+import io.termflow.coordinator.placement.BrokenLinks;
+import io.termflow.coordinator.state.Change;
+import io.termflow.coordinator.state.ClusterState;
+import io.termflow.coordinator.state.Member;
+import io.termflow.coordinator.state.NodeRecord;
+import io.termflow.coordinator.state.Proposer;
+import io.termflow.coordinator.state.RelationCatalog;
+import io.termflow.coordinator.view.LeaderContext;
+import io.termflow.coordinator.view.ViewRegistry;
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.protocol.message.CatalogMessage.AwaitOffsets;
+import io.termflow.protocol.message.CatalogMessage.CatalogChanged;
+import io.termflow.protocol.message.CatalogMessage.CatalogSnapshot;
+import io.termflow.protocol.message.CatalogMessage.ChangeCatalog;
+import io.termflow.protocol.message.CatalogMessage.GetCatalog;
+import io.termflow.protocol.message.CatalogMessage.GetEpochs;
+import io.termflow.protocol.message.CatalogMessage.GetRetention;
+import io.termflow.protocol.message.CatalogMessage.GetViewPlan;
+import io.termflow.protocol.message.CatalogMessage.HoldChannels;
+import io.termflow.protocol.message.CatalogMessage.ViewPlan;
+import io.termflow.protocol.message.MembershipMessage.GetClusterStatus;
+import io.termflow.protocol.message.MembershipMessage.GetLogServers;
+import io.termflow.protocol.message.MembershipMessage.Heartbeat;
+import io.termflow.protocol.message.MembershipMessage.LogServers;
+import io.termflow.protocol.message.MembershipMessage.Register;
+import io.termflow.protocol.message.MembershipMessage.Registered;
+import io.termflow.protocol.message.Message;
+import io.termflow.protocol.message.Request;
+import io.termflow.protocol.message.TaskMessage;
+import io.termflow.protocol.runtime.Connection;
+import io.termflow.protocol.runtime.ConsensusGroup;
+import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.protocol.runtime.NodeConfig;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * The coordinator during one Raft term in which it leads. All that is not replicated lives here and
+ * is discarded when it steps down; the next leader rebuilds it from the nodes' registrations.
+ */
+final class Leader {
+  private static final int TICKS_PER_DEADLINE_CHECK = 4;
+  private static final long HOLD_TIMEOUT_MILLIS = 2000;
+
+  private final NodeConfig config;
+  private final EventLoop loop;
+  private final ClusterState state;
+  private final long term;
+  private final Proposer proposer;
+  private final ActiveClock clock;
+  private final Membership membership;
+  private final OffsetWaiters waiters;
+  private final ViewRegistry views;
+  private final StateQueries queries;
+  private boolean isStopped;
+  private long tickCount;
+
+  Leader(NodeConfig config, EventLoop loop, ClusterState state, ConsensusGroup group, long term) {
+    this.config = config;
+    this.loop = loop;
+    this.state = state;
+    this.term = term;
+    proposer = new Proposer(loop, group, term);
+    clock = new ActiveClock(loop.getMonotonicMillis());
+    membership = new Membership(loop, state, proposer, clock, term);
+    waiters = new OffsetWaiters(loop, state);
+    views =
+        new ViewRegistry(
+            new LeaderContext(loop, state, proposer, membership, clock, new BrokenLinks()),
+            waiters::handleViewChange);
+    queries = new StateQueries(state, membership, views);
+    membership.setListener(views);
+  }
+
+  void start() {
+    views.adoptViews();
+    handleTick();
+  }
+
+  void stop() {
+    isStopped = true;
+    views.stop();
+  }
+
+  long getTerm() {
+    return term;
+  }
+
+  void handleOutcome(ClusterState.Outcome outcome) {
+    proposer.handleOutcome(outcome);
+  }
+
+  private void handleTick() {
+    if (isStopped) {
+      return;
+    }
+    clock.advanceTo(loop.getMonotonicMillis());
+    loop.schedule(
+        ViewRegistry.TICK_MILLIS - clock.getMillis() % ViewRegistry.TICK_MILLIS, this::handleTick);
+    views.handleTick();
+    if (++tickCount % TICKS_PER_DEADLINE_CHECK == 0) {
+      membership.checkDeadlines();
+    }
+  }
+
+  void handleMessage(Connection connection, Message message) {
+    Member sender = membership.findSender(connection);
+    if (sender != null && message instanceof TaskMessage taskMessage) {
+      views.handleTaskMessage(sender, taskMessage);
+    }
+  }
+
+  void handleClose(Connection connection) {
+    membership.handleClose(connection);
+  }
+
+  CompletableFuture<? extends Message> handleRequest(Connection connection, Request<?> request) {
+    RelationCatalog catalog = state.getCatalog();
+    return switch (request) {
+      case GetEpochs(List<Long> viewIds) -> readState(() -> queries.getEpochs(viewIds));
+      case Heartbeat heartbeat ->
+          CompletableFuture.completedFuture(membership.handleHeartbeat(heartbeat));
+      case Register registration -> registerNode(connection, registration);
+      case GetCatalog _ ->
+          readState(() -> new CatalogSnapshot(catalog.getVersion(), catalog.listRelations()));
+      case GetViewPlan(long viewId) ->
+          readState(() -> new ViewPlan(catalog.getView(viewId).plan()));
+      case GetLogServers _ -> readState(() -> new LogServers(state.getNodes().getLogServers()));
+      case GetRetention _ -> readState(queries::getRetention);
+      case GetClusterStatus _ ->
+          readState(() -> queries.getClusterStatus(config.nodeId(), loop.getWallMicros()));
+      case AwaitOffsets await ->
+          proposer
+              .confirmLeadership()
+              .thenCompose(_ -> waiters.awaitOffsets(await, views::requestEpoch));
+      case ChangeCatalog change -> changeCatalog(change);
+      case HoldChannels hold -> holdChannels(hold);
+      default -> Connection.Handler.NONE.handleRequest(connection, request);
+    };
+  }
+
+  private CompletableFuture<Message> readState(Supplier<Message> query) {
+    return proposer.confirmLeadership().thenApply(_ -> query.get());
+  }
+
+  private CompletableFuture<Registered> registerNode(Connection connection, Register request) {
+    CompletableFuture<Registered> response = membership.registerNode(connection, request);
+    if (request.node().role() == NodeConfig.Role.WORKER) {
+      // Deferred, so that the response goes first.
+      response.thenRun(
+          () ->
+              loop.execute(
+                  () ->
+                      state
+                          .getChannelHolds()
+                          .forEach(
+                              (viewId, maxTerm) ->
+                                  connection.call(
+                                      new HoldChannels(viewId, maxTerm), HOLD_TIMEOUT_MILLIS))));
+    }
+    return response;
+  }
+
+  private CompletableFuture<CatalogChanged> changeCatalog(ChangeCatalog request) {
+    CompletableFuture<CatalogChanged> response = new CompletableFuture<>();
+    proposer.proposeChange(
+        new Change.AlterCatalog(request.requestId(), request.change()),
+        outcome -> {
+          if (outcome.error() != null) {
+            response.completeExceptionally(outcome.error());
+            return;
+          }
+          CatalogChanged changed = requireNonNull(state.findResponse(request.requestId()));
+          if (outcome.isApplied()) {
+            views.handleCatalogChange(request.change(), changed.relationId());
+          }
+          response.complete(changed);
+        });
+    return response;
+  }
+
+  /** Responds once every worker has confirmed, failed or timed out. */
+  private CompletableFuture<Message> holdChannels(HoldChannels request) {
+    if (!config.isFaultInjectionEnabled()) {
+      throw new TermflowException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "fault injection is disabled; start the cluster with --fault-injection");
+    }
+    CompletableFuture<Message> response = new CompletableFuture<>();
+    proposer.proposeChange(
+        new Change.SetChannelHold(request.viewId(), request.maxTerm()),
+        outcome -> {
+          if (outcome.error() != null) {
+            response.completeExceptionally(outcome.error());
+            return;
+          }
+          List<CompletableFuture<?>> calls = new ArrayList<>();
+          for (NodeRecord worker : state.getNodes().listWorkers()) {
+            Connection session = membership.findConnection(worker.getNodeId());
+            if (session != null) {
+              calls.add(session.call(request, HOLD_TIMEOUT_MILLIS));
+            }
+          }
+          CompletableFuture.allOf(calls.toArray(CompletableFuture[]::new))
+              .whenComplete((_, _) -> response.complete(Message.DONE));
+        });
+    return response;
+  }
+}

@@ -1,0 +1,85 @@
+package io.termflow.coordinator;
+
+import io.termflow.coordinator.state.ClusterState;
+import io.termflow.coordinator.state.ViewRecord;
+import io.termflow.protocol.message.CatalogMessage.AwaitOffsets;
+import io.termflow.protocol.message.CatalogMessage.PendingViews;
+import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.model.PartitionRange;
+import io.termflow.protocol.model.ViewState;
+import io.termflow.protocol.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** The pending {@link AwaitOffsets} requests. */
+final class OffsetWaiters {
+  private static final long TIMEOUT_MILLIS = 1800;
+
+  private record Waiter(
+      List<PartitionRange> offsets,
+      Set<Long> pendingViewIds,
+      CompletableFuture<PendingViews> response) {}
+
+  private final EventLoop loop;
+  private final ClusterState state;
+  private final List<Waiter> waiters = new ArrayList<>();
+
+  OffsetWaiters(EventLoop loop, ClusterState state) {
+    this.loop = loop;
+    this.state = state;
+  }
+
+  /** Calls {@code requestEpoch} for each view that does not contain the offsets yet. */
+  CompletableFuture<PendingViews> awaitOffsets(AwaitOffsets request, Consumer<Long> requestEpoch) {
+    Waiter waiter =
+        new Waiter(
+            request.offsets(), new LinkedHashSet<>(request.viewIds()), new CompletableFuture<>());
+    waiter.pendingViewIds().removeIf(viewId -> isSatisfied(viewId, request.offsets()));
+    if (waiter.pendingViewIds().isEmpty()) {
+      return CompletableFuture.completedFuture(new PendingViews(List.of()));
+    }
+    waiters.add(waiter);
+    List.copyOf(waiter.pendingViewIds()).forEach(requestEpoch);
+    loop.schedule(TIMEOUT_MILLIS, () -> sendResponse(waiter));
+    return waiter.response();
+  }
+
+  void handleViewChange(long viewId) {
+    for (Waiter waiter : List.copyOf(waiters)) {
+      if (waiter.pendingViewIds().contains(viewId) && isSatisfied(viewId, waiter.offsets())) {
+        waiter.pendingViewIds().remove(viewId);
+        if (waiter.pendingViewIds().isEmpty()) {
+          sendResponse(waiter);
+        }
+      }
+    }
+  }
+
+  private void sendResponse(Waiter waiter) {
+    waiter.response().complete(new PendingViews(List.copyOf(waiter.pendingViewIds())));
+    waiters.removeIf(other -> other.response().isDone());
+  }
+
+  /** Offsets of partitions that the view does not read are ignored. */
+  private boolean isSatisfied(long viewId, List<PartitionRange> offsets) {
+    ViewRecord view = state.findView(viewId);
+    if (view == null || view.state() == ViewState.SUSPENDED) {
+      return true;
+    }
+    CommittedEpoch committed = view.committed();
+    return committed != null
+        && committed.offsets().stream()
+            .noneMatch(
+                own ->
+                    offsets.stream()
+                        .anyMatch(
+                            required ->
+                                required.relationId() == own.relationId()
+                                    && required.partition() == own.partition()
+                                    && required.endOffset() > own.endOffset()));
+  }
+}

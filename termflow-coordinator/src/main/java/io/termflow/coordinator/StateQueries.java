@@ -1,0 +1,133 @@
+package io.termflow.coordinator;
+
+import io.termflow.coordinator.membership.Membership;
+import io.termflow.coordinator.state.ClusterState;
+import io.termflow.coordinator.state.NodeRecord;
+import io.termflow.coordinator.state.ViewRecord;
+import io.termflow.coordinator.view.ViewRegistry;
+import io.termflow.protocol.message.CatalogMessage.Epochs;
+import io.termflow.protocol.message.CatalogMessage.Retention;
+import io.termflow.protocol.message.CatalogMessage.TableRetention;
+import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
+import io.termflow.protocol.message.MembershipMessage.ClusterStatus;
+import io.termflow.protocol.message.MembershipMessage.NodeState;
+import io.termflow.protocol.message.MembershipMessage.NodeStatus;
+import io.termflow.protocol.message.MembershipMessage.ViewStatus;
+import io.termflow.protocol.model.PartitionRange;
+import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.ViewState;
+import io.termflow.protocol.model.WorkerEndpoint;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** Builds the responses of the requests that only read. */
+final class StateQueries {
+  /** A view that has not committed for this long no longer holds retention back on a full disk. */
+  private static final long STALLED_MILLIS = 30_000;
+
+  private final ClusterState state;
+  private final Membership membership;
+  private final ViewRegistry views;
+
+  StateQueries(ClusterState state, Membership membership, ViewRegistry views) {
+    this.state = state;
+    this.membership = membership;
+    this.views = views;
+  }
+
+  Epochs getEpochs(List<Long> viewIds) {
+    List<ViewEpoch> epochs = new ArrayList<>(viewIds.size());
+    Map<String, WorkerEndpoint> workers = new LinkedHashMap<>();
+    for (long viewId : viewIds) {
+      ViewRecord view = state.findView(viewId);
+      if (view != null) {
+        epochs.add(
+            new ViewEpoch(viewId, view.state(), view.term(), view.lastError(), view.committed()));
+        if (view.committed() != null) {
+          state.getNodes().collectLiveEndpoints(view.committed(), workers);
+        }
+      }
+    }
+    return new Epochs(state.getCatalog().getVersion(), epochs, List.copyOf(workers.values()));
+  }
+
+  Retention getRetention() {
+    Map<Long, TableRetention> tables = new LinkedHashMap<>();
+    for (Relation.Table table : state.getCatalog().listTables()) {
+      long[] offsets = new long[table.partitionCount()];
+      Arrays.fill(offsets, Long.MAX_VALUE);
+      tables.put(table.id(), new TableRetention(table, offsets, offsets.clone()));
+    }
+    for (ViewRecord view : state.getViews()) {
+      boolean isActive =
+          view.state() != ViewState.SUSPENDED
+              && views.getIdleMillis(view.viewId()) < STALLED_MILLIS;
+      for (PartitionRange range : listCommittedOffsets(view)) {
+        TableRetention table = tables.get(range.relationId());
+        if (table != null) {
+          int partition = range.partition();
+          table.committedOffsets()[partition] =
+              Math.min(table.committedOffsets()[partition], range.endOffset());
+          if (isActive) {
+            table.activeOffsets()[partition] =
+                Math.min(table.activeOffsets()[partition], range.endOffset());
+          }
+        }
+      }
+    }
+    return new Retention(state.getCatalog().getLastRelationId(), List.copyOf(tables.values()));
+  }
+
+  private List<PartitionRange> listCommittedOffsets(ViewRecord view) {
+    if (view.committed() != null) {
+      return view.committed().offsets();
+    }
+    return state.getCatalog().listInputTables(view.viewId()).stream()
+        .flatMap(
+            table ->
+                IntStream.range(0, table.partitionCount())
+                    .mapToObj(partition -> new PartitionRange(table.id(), partition, 0, 0)))
+        .toList();
+  }
+
+  ClusterStatus getClusterStatus(String leaderId, long wallMicros) {
+    List<NodeStatus> nodes =
+        state.getNodes().getNodes().stream()
+            .map(
+                node ->
+                    new NodeStatus(
+                        node.info(), getNodeState(node), node.getNodeId().equals(leaderId)))
+            .toList();
+    List<ViewStatus> viewStatuses =
+        state.getViews().stream()
+            .map(
+                view ->
+                    new ViewStatus(
+                        view.viewId(),
+                        state.getCatalog().getView(view.viewId()).name(),
+                        view.state(),
+                        view.term(),
+                        view.getCommittedEpoch(),
+                        Math.max(0, wallMicros - views.getFreshMicros(view.viewId())) / 1000,
+                        view.getStateBytes(),
+                        view.lastError(),
+                        view.getMemberIds()))
+            .toList();
+    return new ClusterStatus(nodes, viewStatuses, state.listResets());
+  }
+
+  private NodeState getNodeState(NodeRecord node) {
+    if (!node.isAlive()) {
+      return NodeState.DEAD;
+    } else if (node.isDraining()) {
+      return NodeState.DRAINING;
+    }
+    return node.isWorker() && membership.isQuarantined(node)
+        ? NodeState.QUARANTINED
+        : NodeState.ALIVE;
+  }
+}

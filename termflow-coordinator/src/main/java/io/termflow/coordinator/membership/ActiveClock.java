@@ -1,0 +1,27 @@
+package io.termflow.coordinator.membership;
+
+/**
+ * The time for which the leader has been running, without its own pauses. Every deadline uses it,
+ * so that a pause of the coordinator is never blamed on another node.
+ */
+public final class ActiveClock {
+  private static final long MAX_STEP_MILLIS = 100;
+
+  private long monotonicMillis;
+  private long activeMillis;
+
+  public ActiveClock(long monotonicMillis) {
+    this.monotonicMillis = monotonicMillis;
+  }
+
+  /** Called several times per {@link #MAX_STEP_MILLIS}; a longer interval is a pause. */
+  public void advanceTo(long newMonotonicMillis) {
+    activeMillis += Math.min(newMonotonicMillis - monotonicMillis, MAX_STEP_MILLIS);
+    monotonicMillis = newMonotonicMillis;
+  }
+
+  /** Starts at 0 with the leader's term. */
+  public long getMillis() {
+    return activeMillis;
+  }
+}

@@ -1,0 +1,285 @@
+package io.termflow.coordinator.membership;
+
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.coordinator.state.Change;
+import io.termflow.coordinator.state.ClusterState;
+import io.termflow.coordinator.state.Member;
+import io.termflow.coordinator.state.NodeRecord;
+import io.termflow.coordinator.state.Proposer;
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.protocol.message.MembershipMessage.Heartbeat;
+import io.termflow.protocol.message.MembershipMessage.HeartbeatResult;
+import io.termflow.protocol.message.MembershipMessage.NodeInfo;
+import io.termflow.protocol.message.MembershipMessage.Register;
+import io.termflow.protocol.message.MembershipMessage.Registered;
+import io.termflow.protocol.message.Message;
+import io.termflow.protocol.message.TaskMessage.RunningTask;
+import io.termflow.protocol.runtime.Connection;
+import io.termflow.protocol.runtime.EventLoop;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The leader's sessions with the other nodes. Every failure signal ends in one replicated {@link
+ * Change.DeclareDead}, after which the node can return only as a new incarnation.
+ */
+public final class Membership {
+  private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
+  private static final long GRACE_MILLIS = 3000;
+  private static final long RESTART_GRACE_MILLIS = 15_000;
+  private static final long MAX_GRACE_MILLIS = 90_000;
+
+  /** Learns of changes of the workers, after they are applied. */
+  public interface Listener {
+    void handleWorkerRegistered(
+        NodeRecord worker, boolean isNewIncarnation, List<RunningTask> tasks);
+
+    void handleWorkerDeath(NodeRecord worker);
+  }
+
+  private record Session(Member member, Connection connection) {}
+
+  private final EventLoop loop;
+  private final ClusterState state;
+  private final Proposer proposer;
+  private final ActiveClock clock;
+  private final long leaderTerm;
+  private final FailureDetector detector = new FailureDetector();
+  private final Quarantine quarantine = new Quarantine();
+  private final Map<String, Session> sessions = new LinkedHashMap<>();
+  private final Map<Connection, Session> sessionsByConnection = new HashMap<>();
+
+  /** Nodes that were alive under the previous leader, and have not registered with this one. */
+  private final Set<String> awaitedNodeIds = new LinkedHashSet<>();
+
+  private final int initialWorkerCount;
+  private @Nullable Listener listener;
+  private long graceEndMillis = GRACE_MILLIS;
+  private boolean isInGracePeriod = true;
+  private boolean hasSurvivingWorker;
+  private boolean isConfirmingFailures;
+
+  public Membership(
+      EventLoop loop, ClusterState state, Proposer proposer, ActiveClock clock, long leaderTerm) {
+    this.loop = loop;
+    this.state = state;
+    this.proposer = proposer;
+    this.clock = clock;
+    this.leaderTerm = leaderTerm;
+    state.getNodes().getNodes().stream()
+        .filter(NodeRecord::isAlive)
+        .forEach(node -> awaitedNodeIds.add(node.getNodeId()));
+    initialWorkerCount = state.getNodes().listWorkers().size();
+  }
+
+  public void setListener(Listener newListener) {
+    listener = newListener;
+  }
+
+  public @Nullable Member findSender(Connection connection) {
+    Session session = sessionsByConnection.get(connection);
+    return session == null ? null : session.member();
+  }
+
+  public boolean hasSession(String nodeId) {
+    return sessions.containsKey(nodeId);
+  }
+
+  /** Returns whether the node has no session or has missed heartbeats. */
+  public boolean isLate(String nodeId) {
+    return detector.isLate(nodeId, clock.getMillis());
+  }
+
+  /** Returns whether a worker without a session is likely to register soon with this new leader. */
+  public boolean isExpected(String nodeId) {
+    return isInGracePeriod
+        && !hasSession(nodeId)
+        && (awaitedNodeIds.contains(nodeId) || !hasSurvivingWorker);
+  }
+
+  public boolean isQuarantined(NodeRecord worker) {
+    return quarantine.isQuarantined(worker, clock.getMillis());
+  }
+
+  /** Counts a failure of the worker towards its quarantine. */
+  public void recordFailure(NodeRecord worker) {
+    quarantine.recordFailure(worker, state.getNodes().listWorkers(), clock.getMillis());
+  }
+
+  public @Nullable Connection findConnection(String nodeId) {
+    Session session = sessions.get(nodeId);
+    return session == null ? null : session.connection();
+  }
+
+  /** Drops the message if that incarnation has no session; its registration makes up for it. */
+  public void sendMessage(Member member, Message message) {
+    Session session = sessions.get(member.nodeId());
+    if (session != null && session.member().incarnation() == member.incarnation()) {
+      session.connection().send(message);
+    }
+  }
+
+  public CompletableFuture<Registered> registerNode(Connection connection, Register request) {
+    NodeInfo info = request.node();
+    if (!isLate(info.nodeId())
+        && state.getNodes().getNode(info.nodeId()).info().storageId() != info.storageId()) {
+      throw new TermflowException(
+          SqlState.CANNOT_CONNECT_NOW,
+          "another running process has node id \"" + info.nodeId() + "\"");
+    }
+    CompletableFuture<Registered> response = new CompletableFuture<>();
+    proposer.proposeChange(
+        new Change.RegisterNode(info, request.logServers()),
+        outcome -> {
+          if (outcome.error() != null) {
+            LOG.warn("refused node {}: {}", info.nodeId(), outcome.error().getMessage());
+            response.completeExceptionally(outcome.error());
+          } else {
+            openSession(connection, request, response);
+          }
+        });
+    return response;
+  }
+
+  private void openSession(
+      Connection connection, Register request, CompletableFuture<Registered> response) {
+    NodeRecord node = state.getNodes().getNode(request.node().nodeId());
+    boolean isNewProcess = request.incarnation() == 0;
+    boolean isNewIncarnation = request.incarnation() != node.incarnation();
+    Session previous = removeSession(node.getNodeId());
+    if (previous != null && previous.connection() != connection) {
+      previous.connection().close();
+    }
+    Session session = new Session(node.toMember(), connection);
+    sessions.put(node.getNodeId(), session);
+    sessionsByConnection.put(connection, session);
+    detector.addNode(node.info(), isNewProcess, clock.getMillis());
+    awaitedNodeIds.remove(node.getNodeId());
+    response.complete(new Registered(leaderTerm, node.incarnation()));
+    if (node.isWorker()) {
+      hasSurvivingWorker |= !isNewProcess;
+      if (!hasSurvivingWorker || !isNewIncarnation) {
+        graceEndMillis = Math.min(MAX_GRACE_MILLIS, clock.getMillis() + GRACE_MILLIS);
+      }
+      requireNonNull(listener).handleWorkerRegistered(node, isNewIncarnation, request.tasks());
+    }
+    if (!connection.isOpen()) {
+      handleClose(connection);
+    }
+  }
+
+  public HeartbeatResult handleHeartbeat(Heartbeat heartbeat) {
+    Session session = sessions.get(heartbeat.nodeId());
+    boolean hasSession =
+        session != null && session.member().incarnation() == heartbeat.incarnation();
+    if (hasSession) {
+      detector.recordHeartbeat(heartbeat.nodeId(), heartbeat.stallMillis(), clock.getMillis());
+    }
+    return new HeartbeatResult(hasSession);
+  }
+
+  public void handleClose(Connection connection) {
+    Session session = sessionsByConnection.get(connection);
+    if (session != null) {
+      removeSession(session.member().nodeId());
+      // A node also closes its session when it finds a newer leader.
+      loop.observe(
+          proposer.confirmLeadership(),
+          _ -> {
+            if (!hasSession(session.member().nodeId())) {
+              declareDead(session.member(), "its session closed");
+            }
+          },
+          _ -> {});
+    }
+  }
+
+  /** Called about ten times a second. */
+  public void checkDeadlines() {
+    boolean isGraceOver = isInGracePeriod && hasGraceExpired();
+    if (isConfirmingFailures
+        || (!isGraceOver && detector.findFailedNodes(clock.getMillis()).isEmpty())) {
+      return;
+    }
+    // Silence means nothing if this leader is the one that is cut off.
+    isConfirmingFailures = true;
+    loop.observe(proposer.confirmLeadership(), _ -> declareFailures(), _ -> {});
+  }
+
+  private boolean hasGraceExpired() {
+    boolean isRestartIncomplete =
+        !hasSurvivingWorker
+            && sessions.keySet().stream()
+                        .filter(id -> state.getNodes().getNode(id).isWorker())
+                        .count()
+                    * 2
+                < initialWorkerCount;
+    return clock.getMillis()
+        >= Math.max(graceEndMillis, isRestartIncomplete ? RESTART_GRACE_MILLIS : 0);
+  }
+
+  private void declareFailures() {
+    isConfirmingFailures = false;
+    detector
+        .findFailedNodes(clock.getMillis())
+        .forEach(
+            (nodeId, reason) -> {
+              Session session = requireNonNull(removeSession(nodeId));
+              session.connection().close();
+              declareDead(session.member(), reason);
+            });
+    if (isInGracePeriod && hasGraceExpired()) {
+      isInGracePeriod = false;
+      awaitedNodeIds.forEach(
+          nodeId ->
+              declareDead(
+                  state.getNodes().getNode(nodeId).toMember(),
+                  "it did not register with the new leader"));
+      awaitedNodeIds.clear();
+    }
+  }
+
+  private void declareDead(Member member, String reason) {
+    proposer.proposeChange(
+        new Change.DeclareDead(member),
+        outcome -> {
+          if (!outcome.isApplied()) {
+            return;
+          }
+          LOG.info(
+              "node {} (incarnation {}) is dead: {}",
+              member.nodeId(),
+              member.incarnation(),
+              reason);
+          // A registration of the same process can precede this change in the log.
+          Session session = removeSession(member.nodeId());
+          if (session != null) {
+            session.connection().close();
+          }
+          NodeRecord node = state.getNodes().getNode(member.nodeId());
+          if (node.isWorker()) {
+            recordFailure(node);
+            requireNonNull(listener).handleWorkerDeath(node);
+          }
+        });
+  }
+
+  private @Nullable Session removeSession(String nodeId) {
+    Session session = sessions.remove(nodeId);
+    if (session != null) {
+      sessionsByConnection.remove(session.connection());
+      detector.removeNode(nodeId);
+    }
+    return session;
+  }
+}

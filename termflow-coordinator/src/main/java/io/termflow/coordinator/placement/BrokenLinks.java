@@ -1,0 +1,39 @@
+package io.termflow.coordinator.placement;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/** Pairs of live workers of which one recently could not reach the other. */
+public final class BrokenLinks {
+  private static final long RETENTION_MILLIS = 120_000;
+
+  private final Map<String, Map<String, Long>> expiryByPeer = new HashMap<>();
+
+  public void addLink(String firstId, String secondId, long nowMillis) {
+    expiryByPeer
+        .computeIfAbsent(firstId, _ -> new HashMap<>())
+        .put(secondId, nowMillis + RETENTION_MILLIS);
+    expiryByPeer
+        .computeIfAbsent(secondId, _ -> new HashMap<>())
+        .put(firstId, nowMillis + RETENTION_MILLIS);
+  }
+
+  /** The death of a worker explains its broken links. */
+  public void removeWorker(String nodeId) {
+    expiryByPeer.remove(nodeId);
+    expiryByPeer.values().forEach(peers -> peers.remove(nodeId));
+  }
+
+  public void removeExpiredLinks(long nowMillis) {
+    expiryByPeer.values().forEach(peers -> peers.values().removeIf(expiry -> expiry <= nowMillis));
+    expiryByPeer.values().removeIf(Map::isEmpty);
+  }
+
+  public boolean isBroken(String firstId, String secondId) {
+    return expiryByPeer.getOrDefault(firstId, Map.of()).containsKey(secondId);
+  }
+
+  public int countLinks(String nodeId) {
+    return expiryByPeer.getOrDefault(nodeId, Map.of()).size();
+  }
+}

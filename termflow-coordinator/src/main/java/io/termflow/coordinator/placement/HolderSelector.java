@@ -1,0 +1,102 @@
+package io.termflow.coordinator.placement;
+
+import io.termflow.coordinator.state.ClusterState;
+import io.termflow.coordinator.state.NodeRecord;
+import io.termflow.protocol.message.TaskMessage.HolderPolicy;
+import io.termflow.protocol.message.TaskMessage.TaskId;
+import io.termflow.protocol.model.WorkerEndpoint;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** Chooses the checkpoint holders of tasks, given the workers at one moment. */
+public final class HolderSelector {
+  private static final int COPY_COUNT = 3;
+  private static final int SUBSTITUTE_COUNT = 2;
+
+  private final Map<String, NodeRecord> liveWorkers = new LinkedHashMap<>();
+  private final Set<String> undesirableIds = new HashSet<>();
+  private final boolean hasOneHost;
+  private final int copyCount;
+  private final int candidateCount;
+
+  /** An undesirable worker is a candidate only if there is no other. */
+  public HolderSelector(List<NodeRecord> workers, Predicate<NodeRecord> isUndesirable) {
+    List<NodeRecord> knownWorkers =
+        workers.stream().filter(worker -> worker.isAlive() || !worker.isDraining()).toList();
+    hasOneHost = knownWorkers.stream().map(NodeRecord::getHostId).distinct().count() == 1;
+    for (NodeRecord worker : workers) {
+      if (worker.isAlive()) {
+        liveWorkers.put(worker.getNodeId(), worker);
+        if (isUndesirable.test(worker)) {
+          undesirableIds.add(worker.getNodeId());
+        }
+      }
+    }
+    int liveDomainCount =
+        (int) liveWorkers.values().stream().map(this::getDomain).distinct().count();
+    copyCount = Math.clamp(liveDomainCount, hasOneHost ? 1 : 2, COPY_COUNT);
+    candidateCount = Math.clamp(liveDomainCount - 1, 0, COPY_COUNT - 1 + SUBSTITUTE_COUNT);
+  }
+
+  private String getDomain(NodeRecord worker) {
+    return hasOneHost ? worker.getNodeId() : worker.getHostId();
+  }
+
+  /** Returns whether {@code policy} needs no change. */
+  public boolean isCurrent(HolderPolicy policy) {
+    if (policy.copyCount() != copyCount || policy.candidates().size() != candidateCount) {
+      return false;
+    }
+    for (WorkerEndpoint candidate : policy.candidates()) {
+      NodeRecord worker = liveWorkers.get(candidate.nodeId());
+      if (worker == null
+          || worker.incarnation() != candidate.incarnation()
+          || undesirableIds.contains(candidate.nodeId())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Returns the policy of a task that runs on {@code owner}.
+   *
+   * @param preferredIds the current holders and candidates, which keep their order
+   * @param memberIds the view's workers, which come last because none can replace the owner
+   */
+  public HolderPolicy createPolicy(
+      TaskId task, NodeRecord owner, List<String> preferredIds, List<String> memberIds) {
+    long key = task.viewId() * ClusterState.MAX_PARALLELISM + task.taskIndex();
+    Map<String, RankedWorker> bestByDomain = new HashMap<>();
+    for (NodeRecord worker : liveWorkers.values()) {
+      String nodeId = worker.getNodeId();
+      int preferredIndex = preferredIds.indexOf(nodeId);
+      double rank =
+          preferredIndex >= 0
+              ? preferredIndex - preferredIds.size()
+              : Rendezvous.computeRank(key, nodeId) + (memberIds.contains(nodeId) ? 1 : 0);
+      RankedWorker ranked =
+          new RankedWorker(worker, undesirableIds.contains(nodeId) ? rank + 1e6 : rank);
+      bestByDomain.merge(
+          getDomain(worker),
+          ranked,
+          (first, second) -> first.rank() <= second.rank() ? first : second);
+    }
+    bestByDomain.remove(getDomain(owner));
+    List<WorkerEndpoint> candidates =
+        bestByDomain.values().stream()
+            .sorted(Comparator.comparingDouble(RankedWorker::rank))
+            .limit(candidateCount)
+            .map(ranked -> ranked.worker().toEndpoint())
+            .toList();
+    return new HolderPolicy(candidates, copyCount);
+  }
+
+  private record RankedWorker(NodeRecord worker, double rank) {}
+}

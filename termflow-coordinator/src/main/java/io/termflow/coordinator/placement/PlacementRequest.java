@@ -1,0 +1,20 @@
+package io.termflow.coordinator.placement;
+
+import java.util.List;
+import java.util.Set;
+
+/**
+ * What a view needs from the {@link Placer}.
+ *
+ * @param tasks by task index; their count is the parallelism
+ * @param avoidedIds workers to use only if there is no other
+ */
+public record PlacementRequest(long viewId, List<Task> tasks, Set<String> avoidedIds) {
+  /**
+   * One task to place.
+   *
+   * @param previousIds workers that keep the task if they can, preferred first
+   * @param holderIds workers that have its whole checkpoint
+   */
+  public record Task(List<String> previousIds, List<String> holderIds, TaskLoad load) {}
+}

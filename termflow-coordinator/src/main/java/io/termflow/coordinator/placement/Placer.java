@@ -1,0 +1,182 @@
+package io.termflow.coordinator.placement;
+
+import io.termflow.coordinator.state.Member;
+import io.termflow.coordinator.state.NodeRecord;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the workers of tasks, given the load of all workers at one moment.
+ *
+ * <p>A task stays on its previous worker if that is usable. Otherwise it goes to the worker with
+ * the lowest cost, whose unit is one average task. The penalties are orders of magnitude apart, so
+ * they act as priorities.
+ */
+public final class Placer {
+  private static final double UNDESIRABLE_PENALTY = 1e8;
+  private static final double FULL_PENALTY = 1e6;
+  private static final double SAME_HOST_PENALTY = 1e4;
+  private static final double BROKEN_LINK_PENALTY = 100;
+  private static final int MIN_TASK_LIMIT = 8;
+
+  /** Lower bounds of the averages, so that the noise of an idle cluster carries no weight. */
+  private static final double MIN_BUSY_FRACTION = 0.01;
+
+  private static final double MIN_STATE_BYTES = 4 << 20;
+
+  private static final class Candidate {
+    final NodeRecord node;
+    final boolean isUndesirable;
+    int taskCount;
+    double busyFraction;
+    long stateBytes;
+
+    Candidate(NodeRecord node, boolean isUndesirable) {
+      this.node = node;
+      this.isUndesirable = isUndesirable;
+    }
+  }
+
+  private final Map<String, Candidate> candidates = new LinkedHashMap<>();
+  private final BrokenLinks brokenLinks;
+  private int totalTaskCount;
+  private double totalBusyFraction;
+  private long totalStateBytes;
+
+  public Placer(BrokenLinks brokenLinks) {
+    this.brokenLinks = brokenLinks;
+  }
+
+  /** An undesirable worker gets a task only if there is no other. */
+  public void addWorker(NodeRecord worker, boolean isUndesirable) {
+    candidates.put(worker.getNodeId(), new Candidate(worker, isUndesirable));
+  }
+
+  public void addTask(String nodeId, TaskLoad load) {
+    changeLoad(nodeId, load, 1);
+  }
+
+  public void removeTask(String nodeId, TaskLoad load) {
+    changeLoad(nodeId, load, -1);
+  }
+
+  private void changeLoad(String nodeId, TaskLoad load, int sign) {
+    Candidate candidate = candidates.get(nodeId);
+    if (candidate != null) {
+      candidate.taskCount += sign;
+      candidate.busyFraction += sign * load.busyFraction();
+      candidate.stateBytes += sign * load.stateBytes();
+      totalTaskCount += sign;
+      totalBusyFraction += sign * load.busyFraction();
+      totalStateBytes += sign * load.stateBytes();
+    }
+  }
+
+  /** Returns the task count of each worker that is not undesirable. */
+  public Map<String, Integer> getTaskCounts() {
+    Map<String, Integer> counts = new LinkedHashMap<>();
+    candidates.forEach(
+        (nodeId, candidate) -> {
+          if (!candidate.isUndesirable) {
+            counts.put(nodeId, candidate.taskCount);
+          }
+        });
+    return counts;
+  }
+
+  /**
+   * Returns the members by task index; fewer than requested if too few workers reach each other.
+   */
+  public List<Member> chooseMembers(PlacementRequest request) {
+    int taskCount = Math.min(request.tasks().size(), candidates.size());
+    Map<Integer, Candidate> chosen = new TreeMap<>();
+    for (int taskIndex = 0; taskIndex < taskCount; taskIndex++) {
+      for (String nodeId : request.tasks().get(taskIndex).previousIds()) {
+        Candidate previous = candidates.get(nodeId);
+        if (previous != null
+            && !isUndesirable(previous, request)
+            && isCompatible(previous, chosen.values())) {
+          chosen.put(taskIndex, previous);
+          break;
+        }
+      }
+    }
+    for (int taskIndex = 0; taskIndex < taskCount; taskIndex++) {
+      if (!chosen.containsKey(taskIndex)) {
+        Candidate best = findCheapest(request, request.tasks().get(taskIndex), chosen.values());
+        if (best != null) {
+          chosen.put(taskIndex, best);
+        }
+      }
+    }
+    return chosen.values().stream().map(candidate -> candidate.node.toMember()).toList();
+  }
+
+  private @Nullable Candidate findCheapest(
+      PlacementRequest request, PlacementRequest.Task task, Collection<Candidate> chosen) {
+    Candidate best = null;
+    double bestCost = Double.MAX_VALUE;
+    for (Candidate candidate : candidates.values()) {
+      // Fewer tasks are better than a task on a worker that is about to be removed.
+      if (isCompatible(candidate, chosen) && (chosen.isEmpty() || !candidate.node.isDraining())) {
+        double cost = computeCost(candidate, request, task, chosen);
+        if (cost < bestCost) {
+          best = candidate;
+          bestCost = cost;
+        }
+      }
+    }
+    return best;
+  }
+
+  private static boolean isUndesirable(Candidate candidate, PlacementRequest request) {
+    return candidate.isUndesirable || request.avoidedIds().contains(candidate.node.getNodeId());
+  }
+
+  private boolean isCompatible(Candidate candidate, Collection<Candidate> chosen) {
+    for (Candidate other : chosen) {
+      if (other == candidate
+          || brokenLinks.isBroken(candidate.node.getNodeId(), other.node.getNodeId())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private double computeCost(
+      Candidate candidate,
+      PlacementRequest request,
+      PlacementRequest.Task task,
+      Collection<Candidate> chosen) {
+    String nodeId = candidate.node.getNodeId();
+    int divisor = Math.max(1, totalTaskCount);
+    double cost =
+        0.5 * candidate.taskCount
+            + 0.35
+                * candidate.busyFraction
+                / Math.max(MIN_BUSY_FRACTION, totalBusyFraction / divisor)
+            + 0.15
+                * candidate.stateBytes
+                / Math.max(MIN_STATE_BYTES, (double) totalStateBytes / divisor)
+            + BROKEN_LINK_PENALTY * brokenLinks.countLinks(nodeId)
+            + 1e-3 * Rendezvous.computeRank(request.viewId(), nodeId);
+    if (task.holderIds().contains(nodeId)) {
+      // The larger the state, the more imbalance a local restore is worth.
+      cost -= Math.min(50, 2 + task.load().stateBytes() / MIN_STATE_BYTES);
+    }
+    for (Candidate other : chosen) {
+      cost += other.node.getHostId().equals(candidate.node.getHostId()) ? SAME_HOST_PENALTY : 0;
+    }
+    double taskLimit = Math.max(MIN_TASK_LIMIT, 1.5 * totalTaskCount / candidates.size() + 1);
+    if (candidate.taskCount + 1 > taskLimit
+        || candidate.stateBytes + task.load().stateBytes()
+            > candidate.node.info().memoryBytes() / 2) {
+      cost += FULL_PENALTY;
+    }
+    return isUndesirable(candidate, request) ? cost + UNDESIRABLE_PENALTY : cost;
+  }
+}

@@ -1,0 +1,50 @@
+package io.termflow.coordinator.state;
+
+import io.termflow.protocol.message.CatalogMessage.CatalogChange;
+import io.termflow.protocol.message.MembershipMessage.NodeInfo;
+import io.termflow.protocol.model.Checkpoint;
+import io.termflow.protocol.model.PartitionRange;
+import io.termflow.protocol.runtime.Address;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A record of the replicated log. One whose precondition does not hold changes nothing. */
+public sealed interface Change {
+  /** Keeps the incarnation if the same process is still considered alive. */
+  record RegisterNode(NodeInfo node, List<Address> logServers) implements Change {}
+
+  record DeclareDead(Member node) implements Change {}
+
+  record AlterCatalog(long requestId, CatalogChange change) implements Change {}
+
+  record SetChannelHold(long viewId, long maxTerm) implements Change {}
+
+  record FinishRebalance() implements Change {}
+
+  /**
+   * Requires {@code currentTerm}. If that term has members, the next term starts with {@code
+   * members}; otherwise they become its members. Without {@code members}, the term waits for its
+   * placement.
+   */
+  record PlaceView(
+      long viewId,
+      long currentTerm,
+      List<Member> members,
+      int parallelism,
+      String cause,
+      @Nullable String error)
+      implements Change {}
+
+  /** Requires that {@code term} is current. */
+  record SuspendView(long viewId, long term, String error) implements Change {}
+
+  /** Requires that {@code term} is current, the next epoch, and a checkpoint of every task. */
+  record CommitEpoch(
+      long viewId,
+      long term,
+      long epoch,
+      long timeMicros,
+      List<PartitionRange> offsets,
+      List<Checkpoint> checkpoints)
+      implements Change {}
+}

@@ -1,0 +1,309 @@
+package io.termflow.coordinator.state;
+
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.core.codec.ByteWriter;
+import io.termflow.core.codec.RecordCodec;
+import io.termflow.protocol.message.CatalogMessage.CatalogChange;
+import io.termflow.protocol.message.CatalogMessage.CatalogChanged;
+import io.termflow.protocol.message.CatalogMessage.CreateRelation;
+import io.termflow.protocol.message.CatalogMessage.DropRelations;
+import io.termflow.protocol.message.CatalogMessage.Rebalance;
+import io.termflow.protocol.message.CatalogMessage.ResetView;
+import io.termflow.protocol.message.CatalogMessage.SetDraining;
+import io.termflow.protocol.message.CatalogMessage.SetParallelism;
+import io.termflow.protocol.message.CatalogMessage.SetRetention;
+import io.termflow.protocol.message.MembershipMessage.ResetOutcome;
+import io.termflow.protocol.message.MembershipMessage.ResetStatus;
+import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.model.PartitionRange;
+import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.ViewState;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that the coordinators replicate. Only {@link #applyChange} modifies it, and the result
+ * depends on nothing but the log. Terms and commits are ordered in that one log, so a commit of a
+ * superseded term is rejected, and starting a term fixes the epoch that it restores.
+ */
+public final class ClusterState {
+  public static final int MAX_PARALLELISM = 1024;
+  private static final int MAX_RECENT_COUNT = 1024;
+
+  /** The result of a change: {@code error} is set if a client has to learn why it was rejected. */
+  public record Outcome(boolean isApplied, @Nullable TermflowException error) {}
+
+  private record Image(
+      RelationCatalog.Image catalog,
+      NodeTable.Image nodes,
+      ResetHistory.Image resets,
+      List<ViewRecord> views,
+      Map<Long, CatalogChanged> recentResponses,
+      List<Long> droppedViewIds,
+      Map<Long, Long> channelHolds,
+      boolean isRebalancing) {}
+
+  private final RelationCatalog catalog = new RelationCatalog();
+  private final NodeTable nodes = new NodeTable();
+  private final ResetHistory resets = new ResetHistory();
+  private final Map<Long, ViewRecord> views = new TreeMap<>();
+  private final LinkedHashMap<Long, CatalogChanged> recentResponses = new LinkedHashMap<>();
+  private final Deque<Long> droppedViewIds = new ArrayDeque<>();
+  private final Map<Long, Long> channelHolds = new TreeMap<>();
+  private boolean isRebalancing;
+
+  public RelationCatalog getCatalog() {
+    return catalog;
+  }
+
+  public NodeTable getNodes() {
+    return nodes;
+  }
+
+  public Collection<ViewRecord> getViews() {
+    return Collections.unmodifiableCollection(views.values());
+  }
+
+  public @Nullable ViewRecord findView(long viewId) {
+    return views.get(viewId);
+  }
+
+  public List<ResetStatus> listResets() {
+    return resets.listResets();
+  }
+
+  public @Nullable ResetStatus findResetInProgress(long viewId) {
+    return resets.findResetInProgress(viewId);
+  }
+
+  public @Nullable CatalogChanged findResponse(long requestId) {
+    return recentResponses.get(requestId);
+  }
+
+  /** Returns the most recently dropped views, whose files a returning worker may still have. */
+  public List<Long> listDroppedViewIds() {
+    return List.copyOf(droppedViewIds);
+  }
+
+  /** Returns the highest withheld term by view id. */
+  public Map<Long, Long> getChannelHolds() {
+    return Collections.unmodifiableMap(channelHolds);
+  }
+
+  public boolean isRebalancing() {
+    return isRebalancing;
+  }
+
+  public Outcome applyChange(Change change, long index, long wallMicros) {
+    try {
+      boolean isApplied =
+          switch (change) {
+            case Change.CommitEpoch commit -> commitEpoch(commit, index, wallMicros);
+            case Change.PlaceView placement -> placeView(placement, wallMicros);
+            case Change.SuspendView suspension -> suspendView(suspension, wallMicros);
+            case Change.DeclareDead death -> nodes.declareDead(death.node());
+            case Change.AlterCatalog request -> alterCatalog(request, wallMicros);
+            case Change.SetChannelHold hold -> setChannelHold(hold);
+            case Change.RegisterNode registration -> {
+              nodes.registerNode(registration, index, !catalog.listTables().isEmpty());
+              yield true;
+            }
+            case Change.FinishRebalance _ -> {
+              isRebalancing = false;
+              yield true;
+            }
+          };
+      return new Outcome(isApplied, null);
+    } catch (TermflowException rejection) {
+      return new Outcome(false, rejection);
+    }
+  }
+
+  /** Returns the view if {@code term} is its current term and it is not suspended. */
+  private @Nullable ViewRecord findActiveView(long viewId, long term) {
+    ViewRecord view = views.get(viewId);
+    return view != null && view.term() == term && view.state() != ViewState.SUSPENDED ? view : null;
+  }
+
+  private boolean commitEpoch(Change.CommitEpoch commit, long index, long wallMicros) {
+    ViewRecord view = findActiveView(commit.viewId(), commit.term());
+    if (view == null
+        || commit.epoch() != view.getCommittedEpoch() + 1
+        || view.members().isEmpty()
+        || commit.checkpoints().size() != view.members().size()
+        || (view.committed() != null && !continuesEpoch(view.committed(), commit))) {
+      return false;
+    }
+    CommittedEpoch epoch =
+        new CommittedEpoch(
+            commit.term(),
+            commit.epoch(),
+            commit.timeMicros(),
+            commit.offsets(),
+            commit.checkpoints(),
+            view.getMemberIds());
+    views.put(view.viewId(), view.withCommit(epoch, index));
+    resets.endReset(view.viewId(), ResetOutcome.FINISHED, wallMicros);
+    return true;
+  }
+
+  /** Checks that readers see neither the time nor an offset decrease. Offsets are sorted. */
+  private static boolean continuesEpoch(CommittedEpoch previous, Change.CommitEpoch commit) {
+    if (commit.timeMicros() < previous.timeMicros()
+        || commit.offsets().size() != previous.offsets().size()) {
+      return false;
+    }
+    for (int index = 0; index < commit.offsets().size(); index++) {
+      PartitionRange before = previous.offsets().get(index);
+      PartitionRange after = commit.offsets().get(index);
+      if (after.relationId() != before.relationId()
+          || after.partition() != before.partition()
+          || after.endOffset() < before.endOffset()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean placeView(Change.PlaceView placement, long wallMicros) {
+    ViewRecord view = findActiveView(placement.viewId(), placement.currentTerm());
+    // Rejecting a dead member here saves a term that could never commit.
+    if (view == null || !placement.members().stream().allMatch(nodes::isAlive)) {
+      return false;
+    }
+    long term = view.members().isEmpty() ? view.term() : view.term() + 1;
+    if (term != view.term()) {
+      resets.startReset(catalog.getView(view.viewId()), term, placement.cause(), wallMicros);
+    }
+    views.put(
+        view.viewId(),
+        view.withTerm(term, placement.members(), placement.parallelism(), placement.error()));
+    return true;
+  }
+
+  private boolean suspendView(Change.SuspendView suspension, long wallMicros) {
+    ViewRecord view = findActiveView(suspension.viewId(), suspension.term());
+    if (view == null) {
+      return false;
+    }
+    views.put(view.viewId(), view.withSuspension(suspension.error()));
+    resets.endReset(view.viewId(), ResetOutcome.SUPERSEDED, wallMicros);
+    return true;
+  }
+
+  private boolean setChannelHold(Change.SetChannelHold hold) {
+    channelHolds.put(getView(hold.viewId()).viewId(), hold.maxTerm());
+    return true;
+  }
+
+  private boolean alterCatalog(Change.AlterCatalog request, long wallMicros) {
+    if (recentResponses.containsKey(request.requestId())) {
+      return false;
+    }
+    long relationId = applyCatalogChange(request.change(), wallMicros);
+    recentResponses.put(request.requestId(), new CatalogChanged(catalog.getVersion(), relationId));
+    if (recentResponses.size() > MAX_RECENT_COUNT) {
+      recentResponses.pollFirstEntry();
+    }
+    return true;
+  }
+
+  /** Returns the id of the relation that was created, or 0. */
+  private long applyCatalogChange(CatalogChange change, long wallMicros) {
+    switch (change) {
+      case CreateRelation(Relation relation, int parallelism) -> {
+        checkParallelism(parallelism);
+        long relationId = catalog.createRelation(relation);
+        if (relation instanceof Relation.View) {
+          views.put(relationId, ViewRecord.create(relationId, parallelism));
+        }
+        return relationId;
+      }
+      case DropRelations(List<Long> relationIds, boolean isCascade) ->
+          catalog.dropRelations(relationIds, isCascade).forEach(id -> removeView(id, wallMicros));
+      case SetRetention(long tableId, long retentionMillis) ->
+          catalog.setRetention(tableId, retentionMillis);
+      case SetParallelism(long viewId, int parallelism) -> {
+        checkParallelism(parallelism);
+        resetView(
+            getView(viewId).withRequestedParallelism(parallelism),
+            "parallelism set to " + (parallelism == 0 ? "automatic" : parallelism),
+            wallMicros);
+      }
+      case ResetView(long viewId) ->
+          resetView(getView(viewId), "requested by ALTER MATERIALIZED VIEW", wallMicros);
+      case SetDraining(String target, boolean isDraining) -> nodes.setDraining(target, isDraining);
+      case Rebalance _ -> isRebalancing = true;
+    }
+    return 0;
+  }
+
+  private static void checkParallelism(int parallelism) {
+    if (parallelism < 0 || parallelism > MAX_PARALLELISM) {
+      throw new TermflowException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "parallelism " + parallelism + " is not between 1 and " + MAX_PARALLELISM);
+    }
+  }
+
+  private ViewRecord getView(long viewId) {
+    return requireNonNull(views.get(catalog.getView(viewId).id()));
+  }
+
+  private void resetView(ViewRecord view, String cause, long wallMicros) {
+    views.put(view.viewId(), view.withTerm(view.term() + 1, List.of(), view.parallelism(), null));
+    resets.startReset(catalog.getView(view.viewId()), view.term() + 1, cause, wallMicros);
+  }
+
+  private void removeView(long relationId, long wallMicros) {
+    if (views.remove(relationId) != null) {
+      resets.endReset(relationId, ResetOutcome.SUPERSEDED, wallMicros);
+      channelHolds.remove(relationId);
+      droppedViewIds.add(relationId);
+      if (droppedViewIds.size() > MAX_RECENT_COUNT) {
+        droppedViewIds.remove();
+      }
+    }
+  }
+
+  public byte[] encodeSnapshot() {
+    ByteWriter output = LogEntry.createOutput();
+    RecordCodec.write(
+        output,
+        Image.class,
+        new Image(
+            catalog.createImage(),
+            nodes.createImage(),
+            resets.createImage(),
+            List.copyOf(views.values()),
+            recentResponses,
+            listDroppedViewIds(),
+            channelHolds,
+            isRebalancing));
+    return output.toByteArray();
+  }
+
+  public static ClusterState decodeSnapshot(byte[] snapshot) {
+    Image image = RecordCodec.read(LogEntry.createInput(snapshot), Image.class);
+    ClusterState state = new ClusterState();
+    state.catalog.loadImage(image.catalog());
+    state.nodes.loadImage(image.nodes());
+    state.resets.loadImage(image.resets());
+    image.views().forEach(view -> state.views.put(view.viewId(), view));
+    state.recentResponses.putAll(image.recentResponses());
+    state.droppedViewIds.addAll(image.droppedViewIds());
+    state.channelHolds.putAll(image.channelHolds());
+    state.isRebalancing = image.isRebalancing();
+    return state;
+  }
+}

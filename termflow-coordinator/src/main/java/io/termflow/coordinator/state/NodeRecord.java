@@ -1,0 +1,33 @@
+package io.termflow.coordinator.state;
+
+import io.termflow.protocol.message.MembershipMessage.NodeInfo;
+import io.termflow.protocol.model.WorkerEndpoint;
+import io.termflow.protocol.runtime.NodeConfig;
+
+/**
+ * The replicated state of a node.
+ *
+ * @param storageIndex the log index at which the node first registered with its current storage
+ */
+public record NodeRecord(
+    NodeInfo info, long incarnation, boolean isAlive, boolean isDraining, long storageIndex) {
+  public String getNodeId() {
+    return info.nodeId();
+  }
+
+  public String getHostId() {
+    return info.hostId();
+  }
+
+  public boolean isWorker() {
+    return info.role() == NodeConfig.Role.WORKER;
+  }
+
+  public Member toMember() {
+    return new Member(info.nodeId(), incarnation);
+  }
+
+  public WorkerEndpoint toEndpoint() {
+    return new WorkerEndpoint(info.nodeId(), incarnation, info.hostId(), info.address());
+  }
+}

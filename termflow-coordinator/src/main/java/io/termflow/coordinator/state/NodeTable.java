@@ -1,0 +1,162 @@
+package io.termflow.coordinator.state;
+
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.protocol.message.MembershipMessage.NodeInfo;
+import io.termflow.protocol.model.Checkpoint;
+import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.model.WorkerEndpoint;
+import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.runtime.NodeConfig;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The replicated nodes and their incarnations. A method that throws has changed nothing. */
+public final class NodeTable {
+  record Image(List<NodeRecord> nodes, List<Address> logServers, long logStorageId) {}
+
+  private final Map<String, NodeRecord> nodes = new LinkedHashMap<>();
+  private List<Address> logServers = List.of();
+  private long logStorageId;
+
+  /** In the order of their first registration. */
+  public Collection<NodeRecord> getNodes() {
+    return Collections.unmodifiableCollection(nodes.values());
+  }
+
+  public List<NodeRecord> listWorkers() {
+    return nodes.values().stream().filter(NodeRecord::isWorker).toList();
+  }
+
+  public @Nullable NodeRecord findNode(String nodeId) {
+    return nodes.get(nodeId);
+  }
+
+  public NodeRecord getNode(String nodeId) {
+    return requireNonNull(nodes.get(nodeId), nodeId);
+  }
+
+  public boolean isAlive(Member member) {
+    NodeRecord node = nodes.get(member.nodeId());
+    return node != null && node.isAlive() && node.incarnation() == member.incarnation();
+  }
+
+  public List<Address> getLogServers() {
+    return logServers;
+  }
+
+  /** Adds the epoch's owners and holders that are alive to {@code endpoints}, by node id. */
+  public void collectLiveEndpoints(CommittedEpoch epoch, Map<String, WorkerEndpoint> endpoints) {
+    collectLiveEndpoints(epoch.owners(), endpoints);
+    for (Checkpoint checkpoint : epoch.checkpoints()) {
+      checkpoint.ranges().forEach(range -> collectLiveEndpoints(range.holders(), endpoints));
+    }
+  }
+
+  private void collectLiveEndpoints(List<String> nodeIds, Map<String, WorkerEndpoint> endpoints) {
+    for (String nodeId : nodeIds) {
+      NodeRecord node = nodes.get(nodeId);
+      if (node != null && node.isAlive() && !endpoints.containsKey(nodeId)) {
+        endpoints.put(nodeId, node.toEndpoint());
+      }
+    }
+  }
+
+  void registerNode(Change.RegisterNode change, long index, boolean hasTables) {
+    NodeInfo info = change.node();
+    NodeRecord previous = nodes.get(info.nodeId());
+    if (previous != null && previous.info().role() != info.role()) {
+      throw new TermflowException(
+          SqlState.CONFIG_FILE_ERROR,
+          "node id \""
+              + info.nodeId()
+              + "\" already belongs to a node with role "
+              + previous.info().role());
+    }
+    if (info.role() == NodeConfig.Role.LOG) {
+      registerLogServer(change, hasTables);
+    }
+    if (previous == null) {
+      nodes.put(info.nodeId(), new NodeRecord(info, 1, true, false, index));
+    } else if (!previous.isAlive() || previous.info().processNonce() != info.processNonce()) {
+      long storageIndex =
+          previous.info().storageId() == info.storageId() ? previous.storageIndex() : index;
+      nodes.put(
+          info.nodeId(),
+          new NodeRecord(
+              info, previous.incarnation() + 1, true, previous.isDraining(), storageIndex));
+    }
+  }
+
+  private void registerLogServer(Change.RegisterNode change, boolean hasTables) {
+    NodeInfo info = change.node();
+    List<Address> addresses =
+        change.logServers().isEmpty() ? List.of(info.address()) : change.logServers();
+    if (hasTables && !logServers.isEmpty() && addresses.size() != logServers.size()) {
+      throw new TermflowException(
+          SqlState.CONFIG_FILE_ERROR,
+          "log server "
+              + info.nodeId()
+              + " lists the log servers "
+              + addresses
+              + ", but the tables are stored on "
+              + logServers);
+    }
+    if (hasTables && logServers.size() == 1 && info.storageId() != logStorageId) {
+      throw new TermflowException(
+          SqlState.DATA_CORRUPTED,
+          "the only log server, "
+              + info.nodeId()
+              + ", has lost the acknowledged writes of all tables: "
+              + info.dataDirectory()
+              + " is not its original data directory; restore that directory, or drop every table and start the log server again");
+    }
+    logServers = addresses;
+    logStorageId = info.storageId();
+  }
+
+  boolean declareDead(Member member) {
+    if (!isAlive(member)) {
+      return false;
+    }
+    NodeRecord node = getNode(member.nodeId());
+    nodes.put(
+        member.nodeId(),
+        new NodeRecord(
+            node.info(), node.incarnation(), false, node.isDraining(), node.storageIndex()));
+    return true;
+  }
+
+  void setDraining(String target, boolean isDraining) {
+    List<NodeRecord> workers =
+        listWorkers().stream()
+            .filter(node -> node.getNodeId().equals(target) || node.getHostId().equals(target))
+            .toList();
+    if (workers.isEmpty()) {
+      throw new TermflowException(
+          SqlState.UNDEFINED_OBJECT, "no worker has the node id or host id \"" + target + "\"");
+    }
+    for (NodeRecord node : workers) {
+      nodes.put(
+          node.getNodeId(),
+          new NodeRecord(
+              node.info(), node.incarnation(), node.isAlive(), isDraining, node.storageIndex()));
+    }
+  }
+
+  Image createImage() {
+    return new Image(List.copyOf(nodes.values()), logServers, logStorageId);
+  }
+
+  void loadImage(Image image) {
+    image.nodes().forEach(node -> nodes.put(node.getNodeId(), node));
+    logServers = image.logServers();
+    logStorageId = image.logStorageId();
+  }
+}

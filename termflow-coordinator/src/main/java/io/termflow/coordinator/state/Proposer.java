@@ -1,0 +1,113 @@
+package io.termflow.coordinator.state;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.core.codec.ByteWriter;
+import io.termflow.core.codec.RecordCodec;
+import io.termflow.protocol.runtime.ConsensusGroup;
+import io.termflow.protocol.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Appends the changes of one leader term in order; those that are ready share a Raft entry. */
+public final class Proposer {
+  private static final int MAX_CHANGE_BYTES = ConsensusGroup.MAX_ENTRY_BYTES - 64;
+  private static final int MAX_ENTRIES_IN_FLIGHT = 2;
+
+  /** Bounds the rate of entries that hold only commits, because each entry costs a sync. */
+  private static final long MIN_COMMIT_INTERVAL_MILLIS = 5;
+
+  private record Proposal(byte[] encodedChange, Consumer<ClusterState.Outcome> callback) {}
+
+  private final EventLoop loop;
+  private final ConsensusGroup group;
+  private final long leaderTerm;
+  private final Queue<Proposal> queued = new ArrayDeque<>();
+  private final Queue<Proposal> appended = new ArrayDeque<>();
+  private EventLoop.@Nullable Timer flushTimer;
+  private boolean hasUrgentChange;
+  private int entriesInFlight;
+  private long lastFlushMillis = Long.MIN_VALUE / 2;
+
+  public Proposer(EventLoop loop, ConsensusGroup group, long leaderTerm) {
+    this.loop = loop;
+    this.group = group;
+    this.leaderTerm = leaderTerm;
+  }
+
+  /**
+   * {@code callback} runs right after the change is applied; never, if the leadership ends first.
+   */
+  public void proposeChange(Change change, Consumer<ClusterState.Outcome> callback) {
+    byte[] encoded = RecordCodec.encode(Change.class, change);
+    if (encoded.length > MAX_CHANGE_BYTES) {
+      callback.accept(
+          new ClusterState.Outcome(
+              false,
+              new TermflowException(
+                  SqlState.PROGRAM_LIMIT_EXCEEDED,
+                  "the change needs "
+                      + encoded.length
+                      + " bytes, but the limit is "
+                      + MAX_CHANGE_BYTES)));
+      return;
+    }
+    queued.add(new Proposal(encoded, callback));
+    if (!hasUrgentChange && !(change instanceof Change.CommitEpoch)) {
+      hasUrgentChange = true;
+      if (flushTimer != null) {
+        flushTimer.cancel();
+        flushTimer = null;
+      }
+    }
+    scheduleFlush();
+  }
+
+  /** Reports the next applied change; while a node leads, it applies only its own. */
+  public void handleOutcome(ClusterState.Outcome outcome) {
+    appended.remove().callback().accept(outcome);
+  }
+
+  /** Completes if the applied state is current, so that it can answer a linearizable read. */
+  public CompletableFuture<?> confirmLeadership() {
+    return group.confirmLeadership(leaderTerm);
+  }
+
+  private void scheduleFlush() {
+    if (flushTimer == null && !queued.isEmpty() && entriesInFlight < MAX_ENTRIES_IN_FLIGHT) {
+      long delayMillis =
+          hasUrgentChange
+              ? 0
+              : lastFlushMillis + MIN_COMMIT_INTERVAL_MILLIS - loop.getMonotonicMillis();
+      flushTimer = loop.schedule(Math.max(0, delayMillis), this::flushEntry);
+    }
+  }
+
+  private void flushEntry() {
+    flushTimer = null;
+    lastFlushMillis = loop.getMonotonicMillis();
+    ByteWriter entry = LogEntry.startEntry(loop.getWallMicros());
+    while (!queued.isEmpty()
+        && entry.getLength() + queued.element().encodedChange().length
+            <= ConsensusGroup.MAX_ENTRY_BYTES) {
+      Proposal proposal = queued.remove();
+      entry.writeRaw(proposal.encodedChange(), 0, proposal.encodedChange().length);
+      appended.add(proposal);
+    }
+    hasUrgentChange = !queued.isEmpty();
+    entriesInFlight++;
+    // After a failure the entry may still commit. The node steps down, and the next leader reads
+    // the log.
+    loop.observe(
+        group.appendEntry(leaderTerm, entry.toByteArray()),
+        _ -> {
+          entriesInFlight--;
+          scheduleFlush();
+        },
+        _ -> {});
+    scheduleFlush();
+  }
+}

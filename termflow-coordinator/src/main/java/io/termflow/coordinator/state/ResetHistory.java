@@ -1,0 +1,64 @@
+package io.termflow.coordinator.state;
+
+import io.termflow.protocol.message.MembershipMessage.ResetOutcome;
+import io.termflow.protocol.message.MembershipMessage.ResetStatus;
+import io.termflow.protocol.model.Relation;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Every reset in progress, and the most recent ones that ended. */
+final class ResetHistory {
+  private static final int MAX_ENDED_COUNT = 4096;
+
+  record Image(List<ResetStatus> ended, Map<Long, ResetStatus> inProgress) {}
+
+  private final Deque<ResetStatus> ended = new ArrayDeque<>();
+  private final Map<Long, ResetStatus> inProgress = new TreeMap<>();
+
+  void startReset(Relation view, long term, String cause, long wallMicros) {
+    endReset(view.id(), ResetOutcome.SUPERSEDED, wallMicros);
+    inProgress.put(
+        view.id(),
+        new ResetStatus(view.name(), term, cause, wallMicros, null, ResetOutcome.IN_PROGRESS));
+  }
+
+  /** Does nothing if the view has no reset in progress. */
+  void endReset(long viewId, ResetOutcome outcome, long wallMicros) {
+    ResetStatus reset = inProgress.remove(viewId);
+    if (reset != null) {
+      ended.add(
+          new ResetStatus(
+              reset.viewName(),
+              reset.term(),
+              reset.cause(),
+              reset.startedMicros(),
+              wallMicros,
+              outcome));
+      if (ended.size() > MAX_ENDED_COUNT) {
+        ended.remove();
+      }
+    }
+  }
+
+  @Nullable ResetStatus findResetInProgress(long viewId) {
+    return inProgress.get(viewId);
+  }
+
+  List<ResetStatus> listResets() {
+    return Stream.concat(ended.stream(), inProgress.values().stream()).toList();
+  }
+
+  Image createImage() {
+    return new Image(List.copyOf(ended), inProgress);
+  }
+
+  void loadImage(Image image) {
+    ended.addAll(image.ended());
+    inProgress.putAll(image.inProgress());
+  }
+}

@@ -1,0 +1,100 @@
+package io.termflow.coordinator.state;
+
+import io.termflow.protocol.model.Checkpoint;
+import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.model.ViewState;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated state of a view's subgraph.
+ *
+ * @param members by task index; empty while the term waits for its placement
+ * @param parallelism the task count to use if there are enough workers
+ * @param isParallelismFixed whether the user chose {@code parallelism}
+ * @param commitIndex the log index of {@code committed}
+ */
+public record ViewRecord(
+    long viewId,
+    ViewState state,
+    long term,
+    List<Member> members,
+    int parallelism,
+    boolean isParallelismFixed,
+    @Nullable String lastError,
+    @Nullable CommittedEpoch committed,
+    long commitIndex) {
+  static final int DEFAULT_PARALLELISM = 2;
+
+  static ViewRecord create(long viewId, int requestedParallelism) {
+    return new ViewRecord(viewId, ViewState.STARTING, 1, List.of(), 0, false, null, null, 0)
+        .withRequestedParallelism(requestedParallelism);
+  }
+
+  public long getCommittedEpoch() {
+    return committed == null ? 0 : committed.epoch();
+  }
+
+  public long getStateBytes() {
+    return committed == null
+        ? 0
+        : committed.checkpoints().stream().mapToLong(Checkpoint::stateBytes).sum();
+  }
+
+  public List<String> getMemberIds() {
+    return members.stream().map(Member::nodeId).toList();
+  }
+
+  ViewRecord withRequestedParallelism(int requested) {
+    return new ViewRecord(
+        viewId,
+        state,
+        term,
+        members,
+        requested == 0 ? DEFAULT_PARALLELISM : requested,
+        requested != 0,
+        lastError,
+        committed,
+        commitIndex);
+  }
+
+  ViewRecord withTerm(
+      long newTerm, List<Member> newMembers, int newParallelism, @Nullable String error) {
+    return new ViewRecord(
+        viewId,
+        newTerm == term ? state : ViewState.RESETTING,
+        newTerm,
+        newMembers,
+        newParallelism,
+        isParallelismFixed,
+        error,
+        committed,
+        commitIndex);
+  }
+
+  ViewRecord withSuspension(String error) {
+    return new ViewRecord(
+        viewId,
+        ViewState.SUSPENDED,
+        term,
+        List.of(),
+        parallelism,
+        isParallelismFixed,
+        error,
+        committed,
+        commitIndex);
+  }
+
+  ViewRecord withCommit(CommittedEpoch epoch, long index) {
+    return new ViewRecord(
+        viewId,
+        ViewState.RUNNING,
+        term,
+        members,
+        parallelism,
+        isParallelismFixed,
+        null,
+        epoch,
+        index);
+  }
+}

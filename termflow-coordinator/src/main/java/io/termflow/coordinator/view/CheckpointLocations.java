@@ -1,0 +1,73 @@
+package io.termflow.coordinator.view;
+
+import io.termflow.coordinator.state.NodeRecord;
+import io.termflow.coordinator.state.NodeTable;
+import io.termflow.coordinator.state.ViewRecord;
+import io.termflow.protocol.model.Checkpoint;
+import io.termflow.protocol.model.CommittedEpoch;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Where the chunks of a view's committed epoch can be found. */
+final class CheckpointLocations {
+  /** {@code isPermanent} if every holder has lost its disk. */
+  record Loss(String message, boolean isPermanent) {}
+
+  private CheckpointLocations() {}
+
+  /** Returns the workers that have every chunk of the task, whether or not they are alive. */
+  static List<String> listHolders(NodeTable nodes, ViewRecord view, int taskIndex) {
+    CommittedEpoch committed = view.committed();
+    if (committed == null
+        || taskIndex >= committed.checkpoints().size()
+        || committed.checkpoints().get(taskIndex).ranges().isEmpty()) {
+      return List.of();
+    }
+    List<Checkpoint.ChunkRange> ranges = committed.checkpoints().get(taskIndex).ranges();
+    return ranges.getLast().holders().stream()
+        .filter(
+            nodeId ->
+                hasKeptStorage(nodes, view, nodeId)
+                    && ranges.stream().allMatch(range -> range.holders().contains(nodeId)))
+        .toList();
+  }
+
+  /** Returns why the committed epoch cannot be restored now, or null if it can. */
+  static @Nullable Loss findLoss(NodeTable nodes, ViewRecord view) {
+    CommittedEpoch committed = view.committed();
+    if (committed == null) {
+      return null;
+    }
+    Loss loss = null;
+    for (Checkpoint checkpoint : committed.checkpoints()) {
+      for (Checkpoint.ChunkRange range : checkpoint.ranges()) {
+        List<String> holderIds =
+            range.holders().stream().filter(nodeId -> hasKeptStorage(nodes, view, nodeId)).toList();
+        if (holderIds.isEmpty()) {
+          return new Loss(
+              "the checkpoint of epoch "
+                  + committed.epoch()
+                  + " is lost, because the workers "
+                  + range.holders()
+                  + " returned without their data directories; drop the view and create it again",
+              true);
+        } else if (holderIds.stream().noneMatch(nodeId -> nodes.getNode(nodeId).isAlive())) {
+          loss =
+              new Loss(
+                  "the checkpoint of epoch "
+                      + committed.epoch()
+                      + " is unavailable; waiting for one of the workers "
+                      + holderIds
+                      + " to return",
+                  false);
+        }
+      }
+    }
+    return loss;
+  }
+
+  private static boolean hasKeptStorage(NodeTable nodes, ViewRecord view, String nodeId) {
+    NodeRecord node = nodes.findNode(nodeId);
+    return node != null && node.storageIndex() <= view.commitIndex();
+  }
+}

@@ -1,0 +1,23 @@
+package io.termflow.coordinator.view;
+
+import io.termflow.coordinator.membership.ActiveClock;
+import io.termflow.coordinator.membership.Membership;
+import io.termflow.coordinator.placement.BrokenLinks;
+import io.termflow.coordinator.state.ClusterState;
+import io.termflow.coordinator.state.NodeRecord;
+import io.termflow.coordinator.state.Proposer;
+import io.termflow.protocol.runtime.EventLoop;
+
+/** What the views of one leader term share. */
+public record LeaderContext(
+    EventLoop loop,
+    ClusterState state,
+    Proposer proposer,
+    Membership membership,
+    ActiveClock clock,
+    BrokenLinks brokenLinks) {
+  /** Returns whether the worker should get neither tasks nor checkpoint copies. */
+  boolean isUndesirable(NodeRecord worker) {
+    return worker.isDraining() || membership.isQuarantined(worker);
+  }
+}

@@ -1,0 +1,78 @@
+package io.termflow.coordinator.view;
+
+import io.termflow.protocol.message.TaskMessage.Acknowledge;
+import java.util.Arrays;
+
+/** Measures the tasks of one term, from their acknowledgements. */
+final class LoadMeter {
+  private static final double SMOOTHING_MILLIS = 10_000;
+
+  private final double[] busyFractions;
+  private final long startMillis;
+  private long lastEpochMillis;
+  private long backlogStartMillis = -1;
+  private long freshMicros;
+
+  LoadMeter(int taskCount, long nowMillis, long lastEpochMillis, long freshMicros) {
+    this.freshMicros = freshMicros;
+    busyFractions = new double[taskCount];
+    startMillis = nowMillis;
+    this.lastEpochMillis = lastEpochMillis;
+  }
+
+  /** Returns the meter of the next term, which continues the idle time and the staleness. */
+  LoadMeter startTerm(int taskCount, long nowMillis) {
+    return new LoadMeter(taskCount, nowMillis, lastEpochMillis, freshMicros);
+  }
+
+  void recordEpoch(TermAction.ProposeCommit epoch, long nowMillis) {
+    double elapsedMillis = Math.max(1e-3, (double) (nowMillis - lastEpochMillis));
+    double weight = 1 - Math.exp(-elapsedMillis / SMOOTHING_MILLIS);
+    lastEpochMillis = nowMillis;
+    boolean hasBacklog = false;
+    for (int taskIndex = 0; taskIndex < busyFractions.length; taskIndex++) {
+      Acknowledge acknowledgement = epoch.acknowledgements().get(taskIndex);
+      busyFractions[taskIndex] +=
+          weight
+              * (acknowledgement.busyMicros() / 1000.0 / elapsedMillis - busyFractions[taskIndex]);
+      hasBacklog |= acknowledgement.hasBacklog();
+    }
+    if (!hasBacklog) {
+      backlogStartMillis = -1;
+      freshMicros = epoch.startMicros();
+    } else if (backlogStartMillis < 0) {
+      backlogStartMillis = nowMillis;
+    }
+  }
+
+  /** Returns 0 for a task that the term does not have. */
+  double getBusyFraction(int taskIndex) {
+    return taskIndex < busyFractions.length ? busyFractions[taskIndex] : 0;
+  }
+
+  double getMaxBusyFraction() {
+    return Arrays.stream(busyFractions).max().orElse(0);
+  }
+
+  double getTotalBusyFraction() {
+    return Arrays.stream(busyFractions).sum();
+  }
+
+  long getAgeMillis(long nowMillis) {
+    return nowMillis - startMillis;
+  }
+
+  long getIdleMillis(long nowMillis) {
+    return nowMillis - lastEpochMillis;
+  }
+
+  /** Returns for how long every epoch has ended before the end of the input. */
+  long getBacklogMillis(long nowMillis) {
+    return backlogStartMillis < 0 ? 0 : nowMillis - backlogStartMillis;
+  }
+
+  /** Returns the wall time up to which the committed epoch contains all input. */
+  long getFreshMicros() {
+    return freshMicros;
+  }
+}

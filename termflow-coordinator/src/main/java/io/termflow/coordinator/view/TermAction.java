@@ -1,0 +1,33 @@
+package io.termflow.coordinator.view;
+
+import io.termflow.coordinator.state.Change;
+import io.termflow.protocol.message.TaskMessage.Acknowledge;
+import io.termflow.protocol.message.TaskMessage.Barrier;
+import io.termflow.protocol.message.TaskMessage.TaskFailed;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An output of a {@link TermController}. */
+sealed interface TermAction {
+  record DeployTask(int taskIndex) implements TermAction {}
+
+  record SendBarrier(Barrier barrier) implements TermAction {}
+
+  /**
+   * Every task has acknowledged the epoch.
+   *
+   * @param startMicros the wall time at which its barrier was sent
+   */
+  record ProposeCommit(
+      Change.CommitEpoch commit, List<Acknowledge> acknowledgements, long startMicros)
+      implements TermAction {}
+
+  /**
+   * The last action of a term.
+   *
+   * @param failure the report that ended it, if any
+   * @param mayRepeat whether the next term can end for the same reason, so that it needs a backoff
+   */
+  record EndTerm(String cause, @Nullable TaskFailed failure, boolean mayRepeat)
+      implements TermAction {}
+}

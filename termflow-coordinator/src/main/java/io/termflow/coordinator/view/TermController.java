@@ -1,0 +1,290 @@
+package io.termflow.coordinator.view;
+
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.coordinator.state.Change;
+import io.termflow.coordinator.state.ViewRecord;
+import io.termflow.protocol.message.TaskMessage.Acknowledge;
+import io.termflow.protocol.message.TaskMessage.Barrier;
+import io.termflow.protocol.message.TaskMessage.RunningTask;
+import io.termflow.protocol.message.TaskMessage.TaskFailed;
+import io.termflow.protocol.message.TaskMessage.TaskId;
+import io.termflow.protocol.model.Checkpoint;
+import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.model.PartitionRange;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * Drives one term of one view: a state machine without I/O, clock or knowledge of other views.
+ *
+ * <pre>
+ * ADOPTING --all members reported--&gt; RUNNING
+ * ADOPTING, RUNNING --failure, stall or required reset--&gt; ENDED
+ * </pre>
+ *
+ * <p>While ADOPTING it collects open barriers and acknowledgements but starts no epoch, because a
+ * member that has not reported may hold a barrier of the previous leader. ENDED ignores every
+ * event, and every phase ignores duplicates and the messages of other terms. The tasks whose
+ * acknowledgements a commit needs are fixed by the term's placement.
+ */
+final class TermController {
+  static final int MAX_OPEN_EPOCHS = 2;
+  private static final long MICROS_PER_SECOND = 1_000_000;
+  private static final Comparator<PartitionRange> PARTITION_ORDER =
+      Comparator.comparingLong(PartitionRange::relationId)
+          .thenComparingInt(PartitionRange::partition);
+
+  enum Phase {
+    ADOPTING,
+    RUNNING,
+    ENDED
+  }
+
+  private record OpenEpoch(
+      long timeMicros, long startMicros, Map<Integer, Acknowledge> acknowledgements) {}
+
+  private final long viewId;
+  private final long term;
+  private final int taskCount;
+  private final long progressTimeoutMillis;
+  private final BitSet reportedTasks = new BitSet();
+  private final NavigableMap<Long, OpenEpoch> openEpochs = new TreeMap<>();
+  private Phase phase = Phase.ADOPTING;
+  private long committedEpoch;
+  private long proposedEpoch;
+  private long latestTimeMicros;
+  private long lastProgressMillis;
+  private boolean hasTermCommitted;
+  private boolean isEpochDue = true;
+
+  TermController(ViewRecord view, long progressTimeoutMillis) {
+    this.progressTimeoutMillis = progressTimeoutMillis;
+    viewId = view.viewId();
+    term = view.term();
+    taskCount = view.members().size();
+    committedEpoch = view.getCommittedEpoch();
+    proposedEpoch = committedEpoch;
+    CommittedEpoch committed = view.committed();
+    if (committed != null) {
+      latestTimeMicros = committed.timeMicros();
+      hasTermCommitted = committed.term() == term;
+    }
+  }
+
+  Phase getPhase() {
+    return phase;
+  }
+
+  /** {@code activeMillis} measures deadlines; {@code wallMicros} becomes the time of new epochs. */
+  List<TermAction> handleEvent(TermEvent event, long activeMillis, long wallMicros) {
+    List<TermAction> actions = new ArrayList<>();
+    if (phase == Phase.ENDED) {
+      return actions;
+    }
+    switch (event) {
+      case TermEvent.MemberReported report -> adoptTask(report, activeMillis, actions);
+      case TermEvent.EpochDue _ -> {
+        isEpochDue = true;
+        checkProgress(activeMillis, actions);
+      }
+      case TermEvent.TaskAcknowledged(Acknowledge acknowledgement) ->
+          collectAcknowledgement(acknowledgement, activeMillis, actions);
+      case TermEvent.TaskAdvanced(TaskId task) -> {
+        if (isOwnTask(task)) {
+          lastProgressMillis = activeMillis;
+        }
+      }
+      case TermEvent.TaskStopped(TaskFailed failure) -> {
+        if (isOwnTask(failure.task())) {
+          endTerm(
+              new TermAction.EndTerm(
+                  "task " + failure.task().taskIndex() + " failed: " + failure.error(),
+                  failure,
+                  true),
+              actions);
+        }
+      }
+      case TermEvent.CommitDecided(boolean isAccepted) ->
+          finishEpoch(isAccepted, activeMillis, actions);
+      case TermEvent.ResetRequired(String cause) ->
+          endTerm(new TermAction.EndTerm(cause, null, false), actions);
+    }
+    if (phase == Phase.RUNNING && isEpochDue && openEpochs.size() < MAX_OPEN_EPOCHS) {
+      startEpoch(activeMillis, wallMicros, actions);
+    }
+    return actions;
+  }
+
+  private boolean isOwnTask(TaskId task) {
+    return task.viewId() == viewId
+        && task.term() == term
+        && task.taskIndex() >= 0
+        && task.taskIndex() < taskCount;
+  }
+
+  private void adoptTask(
+      TermEvent.MemberReported report, long activeMillis, List<TermAction> actions) {
+    RunningTask task = report.task();
+    if (task == null) {
+      if (hasTermCommitted || proposedEpoch > committedEpoch) {
+        endWithFault("task " + report.taskIndex() + " is missing on its worker", actions);
+        return;
+      }
+      actions.add(new TermAction.DeployTask(report.taskIndex()));
+    } else if (!adoptBarriers(task.openBarriers())) {
+      endWithFault(
+          "task " + report.taskIndex() + " reported a barrier that contradicts another", actions);
+      return;
+    }
+    reportedTasks.set(report.taskIndex());
+    lastProgressMillis = activeMillis;
+    if (phase == Phase.RUNNING) {
+      openEpochs.keySet().forEach(epoch -> sendBarrier(epoch, report.taskIndex(), actions));
+    } else if (reportedTasks.cardinality() == taskCount) {
+      phase = Phase.RUNNING;
+      openEpochs.keySet().forEach(epoch -> broadcastBarrier(epoch, actions));
+    }
+  }
+
+  /** Returns false if the barriers do not continue the known epochs with the same times. */
+  private boolean adoptBarriers(List<Barrier> barriers) {
+    for (Barrier barrier :
+        barriers.stream().sorted(Comparator.comparingLong(Barrier::epoch)).toList()) {
+      OpenEpoch known = openEpochs.get(barrier.epoch());
+      if (known != null) {
+        if (known.timeMicros() != barrier.timeMicros()) {
+          return false;
+        }
+      } else if (barrier.epoch() > committedEpoch) {
+        if (barrier.epoch() != getNextEpoch()) {
+          return false;
+        }
+        openEpochs.put(
+            barrier.epoch(),
+            new OpenEpoch(barrier.timeMicros(), barrier.timeMicros(), new TreeMap<>()));
+        latestTimeMicros = Math.max(latestTimeMicros, barrier.timeMicros());
+      }
+    }
+    return true;
+  }
+
+  private long getNextEpoch() {
+    return committedEpoch + openEpochs.size() + 1;
+  }
+
+  private void startEpoch(long activeMillis, long wallMicros, List<TermAction> actions) {
+    isEpochDue = false;
+    if (openEpochs.isEmpty()) {
+      lastProgressMillis = activeMillis;
+    }
+    latestTimeMicros =
+        Math.max(latestTimeMicros, wallMicros - Math.floorMod(wallMicros, MICROS_PER_SECOND));
+    long epoch = getNextEpoch();
+    openEpochs.put(epoch, new OpenEpoch(latestTimeMicros, wallMicros, new TreeMap<>()));
+    broadcastBarrier(epoch, actions);
+  }
+
+  private void broadcastBarrier(long epoch, List<TermAction> actions) {
+    for (int taskIndex = 0; taskIndex < taskCount; taskIndex++) {
+      sendBarrier(epoch, taskIndex, actions);
+    }
+  }
+
+  private void sendBarrier(long epoch, int taskIndex, List<TermAction> actions) {
+    long timeMicros = requireNonNull(openEpochs.get(epoch)).timeMicros();
+    actions.add(
+        new TermAction.SendBarrier(
+            new Barrier(new TaskId(viewId, term, taskIndex), epoch, timeMicros, committedEpoch)));
+  }
+
+  private void collectAcknowledgement(
+      Acknowledge acknowledgement, long activeMillis, List<TermAction> actions) {
+    OpenEpoch epoch = openEpochs.get(acknowledgement.epoch());
+    if (!isOwnTask(acknowledgement.task()) || epoch == null) {
+      return;
+    }
+    if (acknowledgement.timeMicros() != epoch.timeMicros()) {
+      endWithFault(
+          "task "
+              + acknowledgement.task().taskIndex()
+              + " acknowledged epoch "
+              + acknowledgement.epoch()
+              + " with another time",
+          actions);
+      return;
+    }
+    if (epoch.acknowledgements().putIfAbsent(acknowledgement.task().taskIndex(), acknowledgement)
+        != null) {
+      return;
+    }
+    lastProgressMillis = activeMillis;
+    isEpochDue |= acknowledgement.hasBacklog() && acknowledgement.epoch() == openEpochs.lastKey();
+    for (OpenEpoch next;
+        (next = openEpochs.get(proposedEpoch + 1)) != null
+            && next.acknowledgements().size() == taskCount; ) {
+      actions.add(createCommit(++proposedEpoch, next));
+    }
+  }
+
+  private TermAction createCommit(long epoch, OpenEpoch open) {
+    List<Acknowledge> acknowledgements = List.copyOf(open.acknowledgements().values());
+    List<PartitionRange> offsets = new ArrayList<>();
+    List<Checkpoint> checkpoints = new ArrayList<>();
+    for (Acknowledge acknowledgement : acknowledgements) {
+      offsets.addAll(acknowledgement.offsets());
+      checkpoints.add(acknowledgement.checkpoint());
+    }
+    offsets.sort(PARTITION_ORDER);
+    return new TermAction.ProposeCommit(
+        new Change.CommitEpoch(viewId, term, epoch, open.timeMicros(), offsets, checkpoints),
+        acknowledgements,
+        open.startMicros());
+  }
+
+  private void finishEpoch(boolean isAccepted, long activeMillis, List<TermAction> actions) {
+    if (proposedEpoch == committedEpoch) {
+      return;
+    }
+    if (!isAccepted) {
+      endWithFault(
+          "epoch " + (committedEpoch + 1) + " does not continue the committed offsets", actions);
+      return;
+    }
+    openEpochs.remove(++committedEpoch);
+    hasTermCommitted = true;
+    lastProgressMillis = activeMillis;
+  }
+
+  /**
+   * A commit in flight is the coordinator's own delay, and the failure detector covers ADOPTING.
+   */
+  private void checkProgress(long activeMillis, List<TermAction> actions) {
+    if (phase == Phase.RUNNING
+        && !openEpochs.isEmpty()
+        && proposedEpoch == committedEpoch
+        && activeMillis - lastProgressMillis > progressTimeoutMillis) {
+      endWithFault(
+          "epoch "
+              + (committedEpoch + 1)
+              + " made no progress for "
+              + progressTimeoutMillis
+              + " ms",
+          actions);
+    }
+  }
+
+  private void endWithFault(String cause, List<TermAction> actions) {
+    endTerm(new TermAction.EndTerm(cause, null, true), actions);
+  }
+
+  private void endTerm(TermAction.EndTerm action, List<TermAction> actions) {
+    phase = Phase.ENDED;
+    actions.add(action);
+  }
+}

@@ -1,0 +1,178 @@
+package io.termflow.coordinator.view;
+
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.coordinator.state.Member;
+import io.termflow.coordinator.state.NodeRecord;
+import io.termflow.coordinator.state.NodeTable;
+import io.termflow.coordinator.state.RelationCatalog;
+import io.termflow.coordinator.state.ViewRecord;
+import io.termflow.protocol.message.TaskMessage;
+import io.termflow.protocol.message.TaskMessage.Barrier;
+import io.termflow.protocol.message.TaskMessage.Deploy;
+import io.termflow.protocol.message.TaskMessage.HolderPolicy;
+import io.termflow.protocol.message.TaskMessage.RunningTask;
+import io.termflow.protocol.message.TaskMessage.TaskId;
+import io.termflow.protocol.message.TaskMessage.UpdateHolders;
+import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.WorkerEndpoint;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Connects the {@link TermController} of one term to the members' sessions and to the log. */
+final class TermDriver {
+  private final LeaderContext context;
+  private final ViewRecord initialView;
+  private final TermController controller;
+  private final LoadMeter meter;
+  private final ViewRegistry.Services services;
+  private final Consumer<TermAction.EndTerm> endHandler;
+  private final Map<Integer, HolderPolicy> sentPolicies = new HashMap<>();
+  private boolean isStopped;
+
+  TermDriver(
+      LeaderContext context,
+      ViewRecord view,
+      long progressTimeoutMillis,
+      LoadMeter meter,
+      ViewRegistry.Services services,
+      Consumer<TermAction.EndTerm> endHandler) {
+    this.context = context;
+    this.meter = meter;
+    this.services = services;
+    this.endHandler = endHandler;
+    initialView = view;
+    controller = new TermController(view, progressTimeoutMillis);
+  }
+
+  long getTerm() {
+    return initialView.term();
+  }
+
+  List<Member> getMembers() {
+    return initialView.members();
+  }
+
+  boolean isActive() {
+    return !isStopped && controller.getPhase() != TermController.Phase.ENDED;
+  }
+
+  /** Called when the replicated state has left this term; late callbacks then do nothing. */
+  void stop() {
+    isStopped = true;
+  }
+
+  /** {@code task} is what the member's worker runs of this term. */
+  void reportMember(int taskIndex, @Nullable RunningTask task) {
+    sentPolicies.remove(taskIndex);
+    handleEvent(new TermEvent.MemberReported(taskIndex, task));
+    if (task != null) {
+      updateHolders(taskIndex);
+    }
+  }
+
+  void handleEvent(TermEvent event) {
+    if (!isStopped) {
+      controller
+          .handleEvent(event, context.clock().getMillis(), context.loop().getWallMicros())
+          .forEach(this::executeAction);
+    }
+  }
+
+  /** Sends new holder policies to the deployed tasks whose policies are outdated. */
+  void refreshHolders() {
+    for (int taskIndex = 0; taskIndex < getMembers().size(); taskIndex++) {
+      HolderPolicy sent = sentPolicies.get(taskIndex);
+      if (sent != null && !services.getHolderSelector().isCurrent(sent)) {
+        updateHolders(taskIndex);
+      }
+    }
+  }
+
+  private void updateHolders(int taskIndex) {
+    HolderPolicy previous = sentPolicies.get(taskIndex);
+    if (isActive()) {
+      HolderPolicy policy = chooseHolders(taskIndex);
+      if (!policy.equals(previous)) {
+        sendToTask(taskIndex, new UpdateHolders(getTaskId(taskIndex), policy));
+      }
+    }
+  }
+
+  private void executeAction(TermAction action) {
+    switch (action) {
+      case TermAction.SendBarrier(Barrier barrier) ->
+          sendToTask(barrier.task().taskIndex(), barrier);
+      case TermAction.DeployTask(int taskIndex) ->
+          sendToTask(taskIndex, createDeployment(taskIndex));
+      case TermAction.EndTerm end -> endHandler.accept(end);
+      case TermAction.ProposeCommit proposal ->
+          context
+              .proposer()
+              .proposeChange(
+                  proposal.commit(),
+                  outcome -> {
+                    if (outcome.isApplied()) {
+                      meter.recordEpoch(proposal, context.clock().getMillis());
+                      services.handleViewChange(initialView.viewId());
+                    }
+                    handleEvent(new TermEvent.CommitDecided(outcome.isApplied()));
+                  });
+    }
+  }
+
+  private void sendToTask(int taskIndex, TaskMessage message) {
+    context.membership().sendMessage(getMembers().get(taskIndex), message);
+  }
+
+  private TaskId getTaskId(int taskIndex) {
+    return new TaskId(initialView.viewId(), getTerm(), taskIndex);
+  }
+
+  /**
+   * The controller deploys only before the term's first commit, so the initial epoch is current.
+   */
+  private Deploy createDeployment(int taskIndex) {
+    NodeTable nodes = context.state().getNodes();
+    RelationCatalog catalog = context.state().getCatalog();
+    Relation.View view = catalog.getView(initialView.viewId());
+    Map<String, WorkerEndpoint> checkpointWorkers = new LinkedHashMap<>();
+    if (initialView.committed() != null) {
+      nodes.collectLiveEndpoints(initialView.committed(), checkpointWorkers);
+    }
+    List<WorkerEndpoint> members =
+        getMembers().stream().map(member -> nodes.getNode(member.nodeId()).toEndpoint()).toList();
+    return new Deploy(
+        getTaskId(taskIndex),
+        view.name(),
+        view.plan(),
+        catalog.listInputTables(view.id()),
+        members,
+        initialView.committed(),
+        List.copyOf(checkpointWorkers.values()),
+        chooseHolders(taskIndex));
+  }
+
+  private HolderPolicy chooseHolders(int taskIndex) {
+    NodeTable nodes = context.state().getNodes();
+    ViewRecord view = requireNonNull(context.state().findView(initialView.viewId()));
+    List<String> preferredIds =
+        new ArrayList<>(CheckpointLocations.listHolders(nodes, view, taskIndex));
+    HolderPolicy previous = sentPolicies.get(taskIndex);
+    if (previous != null) {
+      previous.candidates().forEach(candidate -> preferredIds.add(candidate.nodeId()));
+    }
+    NodeRecord owner = nodes.getNode(getMembers().get(taskIndex).nodeId());
+    HolderPolicy policy =
+        services
+            .getHolderSelector()
+            .createPolicy(getTaskId(taskIndex), owner, preferredIds, view.getMemberIds());
+    sentPolicies.put(taskIndex, policy);
+    return policy;
+  }
+}

@@ -1,0 +1,302 @@
+package io.termflow.coordinator.view;
+
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.coordinator.membership.Membership;
+import io.termflow.coordinator.placement.HolderSelector;
+import io.termflow.coordinator.placement.Placer;
+import io.termflow.coordinator.state.Member;
+import io.termflow.coordinator.state.NodeRecord;
+import io.termflow.coordinator.state.ViewRecord;
+import io.termflow.protocol.message.CatalogMessage.CatalogChange;
+import io.termflow.protocol.message.CatalogMessage.CreateRelation;
+import io.termflow.protocol.message.CatalogMessage.DropRelations;
+import io.termflow.protocol.message.CatalogMessage.Rebalance;
+import io.termflow.protocol.message.CatalogMessage.ResetView;
+import io.termflow.protocol.message.CatalogMessage.SetDraining;
+import io.termflow.protocol.message.CatalogMessage.SetParallelism;
+import io.termflow.protocol.message.CatalogMessage.SetRetention;
+import io.termflow.protocol.message.TaskMessage;
+import io.termflow.protocol.message.TaskMessage.Acknowledge;
+import io.termflow.protocol.message.TaskMessage.FenceView;
+import io.termflow.protocol.message.TaskMessage.RunningTask;
+import io.termflow.protocol.message.TaskMessage.TaskFailed;
+import io.termflow.protocol.message.TaskMessage.TaskId;
+import io.termflow.protocol.message.TaskMessage.TaskProgress;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The leader's views: routes events to their supervisors, and runs their timers and placements. */
+public final class ViewRegistry implements Membership.Listener {
+  /** Each tick starts the epochs of one phase. */
+  public static final long TICK_MILLIS = 25;
+
+  private static final int PHASE_COUNT = 10;
+
+  /** What a supervisor needs from the registry. */
+  interface Services {
+    HolderSelector getHolderSelector();
+
+    /** Places all views that need it, after the events that are pending. */
+    void schedulePlacement();
+
+    /** The view has committed an epoch, or was suspended or dropped. */
+    void handleViewChange(long viewId);
+  }
+
+  private final LeaderContext context;
+  private final Consumer<Long> changeListener;
+  private final Map<Long, ViewSupervisor> supervisors = new LinkedHashMap<>();
+  private final List<List<ViewSupervisor>> phases = new ArrayList<>();
+  private final Services services = new RegistryServices();
+  private @Nullable HolderSelector holderSelector;
+  private boolean areHoldersOutdated;
+  private boolean isPlacementScheduled;
+  private boolean isStopped;
+  private long nextTick;
+
+  /**
+   * {@code changeListener} receives the id of a view that committed, or was suspended or dropped.
+   */
+  public ViewRegistry(LeaderContext context, Consumer<Long> changeListener) {
+    this.context = context;
+    this.changeListener = changeListener;
+    for (int phase = 0; phase < PHASE_COUNT; phase++) {
+      phases.add(new ArrayList<>());
+    }
+  }
+
+  /** Takes over the views from the previous leader, whose workers still run their terms. */
+  public void adoptViews() {
+    context.state().getViews().forEach(view -> addSupervisor(view).synchronize(false));
+  }
+
+  /** Ends the use of the replicated state, which another leader changes from now on. */
+  public void stop() {
+    isStopped = true;
+  }
+
+  private ViewSupervisor addSupervisor(ViewRecord view) {
+    ViewSupervisor supervisor = new ViewSupervisor(context, services, view);
+    supervisors.put(view.viewId(), supervisor);
+    Collections.min(phases, Comparator.comparingInt(List::size)).add(supervisor);
+    return supervisor;
+  }
+
+  /** Follows an applied change of the catalog. */
+  public void handleCatalogChange(CatalogChange change, long createdId) {
+    switch (change) {
+      case CreateRelation _ -> {
+        ViewRecord view = context.state().findView(createdId);
+        if (view != null) {
+          addSupervisor(view).synchronize(true);
+        }
+      }
+      case DropRelations _ ->
+          List.copyOf(supervisors.keySet()).stream()
+              .filter(id -> context.state().findView(id) == null)
+              .forEach(this::removeSupervisor);
+      case ResetView(long viewId) -> requireNonNull(supervisors.get(viewId)).synchronize(true);
+      case SetParallelism(long viewId, _) ->
+          requireNonNull(supervisors.get(viewId)).synchronize(true);
+      case SetDraining _ -> invalidateHolders();
+      case SetRetention _, Rebalance _ -> {}
+    }
+  }
+
+  private void removeSupervisor(long viewId) {
+    ViewSupervisor supervisor = requireNonNull(supervisors.remove(viewId));
+    supervisor.stopDriver();
+    phases.forEach(phase -> phase.remove(supervisor));
+    // Any worker may hold copies of the view's checkpoints.
+    for (NodeRecord worker : context.state().getNodes().listWorkers()) {
+      context.membership().sendMessage(worker.toMember(), new FenceView(viewId, Long.MAX_VALUE));
+    }
+    changeListener.accept(viewId);
+  }
+
+  /** Handles a message on the session of {@code sender}; one about another's task is ignored. */
+  public void handleTaskMessage(Member sender, TaskMessage message) {
+    switch (message) {
+      case Acknowledge acknowledgement ->
+          routeEvent(
+              sender, acknowledgement.task(), new TermEvent.TaskAcknowledged(acknowledgement));
+      case TaskProgress progress ->
+          routeEvent(sender, progress.task(), new TermEvent.TaskAdvanced(progress.task()));
+      case TaskFailed failure ->
+          routeEvent(sender, failure.task(), new TermEvent.TaskStopped(failure));
+      default -> {}
+    }
+  }
+
+  private void routeEvent(Member sender, TaskId task, TermEvent event) {
+    ViewSupervisor supervisor = supervisors.get(task.viewId());
+    TermDriver driver = supervisor == null ? null : supervisor.findActiveDriver();
+    if (driver != null && driver.getMembers().indexOf(sender) == task.taskIndex()) {
+      driver.handleEvent(event);
+    }
+  }
+
+  /** Starts an epoch of the view as soon as it has fewer than two uncommitted ones. */
+  public void requestEpoch(long viewId) {
+    requireNonNull(supervisors.get(viewId)).handleEvent(new TermEvent.EpochDue());
+  }
+
+  /** Returns the wall time up to which the view's committed epoch contains all input. */
+  public long getFreshMicros(long viewId) {
+    return requireNonNull(supervisors.get(viewId)).getMeter().getFreshMicros();
+  }
+
+  /** Returns for how long the view has committed nothing. */
+  public long getIdleMillis(long viewId) {
+    return requireNonNull(supervisors.get(viewId)).getIdleMillis();
+  }
+
+  @Override
+  public void handleWorkerRegistered(
+      NodeRecord worker, boolean isNewIncarnation, List<RunningTask> tasks) {
+    Member member = worker.toMember();
+    if (isNewIncarnation) {
+      handleWorkerChange(worker);
+      context
+          .state()
+          .listDroppedViewIds()
+          .forEach(
+              id -> context.membership().sendMessage(member, new FenceView(id, Long.MAX_VALUE)));
+    }
+    tasks.forEach(task -> fenceIfStale(member, task.task()));
+    for (ViewSupervisor supervisor : supervisors.values()) {
+      TermDriver driver = supervisor.findActiveDriver();
+      if (driver == null) {
+        supervisor.handleWorkerReturn(worker);
+      } else if (driver.getMembers().contains(member)) {
+        TaskId expected =
+            new TaskId(
+                supervisor.getView().viewId(),
+                driver.getTerm(),
+                driver.getMembers().indexOf(member));
+        driver.reportMember(
+            expected.taskIndex(),
+            tasks.stream().filter(task -> task.task().equals(expected)).findFirst().orElse(null));
+      }
+    }
+    services.schedulePlacement();
+  }
+
+  private void fenceIfStale(Member member, TaskId task) {
+    ViewRecord view = context.state().findView(task.viewId());
+    if (view == null) {
+      context.membership().sendMessage(member, new FenceView(task.viewId(), Long.MAX_VALUE));
+    } else if (task.term() < view.term()) {
+      context.membership().sendMessage(member, new FenceView(task.viewId(), view.term()));
+    } else if (!view.members().contains(member)) {
+      // The view is suspended, or its term had this worker's previous incarnation and is ending.
+      context.membership().sendMessage(member, new FenceView(task.viewId(), view.term() + 1));
+    }
+  }
+
+  @Override
+  public void handleWorkerDeath(NodeRecord worker) {
+    handleWorkerChange(worker);
+  }
+
+  private void handleWorkerChange(NodeRecord worker) {
+    context.brokenLinks().removeWorker(worker.getNodeId());
+    invalidateHolders();
+    for (ViewSupervisor supervisor : supervisors.values()) {
+      supervisor.checkMember(worker.getNodeId());
+    }
+    services.schedulePlacement();
+  }
+
+  private void invalidateHolders() {
+    holderSelector = null;
+    areHoldersOutdated = true;
+  }
+
+  /**
+   * Called about every {@link #TICK_MILLIS}; a late call makes up for the phases that it missed.
+   */
+  public void handleTick() {
+    long currentTick = context.clock().getMillis() / TICK_MILLIS;
+    for (; nextTick <= currentTick; nextTick++) {
+      for (ViewSupervisor supervisor : phases.get((int) (nextTick % PHASE_COUNT))) {
+        supervisor.handleEvent(new TermEvent.EpochDue());
+        if (supervisor.needsPlacement()) {
+          services.schedulePlacement();
+        }
+      }
+      if (nextTick % (4 * PHASE_COUNT) == 0) {
+        // Quarantines and broken links expire without an event.
+        context.brokenLinks().removeExpiredLinks(context.clock().getMillis());
+        invalidateHolders();
+        services.schedulePlacement();
+      }
+    }
+  }
+
+  private void placeViews() {
+    isPlacementScheduled = false;
+    if (isStopped) {
+      return;
+    }
+    List<ViewSupervisor> waitingViews =
+        supervisors.values().stream().filter(ViewSupervisor::needsPlacement).toList();
+    if (!waitingViews.isEmpty()) {
+      Placer placer = createPlacer();
+      waitingViews.forEach(supervisor -> supervisor.placeView(placer));
+    }
+    if (areHoldersOutdated) {
+      areHoldersOutdated = false;
+      for (ViewSupervisor supervisor : supervisors.values()) {
+        TermDriver driver = supervisor.findActiveDriver();
+        if (driver != null) {
+          driver.refreshHolders();
+        }
+      }
+    }
+  }
+
+  private Placer createPlacer() {
+    Placer placer = new Placer(context.brokenLinks());
+    for (NodeRecord worker : context.state().getNodes().listWorkers()) {
+      if (context.membership().hasSession(worker.getNodeId())) {
+        placer.addWorker(
+            worker,
+            context.isUndesirable(worker) || context.membership().isLate(worker.getNodeId()));
+      }
+    }
+    supervisors.values().forEach(supervisor -> supervisor.forEachPlannedTask(placer::addTask));
+    return placer;
+  }
+
+  private final class RegistryServices implements Services {
+    @Override
+    public HolderSelector getHolderSelector() {
+      if (holderSelector == null) {
+        holderSelector =
+            new HolderSelector(context.state().getNodes().listWorkers(), context::isUndesirable);
+      }
+      return holderSelector;
+    }
+
+    @Override
+    public void schedulePlacement() {
+      if (!isPlacementScheduled) {
+        isPlacementScheduled = true;
+        context.loop().schedule(0, ViewRegistry.this::placeViews);
+      }
+    }
+
+    @Override
+    public void handleViewChange(long viewId) {
+      changeListener.accept(viewId);
+    }
+  }
+}

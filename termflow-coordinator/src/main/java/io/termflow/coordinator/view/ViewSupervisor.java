@@ -1,0 +1,382 @@
+package io.termflow.coordinator.view;
+
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.coordinator.placement.BrokenLinks;
+import io.termflow.coordinator.placement.PlacementRequest;
+import io.termflow.coordinator.placement.Placer;
+import io.termflow.coordinator.placement.TaskLoad;
+import io.termflow.coordinator.state.Change;
+import io.termflow.coordinator.state.Member;
+import io.termflow.coordinator.state.NodeRecord;
+import io.termflow.coordinator.state.ViewRecord;
+import io.termflow.protocol.message.MembershipMessage.ResetStatus;
+import io.termflow.protocol.message.TaskMessage.FenceView;
+import io.termflow.protocol.message.TaskMessage.TaskFailed;
+import io.termflow.protocol.model.Checkpoint;
+import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.model.ViewState;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes one view from term to term. It follows the view's replicated record: a term with members
+ * has a {@link TermDriver}, and a term that has ended or has no members gets a placement. Nothing
+ * waits for an old term to confirm its end.
+ */
+final class ViewSupervisor {
+  private static final Logger LOG = LoggerFactory.getLogger(ViewSupervisor.class);
+  private static final long PROGRESS_TIMEOUT_MILLIS = 12_000;
+  private static final long MAX_PROGRESS_TIMEOUT_MILLIS = 120_000;
+  private static final long FIRST_BACKOFF_MILLIS = 250;
+  private static final long MAX_BACKOFF_MILLIS = 10_000;
+
+  /** A term that commits for this long clears the record of the failures before it. */
+  private static final long STABLE_MILLIS = 10_000;
+
+  private static final int MAX_ERROR_LENGTH = 1000;
+
+  private final LeaderContext context;
+  private final ViewRegistry.Services services;
+  private final long viewId;
+  private final Set<String> avoidedIds = new HashSet<>();
+  private @Nullable TermDriver driver;
+  private LoadMeter meter;
+  private List<Member> unfencedMembers = List.of();
+  private List<String> previousMemberIds = List.of();
+
+  /** The members that count towards the workers' load: the proposed ones, or else the current. */
+  private List<Member> plannedMembers = List.of();
+
+  private long loggedTerm;
+  private String resetCause = "";
+  private @Nullable String resetError;
+  private int nextParallelism;
+  private boolean isMoving;
+  private boolean isProposing;
+  private int failureCount;
+  private long backoffEndMillis;
+
+  ViewSupervisor(LeaderContext context, ViewRegistry.Services services, ViewRecord view) {
+    this.context = context;
+    this.services = services;
+    viewId = view.viewId();
+    loggedTerm = view.term();
+    CommittedEpoch committed = view.committed();
+    meter =
+        new LoadMeter(
+            0,
+            context.clock().getMillis(),
+            context.clock().getMillis(),
+            committed == null ? context.loop().getWallMicros() : committed.timeMicros());
+  }
+
+  ViewRecord getView() {
+    return requireNonNull(context.state().findView(viewId));
+  }
+
+  LoadMeter getMeter() {
+    return meter;
+  }
+
+  /** Returns the driver of the current term, unless that has ended or has no members. */
+  @Nullable TermDriver findActiveDriver() {
+    return driver != null && driver.isActive() ? driver : null;
+  }
+
+  long getIdleMillis() {
+    return meter.getIdleMillis(context.clock().getMillis());
+  }
+
+  boolean isRunning() {
+    return findActiveDriver() != null && getView().state() == ViewState.RUNNING;
+  }
+
+  boolean needsPlacement() {
+    return findActiveDriver() == null && !isProposing && getView().state() != ViewState.SUSPENDED;
+  }
+
+  void handleEvent(TermEvent event) {
+    if (driver != null) {
+      driver.handleEvent(event);
+    }
+  }
+
+  /**
+   * Follows a change of the view's record.
+   *
+   * @param isNewTerm whether this leader started the term, so that no worker runs it yet
+   */
+  void synchronize(boolean isNewTerm) {
+    ViewRecord view = getView();
+    if (view.term() != loggedTerm) {
+      loggedTerm = view.term();
+      ResetStatus reset = context.state().findResetInProgress(viewId);
+      LOG.info(
+          "view {} resets to term {} on {}: {}",
+          getName(),
+          view.term(),
+          view.getMemberIds(),
+          reset == null ? "" : reset.cause());
+    }
+    if (driver != null && (driver.getTerm() != view.term() || view.members().isEmpty())) {
+      stopDriver();
+    }
+    if (!isProposing) {
+      plannedMembers = view.members();
+    }
+    if (view.state() == ViewState.SUSPENDED) {
+      fenceOldMembers(view.term() + 1, List.of());
+      failureCount = 0;
+      backoffEndMillis = 0;
+    } else if (view.members().isEmpty()) {
+      services.schedulePlacement();
+    } else if (driver == null) {
+      startDriver(view, isNewTerm);
+    }
+  }
+
+  void stopDriver() {
+    if (driver != null) {
+      driver.stop();
+      unfencedMembers = driver.getMembers();
+      previousMemberIds = unfencedMembers.stream().map(Member::nodeId).toList();
+      driver = null;
+    }
+  }
+
+  private void startDriver(ViewRecord view, boolean isNewTerm) {
+    fenceOldMembers(view.term(), view.members());
+    resetError = null;
+    nextParallelism = 0;
+    isMoving = false;
+    meter = meter.startTerm(view.members().size(), context.clock().getMillis());
+    long progressTimeoutMillis =
+        Math.min(MAX_PROGRESS_TIMEOUT_MILLIS, PROGRESS_TIMEOUT_MILLIS << Math.min(failureCount, 8));
+    TermDriver started =
+        new TermDriver(context, view, progressTimeoutMillis, meter, services, this::handleTermEnd);
+    driver = started;
+    view.members().forEach(member -> checkMember(member.nodeId()));
+    for (int taskIndex = 0; isNewTerm && taskIndex < view.members().size(); taskIndex++) {
+      if (context.membership().hasSession(view.members().get(taskIndex).nodeId())) {
+        started.reportMember(taskIndex, null);
+      }
+    }
+  }
+
+  /** Ends the term if the worker is a member and is dead or has restarted. */
+  void checkMember(String nodeId) {
+    for (Member member : driver == null ? List.<Member>of() : driver.getMembers()) {
+      if (member.nodeId().equals(nodeId) && !context.state().getNodes().isAlive(member)) {
+        handleEvent(new TermEvent.ResetRequired("worker " + nodeId + " failed"));
+      }
+    }
+  }
+
+  /**
+   * Lets a view that waits for its checkpoint retry at once if {@code worker} holds a part of it.
+   */
+  void handleWorkerReturn(NodeRecord worker) {
+    CommittedEpoch committed = getView().committed();
+    if (needsPlacement()
+        && committed != null
+        && committed.checkpoints().stream()
+            .flatMap(checkpoint -> checkpoint.ranges().stream())
+            .anyMatch(range -> range.holders().contains(worker.getNodeId()))) {
+      backoffEndMillis = 0;
+    }
+  }
+
+  /**
+   * Resets a running view, to move tasks or to change its parallelism.
+   *
+   * @param sourceIds the workers that lose their tasks
+   */
+  void moveTasks(String cause, List<String> sourceIds, int parallelism) {
+    handleEvent(new TermEvent.ResetRequired(cause));
+    avoidedIds.addAll(sourceIds);
+    nextParallelism = parallelism;
+    isMoving = true;
+  }
+
+  private void handleTermEnd(TermAction.EndTerm end) {
+    ViewRecord view = getView();
+    long nowMillis = context.clock().getMillis();
+    resetCause = truncateText(end.cause());
+    if (view.state() == ViewState.RUNNING
+        && meter.getAgeMillis(nowMillis) - meter.getIdleMillis(nowMillis) >= STABLE_MILLIS) {
+      failureCount = 0;
+      avoidedIds.clear();
+    }
+    if (end.mayRepeat()) {
+      resetError = resetCause;
+      backoffEndMillis =
+          failureCount < 2
+              ? 0
+              : nowMillis
+                  + Math.min(
+                      MAX_BACKOFF_MILLIS, FIRST_BACKOFF_MILLIS << Math.min(failureCount - 2, 8));
+      failureCount++;
+    }
+    if (end.failure() != null) {
+      handleTaskFailure(view, end.failure());
+    }
+    services.schedulePlacement();
+  }
+
+  private void handleTaskFailure(ViewRecord view, TaskFailed failure) {
+    String reporterId = view.members().get(failure.task().taskIndex()).nodeId();
+    switch (failure.kind()) {
+      case QUERY -> suspendView(view, truncateText(failure.error()));
+      case CHECKPOINT_UNAVAILABLE -> {
+        resetError =
+            truncateText(
+                "the checkpoint of epoch "
+                    + view.getCommittedEpoch()
+                    + " is unavailable; waiting for a holder: "
+                    + failure.error());
+        // The reporter may be the one that is cut off.
+        avoidedIds.add(reporterId);
+      }
+      case WORKER -> {
+        avoidedIds.add(reporterId);
+        context.membership().recordFailure(context.state().getNodes().getNode(reporterId));
+      }
+      case PEER_UNREACHABLE -> {
+        String peerId = failure.peerNodeId();
+        if (peerId != null) {
+          BrokenLinks links = context.brokenLinks();
+          boolean isPeerLate = context.membership().isLate(peerId);
+          if (!isPeerLate) {
+            links.addLink(reporterId, peerId, context.clock().getMillis());
+          }
+          avoidedIds.add(
+              !isPeerLate && links.countLinks(reporterId) > links.countLinks(peerId)
+                  ? reporterId
+                  : peerId);
+        }
+      }
+    }
+  }
+
+  private void suspendView(ViewRecord view, String error) {
+    LOG.warn("view {} is suspended in term {}: {}", getName(), view.term(), error);
+    proposeChange(new Change.SuspendView(viewId, view.term(), error));
+  }
+
+  /** Proposes the next placement, or records why the view has to wait for one. */
+  void placeView(Placer placer) {
+    ViewRecord view = getView();
+    CommittedEpoch committed = view.committed();
+    List<String> ownerIds = committed == null ? List.of() : committed.owners();
+    CheckpointLocations.Loss loss = CheckpointLocations.findLoss(context.state().getNodes(), view);
+    if (loss != null && loss.isPermanent()) {
+      suspendView(view, loss.message());
+    } else if (loss != null) {
+      deferPlacement(view, loss.message());
+    } else if (context.clock().getMillis() < backoffEndMillis
+        || ownerIds.stream().anyMatch(context.membership()::isExpected)) {
+      deferPlacement(view, resetError);
+    } else {
+      forEachPlannedTask(placer::removeTask);
+      int parallelism =
+          nextParallelism > 0 && !view.isParallelismFixed() ? nextParallelism : view.parallelism();
+      plannedMembers = placer.chooseMembers(createRequest(view, ownerIds, parallelism));
+      forEachPlannedTask(placer::addTask);
+      if (plannedMembers.isEmpty()) {
+        deferPlacement(view, "no worker is alive");
+      } else {
+        proposeChange(
+            new Change.PlaceView(
+                viewId, view.term(), plannedMembers, parallelism, resetCause, resetError));
+      }
+    }
+  }
+
+  private PlacementRequest createRequest(ViewRecord view, List<String> ownerIds, int parallelism) {
+    List<String> memberIds = view.members().isEmpty() ? previousMemberIds : view.getMemberIds();
+    List<PlacementRequest.Task> tasks = new ArrayList<>();
+    for (int taskIndex = 0; taskIndex < parallelism; taskIndex++) {
+      List<String> previousIds = new ArrayList<>();
+      for (List<String> nodeIds : List.of(ownerIds, memberIds)) {
+        if (taskIndex < nodeIds.size()) {
+          previousIds.add(nodeIds.get(taskIndex));
+        }
+      }
+      // A planned move aims at balance, not at the fastest restore.
+      List<String> holderIds =
+          isMoving
+              ? List.of()
+              : CheckpointLocations.listHolders(context.state().getNodes(), view, taskIndex);
+      tasks.add(new PlacementRequest.Task(previousIds, holderIds, getTaskLoad(view, taskIndex)));
+    }
+    return new PlacementRequest(viewId, tasks, avoidedIds);
+  }
+
+  private void deferPlacement(ViewRecord view, @Nullable String error) {
+    if (!view.members().isEmpty() || (error != null && !error.equals(view.lastError()))) {
+      proposeChange(
+          new Change.PlaceView(
+              viewId, view.term(), List.of(), view.parallelism(), resetCause, error));
+    } else {
+      fenceOldMembers(view.term(), List.of());
+    }
+  }
+
+  /** A rejected change means that the record has changed, and the view is considered again. */
+  private void proposeChange(Change change) {
+    isProposing = true;
+    context
+        .proposer()
+        .proposeChange(
+            change,
+            _ -> {
+              isProposing = false;
+              if (context.state().findView(viewId) != null) {
+                synchronize(true);
+                services.handleViewChange(viewId);
+                services.schedulePlacement();
+              }
+            });
+  }
+
+  /** Visits the worker and load of each task that the view has or is about to have. */
+  void forEachPlannedTask(BiConsumer<String, TaskLoad> visitor) {
+    ViewRecord view = getView();
+    for (int taskIndex = 0; taskIndex < plannedMembers.size(); taskIndex++) {
+      visitor.accept(plannedMembers.get(taskIndex).nodeId(), getTaskLoad(view, taskIndex));
+    }
+  }
+
+  private TaskLoad getTaskLoad(ViewRecord view, int taskIndex) {
+    List<Checkpoint> checkpoints =
+        view.committed() == null ? List.of() : view.committed().checkpoints();
+    return new TaskLoad(
+        meter.getBusyFraction(taskIndex),
+        taskIndex < checkpoints.size() ? checkpoints.get(taskIndex).stateBytes() : 0);
+  }
+
+  /** A member that stays needs no fence, because its deployment is one. */
+  private void fenceOldMembers(long term, List<Member> stayingMembers) {
+    for (Member member : unfencedMembers) {
+      if (!stayingMembers.contains(member)) {
+        context.membership().sendMessage(member, new FenceView(viewId, term));
+      }
+    }
+    unfencedMembers = List.of();
+  }
+
+  String getName() {
+    return context.state().getCatalog().getView(viewId).name();
+  }
+
+  private static String truncateText(String text) {
+    return text.length() <= MAX_ERROR_LENGTH ? text : text.substring(0, MAX_ERROR_LENGTH) + "...";
+  }
+}
