@@ -31,8 +31,8 @@ public final class NodeSession {
       return List.of();
     }
 
-    /** If {@code incarnation} changed, the node was declared dead in between. */
-    default void handleRegistered(long incarnation) {}
+    /** If the incarnation changed, the node was declared dead in between. */
+    default void handleRegistered(NodeSession session) {}
 
     /** Receives a one-way message of the current leader. */
     default void handleMessage(Message message) {}
@@ -135,7 +135,7 @@ public final class NodeSession {
             incarnation = registered.incarnation();
             heartbeats.startSending(
                 leader.address(), incarnation, finder::startSearch, target::close);
-            listener.handleRegistered(incarnation);
+            listener.handleRegistered(this);
           }
         },
         failure -> {

@@ -1,6 +1,29 @@
 package io.termflow.protocol.message;
 
-/** Requests from a worker to a holder of checkpoint chunks. */
+import io.termflow.dataflow.task.StateDelta;
+import java.util.List;
+
+/**
+ * Requests to a holder of checkpoint chunks. A chunk is named by its writer and sequence number.
+ */
 public sealed interface CheckpointMessage extends Message {
-  record StoreChunks(long viewId, long term) implements CheckpointMessage {}
+  /** Completes when the consecutive {@code chunks} are synced. */
+  record StoreChunks(TaskMessage.TaskId writer, long firstSequence, List<StateDelta.Chunk> chunks)
+      implements CheckpointMessage, Request<Done> {}
+
+  /** Reads a few MiB of consecutive chunks, up to the first one that the holder lacks. */
+  record FetchChunks(
+      TaskMessage.TaskId writer, long firstSequence, long endSequence, Selection selection)
+      implements CheckpointMessage, Request<FetchedChunks> {}
+
+  /** Which of the chunks that the holder has are returned. */
+  enum Selection {
+    ALL,
+    RESULT,
+    NONE
+  }
+
+  /** The holder has every chunk from the requested one up to {@code nextSequence}. */
+  record FetchedChunks(long nextSequence, List<StateDelta.Chunk> chunks)
+      implements CheckpointMessage {}
 }

@@ -1,0 +1,150 @@
+package io.termflow.worker.channel;
+
+import io.termflow.core.Checks;
+import io.termflow.core.batch.Batch;
+import io.termflow.dataflow.task.TaskProgram;
+import io.termflow.protocol.message.ChannelMessage;
+import io.termflow.protocol.message.ChannelMessage.ChannelBatch;
+import io.termflow.protocol.message.ChannelMessage.ChannelData;
+import io.termflow.protocol.message.ChannelMessage.ChannelFeedback;
+import io.termflow.protocol.message.ChannelMessage.ChannelId;
+import io.termflow.protocol.message.ChannelMessage.ChannelRefused;
+import io.termflow.protocol.message.ReadMessage.RefusalReason;
+import io.termflow.protocol.message.TaskMessage.TaskId;
+import io.termflow.protocol.model.WorkerEndpoint;
+import io.termflow.protocol.runtime.Connection;
+import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.worker.runtime.Peers;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * The channels of one task to and from all tasks of its term, and their barrier alignment: a
+ * channel that has delivered an exchange's barrier yields nothing more for it until the next epoch
+ * begins.
+ */
+public final class TaskChannels implements TaskProgram.ExchangeOutput {
+  private final TaskId task;
+  private final Runnable onReady;
+  private final List<OutboundChannel> outbound = new ArrayList<>();
+  private final List<InboundChannel> inbound = new ArrayList<>();
+
+  /** By exchange, the source tasks whose barrier of the current epoch is outstanding. */
+  private final List<BitSet> awaitedSources = new ArrayList<>();
+
+  private long epoch;
+  private boolean isClosed;
+
+  /** {@code onReady} is called when data or credit arrives. */
+  public TaskChannels(TaskId task, Runnable onReady) {
+    this.task = task;
+    this.onReady = onReady;
+  }
+
+  public void open(EventLoop loop, Peers peers, List<WorkerEndpoint> members, int exchangeCount) {
+    for (int exchange = 0; exchange < exchangeCount; exchange++) {
+      awaitedSources.add(new BitSet());
+    }
+    for (int other = 0; exchangeCount > 0 && other < members.size(); other++) {
+      inbound.add(
+          new InboundChannel(
+              new ChannelId(task.viewId(), task.term(), other, task.taskIndex()), exchangeCount));
+      outbound.add(
+          new OutboundChannel(
+              loop,
+              peers,
+              members.get(other),
+              new ChannelId(task.viewId(), task.term(), task.taskIndex(), other),
+              exchangeCount,
+              onReady));
+      outbound.getLast().open();
+    }
+  }
+
+  public void beginEpoch(long newEpoch) {
+    epoch = newEpoch;
+    awaitedSources.forEach(sources -> sources.set(0, inbound.size()));
+  }
+
+  /** Passes one batch or barrier to the program, later exchanges first; false if there is none. */
+  public boolean feedProgram(TaskProgram program, int firstInputIndex) {
+    for (int exchange = awaitedSources.size() - 1; exchange >= 0; exchange--) {
+      BitSet sources = awaitedSources.get(exchange);
+      for (int source = sources.nextSetBit(0);
+          source >= 0;
+          source = sources.nextSetBit(source + 1)) {
+        ChannelData data = inbound.get(source).peekData(exchange);
+        if (data == null || !program.canAcceptInput(firstInputIndex + exchange)) {
+          continue;
+        }
+        Checks.checkState(data.epoch() == epoch, "channel data belongs to another epoch");
+        inbound.get(source).consumeData(exchange);
+        if (data instanceof ChannelBatch batch) {
+          program.addInput(firstInputIndex + exchange, batch.batch());
+        } else {
+          sources.clear(source);
+          if (sources.isEmpty()) {
+            program.finishInput(firstInputIndex + exchange);
+          }
+        }
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
+  public boolean hasCapacity(int exchangeIndex) {
+    for (OutboundChannel channel : outbound) {
+      if (!channel.hasCredit(exchangeIndex)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public void sendBatch(int exchangeIndex, int targetTask, Batch batch) {
+    outbound.get(targetTask).sendBatch(exchangeIndex, epoch, batch);
+  }
+
+  @Override
+  public void sendBarrier(int exchangeIndex) {
+    for (OutboundChannel channel : outbound) {
+      channel.sendBarrier(exchangeIndex, epoch);
+    }
+  }
+
+  public void discardCommittedData(long committedEpoch) {
+    outbound.forEach(channel -> channel.discardCommittedData(committedEpoch));
+  }
+
+  public void handleConnectionClose(Connection connection) {
+    outbound.forEach(channel -> channel.handleConnectionClose(connection));
+  }
+
+  public void close() {
+    isClosed = true;
+    outbound.forEach(OutboundChannel::close);
+    inbound.forEach(InboundChannel::discardData);
+  }
+
+  ChannelFeedback acceptChannel(Connection connection, ChannelId channel) {
+    return isClosed || channel.targetTask() != task.taskIndex()
+        ? new ChannelRefused(channel, RefusalReason.TERM_NOT_READY, task.term())
+        : inbound.get(channel.sourceTask()).accept(connection);
+  }
+
+  void handleMessage(ChannelMessage message) {
+    if (isClosed) {
+      return;
+    }
+    if (message instanceof ChannelData data) {
+      inbound.get(data.channel().sourceTask()).addData(data);
+      onReady.run();
+    } else if (message instanceof ChannelFeedback feedback) {
+      outbound.get(feedback.channel().targetTask()).handleFeedback(feedback);
+    }
+  }
+}

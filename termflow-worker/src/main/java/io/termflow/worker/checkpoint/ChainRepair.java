@@ -1,0 +1,116 @@
+package io.termflow.worker.checkpoint;
+
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.protocol.message.CheckpointMessage.FetchChunks;
+import io.termflow.protocol.message.CheckpointMessage.Selection;
+import io.termflow.protocol.message.CheckpointMessage.StoreChunks;
+import io.termflow.protocol.message.TaskMessage.TaskId;
+import io.termflow.protocol.model.Checkpoint;
+import io.termflow.protocol.model.WorkerEndpoint;
+import io.termflow.protocol.runtime.EventLoop;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Copies older chunks, in the background, to each long-term holder that has not confirmed them. */
+final class ChainRepair {
+  private static final long DELAY_MILLIS = 500;
+
+  private final EventLoop loop;
+  private final TaskId task;
+  private final ChunkChain chain;
+  private final HolderSet holders;
+  private final WorkerEndpoint self;
+  private final ChunkFetcher fetcher;
+  private boolean isRunning;
+  private boolean isCancelled;
+
+  ChainRepair(
+      EventLoop loop,
+      TaskId task,
+      ChunkChain chain,
+      HolderSet holders,
+      WorkerEndpoint self,
+      ChunkFetcher fetcher) {
+    this.loop = loop;
+    this.task = task;
+    this.chain = chain;
+    this.holders = holders;
+    this.self = self;
+    this.fetcher = fetcher;
+  }
+
+  /** Starts after a short delay, which leaves the disks to the resets of the same failure. */
+  void startIfNeeded() {
+    if (!isRunning && findIncompleteHolder() != null) {
+      isRunning = true;
+      loop.schedule(DELAY_MILLIS, this::copyNextChunks);
+    }
+  }
+
+  void cancel() {
+    isCancelled = true;
+  }
+
+  private List<WorkerEndpoint> getTargets() {
+    List<WorkerEndpoint> targets = holders.selectLongTermHolders();
+    targets.addFirst(self);
+    return targets;
+  }
+
+  private @Nullable WorkerEndpoint findIncompleteHolder() {
+    for (WorkerEndpoint worker : getTargets()) {
+      if (chain.findUnconfirmedRange(worker) != null) {
+        return worker;
+      }
+    }
+    return null;
+  }
+
+  private void copyNextChunks() {
+    WorkerEndpoint target = findIncompleteHolder();
+    if (isCancelled || target == null || holders.isSlow(target)) {
+      isRunning = false;
+      // With fewer copies than the full three, a holder that is down may still be needed.
+      if (target == null && getTargets().size() >= 3) {
+        chain.retainHolders(getTargets());
+      }
+      return;
+    }
+    Checkpoint.ChunkRange range = requireNonNull(chain.findUnconfirmedRange(target));
+    TaskId writer = new TaskId(task.viewId(), range.term(), task.taskIndex());
+    CompletableFuture<Long> confirmedEnd =
+        holders
+            .callHolder(
+                target,
+                new FetchChunks(writer, range.firstSequence(), range.endSequence(), Selection.NONE))
+            .thenCompose(
+                present ->
+                    present.nextSequence() > range.firstSequence()
+                        ? CompletableFuture.completedFuture(present.nextSequence())
+                        : copyChunks(target, writer, range));
+    loop.observe(
+        confirmedEnd,
+        endSequence -> {
+          chain.confirmChunks(target, range.term(), range.firstSequence(), endSequence);
+          copyNextChunks();
+        },
+        _ -> isRunning = false);
+  }
+
+  private CompletableFuture<Long> copyChunks(
+      WorkerEndpoint target, TaskId writer, Checkpoint.ChunkRange range) {
+    return fetcher
+        .fetchChunks(
+            new FetchChunks(writer, range.firstSequence(), range.endSequence(), Selection.ALL),
+            range.holders())
+        .thenCompose(
+            fetched ->
+                holders
+                    .callHolder(
+                        target,
+                        new StoreChunks(writer, range.firstSequence(), fetched.response().chunks()))
+                    .thenApply(_ -> fetched.response().nextSequence()));
+  }
+}

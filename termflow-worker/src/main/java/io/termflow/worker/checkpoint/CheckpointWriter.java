@@ -1,0 +1,123 @@
+package io.termflow.worker.checkpoint;
+
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.core.TermflowException;
+import io.termflow.dataflow.task.StateDelta;
+import io.termflow.protocol.message.CheckpointMessage.StoreChunks;
+import io.termflow.protocol.message.TaskMessage.Deploy;
+import io.termflow.protocol.message.TaskMessage.HolderPolicy;
+import io.termflow.protocol.message.TaskMessage.TaskId;
+import io.termflow.protocol.model.Checkpoint;
+import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.model.WorkerEndpoint;
+import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.worker.runtime.Peers;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Makes a task's deltas durable, and reports the resulting checkpoints in epoch order. */
+public final class CheckpointWriter {
+  private record PendingDelta(
+      DeltaUpload upload,
+      long firstSequence,
+      StateDelta delta,
+      long stateBytes,
+      Consumer<Checkpoint> onDurable) {}
+
+  private final EventLoop loop;
+  private final TaskId task;
+  private final WorkerEndpoint self;
+  private final Consumer<TermflowException> onLocalFailure;
+  private final HolderSet holders;
+  private final ChunkChain chain;
+  private final ChunkFetcher fetcher;
+  private final ChainRepair repair;
+  private final Queue<PendingDelta> pendingDeltas = new ArrayDeque<>();
+  private long nextSequence;
+
+  public CheckpointWriter(
+      EventLoop loop, Peers peers, Deploy deployment, Consumer<TermflowException> onLocalFailure) {
+    this.loop = loop;
+    this.onLocalFailure = onLocalFailure;
+    task = deployment.task();
+    self = deployment.members().get(task.taskIndex());
+    holders = new HolderSet(loop, peers, deployment.holders());
+    CommittedEpoch restored = deployment.restoredEpoch();
+    boolean continuesChain =
+        restored != null && restored.checkpoints().size() == deployment.members().size();
+    chain =
+        new ChunkChain(
+            self.nodeId(),
+            continuesChain
+                ? requireNonNull(restored).checkpoints().get(task.taskIndex()).ranges()
+                : List.of());
+    HolderSet holderSet = holders;
+    fetcher =
+        new ChunkFetcher(
+            loop,
+            peers,
+            () ->
+                CompletableFuture.completedFuture(
+                    Stream.concat(
+                            deployment.checkpointWorkers().stream(),
+                            holderSet.getCandidates().stream())
+                        .toList()));
+    repair = new ChainRepair(loop, task, chain, holders, self, fetcher);
+  }
+
+  /** Returns a fetcher that knows the holders of the restored and the current checkpoint. */
+  public ChunkFetcher getFetcher() {
+    return fetcher;
+  }
+
+  public void writeDelta(StateDelta delta, long stateBytes, Consumer<Checkpoint> onDurable) {
+    DeltaUpload upload =
+        new DeltaUpload(
+            loop,
+            holders,
+            self,
+            new StoreChunks(task, nextSequence, delta.chunks()),
+            this::reportDurableDeltas,
+            onLocalFailure);
+    pendingDeltas.add(new PendingDelta(upload, nextSequence, delta, stateBytes, onDurable));
+    nextSequence += delta.chunks().size();
+    upload.start();
+    reportDurableDeltas();
+  }
+
+  public void updateHolders(HolderPolicy policy) {
+    holders.setPolicy(policy);
+    pendingDeltas.forEach(pending -> pending.upload().sendCopies());
+    reportDurableDeltas();
+  }
+
+  public boolean isWriting() {
+    return !pendingDeltas.isEmpty();
+  }
+
+  public void cancel() {
+    repair.cancel();
+    pendingDeltas.forEach(pending -> pending.upload().cancel());
+    pendingDeltas.clear();
+  }
+
+  private void reportDurableDeltas() {
+    while (!pendingDeltas.isEmpty() && pendingDeltas.element().upload().isStored()) {
+      PendingDelta durable = pendingDeltas.remove();
+      durable.upload().cancel();
+      chain.addChunks(
+          task.term(),
+          durable.firstSequence(),
+          durable.firstSequence() + durable.delta().chunks().size(),
+          durable.upload().getStoredWorkers());
+      chain.trimChain(durable.delta().chainLength());
+      durable.onDurable().accept(chain.describeCheckpoint(durable.stateBytes()));
+      repair.startIfNeeded();
+    }
+  }
+}

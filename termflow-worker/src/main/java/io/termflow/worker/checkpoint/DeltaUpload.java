@@ -1,0 +1,175 @@
+package io.termflow.worker.checkpoint;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.dataflow.task.StateDelta;
+import io.termflow.protocol.message.CheckpointMessage.StoreChunks;
+import io.termflow.protocol.message.Message;
+import io.termflow.protocol.model.WorkerEndpoint;
+import io.termflow.protocol.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Stores one epoch's chunks on this worker and on enough holders in other failure domains. */
+final class DeltaUpload {
+  private static final long MAX_REQUEST_BYTES = 4 << 20;
+  private static final long RETRY_MILLIS = 200;
+
+  private final EventLoop loop;
+  private final HolderSet holders;
+  private final WorkerEndpoint self;
+  private final List<StoreChunks> requests = new ArrayList<>();
+  private final Runnable onStored;
+  private final Consumer<TermflowException> onLocalFailure;
+  private final Set<WorkerEndpoint> storedWorkers = new LinkedHashSet<>();
+  private final Set<WorkerEndpoint> pendingWorkers = new LinkedHashSet<>();
+  private final Set<WorkerEndpoint> bypassedWorkers = new HashSet<>();
+  private final Set<WorkerEndpoint> failedWorkers = new HashSet<>();
+  private EventLoop.@Nullable Timer timer;
+  private long bypassMillis = HolderSet.BYPASS_MILLIS;
+  private boolean isCancelled;
+
+  DeltaUpload(
+      EventLoop loop,
+      HolderSet holders,
+      WorkerEndpoint self,
+      StoreChunks delta,
+      Runnable onStored,
+      Consumer<TermflowException> onLocalFailure) {
+    this.loop = loop;
+    this.holders = holders;
+    this.self = self;
+    this.onStored = onStored;
+    this.onLocalFailure = onLocalFailure;
+    List<StateDelta.Chunk> chunks = delta.chunks();
+    for (int first = 0, end = 0; first < chunks.size(); first = end) {
+      for (long byteCount = 0; end < chunks.size() && byteCount < MAX_REQUEST_BYTES; end++) {
+        byteCount += chunks.get(end).bytes().length;
+      }
+      requests.add(
+          new StoreChunks(
+              delta.writer(), delta.firstSequence() + first, chunks.subList(first, end)));
+    }
+  }
+
+  void start() {
+    if (requests.isEmpty()) {
+      return;
+    }
+    long startMillis = loop.getMonotonicMillis();
+    loop.observe(
+        storeOn(self, 0),
+        _ -> {
+          // Measuring holders against the own disk keeps a general slowdown from multiplying the
+          // writes.
+          bypassMillis += loop.getMonotonicMillis() - startMillis;
+          handleStored(self);
+        },
+        onLocalFailure);
+    sendCopies();
+  }
+
+  boolean isStored() {
+    return requests.isEmpty()
+        || (storedWorkers.contains(self)
+            && countOtherDomains(storedWorkers.stream()) >= holders.getRemoteCopyCount());
+  }
+
+  Set<WorkerEndpoint> getStoredWorkers() {
+    return storedWorkers;
+  }
+
+  void cancel() {
+    isCancelled = true;
+    if (timer != null) {
+      timer.cancel();
+    }
+  }
+
+  /** Sends to further candidates until enough copies are stored or are expected soon. */
+  void sendCopies() {
+    if (isCancelled || isStored()) {
+      return;
+    }
+    while (countOtherDomains(getExpectedWorkers()) < holders.getRemoteCopyCount()) {
+      WorkerEndpoint target =
+          holders.selectTarget(
+              worker ->
+                  pendingWorkers.contains(worker)
+                      || failedWorkers.contains(worker)
+                      || getExpectedWorkers()
+                          .anyMatch(other -> other.hostId().equals(worker.hostId())));
+      if (target == null) {
+        break;
+      }
+      pendingWorkers.add(target);
+      loop.observe(
+          storeOn(target, 0),
+          _ -> handleStored(target),
+          _ -> {
+            pendingWorkers.remove(target);
+            bypassedWorkers.remove(target);
+            failedWorkers.add(target);
+            sendCopies();
+          });
+    }
+    if (timer == null && storedWorkers.contains(self)) {
+      timer =
+          loop.schedule(
+              failedWorkers.isEmpty() ? bypassMillis : Math.max(bypassMillis, RETRY_MILLIS),
+              this::bypassSlowHolders);
+    }
+  }
+
+  private Stream<WorkerEndpoint> getExpectedWorkers() {
+    return Stream.concat(
+        storedWorkers.stream(),
+        pendingWorkers.stream().filter(worker -> !bypassedWorkers.contains(worker)));
+  }
+
+  private long countOtherDomains(Stream<WorkerEndpoint> workers) {
+    return workers
+        .map(WorkerEndpoint::hostId)
+        .filter(hostId -> !hostId.equals(self.hostId()))
+        .distinct()
+        .count();
+  }
+
+  private void bypassSlowHolders() {
+    timer = null;
+    pendingWorkers.forEach(holders::markSlow);
+    bypassedWorkers.addAll(pendingWorkers);
+    failedWorkers.clear();
+    sendCopies();
+  }
+
+  private void handleStored(WorkerEndpoint worker) {
+    pendingWorkers.remove(worker);
+    storedWorkers.add(worker);
+    sendCopies();
+    if (!isCancelled && isStored()) {
+      onStored.run();
+    }
+  }
+
+  private CompletableFuture<Message.Done> storeOn(WorkerEndpoint worker, int requestIndex) {
+    CompletableFuture<Message.Done> response =
+        holders.callHolder(worker, requests.get(requestIndex));
+    if (requestIndex + 1 == requests.size()) {
+      return response;
+    }
+    return response.thenCompose(
+        _ ->
+            isCancelled
+                ? CompletableFuture.failedFuture(
+                    new TermflowException(SqlState.QUERY_CANCELED, "upload cancelled"))
+                : storeOn(worker, requestIndex + 1));
+  }
+}

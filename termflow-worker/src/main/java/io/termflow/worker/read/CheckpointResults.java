@@ -1,0 +1,123 @@
+package io.termflow.worker.read;
+
+import io.termflow.dataflow.task.ResultStore;
+import io.termflow.protocol.client.CoordinatorClient;
+import io.termflow.protocol.message.CatalogMessage.Epochs;
+import io.termflow.protocol.message.CatalogMessage.GetEpochs;
+import io.termflow.protocol.message.CatalogMessage.GetViewPlan;
+import io.termflow.protocol.message.CatalogMessage.ViewPlan;
+import io.termflow.protocol.message.CheckpointMessage.Selection;
+import io.termflow.protocol.message.ReadMessage.ReadResult;
+import io.termflow.worker.checkpoint.ChainReader;
+import io.termflow.worker.checkpoint.ChunkFetcher;
+import io.termflow.worker.runtime.Scheduler;
+import io.termflow.worker.task.WorkerServices;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Results that are loaded from checkpoint chunks: for a task whose owner is gone or restoring, a
+ * suspended view, or an epoch that was pinned for longer than its owner keeps it.
+ */
+final class CheckpointResults {
+  private static final long IDLE_MILLIS = 3000;
+  private static final long COORDINATOR_TIMEOUT_MILLIS = 5000;
+  private static final int MAX_CACHED_COUNT = 32;
+
+  private record Key(long viewId, long term, long epoch, int taskIndex) {}
+
+  private final class Entry implements Scheduler.Job {
+    final CompletableFuture<ResultStore> result = new CompletableFuture<>();
+    final ReadResult read;
+    ResultStore.@Nullable Loader loader;
+    @Nullable ChainReader reader;
+    long lastUseMillis;
+
+    Entry(ReadResult read) {
+      this.read = read;
+    }
+
+    void startLoading(ViewPlan plan) {
+      ChunkFetcher fetcher =
+          new ChunkFetcher(
+              services.loop(),
+              services.peers(),
+              () ->
+                  coordinator
+                      .call(new GetEpochs(List.of(read.viewId())), COORDINATOR_TIMEOUT_MILLIS)
+                      .thenApply(Epochs::workers));
+      loader = services.programs().createResultLoader(plan.plan());
+      reader =
+          new ChainReader(
+              services.loop(),
+              fetcher,
+              read.viewId(),
+              read.taskIndex(),
+              read.checkpoint(),
+              Selection.RESULT,
+              _ -> services.scheduler().wakeJob(this),
+              result::completeExceptionally);
+      services.scheduler().wakeJob(this);
+    }
+
+    @Override
+    public boolean runStep() {
+      if (result.isDone() || loader == null || reader == null) {
+        return false;
+      }
+      try {
+        byte[] chunk = reader.pollChunk();
+        if (chunk != null) {
+          loader.loadChunk(chunk);
+        } else if (reader.isFinished()) {
+          result.complete(loader.finishLoad(read.epoch()));
+        }
+        return chunk != null;
+      } catch (RuntimeException failure) {
+        result.completeExceptionally(failure);
+        return false;
+      }
+    }
+  }
+
+  private final WorkerServices services;
+  private final CoordinatorClient coordinator;
+  private final LinkedHashMap<Key, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
+
+  CheckpointResults(WorkerServices services, CoordinatorClient coordinator) {
+    this.services = services;
+    this.coordinator = coordinator;
+  }
+
+  CompletableFuture<ResultStore> loadResult(ReadResult read) {
+    Key key = new Key(read.viewId(), read.term(), read.epoch(), read.taskIndex());
+    Entry entry = entries.get(key);
+    if (entry == null || entry.result.isCompletedExceptionally()) {
+      Entry created = new Entry(read);
+      entry = created;
+      entries.put(key, created);
+      services
+          .loop()
+          .observe(
+              coordinator
+                  .call(new GetViewPlan(read.viewId()), COORDINATOR_TIMEOUT_MILLIS)
+                  .thenAccept(created::startLoading),
+              _ -> {},
+              created.result::completeExceptionally);
+      if (entries.size() > MAX_CACHED_COUNT) {
+        entries.pollFirstEntry();
+      }
+    }
+    entry.lastUseMillis = services.loop().getMonotonicMillis();
+    return entry.result;
+  }
+
+  void evictIdleResults() {
+    long nowMillis = services.loop().getMonotonicMillis();
+    entries
+        .values()
+        .removeIf(entry -> entry.result.isDone() && nowMillis - entry.lastUseMillis > IDLE_MILLIS);
+  }
+}

@@ -1,0 +1,140 @@
+package io.termflow.worker.read;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Batch;
+import io.termflow.dataflow.task.ResultStore;
+import io.termflow.protocol.client.CoordinatorClient;
+import io.termflow.protocol.message.ReadMessage.ReadResult;
+import io.termflow.protocol.message.ReadMessage.ResultPage;
+import io.termflow.protocol.runtime.Connection;
+import io.termflow.worker.runtime.Scheduler;
+import io.termflow.worker.task.TaskManager;
+import io.termflow.worker.task.WorkerServices;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Answers reads of committed epochs in pages, sharing the thread fairly with the tasks. */
+public final class ResultServer {
+  private static final long PAGE_BYTES = 2 << 20;
+  private static final long CURSOR_TIMEOUT_MILLIS = 60_000;
+  private static final long CLEANUP_INTERVAL_MILLIS = 5000;
+
+  private record OpenCursor(Connection connection, ResultStore.Cursor cursor, long lastUseMillis) {}
+
+  private final WorkerServices services;
+  private final TaskManager tasks;
+  private final CheckpointResults checkpointResults;
+  private final Map<Long, OpenCursor> openCursors = new LinkedHashMap<>();
+  private long lastCursorId;
+
+  public ResultServer(WorkerServices services, TaskManager tasks, CoordinatorClient coordinator) {
+    this.services = services;
+    this.tasks = tasks;
+    checkpointResults = new CheckpointResults(services, coordinator);
+  }
+
+  public void startCleanup() {
+    services
+        .loop()
+        .scheduleRepeating(
+            CLEANUP_INTERVAL_MILLIS,
+            () -> {
+              checkpointResults.evictIdleResults();
+              for (Map.Entry<Long, OpenCursor> entry : List.copyOf(openCursors.entrySet())) {
+                OpenCursor open = entry.getValue();
+                if (!open.connection().isOpen()
+                    || services.loop().getMonotonicMillis() - open.lastUseMillis()
+                        > CURSOR_TIMEOUT_MILLIS) {
+                  closeCursor(open.connection(), entry.getKey());
+                }
+              }
+            });
+  }
+
+  public CompletableFuture<ResultPage> readResult(Connection connection, ReadResult read) {
+    ResultStore resident = tasks.findResult(read);
+    CompletableFuture<ResultStore> result =
+        resident != null
+            ? CompletableFuture.completedFuture(resident)
+            : checkpointResults.loadResult(read);
+    return result.thenCompose(
+        store -> readPage(connection, store.openCursor(read.epoch(), read.scan())));
+  }
+
+  public CompletableFuture<ResultPage> readNextPage(Connection connection, long cursorId) {
+    ResultStore.Cursor cursor = removeCursor(connection, cursorId);
+    if (cursor == null) {
+      throw new TermflowException(
+          SqlState.SERIALIZATION_FAILURE, "result cursor " + cursorId + " has expired");
+    }
+    return readPage(connection, cursor);
+  }
+
+  public void closeCursor(Connection connection, long cursorId) {
+    ResultStore.Cursor cursor = removeCursor(connection, cursorId);
+    if (cursor != null) {
+      cursor.close();
+    }
+  }
+
+  private ResultStore.@Nullable Cursor removeCursor(Connection connection, long cursorId) {
+    OpenCursor open = openCursors.get(cursorId);
+    if (open == null || open.connection() != connection) {
+      return null;
+    }
+    openCursors.remove(cursorId);
+    return open.cursor();
+  }
+
+  private CompletableFuture<ResultPage> readPage(Connection connection, ResultStore.Cursor cursor) {
+    PageJob job = new PageJob(connection, cursor);
+    services.scheduler().runSlice(job);
+    return job.page;
+  }
+
+  private final class PageJob implements Scheduler.Job {
+    private final Connection connection;
+    private final ResultStore.Cursor cursor;
+    private final List<Batch> batches = new ArrayList<>();
+    private final CompletableFuture<ResultPage> page = new CompletableFuture<>();
+    private long byteCount;
+
+    PageJob(Connection connection, ResultStore.Cursor cursor) {
+      this.connection = connection;
+      this.cursor = cursor;
+    }
+
+    @Override
+    public boolean runStep() {
+      try {
+        Batch batch = cursor.readBatch();
+        if (batch == null) {
+          cursor.close();
+          page.complete(new ResultPage(batches, 0));
+        } else if (batch.rowCount() > 0) {
+          addBatch(batch);
+        }
+      } catch (RuntimeException | StackOverflowError failure) {
+        cursor.close();
+        page.completeExceptionally(failure);
+      }
+      return !page.isDone();
+    }
+
+    private void addBatch(Batch batch) {
+      batches.add(batch);
+      byteCount += batch.estimateBytes();
+      if (byteCount >= PAGE_BYTES) {
+        openCursors.put(
+            ++lastCursorId,
+            new OpenCursor(connection, cursor, services.loop().getMonotonicMillis()));
+        page.complete(new ResultPage(batches, lastCursorId));
+      }
+    }
+  }
+}

@@ -1,0 +1,61 @@
+package io.termflow.worker.runtime;
+
+import io.termflow.protocol.message.Message;
+import io.termflow.protocol.message.Request;
+import io.termflow.protocol.model.WorkerEndpoint;
+import io.termflow.protocol.runtime.Connection;
+import io.termflow.protocol.runtime.ConnectionPool;
+import io.termflow.protocol.runtime.EventLoop;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Connections to workers. This worker reaches itself through the same handler, without encoding.
+ */
+public final class Peers {
+  private final String ownNodeId;
+  private final ConnectionPool connections;
+  private final Connection loopback;
+
+  public Peers(EventLoop loop, String ownNodeId, Connection.Handler handler) {
+    this.ownNodeId = ownNodeId;
+    connections = new ConnectionPool(loop, handler);
+    loopback = new LoopbackConnection(loop, handler);
+  }
+
+  public String getOwnNodeId() {
+    return ownNodeId;
+  }
+
+  public Connection getLoopback() {
+    return loopback;
+  }
+
+  public Connection getConnection(WorkerEndpoint worker) {
+    return worker.nodeId().equals(ownNodeId)
+        ? loopback
+        : connections.getConnection(worker.address());
+  }
+
+  /** Never closes, so its calls need no timeout. */
+  private record LoopbackConnection(EventLoop loop, Handler handler) implements Connection {
+    @Override
+    public void send(Message message) {
+      loop.execute(() -> handler.handleMessage(this, message));
+    }
+
+    @Override
+    @SuppressWarnings("unchecked")
+    public <R extends Message> CompletableFuture<R> call(Request<R> request, long timeoutMillis) {
+      return CompletableFuture.supplyAsync(() -> handler.handleRequest(this, request), loop)
+          .thenCompose(response -> (CompletableFuture<R>) response);
+    }
+
+    @Override
+    public boolean isOpen() {
+      return true;
+    }
+
+    @Override
+    public void close() {}
+  }
+}

@@ -1,0 +1,308 @@
+package io.termflow.worker.store;
+
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.core.codec.ByteWriter;
+import io.termflow.dataflow.task.StateDelta;
+import io.termflow.protocol.message.CheckpointMessage.FetchChunks;
+import io.termflow.protocol.message.CheckpointMessage.FetchedChunks;
+import io.termflow.protocol.message.CheckpointMessage.Selection;
+import io.termflow.protocol.message.CheckpointMessage.StoreChunks;
+import io.termflow.protocol.message.Message;
+import io.termflow.protocol.message.TaskMessage.TaskId;
+import io.termflow.protocol.runtime.Disk;
+import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.worker.store.SegmentFile.Location;
+import io.termflow.worker.store.SegmentFile.NamedChunk;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The checkpoint chunks on this worker's disk, for its own tasks and for others. One sync covers
+ * all chunks that arrived during the previous one, and only synced chunks are visible.
+ */
+public final class ChunkStore {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ChunkStore.class);
+  private static final long SEGMENT_BYTES = 8 << 20;
+  private static final long MAX_BATCH_BYTES = 4 << 20;
+  private static final int MAX_SPARE_SEGMENTS = 32;
+  private static final Comparator<TaskId> WRITER_ORDER =
+      Comparator.comparingLong(TaskId::viewId)
+          .thenComparingLong(TaskId::term)
+          .thenComparingInt(TaskId::taskIndex);
+
+  private record PendingWrite(List<NamedChunk> chunks, CompletableFuture<Message.Done> future) {}
+
+  private final EventLoop loop;
+  private final Disk disk;
+  private final Map<TaskId, NavigableMap<Long, Location>> chains = new TreeMap<>(WRITER_ORDER);
+  private final Map<SegmentFile, Long> liveBytes = new LinkedHashMap<>();
+  private final Queue<SegmentFile> spareSegments = new ArrayDeque<>();
+  private final Queue<PendingWrite> pendingWrites = new ArrayDeque<>();
+  private final ByteWriter writeBuffer = new ByteWriter(4096);
+  private @Nullable SegmentFile activeSegment;
+  private long nextSegmentNumber;
+  private boolean isWriting;
+  private boolean isCompacting;
+
+  /** Reads the existing files, so it blocks. */
+  public ChunkStore(EventLoop loop, Disk disk) {
+    this.loop = loop;
+    this.disk = disk;
+    List<String> names =
+        disk.listFiles(SegmentFile.DIRECTORY).stream()
+            .filter(name -> name.matches("\\d{16}"))
+            .toList();
+    for (String name : names) {
+      SegmentFile segment = SegmentFile.open(disk, Long.parseLong(name));
+      liveBytes.put(segment, 0L);
+      segment.recoverChunks(name.equals(names.getLast())).forEach(this::addLocation);
+      nextSegmentNumber = segment.getNumber() + 1;
+    }
+  }
+
+  public CompletableFuture<Message.Done> storeChunks(StoreChunks request) {
+    List<NamedChunk> chunks = new ArrayList<>();
+    for (StateDelta.Chunk chunk : request.chunks()) {
+      chunks.add(new NamedChunk(request.writer(), request.firstSequence() + chunks.size(), chunk));
+    }
+    return enqueueWrite(chunks);
+  }
+
+  public CompletableFuture<FetchedChunks> fetchChunks(FetchChunks request) {
+    List<Location> selected = new ArrayList<>();
+    long sequence = request.firstSequence();
+    for (long byteCount = 0;
+        sequence < request.endSequence() && byteCount < MAX_BATCH_BYTES;
+        sequence++) {
+      Location location = findLocation(request.writer(), sequence);
+      if (location == null) {
+        break;
+      }
+      if (request.selection() == Selection.ALL
+          || (request.selection() == Selection.RESULT && location.isResult())) {
+        selected.add(location);
+        byteCount += location.length();
+      }
+    }
+    long nextSequence = sequence;
+    return readChunks(selected)
+        .thenCompose(
+            chunks ->
+                chunks.size() == selected.size()
+                    ? CompletableFuture.completedFuture(
+                        new FetchedChunks(
+                            nextSequence, chunks.stream().map(NamedChunk::chunk).toList()))
+                    : fetchChunks(request));
+  }
+
+  /** Returns the writers of the stored chunks. */
+  List<TaskId> getWriters() {
+    return List.copyOf(chains.keySet());
+  }
+
+  /** Deletes the writer's chunks outside {@code [firstSequence, endSequence)}. */
+  void retainChunks(TaskId writer, long firstSequence, long endSequence) {
+    NavigableMap<Long, Location> chain = chains.get(writer);
+    if (chain != null) {
+      List.copyOf(chain.headMap(firstSequence).values()).forEach(this::removeLocation);
+      List.copyOf(chain.tailMap(endSequence).values()).forEach(this::removeLocation);
+    }
+  }
+
+  /**
+   * Releases empty segments, and moves the chunks out of a sparse one.
+   *
+   * @param isNeeded whether a chunk is worth moving, given its writer and sequence number
+   */
+  void reclaimSpace(BiPredicate<TaskId, Long> isNeeded) {
+    List<SegmentFile> deleted = new ArrayList<>(spareSegments);
+    spareSegments.clear();
+    Set<SegmentFile> sparse = new HashSet<>();
+    for (SegmentFile segment : List.copyOf(liveBytes.keySet())) {
+      long byteCount = liveBytes.getOrDefault(segment, 0L);
+      if (segment != activeSegment && byteCount == 0) {
+        liveBytes.remove(segment);
+        deleted.addFirst(segment);
+      } else if (segment != activeSegment && byteCount < segment.getEndPosition() / 4) {
+        sparse.add(segment);
+      }
+    }
+    // Spares in proportion to the used segments cover the writes until the next call.
+    while (!deleted.isEmpty()
+        && spareSegments.size() < Math.min(MAX_SPARE_SEGMENTS, 1 + liveBytes.size() / 3)) {
+      spareSegments.add(deleted.removeFirst());
+    }
+    for (SegmentFile segment : deleted) {
+      loop.observe(
+          loop.runBlocking(
+              () -> {
+                segment.delete(disk);
+                return segment;
+              }),
+          _ -> {},
+          failure -> LOGGER.warn("cannot delete a checkpoint file: {}", failure.getMessage()));
+    }
+    if (!isCompacting && !sparse.isEmpty()) {
+      moveChunks(
+          chains.values().stream()
+              .flatMap(chain -> chain.values().stream())
+              .filter(
+                  location ->
+                      sparse.contains(location.segment())
+                          && isNeeded.test(location.writer(), location.sequence()))
+              .collect(Collectors.toCollection(ArrayDeque::new)));
+    }
+  }
+
+  private void moveChunks(Queue<Location> remaining) {
+    isCompacting = !remaining.isEmpty();
+    List<Location> batch = new ArrayList<>();
+    for (long byteCount = 0;
+        byteCount < MAX_BATCH_BYTES && !remaining.isEmpty();
+        byteCount += batch.getLast().length()) {
+      batch.add(remaining.remove());
+    }
+    if (isCompacting) {
+      loop.observe(
+          readChunks(batch).thenCompose(this::enqueueWrite),
+          _ -> moveChunks(remaining),
+          _ -> isCompacting = false);
+    }
+  }
+
+  /** Omits, and forgets, each chunk that is corrupt or whose segment was reused meanwhile. */
+  private CompletableFuture<List<NamedChunk>> readChunks(List<Location> locations) {
+    if (locations.isEmpty()) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    List<Location> unreadable = new ArrayList<>();
+    return loop.runBlocking(
+            () -> {
+              List<NamedChunk> chunks = new ArrayList<>();
+              for (Location location : locations) {
+                StateDelta.Chunk chunk = location.segment().readChunk(location);
+                if (chunk == null) {
+                  unreadable.add(location);
+                } else {
+                  chunks.add(new NamedChunk(location.writer(), location.sequence(), chunk));
+                }
+              }
+              return chunks;
+            })
+        .thenApply(
+            chunks -> {
+              for (Location location : unreadable) {
+                if (location == findLocation(location.writer(), location.sequence())) {
+                  LOGGER.error(
+                      "checkpoint chunk {} of {} in file {} is corrupt; another copy is used",
+                      location.sequence(),
+                      location.writer(),
+                      SegmentFile.getPath(location.segment().getNumber()));
+                  removeLocation(location);
+                }
+              }
+              return chunks;
+            });
+  }
+
+  private CompletableFuture<Message.Done> enqueueWrite(List<NamedChunk> chunks) {
+    PendingWrite write = new PendingWrite(chunks, new CompletableFuture<>());
+    pendingWrites.add(write);
+    startWrite();
+    return write.future();
+  }
+
+  private void startWrite() {
+    if (isWriting || pendingWrites.isEmpty()) {
+      return;
+    }
+    isWriting = true;
+    List<PendingWrite> writes = new ArrayList<>();
+    List<NamedChunk> chunks = new ArrayList<>();
+    for (long byteCount = 0; byteCount < MAX_BATCH_BYTES && !pendingWrites.isEmpty(); ) {
+      writes.add(pendingWrites.remove());
+      for (NamedChunk named : writes.getLast().chunks()) {
+        chunks.add(named);
+        byteCount += named.chunk().bytes().length;
+      }
+    }
+    loop.observe(
+        getWritableSegment()
+            .thenCompose(
+                segment -> loop.runBlocking(() -> segment.appendChunks(chunks, writeBuffer))),
+        locations -> {
+          locations.forEach(this::addLocation);
+          finishWrite();
+          writes.forEach(write -> write.future().complete(Message.DONE));
+        },
+        failure -> {
+          // After a failed write or sync, the state of the file's tail is unknown.
+          activeSegment = null;
+          finishWrite();
+          writes.forEach(write -> write.future().completeExceptionally(failure));
+        });
+  }
+
+  private void finishWrite() {
+    isWriting = false;
+    startWrite();
+  }
+
+  private CompletableFuture<SegmentFile> getWritableSegment() {
+    if (activeSegment != null && activeSegment.getEndPosition() < SEGMENT_BYTES) {
+      return CompletableFuture.completedFuture(activeSegment);
+    }
+    long number = nextSegmentNumber++;
+    SegmentFile reused = spareSegments.poll();
+    return loop.runBlocking(() -> SegmentFile.create(disk, number, reused))
+        .thenApply(
+            segment -> {
+              activeSegment = segment;
+              liveBytes.put(segment, 0L);
+              return segment;
+            });
+  }
+
+  private @Nullable Location findLocation(TaskId writer, long sequence) {
+    NavigableMap<Long, Location> chain = chains.get(writer);
+    return chain == null ? null : chain.get(sequence);
+  }
+
+  private void addLocation(Location location) {
+    Location previous = findLocation(location.writer(), location.sequence());
+    if (previous != null) {
+      removeLocation(previous);
+    }
+    chains
+        .computeIfAbsent(location.writer(), _ -> new TreeMap<>())
+        .put(location.sequence(), location);
+    liveBytes.merge(
+        location.segment(), (long) SegmentFile.RECORD_HEADER_BYTES + location.length(), Long::sum);
+  }
+
+  private void removeLocation(Location location) {
+    NavigableMap<Long, Location> chain = requireNonNull(chains.get(location.writer()));
+    chain.remove(location.sequence());
+    if (chain.isEmpty()) {
+      chains.remove(location.writer());
+    }
+    liveBytes.merge(
+        location.segment(), (long) -SegmentFile.RECORD_HEADER_BYTES - location.length(), Long::sum);
+  }
+}

@@ -1,0 +1,245 @@
+package io.termflow.worker.task;
+
+import io.termflow.core.Checks;
+import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Batch;
+import io.termflow.dataflow.plan.DataflowPlan;
+import io.termflow.dataflow.plan.ScanSpec;
+import io.termflow.dataflow.task.TaskProgram;
+import io.termflow.log.client.LogClient;
+import io.termflow.protocol.message.LogMessage.PartitionData;
+import io.termflow.protocol.message.LogMessage.PartitionRead;
+import io.termflow.protocol.message.TaskMessage.Deploy;
+import io.termflow.protocol.model.PartitionRange;
+import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Reads a task's partitions. An epoch takes each up to the committed end that its first fetch
+ * reports; over a backlog it ends earlier, between statements, so that commits keep coming.
+ */
+final class SourceReader {
+  private static final long MAX_EPOCH_MILLIS = 1000;
+  private static final long READ_AHEAD_BYTES = 8 << 20;
+  private static final long RETRY_MILLIS = 100;
+
+  private static final class Partition {
+    final long tableId;
+    final int index;
+    final List<Integer> sourceIndexes;
+    final List<ScanSpec> scans;
+    long startOffset = -1;
+    long offset = -1;
+    long targetOffset;
+    boolean isStatementEnd = true;
+
+    Partition(long tableId, int index, List<Integer> sourceIndexes, List<ScanSpec> scans) {
+      this.tableId = tableId;
+      this.index = index;
+      this.sourceIndexes = sourceIndexes;
+      this.scans = scans;
+    }
+
+    boolean hasReachedTarget() {
+      return targetOffset >= 0 && offset >= targetOffset && isStatementEnd;
+    }
+  }
+
+  private record Input(int sourceIndex, Batch batch) {}
+
+  private final EventLoop loop;
+  private final LogClient log;
+  private final int sourceCount;
+  private final Runnable onReady;
+  private final Consumer<TermflowException> onFailure;
+  private final List<Partition> partitions = new ArrayList<>();
+  private final Queue<Input> inputs = new ArrayDeque<>();
+  private long bufferedBytes;
+  private long epochStartMillis;
+  private int fetchCount;
+  private int finishedSourceCount;
+  private boolean isFetching;
+  private boolean isEpochFetched;
+  private boolean isClosed;
+
+  SourceReader(
+      EventLoop loop,
+      LogClient log,
+      Deploy deployment,
+      Runnable onReady,
+      Consumer<TermflowException> onFailure) {
+    this.loop = loop;
+    this.log = log;
+    this.onReady = onReady;
+    this.onFailure = onFailure;
+    List<DataflowPlan.Source> sources = deployment.plan().sources();
+    sourceCount = sources.size();
+    for (int tableIndex = 0; tableIndex < deployment.tables().size(); tableIndex++) {
+      Relation.Table table = deployment.tables().get(tableIndex);
+      List<Integer> sourceIndexes =
+          IntStream.range(0, sourceCount)
+              .filter(index -> sources.get(index).relationId() == table.id())
+              .boxed()
+              .toList();
+      List<ScanSpec> scans =
+          sourceIndexes.stream().map(index -> sources.get(index).scan()).toList();
+      for (int index = 0; index < table.partitionCount(); index++) {
+        if ((tableIndex + index) % deployment.members().size() == deployment.task().taskIndex()) {
+          partitions.add(new Partition(table.id(), index, sourceIndexes, scans));
+        }
+      }
+    }
+    if (deployment.restoredEpoch() != null) {
+      rewindOffsets(deployment.restoredEpoch().offsets());
+    }
+  }
+
+  private void rewindOffsets(List<PartitionRange> committedOffsets) {
+    for (Partition partition : partitions) {
+      PartitionRange range =
+          committedOffsets.stream()
+              .filter(
+                  committed ->
+                      committed.relationId() == partition.tableId
+                          && committed.partition() == partition.index)
+              .findFirst()
+              .orElseThrow();
+      partition.startOffset = range.startOffset();
+      partition.offset = range.endOffset();
+    }
+  }
+
+  void beginEpoch() {
+    epochStartMillis = loop.getMonotonicMillis();
+    finishedSourceCount = 0;
+    isEpochFetched = false;
+    partitions.forEach(partition -> partition.targetOffset = -1);
+    fetchAhead();
+  }
+
+  /** Passes one batch, or the end of one source, to the program; false if there is none. */
+  boolean feedProgram(TaskProgram program) {
+    Input input = inputs.peek();
+    if (input == null) {
+      if (!isEpochFetched
+          || finishedSourceCount == sourceCount
+          || !program.canAcceptInput(finishedSourceCount)) {
+        return false;
+      }
+      program.finishInput(finishedSourceCount++);
+      return true;
+    }
+    if (!program.canAcceptInput(input.sourceIndex())) {
+      return false;
+    }
+    inputs.remove();
+    bufferedBytes -= input.batch().estimateBytes();
+    fetchAhead();
+    program.addInput(input.sourceIndex(), input.batch());
+    return true;
+  }
+
+  List<PartitionRange> getOffsets() {
+    List<PartitionRange> offsets = new ArrayList<>(partitions.size());
+    for (Partition partition : partitions) {
+      offsets.add(
+          new PartitionRange(
+              partition.tableId, partition.index, partition.startOffset, partition.offset));
+    }
+    return offsets;
+  }
+
+  boolean hasBacklog() {
+    return !partitions.stream().allMatch(Partition::hasReachedTarget);
+  }
+
+  boolean isFetching() {
+    return isFetching;
+  }
+
+  void close() {
+    isClosed = true;
+    inputs.clear();
+  }
+
+  private void fetchAhead() {
+    if (isFetching || isEpochFetched || isClosed || bufferedBytes >= READ_AHEAD_BYTES) {
+      return;
+    }
+    boolean isOverdue = loop.getMonotonicMillis() - epochStartMillis >= MAX_EPOCH_MILLIS;
+    List<Partition> unfinished = new ArrayList<>();
+    List<PartitionRead> reads = new ArrayList<>();
+    // The log fills a response in order, so rotating the partitions shares it between them.
+    fetchCount++;
+    for (int position = 0; position < partitions.size(); position++) {
+      Partition partition = partitions.get(Math.floorMod(position + fetchCount, partitions.size()));
+      if (!partition.hasReachedTarget()
+          && !(isOverdue && partition.isStatementEnd && partition.offset >= 0)) {
+        unfinished.add(partition);
+        reads.add(
+            new PartitionRead(
+                partition.tableId,
+                partition.index,
+                partition.offset,
+                partition.targetOffset > partition.offset ? partition.targetOffset : -1,
+                partition.scans));
+      }
+    }
+    isEpochFetched = reads.isEmpty();
+    isFetching = !isEpochFetched;
+    if (isFetching) {
+      loop.observe(
+          log.fetch(reads), response -> handleResponse(unfinished, response), this::handleFailure);
+    }
+  }
+
+  private void handleResponse(List<Partition> requested, List<PartitionData> response) {
+    isFetching = false;
+    if (isClosed) {
+      return;
+    }
+    for (int index = 0; index < requested.size(); index++) {
+      Partition partition = requested.get(index);
+      PartitionData data = response.get(index);
+      if (partition.offset < 0) {
+        partition.startOffset = data.startOffset();
+      } else {
+        Checks.checkState(
+            data.startOffset() == partition.offset, "the log answered from another offset");
+      }
+      partition.offset = data.nextOffset();
+      partition.isStatementEnd = data.isStatementEnd();
+      if (partition.targetOffset < 0) {
+        partition.targetOffset = data.endOffset();
+      }
+      for (int scan = 0; scan < data.batches().size(); scan++) {
+        for (Batch batch : data.batches().get(scan)) {
+          inputs.add(new Input(partition.sourceIndexes.get(scan), batch));
+          bufferedBytes += batch.estimateBytes();
+        }
+      }
+    }
+    fetchAhead();
+    onReady.run();
+  }
+
+  private void handleFailure(TermflowException failure) {
+    if (!failure.getSqlState().isRetryable()) {
+      onFailure.accept(failure);
+      return;
+    }
+    loop.schedule(
+        RETRY_MILLIS,
+        () -> {
+          isFetching = false;
+          fetchAhead();
+          onReady.run();
+        });
+  }
+}

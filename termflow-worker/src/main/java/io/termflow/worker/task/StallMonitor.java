@@ -1,0 +1,78 @@
+package io.termflow.worker.task;
+
+import io.termflow.protocol.message.Message;
+import io.termflow.protocol.message.TaskMessage.FailureKind;
+import io.termflow.protocol.message.TaskMessage.TaskProgress;
+import io.termflow.protocol.model.WorkerEndpoint;
+import io.termflow.protocol.runtime.Connection;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Watches one task while its view does not commit: reports progress to the coordinator, and finds a
+ * member that this worker cannot reach. It counts ticks and not time, so a pause of this worker is
+ * never blamed on a peer.
+ */
+final class StallMonitor {
+  static final long TICK_MILLIS = 500;
+
+  private static final int STALL_TICK_COUNT = 2;
+  private static final int UNREACHABLE_TICK_COUNT = 6;
+
+  private final WorkerServices services;
+  private final Task task;
+
+  /** By node id, the ticks since a member last answered a ping. */
+  private final Map<String, Integer> silentTickCounts = new HashMap<>();
+
+  private long lastCommittedEpoch = -1;
+  private long lastStepCount;
+  private int stalledTickCount;
+
+  StallMonitor(WorkerServices services, Task task) {
+    this.services = services;
+    this.task = task;
+  }
+
+  void handleTick() {
+    if (task.isStopped() || task.getCommittedEpoch() != lastCommittedEpoch) {
+      lastCommittedEpoch = task.getCommittedEpoch();
+      stalledTickCount = 0;
+      silentTickCounts.clear();
+      return;
+    }
+    if (++stalledTickCount < STALL_TICK_COUNT) {
+      return;
+    }
+    if (stalledTickCount % 2 == 0
+        && (task.getStepCount() != lastStepCount || task.isWaitingForStorage())) {
+      lastStepCount = task.getStepCount();
+      services.coordinatorOutput().accept(new TaskProgress(task.getDeployment().task()));
+    }
+    task.getDeployment().members().forEach(this::checkMember);
+  }
+
+  private void checkMember(WorkerEndpoint member) {
+    if (member.nodeId().equals(services.peers().getOwnNodeId())) {
+      return;
+    }
+    Connection connection = services.peers().getConnection(member);
+    if (silentTickCounts.merge(member.nodeId(), 1, Integer::sum) > UNREACHABLE_TICK_COUNT) {
+      connection.close();
+      task.fail(
+          FailureKind.PEER_UNREACHABLE,
+          "worker "
+              + member.nodeId()
+              + " does not answer worker "
+              + services.peers().getOwnNodeId(),
+          member.nodeId());
+    } else {
+      services
+          .loop()
+          .observe(
+              connection.call(new Message.Ping(), TICK_MILLIS * UNREACHABLE_TICK_COUNT),
+              _ -> silentTickCounts.remove(member.nodeId()),
+              _ -> {});
+    }
+  }
+}

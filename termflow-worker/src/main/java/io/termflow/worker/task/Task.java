@@ -1,0 +1,282 @@
+package io.termflow.worker.task;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.dataflow.task.ResultStore;
+import io.termflow.dataflow.task.StateDelta;
+import io.termflow.dataflow.task.TaskProgram;
+import io.termflow.protocol.message.ReadMessage.ReadResult;
+import io.termflow.protocol.message.TaskMessage.Acknowledge;
+import io.termflow.protocol.message.TaskMessage.Barrier;
+import io.termflow.protocol.message.TaskMessage.Deploy;
+import io.termflow.protocol.message.TaskMessage.FailureKind;
+import io.termflow.protocol.message.TaskMessage.HolderPolicy;
+import io.termflow.protocol.message.TaskMessage.RunningTask;
+import io.termflow.protocol.message.TaskMessage.TaskFailed;
+import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.model.PartitionRange;
+import io.termflow.worker.channel.TaskChannels;
+import io.termflow.worker.checkpoint.CheckpointWriter;
+import io.termflow.worker.runtime.Scheduler;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One task of one term. It restores the committed epoch, and then for each barrier reads its input,
+ * runs the program, and acknowledges when the delta is durable. The next epoch runs meanwhile.
+ *
+ * <p>A task ends by {@link #stop} when its term is fenced, or by a failure; it never resumes.
+ */
+final class Task implements Scheduler.Job {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Task.class);
+
+  /** Committed epochs that stay in memory for readers; older ones are read from the checkpoint. */
+  private static final int RETAINED_EPOCH_COUNT = 4;
+
+  private final WorkerServices services;
+  private final Deploy deployment;
+  private final Runnable onSliceEnd;
+  private final TaskChannels channels;
+  private final TaskProgram program;
+  private final SourceReader sources;
+  private final CheckpointWriter checkpoints;
+  private final StateRestorer restorer;
+  private final Deque<Barrier> openBarriers = new ArrayDeque<>();
+  private final Queue<Barrier> waitingBarriers = new ArrayDeque<>();
+  private final Deque<Acknowledge> openAcknowledgements = new ArrayDeque<>();
+  private @Nullable Barrier runningBarrier;
+  private long lastBarrierEpoch;
+  private long committedEpoch;
+  private long stepCount;
+  private long busyMicros;
+  private boolean isStopped;
+  private @Nullable TaskFailed failure;
+
+  Task(WorkerServices services, Deploy deployment, Runnable onSliceEnd) {
+    this.services = services;
+    this.deployment = deployment;
+    this.onSliceEnd = onSliceEnd;
+    committedEpoch = deployment.restoredEpoch() == null ? 0 : deployment.restoredEpoch().epoch();
+    lastBarrierEpoch = committedEpoch;
+    Runnable wake = () -> services.scheduler().wakeJob(this);
+    channels = new TaskChannels(deployment.task(), wake);
+    program =
+        services
+            .programs()
+            .createProgram(
+                deployment.plan(),
+                deployment.task().taskIndex(),
+                deployment.members().size(),
+                channels);
+    sources =
+        new SourceReader(
+            services.loop(),
+            services.log(),
+            deployment,
+            wake,
+            error -> fail(FailureKind.QUERY, error.getMessage(), null));
+    checkpoints =
+        new CheckpointWriter(
+            services.loop(),
+            services.peers(),
+            deployment,
+            error ->
+                fail(FailureKind.WORKER, "cannot write a checkpoint: " + error.getMessage(), null));
+    restorer =
+        new StateRestorer(
+            services,
+            deployment,
+            program,
+            checkpoints.getFetcher(),
+            wake,
+            error -> fail(FailureKind.CHECKPOINT_UNAVAILABLE, error.getMessage(), null));
+    channels.open(
+        services.loop(), services.peers(), deployment.members(), program.getExchangeCount());
+    wake.run();
+  }
+
+  Deploy getDeployment() {
+    return deployment;
+  }
+
+  TaskChannels getChannels() {
+    return channels;
+  }
+
+  long getCommittedEpoch() {
+    return committedEpoch;
+  }
+
+  long getStepCount() {
+    return stepCount;
+  }
+
+  long getStateBytes() {
+    return program.getStateBytes();
+  }
+
+  boolean isStopped() {
+    return isStopped;
+  }
+
+  /** Returns whether the task waits for something that a reset would not speed up. */
+  boolean isWaitingForStorage() {
+    return !restorer.isFinished() || sources.isFetching() || checkpoints.isWriting();
+  }
+
+  RunningTask describeTask() {
+    return new RunningTask(deployment.task(), List.copyOf(openBarriers));
+  }
+
+  /** Returns the rows of a committed epoch, if this task has them in memory. */
+  @Nullable ResultStore findResult(ReadResult read) {
+    CommittedEpoch restored = deployment.restoredEpoch();
+    boolean isOwnEpoch = read.term() == deployment.task().term();
+    boolean isRestoredEpoch =
+        restored != null
+            && read.term() == restored.term()
+            && read.epoch() == restored.epoch()
+            && restored.checkpoints().size() == deployment.members().size();
+    boolean isPresent =
+        (isOwnEpoch || isRestoredEpoch)
+            && read.taskIndex() == deployment.task().taskIndex()
+            && restorer.isFinished()
+            && program.getResult().hasEpoch(read.epoch());
+    return isPresent ? program.getResult() : null;
+  }
+
+  void handleBarrier(Barrier barrier) {
+    committedEpoch = Math.max(committedEpoch, barrier.committedEpoch());
+    openBarriers.removeIf(open -> open.epoch() <= committedEpoch);
+    openAcknowledgements.removeIf(open -> open.epoch() <= committedEpoch);
+    channels.discardCommittedData(committedEpoch);
+    if (barrier.epoch() == lastBarrierEpoch + 1) {
+      lastBarrierEpoch++;
+      openBarriers.add(barrier);
+      waitingBarriers.add(barrier);
+      services.scheduler().wakeJob(this);
+    }
+  }
+
+  void updateHolders(HolderPolicy policy) {
+    checkpoints.updateHolders(policy);
+  }
+
+  /** Repeats what a leader may have missed. */
+  void resendReports() {
+    openAcknowledgements.forEach(services.coordinatorOutput());
+    if (failure != null) {
+      services.coordinatorOutput().accept(failure);
+    }
+  }
+
+  @Override
+  public boolean runStep() {
+    try {
+      boolean hasProgressed = !isStopped && advanceTask();
+      stepCount += hasProgressed ? 1 : 0;
+      return hasProgressed;
+    } catch (RuntimeException | StackOverflowError thrown) {
+      TermflowException error = TermflowException.from(thrown);
+      if (error.getSqlState() == SqlState.INTERNAL_ERROR) {
+        LOGGER.error(
+            "view {} term {}: unexpected failure",
+            deployment.viewName(),
+            deployment.task().term(),
+            thrown);
+      }
+      fail(FailureKind.QUERY, error.getMessage(), null);
+      return false;
+    }
+  }
+
+  @Override
+  public void finishSlice(long sliceMicros) {
+    busyMicros += sliceMicros;
+    onSliceEnd.run();
+  }
+
+  void fail(FailureKind kind, String error, @Nullable String peerNodeId) {
+    if (!isStopped) {
+      stop();
+      LOGGER.warn(
+          "view {} term {}: task {} failed: {}",
+          deployment.viewName(),
+          deployment.task().term(),
+          deployment.task().taskIndex(),
+          error);
+      failure = new TaskFailed(deployment.task(), kind, error, peerNodeId);
+      services.coordinatorOutput().accept(failure);
+    }
+  }
+
+  void stop() {
+    isStopped = true;
+    channels.close();
+    sources.close();
+    checkpoints.cancel();
+  }
+
+  private boolean advanceTask() {
+    if (!restorer.isFinished()) {
+      return restorer.runStep();
+    }
+    Barrier barrier = runningBarrier;
+    if (barrier == null) {
+      return beginEpoch();
+    }
+    if (program.isEpochComplete()) {
+      finishEpoch(barrier);
+      return true;
+    }
+    return program.runStep()
+        || channels.feedProgram(program, deployment.plan().sources().size())
+        || sources.feedProgram(program)
+        || program.isEpochComplete();
+  }
+
+  private boolean beginEpoch() {
+    Barrier barrier = waitingBarriers.poll();
+    if (barrier == null) {
+      return false;
+    }
+    runningBarrier = barrier;
+    sources.beginEpoch();
+    channels.beginEpoch(barrier.epoch());
+    program.getResult().releaseEpochsBefore(committedEpoch - RETAINED_EPOCH_COUNT);
+    program.beginEpoch(barrier.epoch(), barrier.timeMicros());
+    return true;
+  }
+
+  private void finishEpoch(Barrier barrier) {
+    runningBarrier = null;
+    StateDelta delta = program.takeDelta();
+    List<PartitionRange> offsets = sources.getOffsets();
+    boolean hasBacklog = sources.hasBacklog();
+    long deltaBytes = delta.chunks().stream().mapToLong(chunk -> chunk.bytes().length).sum();
+    long epochBusyMicros = busyMicros;
+    busyMicros = 0;
+    checkpoints.writeDelta(
+        delta,
+        program.getStateBytes(),
+        checkpoint -> {
+          Acknowledge acknowledgement =
+              new Acknowledge(
+                  deployment.task(),
+                  barrier.epoch(),
+                  barrier.timeMicros(),
+                  offsets,
+                  checkpoint,
+                  epochBusyMicros,
+                  deltaBytes,
+                  hasBacklog);
+          openAcknowledgements.add(acknowledgement);
+          services.coordinatorOutput().accept(acknowledgement);
+        });
+  }
+}

@@ -1,0 +1,194 @@
+package io.termflow.worker.task;
+
+import io.termflow.core.TermflowException;
+import io.termflow.dataflow.task.ResultStore;
+import io.termflow.protocol.message.ReadMessage.ReadResult;
+import io.termflow.protocol.message.TaskMessage;
+import io.termflow.protocol.message.TaskMessage.Barrier;
+import io.termflow.protocol.message.TaskMessage.Deploy;
+import io.termflow.protocol.message.TaskMessage.FailureKind;
+import io.termflow.protocol.message.TaskMessage.FenceView;
+import io.termflow.protocol.message.TaskMessage.RunningTask;
+import io.termflow.protocol.message.TaskMessage.TaskFailed;
+import io.termflow.protocol.message.TaskMessage.TaskId;
+import io.termflow.protocol.message.TaskMessage.UpdateHolders;
+import io.termflow.protocol.runtime.Connection;
+import io.termflow.worker.channel.ChannelGate;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The tasks of one worker, at most one per view, and the coordinator's commands to them. */
+public final class TaskManager {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TaskManager.class);
+
+  /** For how long a fenced task answers reads of its committed epochs from memory. */
+  private static final long RETIREMENT_MILLIS = 3000;
+
+  private static final double MAX_TASK_HEAP_SHARE = 0.5;
+  private static final double MAX_TOTAL_HEAP_SHARE = 0.65;
+
+  private record MonitoredTask(Task task, StallMonitor monitor) {}
+
+  private final WorkerServices services;
+  private final ChannelGate gate;
+  private final long heapBytes;
+  private final Map<Long, MonitoredTask> tasks = new TreeMap<>();
+  private final Set<Task> retiredTasks = new LinkedHashSet<>();
+
+  /** Failures of tasks that could not be created, by view. */
+  private final Map<Long, TaskFailed> deploymentFailures = new TreeMap<>();
+
+  public TaskManager(WorkerServices services, ChannelGate gate, long heapBytes) {
+    this.services = services;
+    this.gate = gate;
+    this.heapBytes = heapBytes;
+  }
+
+  public void startMonitoring() {
+    services
+        .loop()
+        .scheduleRepeating(
+            StallMonitor.TICK_MILLIS,
+            () -> tasks.values().forEach(entry -> entry.monitor().handleTick()));
+  }
+
+  public void handleMessage(TaskMessage message) {
+    switch (message) {
+      case Deploy deployment -> deployTask(deployment);
+      case FenceView(long viewId, long term) -> fenceView(viewId, term);
+      case Barrier barrier -> withTask(barrier.task(), task -> task.handleBarrier(barrier));
+      case UpdateHolders update ->
+          withTask(update.task(), task -> task.updateHolders(update.holders()));
+      default -> LOGGER.warn("ignoring unexpected message {}", message.getClass().getSimpleName());
+    }
+  }
+
+  public List<RunningTask> describeTasks() {
+    return tasks.values().stream().map(entry -> entry.task().describeTask()).toList();
+  }
+
+  public void resendReports() {
+    tasks.values().forEach(entry -> entry.task().resendReports());
+    deploymentFailures.values().forEach(services.coordinatorOutput());
+  }
+
+  /** Ends every task for good, after this worker was declared dead. */
+  public void fenceAllTasks() {
+    for (MonitoredTask entry : List.copyOf(tasks.values())) {
+      TaskId task = entry.task().getDeployment().task();
+      fenceView(task.viewId(), task.term() + 1);
+    }
+  }
+
+  public void handleConnectionClose(Connection connection) {
+    tasks.values().forEach(entry -> entry.task().getChannels().handleConnectionClose(connection));
+  }
+
+  /** Returns the rows of a committed epoch, if a task has them in memory. */
+  public @Nullable ResultStore findResult(ReadResult read) {
+    MonitoredTask current = tasks.get(read.viewId());
+    ResultStore result = current == null ? null : current.task().findResult(read);
+    for (Task task : retiredTasks) {
+      if (result == null && task.getDeployment().task().viewId() == read.viewId()) {
+        result = task.findResult(read);
+      }
+    }
+    return result;
+  }
+
+  private void deployTask(Deploy deployment) {
+    TaskId id = deployment.task();
+    fenceView(id.viewId(), id.term());
+    if (id.term() < gate.getTerm(id.viewId()) || tasks.containsKey(id.viewId())) {
+      return;
+    }
+    Task task;
+    try {
+      task = new Task(services, deployment, this::enforceMemoryLimits);
+    } catch (RuntimeException | StackOverflowError failure) {
+      LOGGER.error(
+          "view {} term {}: cannot create the task", deployment.viewName(), id.term(), failure);
+      deploymentFailures.put(
+          id.viewId(),
+          new TaskFailed(
+              id, FailureKind.QUERY, TermflowException.from(failure).getMessage(), null));
+      resendReports();
+      return;
+    }
+    tasks.put(id.viewId(), new MonitoredTask(task, new StallMonitor(services, task)));
+    gate.admitTask(id, task.getChannels());
+  }
+
+  private void fenceView(long viewId, long term) {
+    if (term <= gate.getTerm(viewId)) {
+      return;
+    }
+    gate.raiseFence(viewId, term);
+    deploymentFailures.remove(viewId);
+    MonitoredTask fenced = tasks.remove(viewId);
+    if (fenced != null) {
+      fenced.task().stop();
+      retiredTasks.add(fenced.task());
+      services
+          .loop()
+          .schedule(RETIREMENT_MILLIS, createRemoval(fenced.task().getDeployment().task()));
+    }
+  }
+
+  /** The timer names the task by id, so that it does not keep the task's state in memory. */
+  private Runnable createRemoval(TaskId id) {
+    return () -> retiredTasks.removeIf(task -> task.getDeployment().task().equals(id));
+  }
+
+  private void withTask(TaskId id, Consumer<Task> action) {
+    MonitoredTask entry = tasks.get(id.viewId());
+    if (entry != null && entry.task().getDeployment().task().equals(id)) {
+      action.accept(entry.task());
+    }
+  }
+
+  private void enforceMemoryLimits() {
+    Task largest = null;
+    long largestBytes = 0;
+    long totalBytes = 0;
+    for (MonitoredTask entry : tasks.values()) {
+      long stateBytes = entry.task().isStopped() ? 0 : entry.task().getStateBytes();
+      totalBytes += stateBytes;
+      if (stateBytes > largestBytes) {
+        largest = entry.task();
+        largestBytes = stateBytes;
+      }
+    }
+    if (!retiredTasks.isEmpty()
+        && totalBytes + retiredTasks.stream().mapToLong(Task::getStateBytes).sum()
+            > MAX_TASK_HEAP_SHARE * heapBytes) {
+      retiredTasks.clear();
+    }
+    if (largest != null && largestBytes > MAX_TASK_HEAP_SHARE * heapBytes) {
+      largest.fail(
+          FailureKind.QUERY,
+          "a task's state of "
+              + (largestBytes >> 20)
+              + " MiB exceeds the memory limit, which is half of the worker's heap of "
+              + (heapBytes >> 20)
+              + " MiB; raise the view's parallelism or the heap size",
+          null);
+    } else if (largest != null && totalBytes > MAX_TOTAL_HEAP_SHARE * heapBytes) {
+      largest.fail(
+          FailureKind.WORKER,
+          "the tasks' state of "
+              + (totalBytes >> 20)
+              + " MiB does not fit the worker's heap of "
+              + (heapBytes >> 20)
+              + " MiB",
+          null);
+    }
+  }
+}

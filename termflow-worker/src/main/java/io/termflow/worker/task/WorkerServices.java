@@ -1,0 +1,20 @@
+package io.termflow.worker.task;
+
+import io.termflow.dataflow.task.TaskProgram;
+import io.termflow.log.client.LogClient;
+import io.termflow.protocol.message.Message;
+import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.worker.runtime.Peers;
+import io.termflow.worker.runtime.Scheduler;
+import java.util.function.Consumer;
+
+/**
+ * What the tasks of one worker share. {@code coordinatorOutput} drops messages without a session.
+ */
+public record WorkerServices(
+    EventLoop loop,
+    Scheduler scheduler,
+    Peers peers,
+    LogClient log,
+    TaskProgram.Factory programs,
+    Consumer<Message> coordinatorOutput) {}

@@ -1,0 +1,134 @@
+package io.termflow.worker.store;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.dataflow.task.StateDelta;
+import io.termflow.protocol.message.CheckpointMessage.FetchChunks;
+import io.termflow.protocol.message.CheckpointMessage.FetchedChunks;
+import io.termflow.protocol.message.CheckpointMessage.Selection;
+import io.termflow.protocol.message.CheckpointMessage.StoreChunks;
+import io.termflow.protocol.message.Message;
+import io.termflow.protocol.message.TaskMessage.TaskId;
+import io.termflow.protocol.runtime.Disk;
+import io.termflow.protocol.runtime.NodeConfig.Role;
+import io.termflow.simulation.SimulatedCluster;
+import io.termflow.simulation.SimulatedMachine;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Random;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class ChunkStoreTest {
+  private static final TaskId WRITER = new TaskId(1, 2, 0);
+
+  private SimulatedCluster cluster;
+  private SimulatedMachine machine;
+  private ChunkStore store;
+
+  private void createMachine(long seed) {
+    cluster = new SimulatedCluster(seed, 1, 1);
+    machine = cluster.addMachine("worker-0", Role.WORKER, "host-0");
+    startStore();
+  }
+
+  private void startStore() {
+    store = new ChunkStore(machine.startProcess(), machine.getDisk());
+  }
+
+  private static byte[] createPayload(long sequence, int maxLength) {
+    Random random = new Random(sequence);
+    byte[] payload = new byte[1 + random.nextInt(maxLength)];
+    random.nextBytes(payload);
+    return payload;
+  }
+
+  private CompletableFuture<Message.Done> storeChunk(long sequence, int maxLength) {
+    return store.storeChunks(
+        new StoreChunks(
+            WRITER,
+            sequence,
+            List.of(new StateDelta.Chunk(sequence % 2 == 0, createPayload(sequence, maxLength)))));
+  }
+
+  private FetchedChunks fetchChunks(long firstSequence, long endSequence, Selection selection) {
+    return cluster.await(
+        store.fetchChunks(new FetchChunks(WRITER, firstSequence, endSequence, selection)), 1000);
+  }
+
+  @Test
+  void keepsConfirmedChunksThroughPowerLossAndFileReuse() {
+    for (int seed = 0; seed < 4; seed++) {
+      createMachine(seed);
+      NavigableSet<Long> confirmed = new TreeSet<>();
+      for (long sequence = 0; sequence < 600; sequence++) {
+        long stored = sequence;
+        storeChunk(sequence, 200_000).thenRun(() -> confirmed.add(stored));
+        cluster.runFor(cluster.getRandom().nextInt(3));
+        if (sequence % 50 == 49) {
+          confirmed.headSet(sequence - 100).clear();
+          store.retainChunks(WRITER, sequence - 100, Long.MAX_VALUE);
+          store.reclaimSpace((_, _) -> true);
+        }
+        if (cluster.getRandom().nextInt(150) == 0) {
+          machine.losePower();
+          startStore();
+        }
+      }
+      machine.losePower();
+      startStore();
+      assertTrue(confirmed.size() > 50);
+      for (long sequence : confirmed) {
+        assertArrayEquals(
+            createPayload(sequence, 200_000),
+            fetchChunks(sequence, sequence + 1, Selection.ALL).chunks().getFirst().bytes(),
+            "seed " + seed);
+      }
+      assertTrue(machine.getDisk().getUsedBytes() < 50 << 20);
+    }
+  }
+
+  @Test
+  void stopsBeforeACorruptChunk() {
+    createMachine(1);
+    for (long sequence = 0; sequence < 3; sequence++) {
+      cluster.await(storeChunk(sequence, 100), 1000);
+    }
+    assertEquals(2, fetchChunks(0, 3, Selection.RESULT).chunks().size());
+    Disk.File file = machine.getDisk().openFile(SegmentFile.getPath(0));
+    file.write(file.getSize() - 1, new byte[] {(byte) ~file.read(file.getSize() - 1, 1)[0]}, 0, 1);
+    assertEquals(2, fetchChunks(0, 3, Selection.ALL).nextSequence());
+    assertEquals(2, fetchChunks(0, 3, Selection.NONE).nextSequence());
+  }
+
+  @Test
+  void refusesANewerFormat() {
+    createMachine(1);
+    cluster.await(storeChunk(0, 100), 1000);
+    machine.killProcess();
+    machine.getDisk().openFile(SegmentFile.getPath(0)).write(4, new byte[] {2}, 0, 1);
+    assertTrue(
+        assertThrows(TermflowException.class, this::startStore)
+            .getMessage()
+            .contains("format version 2"));
+  }
+
+  @Test
+  void resumesAfterAFullDisk() {
+    createMachine(1);
+    machine.getDisk().setCapacityBytes(20);
+    assertEquals(
+        SqlState.DISK_FULL,
+        assertThrows(TermflowException.class, () -> cluster.await(storeChunk(0, 100), 1000))
+            .getSqlState());
+    machine.getDisk().setCapacityBytes(1 << 20);
+    cluster.await(storeChunk(0, 100), 1000);
+    assertEquals(1, fetchChunks(0, 1, Selection.ALL).nextSequence());
+  }
+}
