@@ -3,6 +3,8 @@ package io.termflow.protocol.message;
 import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.ScanSpec;
+import io.termflow.protocol.model.PartitionRange;
+import io.termflow.protocol.model.Relation;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -58,4 +60,77 @@ public sealed interface LogMessage extends Message {
       boolean isStatementEnd,
       long endOffset,
       List<List<Batch>> batches) {}
+
+  /**
+   * A batch whose columns and weights are encoded separately, so they are copied without decoding.
+   */
+  record EncodedBatch(int rowCount, List<byte[]> columns, byte @Nullable [] weights) {}
+
+  /** The rows of one statement. Its encoding is the statement's payload. */
+  record EncodedRows(List<EncodedBatch> batches) {}
+
+  /**
+   * The next part of a payload. The server keeps it until the write or the end of the connection.
+   */
+  record UploadPiece(long uploadId, byte[] bytes) implements LogMessage, Request<Done> {}
+
+  /**
+   * To the leader. The payload is the uploaded pieces followed by {@code lastPiece}.
+   *
+   * @param isGeneratedId whether the client chose {@code writeId}; only recent such ids are kept
+   * @param mutation without its rows, which are in the payload
+   */
+  record WriteStatement(
+      Relation.Table table,
+      int partition,
+      WriteId writeId,
+      boolean isGeneratedId,
+      Mutation mutation,
+      long uploadId,
+      byte[] lastPiece)
+      implements LogMessage, Request<WriteResult> {}
+
+  /** To any replica. One that may be behind refuses with {@code CANNOT_CONNECT_NOW}. */
+  record FetchPartitions(List<PartitionRead> reads)
+      implements LogMessage, Request<FetchedPartitions> {}
+
+  record FetchedPartitions(List<EncodedPartitionData> partitions) implements LogMessage {}
+
+  /** The wire form of {@link PartitionData}. */
+  record EncodedPartitionData(
+      long startOffset,
+      long nextOffset,
+      boolean isStatementEnd,
+      long endOffset,
+      List<List<EncodedBatch>> batches) {}
+
+  /** To the leader; linearizable. */
+  record GetLogOffsets(List<Long> tableIds, List<Integer> partitionCounts)
+      implements LogMessage, Request<LogOffsets> {}
+
+  record LogOffsets(List<PartitionRange> ranges) implements LogMessage {}
+
+  /** Only the leader answers, after it has confirmed its leadership. */
+  record GetLogProgress() implements LogMessage, Request<LogProgress> {}
+
+  record LogProgress(long appliedEntryCount) implements LogMessage {}
+
+  /** From a replica that lacks the rows from {@code fromOffset} on. */
+  record CopyBlocks(long tableId, int partition, long fromOffset)
+      implements LogMessage, Request<CopiedBlocks> {}
+
+  /** Consecutive blocks, possibly none. The rows below {@code floorOffset} are deleted. */
+  record CopiedBlocks(long floorOffset, List<StoredBlock> blocks) implements LogMessage {}
+
+  /**
+   * Consecutive rows of a partition.
+   *
+   * @param isStatementEnd whether the last row ends a statement
+   * @param timeMicros when the newest row was written
+   */
+  record StoredBlock(long startOffset, EncodedBatch rows, boolean isStatementEnd, long timeMicros) {
+    public long getEndOffset() {
+      return startOffset + rows.rowCount();
+    }
+  }
 }

@@ -1,0 +1,68 @@
+package io.termflow.log.client;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.protocol.message.LogMessage.FetchPartitions;
+import io.termflow.protocol.message.LogMessage.FetchedPartitions;
+import io.termflow.protocol.message.LogMessage.PartitionRead;
+import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.runtime.EventLoop;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A fetch, which moves on to the next replica after a failure. */
+final class FetchCall extends RetriedCall<FetchedPartitions> {
+  /** How long other replicas are tried after one has reported missing or corrupt rows. */
+  private static final long FALLBACK_TIMEOUT_MILLIS = 3_000;
+
+  private final FetchPartitions request;
+  private final Set<Address> replicasWithoutRows = new HashSet<>();
+  private @Nullable Address replica;
+  private @Nullable TermflowException storageFailure;
+  private long fallbackDeadlineMillis = Long.MAX_VALUE;
+
+  FetchCall(EventLoop loop, ServerDirectory servers, List<PartitionRead> reads) {
+    super(loop, servers);
+    request = new FetchPartitions(reads);
+  }
+
+  @Override
+  CompletableFuture<FetchedPartitions> startAttempt() {
+    return servers
+        .findReplica()
+        .thenCompose(
+            address -> {
+              replica = address;
+              return callServer(servers.connectToReplica(address), request);
+            });
+  }
+
+  @Override
+  boolean handleFailure(TermflowException failure) {
+    SqlState state = failure.getSqlState();
+    boolean isStorageFailure =
+        state == SqlState.DATA_CORRUPTED
+            || state == SqlState.IO_ERROR
+            || state == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE;
+    if (replica == null || !(isStorageFailure || state.isRetryable())) {
+      return state.isRetryable();
+    }
+    servers.handleReplicaFailure(replica);
+    if (isStorageFailure) {
+      replicasWithoutRows.add(replica);
+      storageFailure = failure;
+      fallbackDeadlineMillis =
+          Math.min(fallbackDeadlineMillis, loop.getMonotonicMillis() + FALLBACK_TIMEOUT_MILLIS);
+    }
+    return replicasWithoutRows.size() < servers.getServerCount()
+        && loop.getMonotonicMillis() < fallbackDeadlineMillis;
+  }
+
+  @Override
+  TermflowException describeFailure(TermflowException failure) {
+    return storageFailure != null && failure.getSqlState().isRetryable() ? storageFailure : failure;
+  }
+}

@@ -1,0 +1,115 @@
+package io.termflow.log.client;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.protocol.message.Message;
+import io.termflow.protocol.message.Message.Ping;
+import io.termflow.protocol.message.Request;
+import io.termflow.protocol.runtime.Connection;
+import io.termflow.protocol.runtime.EventLoop;
+import java.util.concurrent.CompletableFuture;
+
+/** One operation on the log, repeated until it succeeds, fails for good or times out. */
+abstract class RetriedCall<R> {
+  private static final long TIMEOUT_MILLIS = 30_000;
+  private static final long PROBE_DELAY_MILLIS = 300;
+  private static final long PROBE_TIMEOUT_MILLIS = 400;
+  private static final long MAX_BACKOFF_MILLIS = 100;
+
+  final EventLoop loop;
+  final ServerDirectory servers;
+  private final CompletableFuture<R> result = new CompletableFuture<>();
+  private int failureCount;
+  private int failedProbeCount;
+  private long deadlineMillis;
+
+  RetriedCall(EventLoop loop, ServerDirectory servers) {
+    this.loop = loop;
+    this.servers = servers;
+  }
+
+  abstract CompletableFuture<R> startAttempt();
+
+  /** Returns whether another attempt follows {@code failure}. */
+  boolean handleFailure(TermflowException failure) {
+    return failure.getSqlState().isRetryable();
+  }
+
+  /** Returns the error that the caller sees after the last attempt. */
+  TermflowException describeFailure(TermflowException failure) {
+    return failure;
+  }
+
+  final CompletableFuture<R> runAttempts() {
+    long startMillis = loop.getMonotonicMillis();
+    var _ =
+        startAttempt()
+            .whenComplete(
+                (value, thrown) -> {
+                  if (thrown == null) {
+                    result.complete(value);
+                    return;
+                  }
+                  if (failureCount++ == 0) {
+                    deadlineMillis = startMillis + TIMEOUT_MILLIS;
+                  }
+                  TermflowException failure = TermflowException.from(thrown);
+                  if (handleFailure(failure) && loop.getMonotonicMillis() < deadlineMillis) {
+                    long backoffMillis = Math.min(MAX_BACKOFF_MILLIS, 5L * (failureCount - 1));
+                    loop.schedule(
+                        backoffMillis + loop.getRandom().nextLong(backoffMillis / 2 + 1),
+                        () -> {
+                          var _ = runAttempts();
+                        });
+                  } else {
+                    result.completeExceptionally(describeFailure(failure));
+                  }
+                });
+    return result;
+  }
+
+  /**
+   * Sends a request. Where another server could take over, a late response makes the client ping
+   * the server and close the connection if that goes unanswered, so a frozen server is left quickly
+   * while a slow request is not interrupted.
+   */
+  final <T extends Message> CompletableFuture<T> callServer(
+      Connection connection, Request<T> request) {
+    CompletableFuture<T> response = connection.call(request, TIMEOUT_MILLIS);
+    if (servers.getServerCount() > 1) {
+      scheduleProbe(connection, response);
+    }
+    return response.whenComplete(
+        (_, failure) -> {
+          if (failure != null
+              && TermflowException.from(failure).getSqlState() == SqlState.CONNECTION_FAILURE) {
+            connection.close();
+          }
+        });
+  }
+
+  private void scheduleProbe(Connection connection, CompletableFuture<?> response) {
+    EventLoop.Timer timer =
+        loop.schedule(
+            PROBE_DELAY_MILLIS,
+            () -> {
+              long timeoutMillis = PROBE_TIMEOUT_MILLIS * (1 + failedProbeCount);
+              var _ =
+                  connection
+                      .call(new Ping(), timeoutMillis)
+                      .whenComplete(
+                          (_, failure) -> {
+                            if (response.isDone()) {
+                              return;
+                            }
+                            if (failure == null) {
+                              scheduleProbe(connection, response);
+                            } else {
+                              failedProbeCount++;
+                              connection.close();
+                            }
+                          });
+            });
+    var _ = response.whenComplete((_, _) -> timer.cancel());
+  }
+}

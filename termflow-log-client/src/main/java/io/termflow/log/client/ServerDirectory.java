@@ -1,0 +1,168 @@
+package io.termflow.log.client;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.protocol.client.CoordinatorClient;
+import io.termflow.protocol.message.LogMessage.FetchPartitions;
+import io.termflow.protocol.message.LogMessage.GetLogProgress;
+import io.termflow.protocol.message.MembershipMessage.GetLogServers;
+import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.runtime.Connection;
+import io.termflow.protocol.runtime.ConnectionPool;
+import io.termflow.protocol.runtime.EventLoop;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Knows the log servers, which of them leads, and which one this client reads from. */
+final class ServerDirectory {
+  private static final long LOOKUP_TIMEOUT_MILLIS = 5_000;
+  private static final long REFRESH_INTERVAL_MILLIS = 1_000;
+  private static final long DISCOVERY_INTERVAL_MILLIS = 50;
+  private static final int DISCOVERY_ROUND_COUNT = 10;
+  private static final long RETURN_INTERVAL_MILLIS = 10_000;
+
+  private final EventLoop loop;
+  private final CoordinatorClient coordinator;
+  private final ConnectionPool readConnections;
+  private final ConnectionPool leaderConnections;
+  private final int preferredIndex;
+  private List<Address> addresses = List.of();
+  private long nextRefreshMillis = Long.MIN_VALUE;
+  private @Nullable CompletableFuture<Connection> leader;
+  private int replicaIndex;
+  private long nextReturnMillis;
+
+  ServerDirectory(EventLoop loop, CoordinatorClient coordinator) {
+    this.loop = loop;
+    this.coordinator = coordinator;
+    readConnections = new ConnectionPool(loop, Connection.Handler.NONE);
+    leaderConnections = new ConnectionPool(loop, Connection.Handler.NONE);
+    preferredIndex = loop.getRandom().nextInt(1 << 16);
+    replicaIndex = preferredIndex;
+  }
+
+  int getServerCount() {
+    return addresses.size();
+  }
+
+  /** Returns the replica to read from: a random one, unless that has failed. */
+  CompletableFuture<Address> findReplica() {
+    return findAddresses()
+        .thenApply(
+            _ -> {
+              if (!getAddress(replicaIndex).equals(getAddress(preferredIndex))
+                  && loop.getMonotonicMillis() >= nextReturnMillis) {
+                nextReturnMillis = loop.getMonotonicMillis() + RETURN_INTERVAL_MILLIS;
+                var _ =
+                    connectToReplica(getAddress(preferredIndex))
+                        .call(new FetchPartitions(List.of()), LOOKUP_TIMEOUT_MILLIS)
+                        .thenRun(() -> replicaIndex = preferredIndex);
+              }
+              return getAddress(replicaIndex);
+            });
+  }
+
+  Connection connectToReplica(Address address) {
+    return readConnections.getConnection(address);
+  }
+
+  void handleReplicaFailure(Address address) {
+    if (address.equals(getAddress(replicaIndex))) {
+      replicaIndex++;
+      nextReturnMillis = loop.getMonotonicMillis() + RETURN_INTERVAL_MILLIS;
+    }
+    refreshAddresses();
+  }
+
+  /** Returns an open connection to a server that has confirmed its leadership. */
+  CompletableFuture<Connection> findLeader() {
+    CompletableFuture<Connection> known = leader;
+    if (known != null
+        && (!known.isDone() || (!known.isCompletedExceptionally() && known.join().isOpen()))) {
+      return known;
+    }
+    CompletableFuture<Connection> discovery =
+        findAddresses()
+            .thenCompose(
+                _ -> {
+                  CompletableFuture<Connection> result = new CompletableFuture<>();
+                  askServers(result, DISCOVERY_ROUND_COUNT);
+                  return result;
+                });
+    leader = discovery;
+    return discovery;
+  }
+
+  void handleLeaderFailure() {
+    if (leader != null && leader.isDone()) {
+      leader = null;
+    }
+  }
+
+  /** Rounds do not wait for each other, so a frozen server delays nothing. */
+  private void askServers(CompletableFuture<Connection> result, int remainingRounds) {
+    if (result.isDone()) {
+      return;
+    }
+    if (remainingRounds == 0) {
+      refreshAddresses();
+    }
+    if (remainingRounds == -DISCOVERY_ROUND_COUNT) {
+      result.completeExceptionally(
+          new TermflowException(
+              SqlState.CANNOT_CONNECT_NOW,
+              "none of the log servers " + addresses + " answers as the leader"));
+      return;
+    }
+    for (Address address : addresses) {
+      Connection connection = leaderConnections.getConnection(address);
+      var _ =
+          connection
+              .call(new GetLogProgress(), LOOKUP_TIMEOUT_MILLIS)
+              .whenComplete(
+                  (_, failure) -> {
+                    if (failure == null) {
+                      // A response that is slower than all rounds still identifies the leader.
+                      if (!result.complete(connection) && result.isCompletedExceptionally()) {
+                        leader = CompletableFuture.completedFuture(connection);
+                      }
+                    } else if (TermflowException.from(failure).getSqlState()
+                            == SqlState.CONNECTION_FAILURE
+                        && !result.isDone()) {
+                      connection.close();
+                    }
+                  });
+    }
+    loop.schedule(DISCOVERY_INTERVAL_MILLIS, () -> askServers(result, remainingRounds - 1));
+  }
+
+  private Address getAddress(int index) {
+    return addresses.get(Math.floorMod(index, addresses.size()));
+  }
+
+  private CompletableFuture<?> findAddresses() {
+    return addresses.isEmpty() ? lookUpAddresses() : CompletableFuture.completedFuture(addresses);
+  }
+
+  private void refreshAddresses() {
+    if (loop.getMonotonicMillis() >= nextRefreshMillis) {
+      var _ = lookUpAddresses();
+    }
+  }
+
+  private CompletableFuture<?> lookUpAddresses() {
+    nextRefreshMillis = loop.getMonotonicMillis() + REFRESH_INTERVAL_MILLIS;
+    return coordinator
+        .call(new GetLogServers(), LOOKUP_TIMEOUT_MILLIS)
+        .thenAccept(
+            servers -> {
+              if (servers.addresses().isEmpty()) {
+                throw new TermflowException(
+                    SqlState.CANNOT_CONNECT_NOW,
+                    "no log server has registered with the coordinator");
+              }
+              addresses = servers.addresses();
+            });
+  }
+}

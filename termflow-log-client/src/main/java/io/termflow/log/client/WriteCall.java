@@ -1,0 +1,94 @@
+package io.termflow.log.client;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.protocol.message.LogMessage.Mutation;
+import io.termflow.protocol.message.LogMessage.UploadPiece;
+import io.termflow.protocol.message.LogMessage.WriteId;
+import io.termflow.protocol.message.LogMessage.WriteResult;
+import io.termflow.protocol.message.LogMessage.WriteStatement;
+import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.runtime.Connection;
+import io.termflow.protocol.runtime.EventLoop;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+
+/** A write, whose every attempt carries the same write id. */
+final class WriteCall extends RetriedCall<WriteResult> {
+  private static final int PIECE_BYTES = 1 << 20;
+
+  private final Relation.Table table;
+  private final int partition;
+  private final WriteId writeId;
+  private final boolean isGeneratedId;
+  private final Mutation mutation;
+  private final byte[] payload;
+  private boolean isOutcomeUnknown;
+
+  WriteCall(
+      EventLoop loop,
+      ServerDirectory servers,
+      Relation.Table table,
+      int partition,
+      WriteId writeId,
+      boolean isGeneratedId,
+      Mutation mutation,
+      byte[] payload) {
+    super(loop, servers);
+    this.table = table;
+    this.partition = partition;
+    this.writeId = writeId;
+    this.isGeneratedId = isGeneratedId;
+    this.mutation = mutation;
+    this.payload = payload;
+  }
+
+  @Override
+  CompletableFuture<WriteResult> startAttempt() {
+    return servers
+        .findLeader()
+        .thenCompose(leader -> sendPieces(leader, loop.getRandom().nextLong(), 0));
+  }
+
+  private CompletableFuture<WriteResult> sendPieces(Connection leader, long uploadId, int start) {
+    int end = Math.min(payload.length, start + PIECE_BYTES);
+    byte[] piece =
+        end - start == payload.length ? payload : Arrays.copyOfRange(payload, start, end);
+    if (end < payload.length) {
+      return callServer(leader, new UploadPiece(uploadId, piece))
+          .thenCompose(_ -> sendPieces(leader, uploadId, end));
+    }
+    return callServer(
+            leader,
+            new WriteStatement(table, partition, writeId, isGeneratedId, mutation, uploadId, piece))
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                SqlState state = TermflowException.from(failure).getSqlState();
+                isOutcomeUnknown |= state.isRetryable() && state != SqlState.CANNOT_CONNECT_NOW;
+              }
+            });
+  }
+
+  @Override
+  boolean handleFailure(TermflowException failure) {
+    if (failure.getSqlState().isRetryable()) {
+      servers.handleLeaderFailure();
+    }
+    return super.handleFailure(failure);
+  }
+
+  /** An unanswered attempt can still arrive and succeed, so a later error is not a refusal. */
+  @Override
+  TermflowException describeFailure(TermflowException failure) {
+    return isOutcomeUnknown
+        ? new TermflowException(
+            SqlState.STATEMENT_COMPLETION_UNKNOWN,
+            "the write to table \""
+                + table.name()
+                + "\" may have been applied; its last attempt failed: "
+                + failure.getMessage(),
+            failure)
+        : failure;
+  }
+}

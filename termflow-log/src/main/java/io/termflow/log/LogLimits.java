@@ -1,0 +1,39 @@
+package io.termflow.log;
+
+/**
+ * The sizes and intervals of a log server.
+ *
+ * @param segmentBytes a segment file is closed when it reaches this size
+ * @param snapshotIntervalBytes how much a single server journals between two snapshots
+ * @param cacheBytes the memory for recent blocks
+ * @param pieceBytes a larger statement is journaled in several entries
+ * @param minCompactionRowCount a table with a primary key is compacted after at least this many
+ *     changes
+ * @param keyedTableBytes the memory for the rows of one table with a primary key
+ * @param reservedDiskBytes with less free space, writes are refused
+ * @param shortDiskBytes with less free space, retention ignores suspended and stalled views
+ */
+public record LogLimits(
+    long segmentBytes,
+    long snapshotIntervalBytes,
+    long cacheBytes,
+    int pieceBytes,
+    long minCompactionRowCount,
+    long keyedTableBytes,
+    long reservedDiskBytes,
+    long shortDiskBytes,
+    long retentionIntervalMillis) {
+  /** Returns the limits for a server with a heap of {@code memoryBytes}. */
+  public static LogLimits createDefault(long memoryBytes) {
+    return new LogLimits(
+        32 << 20,
+        64 << 20,
+        Math.min(memoryBytes / 4, 512 << 20),
+        1 << 20,
+        1 << 16,
+        Math.min(memoryBytes / 4, 1 << 30),
+        512 << 20,
+        2L << 30,
+        2_000);
+  }
+}

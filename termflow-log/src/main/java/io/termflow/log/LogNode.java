@@ -1,0 +1,97 @@
+package io.termflow.log;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.log.client.RemoteLogClient;
+import io.termflow.log.scan.FilterRegistry;
+import io.termflow.log.storage.LocalJournal;
+import io.termflow.log.storage.SegmentStores;
+import io.termflow.protocol.client.CoordinatorClient;
+import io.termflow.protocol.client.LeaderClient;
+import io.termflow.protocol.client.NodeIdentity;
+import io.termflow.protocol.client.NodeSession;
+import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.runtime.ConsensusGroup;
+import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.protocol.runtime.NodeEnvironment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Starts a log server: one loop that orders the writes, and several that serve connections. */
+public final class LogNode {
+  private static final int MAX_REQUEST_LOOP_COUNT = 6;
+
+  private LogNode() {}
+
+  /**
+   * Starts a server that registers with the coordinator. {@code consensus} is used only with
+   * several log servers.
+   */
+  public static void start(NodeEnvironment environment, ConsensusGroup.Factory consensus) {
+    // A directory of another cluster or node is refused before recovery can change it.
+    NodeIdentity.loadNodeInfo(
+        environment, environment.getSeedSource(), environment.getConfig().listenAddress());
+    EventLoop loop = environment.createEventLoop("log");
+    CoordinatorClient coordinator = new LeaderClient(loop, environment.getConfig().coordinators());
+    Address address =
+        startServer(
+            environment,
+            loop,
+            consensus,
+            coordinator,
+            LogLimits.createDefault(environment.getMemoryBytes()));
+    NodeSession.start(environment, loop, address, new NodeSession.Listener() {});
+  }
+
+  /**
+   * Starts a server without a session, with {@code loop} as its main loop, and returns its address.
+   */
+  public static Address startServer(
+      NodeEnvironment environment,
+      EventLoop loop,
+      ConsensusGroup.Factory consensus,
+      CoordinatorClient coordinator,
+      LogLimits limits) {
+    checkServerCount(environment);
+    LogReplica replica = new LogReplica(environment, loop, coordinator, limits);
+    FilterRegistry filters = new FilterRegistry();
+    UploadBuffer.Budget uploadBudget =
+        new UploadBuffer.Budget(
+            Math.max(RemoteLogClient.MAX_STATEMENT_BYTES, environment.getMemoryBytes() / 8),
+            new AtomicLong());
+    List<NodeEnvironment.Acceptor> acceptors = new ArrayList<>();
+    int loopCount = Math.clamp(environment.getProcessorCount() / 2, 2, MAX_REQUEST_LOOP_COUNT);
+    for (int index = 0; index < loopCount; index++) {
+      EventLoop requestLoop = environment.createEventLoop("log-request-" + index);
+      acceptors.add(
+          new NodeEnvironment.Acceptor(
+              requestLoop, new RequestHandler(requestLoop, replica, filters, uploadBudget)));
+    }
+    Address address = environment.listen(acceptors);
+    loop.execute(() -> replica.joinGroup(consensus, address));
+    return address;
+  }
+
+  /** A single server's journal and a Raft log cannot replace each other. */
+  private static void checkServerCount(NodeEnvironment environment) {
+    int serverCount = environment.getConfig().logServers().size();
+    boolean hasJournal = LocalJournal.hasJournal(environment.getDisk());
+    if (serverCount > 1 && hasJournal) {
+      throw new TermflowException(
+          SqlState.CONFIG_FILE_ERROR,
+          "data directory "
+              + environment.getConfig().dataDirectory()
+              + " belongs to a single log server, but "
+              + serverCount
+              + " log servers are configured");
+    }
+    if (serverCount <= 1 && !hasJournal && SegmentStores.hasPartitions(environment.getDisk())) {
+      throw new TermflowException(
+          SqlState.CONFIG_FILE_ERROR,
+          "data directory "
+              + environment.getConfig().dataDirectory()
+              + " has partitions but no journal; if it belongs to a replicated log, configure all of its log servers");
+    }
+  }
+}

@@ -1,0 +1,168 @@
+package io.termflow.log;
+
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.log.leader.DiskSpace;
+import io.termflow.log.leader.LogLeader;
+import io.termflow.log.state.LogState;
+import io.termflow.log.state.PartitionBounds;
+import io.termflow.log.storage.LocalJournal;
+import io.termflow.log.storage.SegmentStores;
+import io.termflow.protocol.client.CoordinatorClient;
+import io.termflow.protocol.message.LogMessage.GetLogProgress;
+import io.termflow.protocol.message.LogMessage.LogProgress;
+import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.runtime.Connection;
+import io.termflow.protocol.runtime.ConnectionPool;
+import io.termflow.protocol.runtime.ConsensusGroup;
+import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.protocol.runtime.NodeEnvironment;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This server's copy of the log, on the main loop: the state machine, and its role in the group.
+ */
+final class LogReplica implements ConsensusGroup.StateMachine {
+  private static final long PROGRESS_TIMEOUT_MILLIS = 2_000;
+
+  private final NodeEnvironment environment;
+  private final EventLoop loop;
+  private final CoordinatorClient coordinator;
+  private final LogLimits limits;
+  private final SegmentStores stores;
+  private final LogState state;
+  private final ReadLease lease;
+  private final DiskSpace diskSpace;
+  private List<Address> peers = List.of();
+  private LogState.StoreRecovery recovery = this::verifyStore;
+  private @Nullable ConsensusGroup group;
+  private @Nullable LogLeader leader;
+
+  LogReplica(
+      NodeEnvironment environment,
+      EventLoop loop,
+      CoordinatorClient coordinator,
+      LogLimits limits) {
+    this.environment = environment;
+    this.loop = loop;
+    this.coordinator = coordinator;
+    this.limits = limits;
+    stores = new SegmentStores(environment, loop, limits.segmentBytes());
+    state = new LogState(stores, limits.cacheBytes());
+    lease = new ReadLease(loop, state);
+    diskSpace = new DiskSpace(loop, environment.getDisk(), limits);
+  }
+
+  /** Starts recovery. {@code address} is this server's entry in the configured log servers. */
+  void joinGroup(ConsensusGroup.Factory consensus, Address address) {
+    List<Address> members = environment.getConfig().logServers();
+    if (members.size() <= 1) {
+      group = new LocalJournal(environment, loop, this, limits.snapshotIntervalBytes());
+      return;
+    }
+    peers = members.stream().filter(member -> !member.equals(address)).toList();
+    recovery = new PeerRecovery(loop, stores, peers);
+    group = consensus.joinGroup(environment, loop, members, this);
+    ConnectionPool connections = new ConnectionPool(loop, Connection.Handler.NONE);
+    lease.startRenewing(
+        () ->
+            leader != null
+                ? List.of(leader.getProgress())
+                : peers.stream()
+                    .map(peer -> askProgress(connections.getConnection(peer)))
+                    .toList());
+  }
+
+  LogState getState() {
+    return state;
+  }
+
+  SegmentStores getStores() {
+    return stores;
+  }
+
+  /** May be called from any thread. */
+  boolean canServeReads() {
+    return lease.isValid();
+  }
+
+  /**
+   * Runs {@code action} on the main loop if this server leads, and completes on {@code callerLoop}.
+   * May be called from any thread.
+   */
+  <T> CompletableFuture<T> callLeader(
+      EventLoop callerLoop, Function<LogLeader, CompletableFuture<T>> action) {
+    return CompletableFuture.supplyAsync(this::getLeader, loop)
+        .thenCompose(action)
+        .whenCompleteAsync((_, _) -> {}, callerLoop);
+  }
+
+  @Override
+  public void applyEntry(long index, byte[] entry) {
+    state.applyEntry(entry);
+    lease.activateGrants();
+  }
+
+  @Override
+  public CompletableFuture<byte[]> takeSnapshot() {
+    return state.takeSnapshot();
+  }
+
+  @Override
+  public CompletableFuture<?> restoreSnapshot(long index, byte[] snapshot) {
+    return state.restoreSnapshot(snapshot, recovery);
+  }
+
+  @Override
+  public void handleLeadership(long term) {
+    handleStepDown();
+    leader =
+        new LogLeader(loop, requireNonNull(group), term, state, coordinator, diskSpace, limits);
+    if (peers.isEmpty()) {
+      lease.grantPermanently();
+    }
+  }
+
+  @Override
+  public void handleStepDown() {
+    if (leader != null) {
+      leader.stopLeading();
+      leader = null;
+    }
+  }
+
+  private LogLeader getLeader() {
+    if (leader == null) {
+      throw new TermflowException(
+          SqlState.CANNOT_CONNECT_NOW,
+          "log server " + environment.getConfig().nodeId() + " is not the leader");
+    }
+    return leader;
+  }
+
+  private static CompletableFuture<LogProgress> askProgress(Connection connection) {
+    return connection
+        .call(new GetLogProgress(), PROGRESS_TIMEOUT_MILLIS)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null
+                  && TermflowException.from(failure).getSqlState() == SqlState.CONNECTION_FAILURE) {
+                connection.close();
+              }
+            });
+  }
+
+  /** A single server has no other copy, so rows that are missing from its segments stop it. */
+  private CompletableFuture<?> verifyStore(PartitionBounds bounds) {
+    return stores.submitChange(
+        () -> {
+          stores.getStore(bounds.id()).openFiles(bounds.endOffset());
+          stores.getStore(bounds.id()).raiseFloor(bounds.floorOffset());
+        });
+  }
+}

@@ -1,0 +1,117 @@
+package io.termflow.log;
+
+import io.termflow.log.state.LogState;
+import io.termflow.log.state.PartitionBounds;
+import io.termflow.log.storage.PartitionId;
+import io.termflow.log.storage.SegmentStore;
+import io.termflow.log.storage.SegmentStores;
+import io.termflow.protocol.message.LogMessage.CopiedBlocks;
+import io.termflow.protocol.message.LogMessage.CopyBlocks;
+import io.termflow.protocol.message.Message;
+import io.termflow.protocol.message.Message.Done;
+import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.runtime.Connection;
+import io.termflow.protocol.runtime.ConnectionPool;
+import io.termflow.protocol.runtime.EventLoop;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Copies the rows that a snapshot describes, and that this replica lacks, from the other replicas.
+ */
+final class PeerRecovery implements LogState.StoreRecovery {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PeerRecovery.class);
+  private static final long COPY_BYTES = 4 << 20;
+  private static final long COPY_TIMEOUT_MILLIS = 5_000;
+  private static final long RETRY_MILLIS = 200;
+
+  private final EventLoop loop;
+  private final SegmentStores stores;
+  private final List<Address> peers;
+  private final ConnectionPool connections;
+  private int peerIndex;
+
+  PeerRecovery(EventLoop loop, SegmentStores stores, List<Address> peers) {
+    this.loop = loop;
+    this.stores = stores;
+    this.peers = peers;
+    connections = new ConnectionPool(loop, Connection.Handler.NONE);
+  }
+
+  /** Answers a peer from whatever this server has stored. It blocks. */
+  static CopiedBlocks readBlocks(SegmentStores stores, CopyBlocks request) {
+    SegmentStore store = stores.getStore(new PartitionId(request.tableId(), request.partition()));
+    long floorOffset = store.getFloorOffset();
+    long fromOffset = Math.max(floorOffset, request.fromOffset());
+    return new CopiedBlocks(
+        floorOffset,
+        fromOffset < store.getEndOffset()
+            ? store.readBlocks(fromOffset, Long.MAX_VALUE, COPY_BYTES)
+            : List.of());
+  }
+
+  @Override
+  public CompletableFuture<?> recoverStore(PartitionBounds bounds) {
+    CompletableFuture<Done> recovered = new CompletableFuture<>();
+    storeBlocks(bounds, new CopiedBlocks(bounds.floorOffset(), List.of()), recovered);
+    return recovered;
+  }
+
+  private void storeBlocks(
+      PartitionBounds bounds, CopiedBlocks copied, CompletableFuture<Done> recovered) {
+    SegmentStore store = stores.getStore(bounds.id());
+    AtomicLong endOffset = new AtomicLong();
+    stores.submitChange(
+        () -> {
+          store.raiseFloor(copied.floorOffset());
+          copied.blocks().forEach(store::appendBlock);
+          endOffset.set(store.getEndOffset());
+          if (endOffset.get() >= bounds.endOffset()) {
+            store.syncFiles();
+          }
+        },
+        () -> {
+          if (endOffset.get() >= bounds.endOffset()) {
+            recovered.complete(Message.DONE);
+          } else {
+            requestBlocks(bounds, endOffset.get(), recovered, 0);
+          }
+        });
+  }
+
+  private void requestBlocks(
+      PartitionBounds bounds,
+      long fromOffset,
+      CompletableFuture<Done> recovered,
+      int failureCount) {
+    Connection connection = connections.getConnection(peers.get(peerIndex));
+    var _ =
+        connection
+            .call(
+                new CopyBlocks(bounds.id().tableId(), bounds.id().partition(), fromOffset),
+                COPY_TIMEOUT_MILLIS)
+            .whenComplete(
+                (copied, failure) -> {
+                  if (failure == null
+                      && (!copied.blocks().isEmpty() || copied.floorOffset() > fromOffset)) {
+                    storeBlocks(bounds, copied, recovered);
+                    return;
+                  }
+                  if (failureCount % 100 == 10) {
+                    LOGGER.warn(
+                        "Waiting for one of {} to supply offset {} of {}",
+                        peers,
+                        fromOffset,
+                        bounds.id());
+                  }
+                  connection.close();
+                  peerIndex = (peerIndex + 1) % peers.size();
+                  loop.schedule(
+                      RETRY_MILLIS,
+                      () -> requestBlocks(bounds, fromOffset, recovered, failureCount + 1));
+                });
+  }
+}

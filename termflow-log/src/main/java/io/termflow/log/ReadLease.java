@@ -1,0 +1,72 @@
+package io.termflow.log;
+
+import io.termflow.log.state.LogState;
+import io.termflow.protocol.message.LogMessage.LogProgress;
+import io.termflow.protocol.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Tells whether this replica may serve reads: it must have applied everything that the leader had
+ * applied a moment ago. This bounds how long a lagging or isolated replica can present its own end
+ * as the end of the log. The rows that it serves are committed either way.
+ */
+final class ReadLease {
+  private static final long RENEW_INTERVAL_MILLIS = 150;
+  private static final long DURATION_MILLIS = 800;
+
+  private record Grant(long entryCount, long expiryMillis) {}
+
+  private final EventLoop loop;
+  private final LogState state;
+  private final Deque<Grant> pendingGrants = new ArrayDeque<>();
+  private volatile long expiryMillis = Long.MIN_VALUE;
+
+  ReadLease(EventLoop loop, LogState state) {
+    this.loop = loop;
+    this.state = state;
+  }
+
+  /** May be called from any thread. */
+  boolean isValid() {
+    return loop.getMonotonicMillis() < expiryMillis;
+  }
+
+  /** For a single server, which cannot fall behind. */
+  void grantPermanently() {
+    expiryMillis = Long.MAX_VALUE;
+  }
+
+  /** {@code askLeader} asks every server that could be the leader. */
+  void startRenewing(Supplier<List<CompletableFuture<LogProgress>>> askLeader) {
+    loop.scheduleRepeating(
+        RENEW_INTERVAL_MILLIS,
+        () -> {
+          long grantExpiryMillis = loop.getMonotonicMillis() + DURATION_MILLIS;
+          for (CompletableFuture<LogProgress> response : askLeader.get()) {
+            var _ =
+                response.thenAccept(
+                    progress -> {
+                      pendingGrants.add(new Grant(progress.appliedEntryCount(), grantExpiryMillis));
+                      activateGrants();
+                    });
+          }
+        });
+  }
+
+  /** Called after entries have been applied. */
+  void activateGrants() {
+    while (!pendingGrants.isEmpty()) {
+      Grant grant = pendingGrants.getFirst();
+      if (grant.entryCount() <= state.getEntryCount()) {
+        expiryMillis = Math.max(expiryMillis, grant.expiryMillis());
+      } else if (grant.expiryMillis() > loop.getMonotonicMillis()) {
+        return;
+      }
+      pendingGrants.removeFirst();
+    }
+  }
+}

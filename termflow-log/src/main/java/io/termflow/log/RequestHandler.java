@@ -1,0 +1,102 @@
+package io.termflow.log;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.log.leader.LogLeader;
+import io.termflow.log.leader.Statement;
+import io.termflow.log.scan.FetchService;
+import io.termflow.log.scan.FilterRegistry;
+import io.termflow.log.state.LogState;
+import io.termflow.log.state.ReadPlan;
+import io.termflow.protocol.message.LogMessage.CopyBlocks;
+import io.termflow.protocol.message.LogMessage.FetchPartitions;
+import io.termflow.protocol.message.LogMessage.FetchedPartitions;
+import io.termflow.protocol.message.LogMessage.GetLogOffsets;
+import io.termflow.protocol.message.LogMessage.GetLogProgress;
+import io.termflow.protocol.message.LogMessage.PartitionRead;
+import io.termflow.protocol.message.LogMessage.UploadPiece;
+import io.termflow.protocol.message.LogMessage.WriteResult;
+import io.termflow.protocol.message.LogMessage.WriteStatement;
+import io.termflow.protocol.message.Message;
+import io.termflow.protocol.message.Request;
+import io.termflow.protocol.runtime.Connection;
+import io.termflow.protocol.runtime.EventLoop;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Handles the connections of one loop: fetches right here, and writes on the main loop. */
+final class RequestHandler implements Connection.Handler {
+  private final EventLoop loop;
+  private final LogReplica replica;
+  private final FetchService fetches;
+  private final UploadBuffer uploads;
+
+  RequestHandler(
+      EventLoop loop,
+      LogReplica replica,
+      FilterRegistry filters,
+      UploadBuffer.Budget uploadBudget) {
+    this.loop = loop;
+    this.replica = replica;
+    fetches = new FetchService(loop, replica.getState(), filters);
+    uploads = new UploadBuffer(uploadBudget);
+  }
+
+  @Override
+  public CompletableFuture<? extends Message> handleRequest(
+      Connection connection, Request<?> request) {
+    return switch (request) {
+      case FetchPartitions fetch -> fetchPartitions(fetch.reads());
+      case WriteStatement write -> writeStatement(connection, write);
+      case UploadPiece piece -> {
+        uploads.addPiece(connection, piece);
+        yield CompletableFuture.completedFuture(Message.DONE);
+      }
+      case GetLogOffsets offsets -> replica.callLeader(loop, leader -> leader.getOffsets(offsets));
+      case GetLogProgress _ -> replica.callLeader(loop, LogLeader::getProgress);
+      case CopyBlocks copy ->
+          loop.runBlocking(() -> PeerRecovery.readBlocks(replica.getStores(), copy));
+      default -> Connection.Handler.super.handleRequest(connection, request);
+    };
+  }
+
+  @Override
+  public void handleClose(Connection connection) {
+    uploads.discardUploads(connection);
+  }
+
+  private CompletableFuture<FetchedPartitions> fetchPartitions(List<PartitionRead> reads) {
+    if (!replica.canServeReads()) {
+      throw new TermflowException(
+          SqlState.CANNOT_CONNECT_NOW,
+          "the log server is catching up, or has no contact with a leader");
+    }
+    try {
+      return fetches.fetchPartitions(reads);
+    } catch (ReadPlan.BeyondEndException _) {
+      // Another replica may be ahead, so only the leader can rule that the offset does not exist.
+      return replica
+          .callLeader(loop, LogLeader::appendBarrier)
+          .thenCompose(_ -> fetches.fetchPartitions(reads));
+    }
+  }
+
+  private CompletableFuture<WriteResult> writeStatement(
+      Connection connection, WriteStatement request) {
+    List<byte[]> pieces = uploads.removePieces(connection, request.uploadId());
+    if (pieces == null) {
+      return submitStatement(Statement.validateRequest(request, request.lastPiece()));
+    }
+    long byteCount = UploadBuffer.countBytes(pieces);
+    return loop.runBlocking(
+            () ->
+                Statement.validateRequest(
+                    request, LogState.joinPieces(pieces, request.lastPiece())))
+        .thenCompose(this::submitStatement)
+        .whenComplete((_, _) -> uploads.releaseBytes(byteCount));
+  }
+
+  private CompletableFuture<WriteResult> submitStatement(Statement statement) {
+    return replica.callLeader(loop, leader -> leader.writeStatement(statement));
+  }
+}

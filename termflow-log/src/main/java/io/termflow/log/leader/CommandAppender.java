@@ -1,0 +1,87 @@
+package io.termflow.log.leader;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.log.state.LogCommand;
+import io.termflow.log.state.LogCommand.LogEntry;
+import io.termflow.log.storage.FormatVersion;
+import io.termflow.protocol.message.Message;
+import io.termflow.protocol.message.Message.Done;
+import io.termflow.protocol.runtime.ConsensusGroup;
+import io.termflow.protocol.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Appends the commands of one term in order; those submitted in one turn of the loop share an
+ * entry.
+ */
+final class CommandAppender {
+  private static final int MAX_ENTRY_BYTES = ConsensusGroup.MAX_ENTRY_BYTES / 2;
+  private static final int COMMAND_OVERHEAD_BYTES = 256;
+
+  private final EventLoop loop;
+  private final ConsensusGroup group;
+  private final long term;
+  private List<LogCommand> commands = new ArrayList<>();
+  private CompletableFuture<Done> applied = new CompletableFuture<>();
+  private int byteCount;
+
+  CommandAppender(EventLoop loop, ConsensusGroup group, long term) {
+    this.loop = loop;
+    this.group = group;
+    this.term = term;
+  }
+
+  /** Completes when {@code command} is applied here. After a failure it may still be applied. */
+  CompletableFuture<Done> submitCommand(LogCommand command) {
+    int commandBytes =
+        COMMAND_OVERHEAD_BYTES
+            + switch (command) {
+              case LogCommand.StorePiece piece -> piece.bytes().length;
+              case LogCommand.CommitStatement commit ->
+                  commit.lastPiece().length + 3 * commit.producer().name().length();
+              default -> 0;
+            };
+    if (byteCount + commandBytes > MAX_ENTRY_BYTES) {
+      appendEntry();
+    }
+    if (commands.isEmpty()) {
+      loop.schedule(0, this::appendEntry);
+    }
+    commands.add(command);
+    byteCount += commandBytes;
+    return applied;
+  }
+
+  private void appendEntry() {
+    if (commands.isEmpty()) {
+      return;
+    }
+    byte[] entry =
+        FormatVersion.encodeRecord(
+            LogEntry.class, new LogEntry(loop.getWallMicros(), commands), byteCount);
+    CompletableFuture<Done> result = applied;
+    commands = new ArrayList<>();
+    applied = new CompletableFuture<>();
+    byteCount = 0;
+    var _ =
+        group
+            .appendEntry(term, entry)
+            .whenComplete(
+                (_, failure) -> {
+                  if (failure == null) {
+                    result.complete(Message.DONE);
+                  } else {
+                    result.completeExceptionally(
+                        new TermflowException(
+                            SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                            "the log server stopped leading term "
+                                + term
+                                + " before the entry committed",
+                            failure));
+                  }
+                });
+  }
+}

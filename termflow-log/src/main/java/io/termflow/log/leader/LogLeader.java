@@ -1,0 +1,139 @@
+package io.termflow.log.leader;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.log.LogLimits;
+import io.termflow.log.state.LogCommand;
+import io.termflow.log.state.LogState;
+import io.termflow.log.state.PartitionBounds;
+import io.termflow.log.storage.PartitionId;
+import io.termflow.protocol.client.CoordinatorClient;
+import io.termflow.protocol.message.LogMessage.GetLogOffsets;
+import io.termflow.protocol.message.LogMessage.LogOffsets;
+import io.termflow.protocol.message.LogMessage.LogProgress;
+import io.termflow.protocol.message.LogMessage.WriteResult;
+import io.termflow.protocol.message.Message;
+import io.termflow.protocol.message.Message.Done;
+import io.termflow.protocol.model.PartitionRange;
+import io.termflow.protocol.runtime.ConsensusGroup;
+import io.termflow.protocol.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What a log server does only while it leads, for one term. */
+public final class LogLeader {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogLeader.class);
+
+  private final EventLoop loop;
+  private final ConsensusGroup group;
+  private final long term;
+  private final LogState state;
+  private final LogLimits limits;
+  private final CommandAppender appender;
+  private final StatementWriter writer;
+  private final RetentionPlanner retention;
+  private boolean isStopped;
+
+  public LogLeader(
+      EventLoop loop,
+      ConsensusGroup group,
+      long term,
+      LogState state,
+      CoordinatorClient coordinator,
+      DiskSpace diskSpace,
+      LogLimits limits) {
+    this.loop = loop;
+    this.group = group;
+    this.term = term;
+    this.state = state;
+    this.limits = limits;
+    appender = new CommandAppender(loop, group, term);
+    writer = new StatementWriter(loop, state, appender, diskSpace, limits);
+    retention = new RetentionPlanner(loop, state, coordinator, diskSpace);
+    var _ = appender.submitCommand(new LogCommand.DiscardPieces());
+    loop.schedule(limits.retentionIntervalMillis(), this::applyRetention);
+  }
+
+  public void stopLeading() {
+    isStopped = true;
+  }
+
+  public CompletableFuture<WriteResult> writeStatement(Statement statement) {
+    return writer.writeStatement(statement);
+  }
+
+  /**
+   * Completes once everything that any replica had applied at the time of the call is applied here.
+   */
+  public CompletableFuture<Done> appendBarrier() {
+    return appender.submitCommand(new LogCommand.NoOperation());
+  }
+
+  public CompletableFuture<LogProgress> getProgress() {
+    return confirmLeadership().thenApply(_ -> new LogProgress(state.getEntryCount()));
+  }
+
+  public CompletableFuture<LogOffsets> getOffsets(GetLogOffsets request) {
+    return confirmLeadership()
+        .thenApply(
+            _ -> {
+              List<PartitionRange> ranges = new ArrayList<>();
+              for (int index = 0; index < request.tableIds().size(); index++) {
+                long tableId = request.tableIds().get(index);
+                for (int partition = 0;
+                    partition < request.partitionCounts().get(index);
+                    partition++) {
+                  PartitionBounds bounds = state.getBounds(new PartitionId(tableId, partition));
+                  ranges.add(
+                      new PartitionRange(
+                          tableId, partition, bounds.startOffset(), bounds.endOffset()));
+                }
+              }
+              return new LogOffsets(ranges);
+            });
+  }
+
+  private CompletableFuture<?> confirmLeadership() {
+    return group
+        .confirmLeadership(term)
+        .exceptionally(
+            failure -> {
+              throw new TermflowException(
+                  SqlState.CANNOT_CONNECT_NOW,
+                  "the log server no longer leads term " + term,
+                  failure);
+            });
+  }
+
+  private void applyRetention() {
+    if (isStopped) {
+      return;
+    }
+    var _ =
+        retention
+            .planRound()
+            .thenCompose(
+                commands -> {
+                  CompletableFuture<Done> applied = CompletableFuture.completedFuture(Message.DONE);
+                  for (LogCommand command : commands) {
+                    applied = appender.submitCommand(command);
+                    if (command instanceof LogCommand.DropTable drop) {
+                      applied = applied.whenComplete((_, _) -> writer.forgetTable(drop.tableId()));
+                    }
+                  }
+                  return applied;
+                })
+            .whenComplete(
+                (_, failure) -> {
+                  if (failure != null
+                      && !TermflowException.from(failure).getSqlState().isRetryable()) {
+                    LOGGER.warn(
+                        "Retention failed: {}", TermflowException.from(failure).getMessage());
+                  }
+                  loop.schedule(limits.retentionIntervalMillis(), this::applyRetention);
+                });
+  }
+}

@@ -1,0 +1,107 @@
+package io.termflow.log.leader;
+
+import io.termflow.log.state.LogCommand;
+import io.termflow.log.state.LogState;
+import io.termflow.log.state.Partition;
+import io.termflow.log.state.PartitionBounds;
+import io.termflow.log.storage.SegmentStore;
+import io.termflow.protocol.client.CoordinatorClient;
+import io.termflow.protocol.message.CatalogMessage.GetRetention;
+import io.termflow.protocol.message.CatalogMessage.TableRetention;
+import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.runtime.EventLoop;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Decides which rows to remove, in two steps. One round moves a partition's start, where new
+ * readers begin. A later round moves the floor up to that start, unless a view is below it. A view
+ * that began at the old start was created before the later round asked the coordinator, so it is
+ * always counted.
+ */
+final class RetentionPlanner {
+  private static final long COORDINATOR_TIMEOUT_MILLIS = 5_000;
+
+  private final EventLoop loop;
+  private final LogState state;
+  private final CoordinatorClient coordinator;
+  private final DiskSpace diskSpace;
+
+  RetentionPlanner(
+      EventLoop loop, LogState state, CoordinatorClient coordinator, DiskSpace diskSpace) {
+    this.loop = loop;
+    this.state = state;
+    this.coordinator = coordinator;
+    this.diskSpace = diskSpace;
+  }
+
+  CompletableFuture<List<LogCommand>> planRound() {
+    Map<Partition, PartitionBounds> boundsBefore = new LinkedHashMap<>();
+    state.getPartitions().forEach(partition -> boundsBefore.put(partition, partition.getBounds()));
+    return coordinator
+        .call(new GetRetention(), COORDINATOR_TIMEOUT_MILLIS)
+        .thenCompose(
+            retention -> {
+              Map<Long, TableRetention> tables = new HashMap<>();
+              retention.tables().forEach(table -> tables.put(table.table().id(), table));
+              boolean isDiskShort = diskSpace.isShort();
+              long nowMicros = loop.getWallMicros();
+              boundsBefore.forEach(
+                  (partition, bounds) -> {
+                    TableRetention table = tables.get(bounds.id().tableId());
+                    if (table != null && table.table().retentionMillis() >= 0) {
+                      // Only sealed rows have their time in the store.
+                      partition.sealTail();
+                    }
+                  });
+              return loop.runBlocking(
+                  () -> {
+                    Set<LogCommand> commands = new LinkedHashSet<>();
+                    boundsBefore.forEach(
+                        (partition, bounds) -> {
+                          TableRetention table = tables.get(bounds.id().tableId());
+                          if (table != null) {
+                            long[] consumedOffsets =
+                                isDiskShort ? table.activeOffsets() : table.committedOffsets();
+                            planTrim(
+                                partition.getStore(),
+                                bounds,
+                                table.table(),
+                                consumedOffsets[bounds.id().partition()],
+                                nowMicros,
+                                commands);
+                          } else if (bounds.id().tableId() <= retention.lastRelationId()) {
+                            commands.add(new LogCommand.DropTable(bounds.id().tableId()));
+                          }
+                        });
+                    return List.copyOf(commands);
+                  });
+            });
+  }
+
+  private static void planTrim(
+      SegmentStore store,
+      PartitionBounds bounds,
+      Relation.Table table,
+      long consumedOffset,
+      long nowMicros,
+      Set<LogCommand> commands) {
+    long startOffset = bounds.startOffset();
+    long floorOffset = Math.min(startOffset, consumedOffset);
+    if (!table.primaryKey().isEmpty()) {
+      floorOffset = bounds.findBaseStart(consumedOffset);
+    } else if (table.retentionMillis() >= 0 && table.retentionMillis() < nowMicros / 1000) {
+      startOffset =
+          store.findExpiredOffset(
+              startOffset, consumedOffset, nowMicros - table.retentionMillis() * 1000);
+    }
+    if (floorOffset > bounds.floorOffset() || startOffset > bounds.startOffset()) {
+      commands.add(new LogCommand.TrimPartition(bounds.id(), floorOffset, startOffset));
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package io.termflow.log.leader;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.log.client.EncodedBatches;
+import io.termflow.log.state.LogCommand.ProducerKey;
+import io.termflow.protocol.message.LogMessage.EncodedBatch;
+import io.termflow.protocol.message.LogMessage.InsertRows;
+import io.termflow.protocol.message.LogMessage.WriteStatement;
+import io.termflow.protocol.model.Relation;
+import java.util.List;
+
+/** A write request with its whole payload, checked against the table's definition. */
+public record Statement(WriteStatement request, byte[] payload, List<EncodedBatch> input) {
+  private static final int MAX_PRODUCER_LENGTH = 256;
+
+  /** Refuses anything that could not be applied once it is committed. */
+  public static Statement validateRequest(WriteStatement request, byte[] payload) {
+    Relation.Table table = request.table();
+    int partitionCount = table.primaryKey().isEmpty() ? table.partitionCount() : 1;
+    if (request.partition() < 0 || request.partition() >= partitionCount) {
+      throw new TermflowException(
+          SqlState.PROTOCOL_VIOLATION,
+          "table \"" + table.name() + "\" has no partition " + request.partition());
+    }
+    if (request.writeId().producer().length() > MAX_PRODUCER_LENGTH) {
+      throw new TermflowException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "the producer of termflow.write_id has "
+              + request.writeId().producer().length()
+              + " characters, and the limit is "
+              + MAX_PRODUCER_LENGTH);
+    }
+    if (table.primaryKey().isEmpty() && !(request.mutation() instanceof InsertRows)) {
+      throw TermflowException.createUnsupported(
+          "UPDATE or DELETE on table \"" + table.name() + "\", which has no primary key,");
+    }
+    List<EncodedBatch> input = EncodedBatches.decodePayload(payload);
+    for (EncodedBatch batch : input) {
+      if (batch.rowCount() < 1
+          || batch.rowCount() > EncodedBatches.MAX_ROW_COUNT
+          || batch.weights() != null
+          || batch.columns().size() != table.columns().size()) {
+        throw new TermflowException(
+            SqlState.INVALID_PARAMETER_VALUE,
+            "a batch of "
+                + batch.rowCount()
+                + " rows and "
+                + batch.columns().size()
+                + " columns is not a valid insert into table \""
+                + table.name()
+                + "\"");
+      }
+    }
+    return new Statement(request, payload, input);
+  }
+
+  Relation.Table getTable() {
+    return request.table();
+  }
+
+  ProducerKey getProducer() {
+    return new ProducerKey(
+        request.isGeneratedId() ? ProducerKey.GENERATED : getTable().id(),
+        request.writeId().producer());
+  }
+}

@@ -1,0 +1,223 @@
+package io.termflow.log.leader;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.log.LogLimits;
+import io.termflow.log.state.LogCommand;
+import io.termflow.log.state.LogCommand.ProducerKey;
+import io.termflow.log.state.LogState;
+import io.termflow.log.state.ProducerTable;
+import io.termflow.log.storage.PartitionId;
+import io.termflow.log.table.KeyedTable;
+import io.termflow.protocol.message.LogMessage.EncodedBatch;
+import io.termflow.protocol.message.LogMessage.Mutation;
+import io.termflow.protocol.message.LogMessage.WriteId;
+import io.termflow.protocol.message.LogMessage.WriteResult;
+import io.termflow.protocol.message.LogMessage.WriteStatement;
+import io.termflow.protocol.message.Message;
+import io.termflow.protocol.message.Message.Done;
+import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.runtime.EventLoop;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns statements into commands during one term. A term starts with all earlier entries applied,
+ * and a producer has one statement in progress at most, so the applied state decides exactly
+ * whether a write id is a repeat.
+ */
+final class StatementWriter {
+  private static final long MAX_UNWRITTEN_BYTES = 128 << 20;
+
+  /** A table with a primary key. Its next statement starts once the previous one is submitted. */
+  private static final class TableQueue {
+    CompletableFuture<?> lastSubmitted = CompletableFuture.completedFuture(Message.DONE);
+    @Nullable KeyedTable table;
+  }
+
+  /** Separates the submission of a statement's last command from its application. */
+  private record Submission(CompletableFuture<Done> applied) {}
+
+  private final EventLoop loop;
+  private final LogState state;
+  private final CommandAppender appender;
+  private final DiskSpace diskSpace;
+  private final LogLimits limits;
+  private final Map<ProducerKey, CompletableFuture<Done>> writesInProgress = new HashMap<>();
+  private final Map<Long, TableQueue> tableQueues = new HashMap<>();
+  private long lastStatementId;
+
+  StatementWriter(
+      EventLoop loop,
+      LogState state,
+      CommandAppender appender,
+      DiskSpace diskSpace,
+      LogLimits limits) {
+    this.loop = loop;
+    this.state = state;
+    this.appender = appender;
+    this.diskSpace = diskSpace;
+    this.limits = limits;
+  }
+
+  CompletableFuture<WriteResult> writeStatement(Statement statement) {
+    ProducerKey producer = statement.getProducer();
+    CompletableFuture<Done> previous = writesInProgress.get(producer);
+    CompletableFuture<Done> finished = new CompletableFuture<>();
+    writesInProgress.put(producer, finished);
+    // The hop through the loop keeps the stack flat when many repeats wait behind one write.
+    CompletableFuture<WriteResult> result =
+        previous == null
+            ? CompletableFuture.completedFuture(statement).thenCompose(this::startStatement)
+            : previous.thenComposeAsync(_ -> startStatement(statement), loop);
+    return result.whenComplete(
+        (_, _) -> {
+          writesInProgress.remove(producer, finished);
+          finished.complete(Message.DONE);
+        });
+  }
+
+  void forgetTable(long tableId) {
+    tableQueues.remove(tableId);
+  }
+
+  private CompletableFuture<WriteResult> startStatement(Statement statement) {
+    WriteResult original = findResult(statement);
+    if (original != null) {
+      return CompletableFuture.completedFuture(original);
+    }
+    if (state.getUnwrittenBytes() > MAX_UNWRITTEN_BYTES) {
+      throw new TermflowException(
+          SqlState.CANNOT_CONNECT_NOW,
+          "the log disk is " + state.getUnwrittenBytes() + " bytes behind the writes");
+    }
+    diskSpace.reserveBytes(statement.getTable().name(), statement.payload().length);
+    CompletableFuture<Submission> submitted;
+    if (statement.getTable().primaryKey().isEmpty()) {
+      long rowCount = 0;
+      for (EncodedBatch batch : statement.input()) {
+        rowCount += batch.rowCount();
+      }
+      submitted =
+          submitPieces(
+              statement,
+              new KeyedTable.Outcome(statement.payload(), rowCount, -1),
+              ++lastStatementId,
+              0);
+    } else {
+      submitted = enqueueKeyedStatement(statement);
+    }
+    return submitted
+        .thenCompose(Submission::applied)
+        .thenApply(
+            _ -> {
+              WriteResult result = findResult(statement);
+              if (result == null) {
+                throw new TermflowException(
+                    SqlState.INTERNAL_ERROR,
+                    "the result of write " + statement.request().writeId() + " is missing");
+              }
+              return result;
+            });
+  }
+
+  /**
+   * Returns the result of the statement's write id if that is the producer's latest; null for a new
+   * id.
+   */
+  private @Nullable WriteResult findResult(Statement statement) {
+    Relation.Table table = statement.getTable();
+    if (state.isDropped(table.id())) {
+      throw new TermflowException(
+          SqlState.UNDEFINED_TABLE, "relation \"" + table.name() + "\" does not exist");
+    }
+    WriteId writeId = statement.request().writeId();
+    ProducerTable.LastWrite last = state.getProducers().getLastWrite(statement.getProducer());
+    if (last != null && writeId.sequence() < last.sequence()) {
+      throw new TermflowException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "write_id \""
+              + writeId.producer()
+              + ":"
+              + writeId.sequence()
+              + "\" is older than the producer's latest sequence "
+              + last.sequence()
+              + " for table \""
+              + table.name()
+              + "\"");
+    }
+    return last != null && writeId.sequence() == last.sequence() ? last.result() : null;
+  }
+
+  private CompletableFuture<Submission> enqueueKeyedStatement(Statement statement) {
+    TableQueue queue =
+        tableQueues.computeIfAbsent(statement.getTable().id(), _ -> new TableQueue());
+    CompletableFuture<Submission> submitted =
+        queue
+            .lastSubmitted
+            .thenComposeAsync(_ -> executeKeyedStatement(queue, statement), loop)
+            .handle(
+                (outcome, failure) ->
+                    failure == null
+                        ? submitPieces(statement, outcome, ++lastStatementId, 0)
+                        : submitFailure(failure))
+            .thenCompose(submission -> submission);
+    queue.lastSubmitted = submitted.handle((_, _) -> Message.DONE);
+    return submitted;
+  }
+
+  private CompletableFuture<KeyedTable.Outcome> executeKeyedStatement(
+      TableQueue queue, Statement statement) {
+    KeyedTable table = queue.table;
+    if (table == null) {
+      return loop.runBlocking(() -> new KeyedTable(statement.getTable(), state, limits))
+          .thenCompose(
+              loaded -> {
+                queue.table = loaded;
+                return executeKeyedStatement(queue, statement);
+              });
+    }
+    Mutation mutation = statement.request().mutation();
+    return table.isQuick(mutation, statement.input())
+        ? CompletableFuture.completedFuture(table.executeStatement(mutation, statement.input()))
+        : loop.runBlocking(() -> table.executeStatement(mutation, statement.input()));
+  }
+
+  /** An error can depend on uncommitted rows, so it is reported only once those are committed. */
+  private CompletableFuture<Submission> submitFailure(Throwable failure) {
+    return CompletableFuture.completedFuture(
+        new Submission(
+            appender
+                .submitCommand(new LogCommand.NoOperation())
+                .thenCompose(_ -> CompletableFuture.failedFuture(failure))));
+  }
+
+  /** Submits one piece at a time, so other statements commit between the pieces of a large one. */
+  private CompletableFuture<Submission> submitPieces(
+      Statement statement, KeyedTable.Outcome outcome, long statementId, int start) {
+    byte[] payload = outcome.payload();
+    int end = Math.min(payload.length, start + limits.pieceBytes());
+    byte[] piece =
+        end - start == payload.length ? payload : Arrays.copyOfRange(payload, start, end);
+    if (end < payload.length) {
+      return appender
+          .submitCommand(new LogCommand.StorePiece(statementId, piece))
+          .thenCompose(_ -> submitPieces(statement, outcome, statementId, end));
+    }
+    WriteStatement request = statement.request();
+    return CompletableFuture.completedFuture(
+        new Submission(
+            appender.submitCommand(
+                new LogCommand.CommitStatement(
+                    statementId,
+                    new PartitionId(request.table().id(), request.partition()),
+                    statement.getProducer(),
+                    request.writeId().sequence(),
+                    outcome.tagRowCount(),
+                    outcome.baseRowCount(),
+                    piece))));
+  }
+}

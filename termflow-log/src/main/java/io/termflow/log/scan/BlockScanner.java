@@ -1,0 +1,82 @@
+package io.termflow.log.scan;
+
+import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.ScanSpec;
+import io.termflow.log.state.Block;
+import io.termflow.log.state.ReadPlan;
+import io.termflow.protocol.message.LogMessage.EncodedBatch;
+import io.termflow.protocol.message.LogMessage.EncodedPartitionData;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Evaluates scans over blocks, on one thread at a time. It keeps the filters it has compiled. */
+final class BlockScanner {
+  private static final int MAX_FILTER_COUNT = 2048;
+
+  private record FilterKey(@Nullable Expression filter, String timeZone) {}
+
+  private final FilterRegistry registry;
+  private final ScanOutput.Scratch scratch = new ScanOutput.Scratch();
+  private final LinkedHashMap<FilterKey, CompiledFilter> filters =
+      new LinkedHashMap<>(16, 0.75f, true);
+
+  BlockScanner(FilterRegistry registry) {
+    this.registry = registry;
+  }
+
+  /**
+   * Scans at least one block, and stops once it has read {@code maxRowCount} rows or produced
+   * {@code maxBytes}.
+   */
+  EncodedPartitionData scanBlocks(
+      ReadPlan plan, List<Block> blocks, List<ScanSpec> scans, long maxRowCount, long maxBytes) {
+    List<CompiledFilter> scanFilters = new ArrayList<>(scans.size());
+    List<ScanOutput> outputs = new ArrayList<>(scans.size());
+    for (ScanSpec scan : scans) {
+      scanFilters.add(getFilter(scan));
+      outputs.add(new ScanOutput(scan.columns(), scratch));
+    }
+    long offset = plan.startOffset();
+    boolean isStatementEnd = false;
+    for (Block block : blocks) {
+      int startRow = (int) (offset - block.getStartOffset());
+      offset = Math.min(block.getEndOffset(), plan.stopOffset());
+      int endRow = (int) (offset - block.getStartOffset());
+      isStatementEnd = block.getStored().isStatementEnd();
+      long byteCount = 0;
+      for (int scan = 0; scan < scans.size(); scan++) {
+        outputs
+            .get(scan)
+            .addRows(
+                block, scanFilters.get(scan).selectRows(block, startRow, endRow, scratch.rows));
+        byteCount += outputs.get(scan).getByteCount();
+      }
+      if (byteCount >= maxBytes || offset - plan.startOffset() >= maxRowCount) {
+        break;
+      }
+    }
+    List<List<EncodedBatch>> batches = new ArrayList<>(scans.size());
+    for (ScanOutput output : outputs) {
+      batches.add(output.finishBatches());
+    }
+    return new EncodedPartitionData(
+        plan.startOffset(),
+        plan.getNextOffset(offset),
+        isStatementEnd || offset == plan.stopOffset(),
+        plan.endOffset(),
+        batches);
+  }
+
+  private CompiledFilter getFilter(ScanSpec scan) {
+    CompiledFilter filter =
+        filters.computeIfAbsent(
+            new FilterKey(scan.filter(), scan.timeZone()),
+            key -> new CompiledFilter(key.filter(), key.timeZone(), registry));
+    if (filters.size() > MAX_FILTER_COUNT) {
+      filters.pollFirstEntry();
+    }
+    return filter;
+  }
+}

@@ -1,0 +1,45 @@
+package io.termflow.log.state;
+
+import io.termflow.log.client.EncodedBatches;
+import io.termflow.log.storage.SegmentStores;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/** Writes sealed blocks to their segments, and then evicts the oldest ones from memory. */
+final class BlockCache {
+  private record CachedBlock(Partition partition, long startOffset, long byteCount) {}
+
+  private final SegmentStores stores;
+  private final long capacityBytes;
+  private final Deque<CachedBlock> writtenBlocks = new ArrayDeque<>();
+  private long writtenBytes;
+  private long unwrittenBytes;
+
+  BlockCache(SegmentStores stores, long capacityBytes) {
+    this.stores = stores;
+    this.capacityBytes = capacityBytes;
+  }
+
+  /** Returns the encoded size of the blocks that wait for the disk. */
+  long getUnwrittenBytes() {
+    return unwrittenBytes;
+  }
+
+  void addBlock(Partition partition, Block block) {
+    int encodedBytes = EncodedBatches.countBytes(block.getStored().rows());
+    unwrittenBytes += encodedBytes;
+    stores.submitChange(
+        () -> partition.getStore().appendBlock(block.getStored()),
+        () -> {
+          unwrittenBytes -= encodedBytes;
+          writtenBlocks.add(
+              new CachedBlock(partition, block.getStartOffset(), block.estimateBytes()));
+          writtenBytes += writtenBlocks.getLast().byteCount();
+          while (writtenBytes > capacityBytes) {
+            CachedBlock oldest = writtenBlocks.remove();
+            writtenBytes -= oldest.byteCount();
+            oldest.partition().evictBlock(oldest.startOffset());
+          }
+        });
+  }
+}

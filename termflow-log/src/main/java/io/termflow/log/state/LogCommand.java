@@ -1,0 +1,47 @@
+package io.termflow.log.state;
+
+import io.termflow.log.storage.PartitionId;
+import java.util.List;
+
+/** A change of the replicated state. The leader has validated it, so applying it cannot fail. */
+public sealed interface LogCommand {
+  /** One entry of the journal or of the Raft log. */
+  record LogEntry(long timeMicros, List<LogCommand> commands) {}
+
+  /** The owner of a sequence of write ids: a generated producer, or a named one in one table. */
+  record ProducerKey(long tableId, String name) {
+    /** The {@code tableId} of generated producers. */
+    public static final long GENERATED = 0;
+  }
+
+  /** Holds back the next part of a large payload, until its statement commits. */
+  record StorePiece(long statementId, byte[] bytes) implements LogCommand {}
+
+  /** Forgets the statements that an earlier leader left incomplete. */
+  record DiscardPieces() implements LogCommand {}
+
+  /**
+   * Makes the stored pieces and {@code lastPiece} visible at once.
+   *
+   * @param tagRowCount the number for the command tag
+   * @param baseRowCount how many of the last rows are a {@link PartitionBounds.Base}; -1 without
+   *     one
+   */
+  record CommitStatement(
+      long statementId,
+      PartitionId partition,
+      ProducerKey producer,
+      long sequence,
+      long tagRowCount,
+      long baseRowCount,
+      byte[] lastPiece)
+      implements LogCommand {}
+
+  record TrimPartition(PartitionId partition, long floorOffset, long startOffset)
+      implements LogCommand {}
+
+  record DropTable(long tableId) implements LogCommand {}
+
+  /** Changes nothing. Once it is applied, so is every command submitted before it. */
+  record NoOperation() implements LogCommand {}
+}

@@ -1,0 +1,222 @@
+package io.termflow.log.state;
+
+import io.termflow.log.client.EncodedBatches;
+import io.termflow.log.state.LogCommand.CommitStatement;
+import io.termflow.log.state.LogCommand.DiscardPieces;
+import io.termflow.log.state.LogCommand.DropTable;
+import io.termflow.log.state.LogCommand.LogEntry;
+import io.termflow.log.state.LogCommand.NoOperation;
+import io.termflow.log.state.LogCommand.StorePiece;
+import io.termflow.log.state.LogCommand.TrimPartition;
+import io.termflow.log.storage.FormatVersion;
+import io.termflow.log.storage.PartitionId;
+import io.termflow.log.storage.SegmentStore;
+import io.termflow.log.storage.SegmentStores;
+import io.termflow.protocol.message.LogMessage.WriteResult;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state that the entries produce, equal on all replicas. A snapshot holds only offsets and
+ * producers; the rows are in each server's segments, which are synced before the snapshot is taken.
+ */
+public final class LogState {
+  private static final int MAX_DROPPED_TABLE_COUNT = 4096;
+
+  /** Ensures that a partition's store reaches {@code bounds.endOffset()}. */
+  public interface StoreRecovery {
+    CompletableFuture<?> recoverStore(PartitionBounds bounds);
+  }
+
+  private record LogSnapshot(
+      long entryCount,
+      List<PartitionBounds> partitions,
+      List<ProducerTable.LastWrite> writes,
+      Map<Long, List<byte[]>> pieces,
+      List<Long> droppedTableIds) {}
+
+  private final SegmentStores stores;
+  private final BlockCache cache;
+  private final Map<Long, List<byte[]>> pieces = new TreeMap<>();
+  private final LinkedHashSet<Long> droppedTableIds = new LinkedHashSet<>();
+  private volatile NavigableMap<PartitionId, Partition> partitions = new ConcurrentSkipListMap<>();
+  private ProducerTable producers = new ProducerTable();
+  private long entryCount;
+
+  public LogState(SegmentStores stores, long cacheBytes) {
+    this.stores = stores;
+    cache = new BlockCache(stores, cacheBytes);
+  }
+
+  public long getEntryCount() {
+    return entryCount;
+  }
+
+  public ProducerTable getProducers() {
+    return producers;
+  }
+
+  public long getUnwrittenBytes() {
+    return cache.getUnwrittenBytes();
+  }
+
+  /** Returns the partitions that have been written, in order. */
+  public Collection<Partition> getPartitions() {
+    return partitions.values();
+  }
+
+  /** May be called from any thread. */
+  public boolean isDropped(long tableId) {
+    synchronized (droppedTableIds) {
+      return droppedTableIds.contains(tableId);
+    }
+  }
+
+  /** May be called from any thread. */
+  public PartitionBounds getBounds(PartitionId id) {
+    Partition partition = partitions.get(id);
+    return partition == null ? PartitionBounds.createEmpty(id) : partition.getBounds();
+  }
+
+  /** May be called from any thread. Offsets are those of a {@link PartitionRead}. */
+  public ReadPlan planRead(PartitionId id, long fromOffset, long toOffset) {
+    Partition partition = partitions.get(id);
+    if (partition != null) {
+      return partition.planRead(fromOffset, toOffset);
+    }
+    if (isDropped(id.tableId())) {
+      throw SegmentStore.createRemovedError(id, fromOffset, SegmentStore.DROPPED);
+    }
+    Partition.checkRange(id, fromOffset, toOffset, 0);
+    return new ReadPlan(0, 0, 0, 0, List.of(), null);
+  }
+
+  public void applyEntry(byte[] bytes) {
+    LogEntry entry = FormatVersion.decodeRecord(LogEntry.class, bytes);
+    for (LogCommand command : entry.commands()) {
+      switch (command) {
+        case StorePiece piece ->
+            pieces.computeIfAbsent(piece.statementId(), _ -> new ArrayList<>()).add(piece.bytes());
+        case DiscardPieces _ -> pieces.clear();
+        case CommitStatement commit -> commitStatement(commit, entry.timeMicros());
+        case TrimPartition trim -> trimPartition(trim);
+        case DropTable drop -> dropTable(drop.tableId());
+        case NoOperation _ -> {}
+      }
+    }
+    entryCount++;
+  }
+
+  public CompletableFuture<byte[]> takeSnapshot() {
+    List<Partition> current = List.copyOf(partitions.values());
+    current.forEach(Partition::sealTail);
+    byte[] snapshot =
+        FormatVersion.encodeRecord(
+            LogSnapshot.class,
+            new LogSnapshot(
+                entryCount,
+                current.stream().map(Partition::getBounds).toList(),
+                producers.listWrites(),
+                pieces,
+                List.copyOf(droppedTableIds)),
+            1 << 12);
+    return stores
+        .submitChange(() -> current.forEach(partition -> partition.getStore().syncFiles()))
+        .thenApply(_ -> snapshot);
+  }
+
+  /** Readers see the previous state until every store has the snapshot's rows. */
+  public CompletableFuture<?> restoreSnapshot(byte[] bytes, StoreRecovery recovery) {
+    LogSnapshot snapshot = FormatVersion.decodeRecord(LogSnapshot.class, bytes);
+    CompletableFuture<?> recovered = stores.deleteTables(new HashSet<>(snapshot.droppedTableIds()));
+    for (PartitionBounds bounds : snapshot.partitions()) {
+      recovered = recovered.thenCompose(_ -> recovery.recoverStore(bounds));
+    }
+    return recovered.thenRun(
+        () -> {
+          entryCount = snapshot.entryCount();
+          producers = new ProducerTable();
+          snapshot.writes().forEach(producers::recordWrite);
+          pieces.clear();
+          snapshot
+              .pieces()
+              .forEach((statementId, parts) -> pieces.put(statementId, new ArrayList<>(parts)));
+          synchronized (droppedTableIds) {
+            droppedTableIds.clear();
+            droppedTableIds.addAll(snapshot.droppedTableIds());
+          }
+          NavigableMap<PartitionId, Partition> restored = new ConcurrentSkipListMap<>();
+          snapshot
+              .partitions()
+              .forEach(bounds -> restored.put(bounds.id(), createPartition(bounds)));
+          partitions = restored;
+        });
+  }
+
+  /** Returns {@code pieces}, if any, followed by {@code lastPiece}. */
+  public static byte[] joinPieces(@Nullable List<byte[]> pieces, byte[] lastPiece) {
+    if (pieces == null) {
+      return lastPiece;
+    }
+    ByteBuffer joined =
+        ByteBuffer.allocate(
+            pieces.stream().mapToInt(piece -> piece.length).sum() + lastPiece.length);
+    pieces.forEach(joined::put);
+    return joined.put(lastPiece).array();
+  }
+
+  private Partition createPartition(PartitionBounds bounds) {
+    return new Partition(bounds, stores.getStore(bounds.id()), cache);
+  }
+
+  private void commitStatement(CommitStatement commit, long timeMicros) {
+    byte[] payload = joinPieces(pieces.remove(commit.statementId()), commit.lastPiece());
+    if (!isDropped(commit.partition().tableId())) {
+      Partition partition =
+          partitions.computeIfAbsent(
+              commit.partition(), id -> createPartition(PartitionBounds.createEmpty(id)));
+      long endOffset =
+          partition.appendStatement(
+              EncodedBatches.decodePayload(payload), commit.baseRowCount(), timeMicros);
+      producers.recordWrite(
+          new ProducerTable.LastWrite(
+              commit.producer(),
+              commit.sequence(),
+              new WriteResult(commit.partition().partition(), endOffset, commit.tagRowCount())));
+    }
+  }
+
+  private void trimPartition(TrimPartition trim) {
+    Partition partition = partitions.get(trim.partition());
+    if (partition != null) {
+      partition.trimRows(trim.floorOffset(), trim.startOffset());
+      var _ = stores.submitChange(() -> partition.getStore().raiseFloor(trim.floorOffset()));
+    }
+  }
+
+  private void dropTable(long tableId) {
+    synchronized (droppedTableIds) {
+      droppedTableIds.add(tableId);
+      if (droppedTableIds.size() > MAX_DROPPED_TABLE_COUNT) {
+        droppedTableIds.removeFirst();
+      }
+    }
+    producers.removeTable(tableId);
+    Map<PartitionId, Partition> dropped =
+        partitions.subMap(new PartitionId(tableId, 0), new PartitionId(tableId + 1, 0));
+    for (Partition partition : dropped.values()) {
+      var _ = stores.submitChange(() -> partition.getStore().raiseFloor(SegmentStore.DROPPED));
+    }
+    dropped.clear();
+  }
+}

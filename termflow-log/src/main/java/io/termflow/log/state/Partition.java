@@ -1,0 +1,185 @@
+package io.termflow.log.state;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Batch;
+import io.termflow.log.client.EncodedBatches;
+import io.termflow.log.storage.PartitionId;
+import io.termflow.log.storage.SegmentStore;
+import io.termflow.protocol.message.LogMessage.EncodedBatch;
+import io.termflow.protocol.message.LogMessage.StoredBlock;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * The committed rows of one partition: the recent blocks in memory, and the rest in its store. Only
+ * the main loop changes it, a whole statement at a time; any thread may read it.
+ *
+ * <p>Small statements collect in an open tail, which is merged into one block and sealed when it is
+ * large enough. Only sealed blocks go to the store; until then the journal keeps the rows.
+ */
+public final class Partition {
+  private static final int MIN_SEALED_ROW_COUNT = Batch.TARGET_ROW_COUNT / 2;
+  private static final int MIN_SEALED_BYTES = 256 << 10;
+  private static final int MAX_OPEN_BLOCK_COUNT = 16;
+  private static final int MAX_PLANNED_BLOCK_COUNT = 512;
+
+  private final SegmentStore store;
+  private final BlockCache cache;
+  private final NavigableMap<Long, Block> blocks = new TreeMap<>();
+  private final List<Block> openBlocks = new ArrayList<>();
+  private PartitionBounds bounds;
+  private long openBytes;
+
+  Partition(PartitionBounds bounds, SegmentStore store, BlockCache cache) {
+    this.bounds = bounds;
+    this.store = store;
+    this.cache = cache;
+  }
+
+  public SegmentStore getStore() {
+    return store;
+  }
+
+  public synchronized PartitionBounds getBounds() {
+    return bounds;
+  }
+
+  /** Appends a statement whose last {@code baseRowCount} rows are a base; -1 if it has none. */
+  synchronized long appendStatement(
+      List<EncodedBatch> batches, long baseRowCount, long timeMicros) {
+    long offset = bounds.endOffset();
+    for (int index = 0; index < batches.size(); index++) {
+      addBlock(
+          new Block(
+              new StoredBlock(
+                  offset, batches.get(index), index == batches.size() - 1, timeMicros)));
+      offset += batches.get(index).rowCount();
+    }
+    long startOffset = bounds.startOffset();
+    List<PartitionBounds.Base> bases = bounds.bases();
+    if (baseRowCount >= 0) {
+      startOffset = offset - baseRowCount;
+      bases = new ArrayList<>(bases);
+      bases.add(new PartitionBounds.Base(startOffset, offset));
+    }
+    bounds = new PartitionBounds(bounds.id(), bounds.floorOffset(), startOffset, offset, bases);
+    return offset;
+  }
+
+  synchronized void trimRows(long floorOffset, long startOffset) {
+    long floor = Math.max(floorOffset, bounds.floorOffset());
+    bounds =
+        new PartitionBounds(
+            bounds.id(),
+            floor,
+            Math.max(startOffset, bounds.startOffset()),
+            bounds.endOffset(),
+            bounds.bases().stream().filter(base -> base.startOffset() >= floor).toList());
+  }
+
+  /** Hands the open tail to the store. Replicas need not do this at the same offsets. */
+  public synchronized void sealTail() {
+    if (!openBlocks.isEmpty()) {
+      mergeTail();
+      cache.addBlock(this, openBlocks.removeFirst());
+      openBytes = 0;
+    }
+  }
+
+  synchronized void evictBlock(long startOffset) {
+    blocks.remove(startOffset);
+  }
+
+  /** Offsets are those of a {@link PartitionRead}. */
+  public synchronized ReadPlan planRead(long fromOffset, long toOffset) {
+    checkRange(bounds.id(), fromOffset, toOffset, bounds.endOffset());
+    long stop = toOffset < 0 ? bounds.endOffset() : toOffset;
+    long start =
+        fromOffset >= 0
+            ? fromOffset
+            : bounds.bases().isEmpty()
+                ? Math.min(bounds.startOffset(), stop)
+                : bounds.findBaseStart(stop);
+    if (start < bounds.floorOffset()) {
+      throw SegmentStore.createRemovedError(bounds.id(), start, bounds.floorOffset());
+    }
+    long resumeOffset = stop;
+    for (PartitionBounds.Base base : bounds.bases()) {
+      if (start < base.startOffset() && base.startOffset() <= stop) {
+        stop = base.startOffset() - 1;
+        resumeOffset = base.endOffset();
+        break;
+      }
+    }
+    Long firstKey = blocks.floorKey(start);
+    List<Block> cached = new ArrayList<>();
+    if (firstKey != null && start < stop) {
+      for (Block block : blocks.subMap(firstKey, stop).values()) {
+        cached.add(block);
+        if (cached.size() == MAX_PLANNED_BLOCK_COUNT) {
+          break;
+        }
+      }
+    }
+    return new ReadPlan(
+        start,
+        stop,
+        resumeOffset,
+        bounds.endOffset(),
+        cached,
+        firstKey == null && start < stop ? store : null);
+  }
+
+  static void checkRange(PartitionId id, long fromOffset, long toOffset, long endOffset) {
+    if (Math.max(fromOffset, toOffset) > endOffset) {
+      throw new ReadPlan.BeyondEndException(id, Math.max(fromOffset, toOffset), endOffset);
+    }
+    if (toOffset >= 0 && fromOffset > toOffset) {
+      throw new TermflowException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "fromOffset " + fromOffset + " is above toOffset " + toOffset + " in a read of " + id);
+    }
+  }
+
+  private void addBlock(Block block) {
+    if (block.getRowCount() >= MIN_SEALED_ROW_COUNT) {
+      sealTail();
+    }
+    blocks.put(block.getStartOffset(), block);
+    openBlocks.add(block);
+    openBytes += EncodedBatches.countBytes(block.getStored().rows());
+    if (block.getEndOffset() - openBlocks.getFirst().getStartOffset() >= MIN_SEALED_ROW_COUNT
+        || openBytes >= MIN_SEALED_BYTES) {
+      sealTail();
+    } else if (openBlocks.size() >= MAX_OPEN_BLOCK_COUNT) {
+      mergeTail();
+    }
+  }
+
+  private void mergeTail() {
+    if (openBlocks.size() == 1) {
+      return;
+    }
+    List<Batch> batches = new ArrayList<>();
+    long timeMicros = Long.MIN_VALUE;
+    for (Block block : openBlocks) {
+      batches.add(EncodedBatches.decodeBatch(block.getStored().rows()));
+      timeMicros = Math.max(timeMicros, block.getStored().timeMicros());
+      blocks.remove(block.getStartOffset());
+    }
+    Block merged =
+        new Block(
+            new StoredBlock(
+                openBlocks.getFirst().getStartOffset(),
+                EncodedBatches.encodeBatch(Batch.concatenate(batches)),
+                openBlocks.getLast().getStored().isStatementEnd(),
+                timeMicros));
+    openBlocks.clear();
+    openBlocks.add(merged);
+    blocks.put(merged.getStartOffset(), merged);
+    openBytes = EncodedBatches.countBytes(merged.getStored().rows());
+  }
+}

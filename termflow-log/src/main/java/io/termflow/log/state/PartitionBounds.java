@@ -1,0 +1,35 @@
+package io.termflow.log.state;
+
+import io.termflow.log.storage.PartitionId;
+import java.util.List;
+
+/**
+ * The replicated description of a partition.
+ *
+ * @param floorOffset the rows below it are deleted
+ * @param startOffset where a new reader starts; readers that began earlier may be below it
+ * @param bases those at or above the floor, in order
+ */
+public record PartitionBounds(
+    PartitionId id, long floorOffset, long startOffset, long endOffset, List<Base> bases) {
+  /**
+   * A copy of the whole content of a table with a primary key, which ends a statement. A reader may
+   * start at {@code startOffset}. One that comes from below stops at the offset before it, which
+   * holds no change, and continues at {@code endOffset}; an offset thus tells which kind of reader
+   * it belongs to.
+   */
+  public record Base(long startOffset, long endOffset) {}
+
+  public static PartitionBounds createEmpty(PartitionId id) {
+    return new PartitionBounds(id, 0, 0, 0, List.of());
+  }
+
+  /** Returns the start of the last base that ends at or before {@code offset}; 0 without one. */
+  public long findBaseStart(long offset) {
+    long start = 0;
+    for (Base base : bases) {
+      start = base.endOffset() <= offset ? base.startOffset() : start;
+    }
+    return start;
+  }
+}

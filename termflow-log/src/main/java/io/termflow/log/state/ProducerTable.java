@@ -1,0 +1,46 @@
+package io.termflow.log.state;
+
+import io.termflow.log.state.LogCommand.ProducerKey;
+import io.termflow.protocol.message.LogMessage.WriteResult;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The latest write of every named producer, and of the most recent generated ones. */
+public final class ProducerTable {
+  /** A generated producer is forgotten after this many others have written. */
+  static final int MAX_GENERATED_COUNT = 1 << 15;
+
+  public record LastWrite(ProducerKey producer, long sequence, WriteResult result) {}
+
+  private final Map<ProducerKey, LastWrite> named = new LinkedHashMap<>();
+  private final LinkedHashMap<ProducerKey, LastWrite> generated = new LinkedHashMap<>();
+
+  public @Nullable LastWrite getLastWrite(ProducerKey producer) {
+    return (producer.tableId() == ProducerKey.GENERATED ? generated : named).get(producer);
+  }
+
+  void recordWrite(LastWrite write) {
+    if (write.producer().tableId() != ProducerKey.GENERATED) {
+      named.put(write.producer(), write);
+      return;
+    }
+    generated.putLast(write.producer(), write);
+    if (generated.size() > MAX_GENERATED_COUNT) {
+      generated.pollFirstEntry();
+    }
+  }
+
+  void removeTable(long tableId) {
+    named.keySet().removeIf(producer -> producer.tableId() == tableId);
+  }
+
+  /** Returns the writes in an order in which recording them reproduces this table. */
+  List<LastWrite> listWrites() {
+    List<LastWrite> writes = new ArrayList<>(named.values());
+    writes.addAll(generated.values());
+    return writes;
+  }
+}

@@ -1,0 +1,147 @@
+package io.termflow.log.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.core.codec.ByteReader;
+import io.termflow.core.codec.ByteWriter;
+import io.termflow.protocol.runtime.Disk;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableSet;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The write-ahead files of a single log server. A frame holds a group of entries, and is written
+ * only after the previous frame is synced. Only the last frame can therefore be torn, and a damaged
+ * frame that has a successor is corruption. Calls block, and must not overlap.
+ */
+final class JournalFiles {
+  static final String DIRECTORY = "journal";
+  private static final String SNAPSHOT_PATH = DIRECTORY + "/snapshot";
+  private static final Logger LOGGER = LoggerFactory.getLogger(JournalFiles.class);
+
+  /** {@code entries} follow the entry {@code snapshotIndex}, which is 0 without a snapshot. */
+  record Recovered(long snapshotIndex, byte @Nullable [] snapshot, List<byte[]> entries) {}
+
+  private final Disk disk;
+  private final NumberedFiles files;
+  private final ByteWriter buffer = new ByteWriter(1 << 16);
+  private Disk.@Nullable File activeFile;
+  private String activePath = "";
+  private long activeSize;
+  private long nextIndex = 1;
+
+  JournalFiles(Disk disk) {
+    this.disk = disk;
+    files = new NumberedFiles(disk, DIRECTORY, ".wal");
+  }
+
+  Recovered recoverEntries() {
+    long snapshotIndex = 0;
+    byte[] snapshot = null;
+    if (disk.exists(SNAPSHOT_PATH)) {
+      // A crash may have interrupted the snapshot's replacement before it was durable.
+      disk.syncDirectory(DIRECTORY);
+      byte[] bytes = disk.readFile(SNAPSHOT_PATH);
+      snapshotIndex = Frame.parseFile(bytes, SNAPSHOT_PATH).first();
+      snapshot = Arrays.copyOfRange(bytes, Frame.HEADER_BYTES, bytes.length);
+    }
+    nextIndex = snapshotIndex + 1;
+    NavigableSet<Long> numbers = files.listNumbers().tailSet(nextIndex, true);
+    if (snapshot != null && numbers.isEmpty()) {
+      throw Frame.createCorruption(files.getPath(nextIndex), "the file is missing");
+    }
+    List<byte[]> entries = new ArrayList<>();
+    long validSize = 0;
+    for (long number : numbers) {
+      if (number != nextIndex) {
+        throw Frame.createCorruption(files.getPath(nextIndex), "the file is missing");
+      }
+      validSize = readEntries(files.getPath(number), number == numbers.last(), entries);
+    }
+    openFile(numbers.isEmpty() ? nextIndex : numbers.last(), validSize);
+    return new Recovered(snapshotIndex, snapshot, entries);
+  }
+
+  /** Writes and syncs one frame. One without entries marks the previous frame as complete. */
+  void appendEntries(List<byte[]> entries) {
+    Disk.File file = requireNonNull(activeFile);
+    buffer.truncate(0);
+    Frame.writeFrame(
+        buffer, nextIndex, entries.size(), false, 0, output -> entries.forEach(output::writeBytes));
+    file.write(activeSize, buffer.getBuffer(), 0, buffer.getLength());
+    DiskQueue.syncFile(file, activePath);
+    activeSize += buffer.getLength();
+    nextIndex += entries.size();
+  }
+
+  void startNextFile() {
+    openFile(nextIndex, 0);
+  }
+
+  /**
+   * Stores the state after entry {@code index}, which ended a file, and deletes the earlier files.
+   * This call may overlap the others.
+   */
+  void saveSnapshot(long index, byte[] snapshot) {
+    Frame.replaceFile(disk, SNAPSHOT_PATH, index, snapshot);
+    for (long number : files.listNumbers().headSet(index, true)) {
+      disk.deleteFile(files.getPath(number));
+    }
+  }
+
+  private void openFile(long number, long size) {
+    if (activeFile != null) {
+      activeFile.close();
+      activeFile = null;
+    }
+    activePath = files.getPath(number);
+    activeFile = disk.openFile(activePath);
+    activeFile.truncate(size);
+    activeSize = size;
+    DiskQueue.syncFile(activeFile, activePath);
+    disk.syncDirectory(DIRECTORY);
+  }
+
+  /** Returns the length of the intact frames. */
+  private int readEntries(String path, boolean isLast, List<byte[]> entries) {
+    byte[] bytes = disk.readFile(path);
+    int position = 0;
+    while (position < bytes.length) {
+      Frame frame = Frame.parseFrame(bytes, position, path);
+      if (frame == null || frame.first() != nextIndex) {
+        if (!isLast || hasLaterFrame(bytes, position, path)) {
+          throw Frame.createCorruption(
+              path, "checksum mismatch at byte " + position + ", before later entries");
+        }
+        LOGGER.info(
+            "Removing {} bytes of an unacknowledged write from {}", bytes.length - position, path);
+        break;
+      }
+      ByteReader payload = frame.openPayload(bytes, position);
+      for (int entry = 0; entry < frame.count(); entry++) {
+        entries.add(payload.readBytes());
+      }
+      nextIndex = frame.getEnd();
+      position += frame.getByteCount();
+    }
+    return position;
+  }
+
+  private boolean hasLaterFrame(byte[] bytes, int damagedPosition, String path) {
+    Frame damaged = Frame.parseHeader(bytes, damagedPosition, path);
+    long start = (long) damagedPosition + (damaged == null ? 1 : damaged.getByteCount());
+    for (long position = start; position < bytes.length; position++) {
+      if (bytes[(int) position] == FormatVersion.CURRENT) {
+        Frame frame = Frame.parseHeader(bytes, (int) position, path);
+        if (frame != null && frame.first() >= nextIndex) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,312 @@
+package io.termflow.log.storage;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.core.codec.ByteWriter;
+import io.termflow.core.codec.RecordCodec;
+import io.termflow.log.client.EncodedBatches;
+import io.termflow.protocol.message.LogMessage.EncodedBatch;
+import io.termflow.protocol.message.LogMessage.StoredBlock;
+import io.termflow.protocol.runtime.Disk;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The committed rows of one partition on this server's disk: the offsets from the floor to the end,
+ * as blocks in segment files. Every segment but the last is synced, so a crash leaves a prefix, and
+ * replayed entries fill in the rest.
+ *
+ * <p>All calls block. Those that change the files must not overlap each other; reads may run on any
+ * thread at any time.
+ */
+public final class SegmentStore {
+  /** The floor of a dropped table's partition. */
+  public static final long DROPPED = Long.MAX_VALUE;
+
+  private static final int MAX_CACHED_INDEX_COUNT = 8;
+
+  private final Disk disk;
+  private final PartitionId id;
+  private final long segmentBytes;
+  private final NumberedFiles files;
+  private final String floorPath;
+  private final Map<Long, SegmentIndex> closedIndexes = new LinkedHashMap<>(16, 0.75f, true);
+  private NavigableSet<Long> segmentStarts = new TreeSet<>();
+  private @Nullable SegmentIndex active;
+  private long floorOffset;
+  private boolean isOpen;
+  private volatile boolean isDirty;
+
+  SegmentStore(Disk disk, String directory, PartitionId id, long segmentBytes) {
+    this.disk = disk;
+    this.id = id;
+    this.segmentBytes = segmentBytes;
+    files = new NumberedFiles(disk, directory, ".segment");
+    floorPath = directory + "/floor";
+  }
+
+  /**
+   * Finds the end, reading only the last segment, and removes a torn tail. Other calls do this
+   * implicitly. If the rows end before {@code requiredEndOffset}, it fails and changes nothing.
+   */
+  public synchronized void openFiles(long requiredEndOffset) {
+    if (isOpen) {
+      return;
+    }
+    floorOffset =
+        disk.exists(floorPath) ? Frame.parseFile(disk.readFile(floorPath), floorPath).first() : 0;
+    segmentStarts = files.listNumbers();
+    long lastStart = segmentStarts.isEmpty() ? floorOffset : segmentStarts.last();
+    String path = files.getPath(lastStart);
+    SegmentIndex last =
+        segmentStarts.isEmpty()
+            ? null
+            : SegmentIndex.verifyBlocks(disk.readFile(path), lastStart, path);
+    long endOffset = Math.max(floorOffset, last == null ? 0 : last.getEndOffset());
+    if (endOffset < requiredEndOffset) {
+      throw Frame.createCorruption(
+          path,
+          "the intact rows of "
+              + id
+              + " end at offset "
+              + endOffset
+              + ", expected "
+              + requiredEndOffset);
+    }
+    if (last != null) {
+      try (Disk.File file = disk.openFile(path)) {
+        file.truncate(last.getByteCount());
+      }
+      isDirty = true;
+    }
+    active = last;
+    deleteSegmentsBelowFloor();
+    isOpen = true;
+  }
+
+  public synchronized long getFloorOffset() {
+    openFiles(0);
+    return floorOffset;
+  }
+
+  public synchronized long getEndOffset() {
+    openFiles(0);
+    return active == null ? floorOffset : active.getEndOffset();
+  }
+
+  /** Appends the rows of {@code block} that are not stored yet. */
+  public void appendBlock(StoredBlock block) {
+    long endOffset = getEndOffset();
+    if (block.getEndOffset() <= endOffset) {
+      return;
+    }
+    if (block.startOffset() > endOffset) {
+      throw Frame.createCorruption(
+          files.directory(),
+          "the rows of "
+              + id
+              + " from offset "
+              + endOffset
+              + " to "
+              + block.startOffset()
+              + " are missing");
+    }
+    EncodedBatch rows =
+        block.startOffset() == endOffset
+            ? block.rows()
+            : EncodedBatches.encodeBatch(
+                EncodedBatches.decodeBatch(block.rows())
+                    .slice((int) (endOffset - block.startOffset()), block.rows().rowCount()));
+    ByteWriter output =
+        new ByteWriter(EncodedBatches.countBytes(rows) + 8 * rows.columns().size() + 64);
+    Frame frame =
+        Frame.writeFrame(
+            output,
+            endOffset,
+            rows.rowCount(),
+            block.isStatementEnd(),
+            block.timeMicros(),
+            writer -> RecordCodec.write(writer, EncodedBatch.class, rows));
+    SegmentIndex segment = getActive();
+    if (segment == null || segment.getByteCount() >= segmentBytes) {
+      syncFiles();
+      segment = startSegment(endOffset);
+    }
+    isDirty = true;
+    try (Disk.File file = disk.openFile(files.getPath(segment.getStartOffset()))) {
+      file.write(segment.getByteCount(), output.getBuffer(), 0, output.getLength());
+    }
+    synchronized (this) {
+      segment.addFrame(frame);
+    }
+  }
+
+  public void syncFiles() {
+    SegmentIndex segment = getActive();
+    if (isDirty && segment != null) {
+      String path = files.getPath(segment.getStartOffset());
+      try (Disk.File file = disk.openFile(path)) {
+        DiskQueue.syncFile(file, path);
+      }
+      disk.syncDirectory(files.directory());
+      isDirty = false;
+    }
+  }
+
+  /** Records durably that the rows below {@code offset} are gone, and deletes their segments. */
+  public void raiseFloor(long offset) {
+    if (offset > getFloorOffset()) {
+      Frame.replaceFile(disk, floorPath, offset, new byte[0]);
+      synchronized (this) {
+        floorOffset = offset;
+        deleteSegmentsBelowFloor();
+      }
+    }
+  }
+
+  /**
+   * Returns consecutive verified blocks, from the one that holds {@code fromOffset}. They end with
+   * the segment, at {@code toOffset} or after about {@code maxBytes}.
+   */
+  public List<StoredBlock> readBlocks(long fromOffset, long toOffset, long maxBytes) {
+    String path;
+    Disk.File file;
+    long startPosition;
+    long endPosition;
+    synchronized (this) {
+      SegmentIndex segment = findSegment(fromOffset);
+      List<SegmentIndex.Location> locations = segment.getLocationsFrom(fromOffset);
+      startPosition = locations.getFirst().position();
+      endPosition = startPosition;
+      for (SegmentIndex.Location location : locations) {
+        endPosition = location.getEndPosition();
+        if (location.frame().getEnd() >= toOffset || endPosition - startPosition >= maxBytes) {
+          break;
+        }
+      }
+      path = files.getPath(segment.getStartOffset());
+      file = openSegment(path);
+    }
+    byte[] bytes;
+    try (file) {
+      bytes = file.read(startPosition, Math.toIntExact(endPosition - startPosition));
+    }
+    List<StoredBlock> blocks = new ArrayList<>();
+    for (int position = 0; position < bytes.length; ) {
+      Frame frame = Frame.parseFrame(bytes, position, path);
+      if (frame == null) {
+        throw Frame.createCorruption(
+            path, "checksum mismatch at byte " + (startPosition + position));
+      }
+      EncodedBatch rows = RecordCodec.read(frame.openPayload(bytes, position), EncodedBatch.class);
+      blocks.add(new StoredBlock(frame.first(), rows, frame.isStatementEnd(), frame.timeMicros()));
+      position += frame.getByteCount();
+    }
+    return blocks;
+  }
+
+  /**
+   * Returns the highest end of a statement, at most {@code maxOffset}, up to which all rows from
+   * {@code fromOffset} were written before {@code cutoffMicros}; {@code fromOffset} if there is
+   * none.
+   */
+  public long findExpiredOffset(long fromOffset, long maxOffset, long cutoffMicros) {
+    long expiredOffset = fromOffset;
+    for (long offset = fromOffset; offset < Math.min(maxOffset, getEndOffset()); ) {
+      synchronized (this) {
+        for (SegmentIndex.Location location : findSegment(offset).getLocationsFrom(offset)) {
+          offset = location.frame().getEnd();
+          if (offset > maxOffset || location.frame().timeMicros() >= cutoffMicros) {
+            return expiredOffset;
+          }
+          expiredOffset = location.frame().isStatementEnd() ? offset : expiredOffset;
+        }
+      }
+    }
+    return expiredOffset;
+  }
+
+  /** Returns the error for a read of an offset below {@code floorOffset}. */
+  public static TermflowException createRemovedError(
+      PartitionId id, long offset, long floorOffset) {
+    return new TermflowException(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+        floorOffset == DROPPED
+            ? "table " + id.tableId() + " was dropped"
+            : "retention has removed offset "
+                + offset
+                + " of "
+                + id
+                + "; the log starts at offset "
+                + floorOffset);
+  }
+
+  private synchronized @Nullable SegmentIndex getActive() {
+    return active;
+  }
+
+  private synchronized SegmentIndex startSegment(long startOffset) {
+    segmentStarts.add(startOffset);
+    active = new SegmentIndex(startOffset);
+    return active;
+  }
+
+  private Disk.File openSegment(String path) {
+    if (!disk.exists(path)) {
+      throw Frame.createCorruption(path, "the file is missing");
+    }
+    return disk.openFile(path);
+  }
+
+  /** Returns the index of the segment that holds {@code offset}. */
+  private SegmentIndex findSegment(long offset) {
+    if (offset < getFloorOffset()) {
+      throw createRemovedError(id, offset, floorOffset);
+    }
+    Long start = segmentStarts.floor(offset);
+    SegmentIndex index = start == null ? null : loadIndex(start);
+    if (index == null || offset >= index.getEndOffset()) {
+      throw Frame.createCorruption(
+          start == null ? files.directory() : files.getPath(start),
+          "no intact block holds offset " + offset + " of " + id);
+    }
+    return index;
+  }
+
+  private SegmentIndex loadIndex(long start) {
+    SegmentIndex index =
+        active != null && active.getStartOffset() == start ? active : closedIndexes.get(start);
+    if (index == null) {
+      String path = files.getPath(start);
+      try (Disk.File file = openSegment(path)) {
+        index = SegmentIndex.readHeaders(file, start, path);
+      }
+      closedIndexes.put(start, index);
+      if (closedIndexes.size() > MAX_CACHED_INDEX_COUNT) {
+        closedIndexes.remove(closedIndexes.keySet().iterator().next());
+      }
+    }
+    return index;
+  }
+
+  private void deleteSegmentsBelowFloor() {
+    while (active != null) {
+      long start = segmentStarts.first();
+      Long next = segmentStarts.higher(start);
+      if ((next == null ? active.getEndOffset() : next) > floorOffset) {
+        return;
+      }
+      disk.deleteFile(files.getPath(start));
+      segmentStarts.remove(start);
+      closedIndexes.remove(start);
+      if (next == null) {
+        active = null;
+      }
+    }
+  }
+}

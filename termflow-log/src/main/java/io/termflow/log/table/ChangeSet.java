@@ -1,0 +1,186 @@
+package io.termflow.log.table;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.Value;
+import io.termflow.core.batch.Vector;
+import io.termflow.core.type.DataType;
+import io.termflow.dataflow.expression.CompiledExpression;
+import io.termflow.dataflow.expression.CompiledPredicate;
+import io.termflow.dataflow.expression.ExpressionCompiler;
+import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.value.TimeZones;
+import io.termflow.dataflow.value.ValueFormat;
+import io.termflow.log.client.EncodedBatches;
+import io.termflow.protocol.message.LogMessage.ConflictAction;
+import io.termflow.protocol.message.LogMessage.EncodedBatch;
+import io.termflow.protocol.model.Relation;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.StringJoiner;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Computes and validates what one statement removes and adds, without changing the table. */
+final class ChangeSet {
+  private final KeyedRows rows;
+  private final Relation.Table table;
+  private final ZoneId zone;
+  private final NavigableSet<Value[]> removed;
+  private final NavigableSet<Value[]> added;
+  private long affectedRowCount;
+
+  ChangeSet(KeyedRows rows, String timeZone) {
+    this.rows = rows;
+    table = rows.getTable();
+    zone = TimeZones.parseZone(timeZone);
+    removed = rows.createKeySet();
+    added = rows.createKeySet();
+  }
+
+  Collection<Value[]> getRemoved() {
+    return removed;
+  }
+
+  Collection<Value[]> getAdded() {
+    return added;
+  }
+
+  long getAffectedRowCount() {
+    return affectedRowCount;
+  }
+
+  /** Handles the rows in order, so each sees the effect of the earlier ones, as in PostgreSQL. */
+  void insertRows(List<EncodedBatch> batches, @Nullable ConflictAction onConflict) {
+    List<DataType> pairTypes = new ArrayList<>(table.getColumnTypes());
+    pairTypes.addAll(table.getColumnTypes());
+    CompiledPredicate filter = compileFilter(onConflict == null ? null : onConflict.filter());
+    List<CompiledExpression> newValues =
+        compileValues(onConflict == null ? List.of() : onConflict.newValues());
+    for (EncodedBatch encoded : batches) {
+      Batch batch = EncodedBatches.decodeBatch(encoded);
+      for (int index = 0; index < batch.rowCount(); index++) {
+        Value[] row = KeyedRows.copyRow(batch.columns(), index);
+        checkNotNull(row);
+        Value[] existing = removed.contains(row) ? null : rows.findRow(row);
+        if (onConflict == null || (existing == null && !added.contains(row))) {
+          addRow(row);
+          affectedRowCount++;
+        } else if (!newValues.isEmpty()) {
+          if (existing == null) {
+            throw new TermflowException(
+                SqlState.CARDINALITY_VIOLATION,
+                "ON CONFLICT DO UPDATE command cannot affect row a second time: key "
+                    + formatKey(row)
+                    + " of table \""
+                    + table.name()
+                    + "\"");
+          }
+          List<Value> pair = new ArrayList<>(Arrays.asList(existing));
+          pair.addAll(Arrays.asList(row));
+          Batch input = Batch.fromRows(pairTypes, List.of(pair));
+          if (filter == null || filter.selectRows(input, 0, new int[1]) == 1) {
+            removed.add(existing);
+            addRow(KeyedRows.copyRow(evaluateValues(newValues, input), 0));
+            affectedRowCount++;
+          }
+        }
+      }
+    }
+  }
+
+  /**
+   * Deletes the rows that pass {@code filter}, and replaces them unless {@code newValues} is empty.
+   */
+  void replaceRows(@Nullable Expression filter, List<Expression> newValues) {
+    List<Value[]> keys = KeyLookup.findKeys(table, filter);
+    Collection<Value[]> candidates = rows.getRows();
+    if (keys != null) {
+      candidates = rows.createKeySet();
+      keys.stream().map(rows::findRow).filter(Objects::nonNull).forEach(candidates::add);
+    }
+    CompiledPredicate predicate = compileFilter(filter);
+    List<CompiledExpression> evaluators = compileValues(newValues);
+    List<Value[]> replacements = new ArrayList<>();
+    KeyedRows.forEachBatch(
+        candidates,
+        table.getColumnTypes(),
+        (batch, batchRows) -> {
+          int[] selected = IntStream.range(0, batch.rowCount()).toArray();
+          int count =
+              predicate == null ? selected.length : predicate.selectRows(batch, 0, selected);
+          List<Vector> columns =
+              count == 0 ? List.of() : evaluateValues(evaluators, batch.gather(selected, count));
+          for (int index = 0; index < count; index++) {
+            removed.add(batchRows.get(selected[index]));
+            if (!columns.isEmpty()) {
+              replacements.add(KeyedRows.copyRow(columns, index));
+            }
+          }
+        });
+    affectedRowCount = removed.size();
+    replacements.forEach(this::addRow);
+  }
+
+  /** Drops the pairs that replace a row by identical values. */
+  void removeUnchangedRows() {
+    added.removeIf(row -> Arrays.equals(row, rows.findRow(row)) && removed.remove(row));
+  }
+
+  private void addRow(Value[] row) {
+    checkNotNull(row);
+    if ((rows.findRow(row) != null && !removed.contains(row)) || !added.add(row)) {
+      throw new TermflowException(
+          SqlState.UNIQUE_VIOLATION,
+          "duplicate key value violates unique constraint \""
+              + table.name()
+              + "_pkey\": key "
+              + formatKey(row)
+              + " already exists");
+    }
+  }
+
+  private void checkNotNull(Value[] row) {
+    for (int column = 0; column < row.length; column++) {
+      if (row[column].isNull()
+          && (table.columns().get(column).isNotNull() || table.primaryKey().contains(column))) {
+        throw new TermflowException(
+            SqlState.NOT_NULL_VIOLATION,
+            "null value in column \""
+                + table.columns().get(column).name()
+                + "\" of relation \""
+                + table.name()
+                + "\" violates not-null constraint");
+      }
+    }
+  }
+
+  private String formatKey(Value[] row) {
+    StringJoiner names = new StringJoiner(", ", "(", ")");
+    StringJoiner values = new StringJoiner(", ", "(", ")");
+    for (int column : table.primaryKey()) {
+      names.add(table.columns().get(column).name());
+      values.add(
+          ValueFormat.create(table.columns().get(column).type(), zone).formatValue(row[column]));
+    }
+    return names + "=" + values;
+  }
+
+  private @Nullable CompiledPredicate compileFilter(@Nullable Expression filter) {
+    return filter == null ? null : ExpressionCompiler.compilePredicate(filter, zone);
+  }
+
+  private List<CompiledExpression> compileValues(List<Expression> values) {
+    return values.stream().map(value -> ExpressionCompiler.compile(value, zone)).toList();
+  }
+
+  private static List<Vector> evaluateValues(List<CompiledExpression> evaluators, Batch input) {
+    return evaluators.stream().map(evaluator -> evaluator.evaluate(input, 0)).toList();
+  }
+}
