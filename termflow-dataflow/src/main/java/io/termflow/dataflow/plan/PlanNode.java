@@ -157,4 +157,88 @@ public sealed interface PlanNode {
       return types;
     }
   }
+
+  /**
+   * A hash join. It emits the left columns, followed by the right ones or the mark if {@code kind}
+   * has them. Each epoch retracts only rows of the previous result and adds only rows of the next.
+   *
+   * @param areNullsEqual for each key, whether NULL matches NULL
+   * @param residual a further condition on the left columns followed by the right ones
+   */
+  record Join(
+      JoinKind kind,
+      JoinInput left,
+      JoinInput right,
+      List<Boolean> areNullsEqual,
+      @Nullable Expression residual)
+      implements PlanNode {
+    @Override
+    public List<DataType> getOutputTypes() {
+      List<DataType> types = new ArrayList<>(left.node().getOutputTypes());
+      if (kind.hasRightColumns()) {
+        types.addAll(right.node().getOutputTypes());
+      } else if (kind == JoinKind.MARK) {
+        types.add(DataType.BOOLEAN);
+      }
+      return types;
+    }
+
+    @Override
+    public List<PlanNode> getInputs() {
+      return List.of(left.node(), right.node());
+    }
+  }
+
+  /** One input of a {@link Join}; {@code partitionKeys} are among its {@code keys}. */
+  record JoinInput(
+      PlanNode node,
+      List<Integer> keys,
+      @Nullable Expression expiry,
+      List<Integer> partitionKeys) {}
+
+  /**
+   * Evaluates {@code calls} over the sorted rows of each group. Peers are ordered by the remaining
+   * columns, so the result is deterministic.
+   *
+   * @param isRowPerGroup whether to emit the group keys and the calls once per group, instead of
+   *     each row followed by the calls
+   */
+  record Window(
+      PlanNode input,
+      List<Integer> groupKeys,
+      List<SortKey> order,
+      List<WindowCall> calls,
+      boolean isRowPerGroup,
+      @Nullable Expression expiry,
+      List<Integer> partitionKeys)
+      implements Unary {
+    @Override
+    public List<DataType> getOutputTypes() {
+      List<DataType> types = input.getOutputTypes();
+      return Stream.concat(
+              isRowPerGroup ? groupKeys.stream().map(types::get) : types.stream(),
+              calls.stream().map(WindowCall::type))
+          .toList();
+    }
+  }
+
+  /**
+   * Repeats each row for each value of a set-returning function, and appends that value and its
+   * position as a bigint.
+   */
+  record TableFunction(PlanNode input, Kind kind, List<Integer> argumentColumns, DataType type)
+      implements Unary {
+    public enum Kind {
+      /** Arguments: start, stop and step. */
+      GENERATE_SERIES,
+      /** Yields each argument in turn. */
+      UNNEST
+    }
+
+    @Override
+    public List<DataType> getOutputTypes() {
+      return Stream.concat(input.getOutputTypes().stream(), Stream.of(type, DataType.BIGINT))
+          .toList();
+    }
+  }
 }

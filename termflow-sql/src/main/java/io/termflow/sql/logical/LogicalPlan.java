@@ -167,17 +167,42 @@ public sealed interface LogicalPlan {
     }
   }
 
-  /** The input's columns, then the functions, which share one partitioning and order. */
+  /**
+   * The input's columns, then the functions, which share one partitioning and order.
+   *
+   * @param tieBreakers order the rows that are peers in {@code order}; only the optimizer sets them
+   */
   record Window(
       LogicalPlan input,
       List<Expression> partitionKeys,
       List<OrderKey> order,
-      List<WindowFunction> functions)
+      List<WindowFunction> functions,
+      List<OrderKey> tieBreakers)
       implements LogicalPlan {
+    public Window(
+        LogicalPlan input,
+        List<Expression> partitionKeys,
+        List<OrderKey> order,
+        List<WindowFunction> functions) {
+      this(input, partitionKeys, order, functions, List.of());
+    }
+
     @Override
     public List<Column> getColumns() {
       return concatenate(
           input.getColumns(), functions.stream().map(WindowFunction::column).toList());
+    }
+  }
+
+  /**
+   * UNION ALL of the {@code inputColumns} of each input. Only the optimizer creates it, so that no
+   * rewrite has to preserve the positions of columns.
+   */
+  record Union(List<LogicalPlan> inputs, List<List<Column>> inputColumns, List<Column> columns)
+      implements LogicalPlan {
+    @Override
+    public List<Column> getColumns() {
+      return columns;
     }
   }
 

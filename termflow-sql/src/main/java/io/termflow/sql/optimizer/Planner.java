@@ -1,7 +1,7 @@
 package io.termflow.sql.optimizer;
 
-import io.termflow.core.TermflowException;
 import io.termflow.dataflow.plan.DataflowPlan;
+import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.logical.LogicalPlan;
 import java.util.List;
@@ -13,21 +13,30 @@ public final class Planner {
 
   /** Plans a materialized view, or refuses one that cannot be maintained with SQLSTATE 0A000. */
   public static DataflowPlan planView(LogicalPlan root, String timeZone) {
-    throw TermflowException.createUnsupported("planning a view");
+    PlannerContext context = PlannerContext.create(root, timeZone);
+    List<Column> columns = root.getColumns();
+    LogicalPlan plan = new ClockJoins(context).rewritePlan(optimizePlan(root, context));
+    return new PhysicalPlanner(context, false).planView(plan, columns);
   }
 
   public static PreparedQuery planQuery(LogicalPlan root, String timeZone) {
-    throw TermflowException.createUnsupported("planning a query");
+    return new QueryTemplate(root, timeZone);
   }
 
   /** Returns one line per operator. {@code relations} resolves the ids of the sources. */
   public static List<String> explainPlan(DataflowPlan plan, Function<Long, Relation> relations) {
-    throw TermflowException.createUnsupported("EXPLAIN");
+    return new PlanExplainer(plan, relations).getLines();
   }
 
   /** Describes each operator of a view whose state can grow as long as input arrives. */
   public static List<String> findUnboundedState(
       DataflowPlan plan, Function<Long, Relation> relations) {
-    throw TermflowException.createUnsupported("EXPLAIN");
+    return new PlanExplainer(plan, relations).getUnboundedState();
+  }
+
+  static LogicalPlan optimizePlan(LogicalPlan root, PlannerContext context) {
+    LogicalPlan normalized = new Normalizer(context).normalizePlan(root);
+    return new EagerAggregation(context)
+        .optimizePlan(new PredicatePushdown(context).optimizePlan(normalized));
   }
 }

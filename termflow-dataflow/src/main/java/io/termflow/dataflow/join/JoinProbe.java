@@ -1,0 +1,197 @@
+package io.termflow.dataflow.join;
+
+import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.Vector;
+import io.termflow.dataflow.expression.CompiledPredicate;
+import io.termflow.dataflow.expression.ExpressionCompiler;
+import io.termflow.dataflow.operator.OperatorContext;
+import io.termflow.dataflow.plan.JoinKind;
+import io.termflow.dataflow.plan.PlanNode;
+import io.termflow.dataflow.value.TimeZones;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies the retractions or the insertions of one join input, and finds their matches in the other
+ * input. A step visits at most a batch of stored rows, however many rows share a key.
+ */
+final class JoinProbe {
+  private static final int BATCH_SIZE = Batch.TARGET_ROW_COUNT;
+
+  private final OperatorContext context;
+  private final PlanNode.Join join;
+  private final KeyedRows left;
+  private final KeyedRows right;
+  private final @Nullable CompiledPredicate residual;
+
+  // Indexed by the position of a changed row in the current probe batch.
+  private final int[] probeRows = new int[BATCH_SIZE];
+  private final long[] probeDeltas = new long[BATCH_SIZE];
+  private final int[] cursors = new int[BATCH_SIZE];
+
+  /** 1 if the row has become present, -1 if it has become absent, and otherwise 0. */
+  private final byte[] presenceChanges = new byte[BATCH_SIZE];
+
+  /** The probe positions whose chains have further rows. */
+  private final int[] activeProbes = new int[BATCH_SIZE];
+
+  // Indexed by candidate pair.
+  private final int[] pairProbes = new int[BATCH_SIZE];
+  private final int[] ownRows = new int[BATCH_SIZE];
+  private final int[] otherRows = new int[BATCH_SIZE];
+  private final int[] selectedPairs = new int[BATCH_SIZE];
+
+  private boolean isLeft;
+  private boolean isRetraction;
+  private int touchedIndex;
+  private int touchedLimit;
+  private int activeCount;
+
+  JoinProbe(OperatorContext context, PlanNode.Join join, KeyedRows left, KeyedRows right) {
+    this.context = context;
+    this.join = join;
+    this.left = left;
+    this.right = right;
+    residual =
+        join.residual() == null
+            ? null
+            : ExpressionCompiler.compilePredicate(
+                join.residual(), TimeZones.parseZone(context.timeZone()));
+  }
+
+  /** Returns whether the result depends on which rows of that input have a match. */
+  static boolean countsMatches(JoinKind kind, boolean isLeft) {
+    return isLeft ? kind.isLeftPreserved() || kind == JoinKind.SEMI : kind.isRightPreserved();
+  }
+
+  void startPass(boolean isLeftPass, boolean isRetractionPass) {
+    isLeft = isLeftPass;
+    isRetraction = isRetractionPass;
+    touchedIndex = 0;
+    touchedLimit = (isLeft ? left : right).getTouchedRows().size();
+  }
+
+  boolean hasPendingWork() {
+    return activeCount > 0 || touchedIndex < touchedLimit;
+  }
+
+  void runStep() {
+    KeyedRows own = isLeft ? left : right;
+    KeyedRows other = isLeft ? right : left;
+    if (activeCount == 0) {
+      loadProbes(own, other);
+    }
+    int pairCount = collectPairs(other);
+    if (pairCount > 0) {
+      processPairs(own, other, pairCount);
+    }
+  }
+
+  private void loadProbes(KeyedRows own, KeyedRows other) {
+    int[] touchedRows = own.getTouchedRows().getArray();
+    boolean emitsPairs = join.kind().hasRightColumns();
+    int count = 0;
+    for (int end = Math.min(touchedLimit, touchedIndex + BATCH_SIZE);
+        touchedIndex < end;
+        touchedIndex++) {
+      int row = touchedRows[touchedIndex];
+      long delta = own.getDelta(row);
+      if (isRetraction ? delta < 0 : delta > 0) {
+        long weight = own.applyDelta(row);
+        int presenceChange = weight == 0 ? -1 : weight == delta ? 1 : 0;
+        if (emitsPairs || (isLeft ? presenceChange > 0 : presenceChange != 0)) {
+          probeRows[count] = row;
+          probeDeltas[count] = delta;
+          presenceChanges[count++] = (byte) presenceChange;
+        }
+      }
+    }
+    if (count == 0) {
+      return;
+    }
+    Batch keys = own.gatherKeys(probeRows, count);
+    other.findChains(keys, cursors);
+    for (int key = 0; key < keys.columns().size(); key++) {
+      boolean[] nulls = join.areNullsEqual().get(key) ? null : keys.getColumn(key).nulls();
+      for (int probe = 0; nulls != null && probe < count; probe++) {
+        cursors[probe] = nulls[probe] ? -1 : cursors[probe];
+      }
+    }
+    for (int probe = 0; probe < count; probe++) {
+      activeProbes[activeCount] = probe;
+      activeCount += cursors[probe] >= 0 ? 1 : 0;
+    }
+  }
+
+  /** Advances all chains by one row per round, so that their cache misses overlap. */
+  private int collectPairs(KeyedRows other) {
+    int pairCount = 0;
+    for (int visitedCount = 0; activeCount > 0 && visitedCount + activeCount <= BATCH_SIZE; ) {
+      visitedCount += activeCount;
+      int remainingCount = 0;
+      for (int index = 0; index < activeCount; index++) {
+        int probe = activeProbes[index];
+        int row = cursors[probe];
+        pairProbes[pairCount] = probe;
+        ownRows[pairCount] = probeRows[probe];
+        otherRows[pairCount] = row;
+        pairCount += other.getWeight(row) > 0 ? 1 : 0;
+        int next = other.getNextInChain(row);
+        cursors[probe] = next;
+        activeProbes[remainingCount] = probe;
+        remainingCount += next >= 0 ? 1 : 0;
+      }
+      activeCount = remainingCount;
+    }
+    return pairCount;
+  }
+
+  private void processPairs(KeyedRows own, KeyedRows other, int pairCount) {
+    Batch pairs = null;
+    int matchCount = pairCount;
+    if (residual != null) {
+      pairs = gatherPairs(pairCount);
+      matchCount = residual.selectRows(pairs, 0, selectedPairs);
+      for (int index = 0; index < matchCount; index++) {
+        int pair = selectedPairs[index];
+        pairProbes[index] = pairProbes[pair];
+        ownRows[index] = ownRows[pair];
+        otherRows[index] = otherRows[pair];
+      }
+    }
+    countMatches(own, other, matchCount);
+    if (join.kind().hasRightColumns() && matchCount > 0) {
+      long[] weights = new long[matchCount];
+      for (int index = 0; index < matchCount; index++) {
+        weights[index] =
+            Math.multiplyExact(probeDeltas[pairProbes[index]], other.getWeight(otherRows[index]));
+      }
+      Batch matches =
+          pairs == null ? gatherPairs(matchCount) : pairs.gather(selectedPairs, matchCount);
+      context.emitBatch(new Batch(matchCount, matches.columns(), weights));
+    }
+  }
+
+  /** A row's counter is the number of distinct present rows that it matches. */
+  private void countMatches(KeyedRows own, KeyedRows other, int matchCount) {
+    boolean countsOwn = countsMatches(join.kind(), isLeft) && !isRetraction;
+    boolean countsOther = countsMatches(join.kind(), !isLeft);
+    for (int index = 0; (countsOwn || countsOther) && index < matchCount; index++) {
+      int presenceChange = presenceChanges[pairProbes[index]];
+      if (presenceChange != 0 && countsOwn) {
+        own.addMatches(ownRows[index], 1);
+      }
+      if (presenceChange != 0 && countsOther) {
+        other.addMatches(otherRows[index], presenceChange);
+      }
+    }
+  }
+
+  private Batch gatherPairs(int count) {
+    List<Vector> columns =
+        new ArrayList<>(left.gatherRows(isLeft ? ownRows : otherRows, count).columns());
+    columns.addAll(right.gatherRows(isLeft ? otherRows : ownRows, count).columns());
+    return new Batch(count, columns, null);
+  }
+}

@@ -1,0 +1,213 @@
+package io.termflow.dataflow.join;
+
+import io.termflow.core.Checks;
+import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.LongVector;
+import io.termflow.core.batch.Vector;
+import io.termflow.core.type.DataType;
+import io.termflow.dataflow.expression.CompiledExpression;
+import io.termflow.dataflow.expression.ExpressionCompiler;
+import io.termflow.dataflow.operator.OperatorContext;
+import io.termflow.dataflow.plan.PlanNode;
+import io.termflow.dataflow.state.IntList;
+import io.termflow.dataflow.state.StateTable;
+import io.termflow.dataflow.state.TableSpec;
+import io.termflow.dataflow.value.TimeZones;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A stored multiset of rows, chained by key, with the net change of each row in the current epoch.
+ * Collecting the changes first cancels rows that arrive and are retracted within an epoch, and lets
+ * the operator choose the order in which it applies the rest.
+ */
+public final class KeyedRows {
+  private static final long IS_TOUCHED = 1;
+  private static final long HAD_MATCH = 2;
+  private static final int PREVIOUS_WEIGHT_SHIFT = 2;
+
+  private final StateTable table;
+  private final int columnCount;
+  private final int[] keys;
+  private final @Nullable CompiledExpression expiry;
+  private final int weightColumn;
+  private final int matchCountColumn;
+  private final int deltaWord;
+
+  /** The row's weight and flags at the start of the epoch; 0 if the row is untouched. */
+  private final int previousWord;
+
+  private final int[] rowIds = new int[Batch.TARGET_ROW_COUNT];
+  private IntList touchedRows = new IntList();
+  private long timeMicros;
+
+  /** With {@code countsMatches}, each row also has a checkpointed counter. */
+  public KeyedRows(OperatorContext context, PlanNode.JoinInput input, boolean countsMatches) {
+    List<DataType> types = new ArrayList<>(input.node().getOutputTypes());
+    columnCount = types.size();
+    keys = input.keys().stream().mapToInt(Integer::intValue).toArray();
+    expiry =
+        input.expiry() == null
+            ? null
+            : ExpressionCompiler.compile(input.expiry(), TimeZones.parseZone(context.timeZone()));
+    weightColumn = columnCount + (expiry == null ? 0 : 1);
+    matchCountColumn = countsMatches ? weightColumn + 1 : -1;
+    deltaWord = Math.max(weightColumn, matchCountColumn) + 1;
+    previousWord = deltaWord + 1;
+    types.addAll(Collections.nCopies(deltaWord - columnCount, TableSpec.WORD));
+    table =
+        context
+            .state()
+            .createTable(
+                new TableSpec(types)
+                    .setKeyCount(columnCount)
+                    .setImmutableCount(weightColumn)
+                    .setChainColumns(input.keys())
+                    .setExpiryColumn(expiry == null ? -1 : columnCount)
+                    .setWeightColumn(weightColumn)
+                    .setPartitionColumns(input.partitionKeys())
+                    .setDerivedWordCount(2));
+  }
+
+  public void beginEpoch(long newTimeMicros) {
+    timeMicros = newTimeMicros;
+  }
+
+  public boolean hasExpiredRows() {
+    return table.hasExpiredRows(OperatorContext.getEpochSecond(timeMicros));
+  }
+
+  /** Records the retraction of some expired rows. */
+  public void expireRows() {
+    int count = table.pollExpiredRows(OperatorContext.getEpochSecond(timeMicros), rowIds);
+    for (int index = 0; index < count; index++) {
+      int row = rowIds[index];
+      touchRow(row);
+      table.setWord(row, deltaWord, -getWeight(row));
+    }
+  }
+
+  /** Records the changes of {@code input}, except those of rows that have expired. */
+  public void addChanges(Batch input) {
+    Batch batch =
+        expiry == null
+            ? input
+            : appendExpiry(input, (LongVector) expiry.evaluate(input, timeMicros));
+    table.findOrInsertRows(batch, rowIds);
+    for (int index = 0; index < batch.rowCount(); index++) {
+      int row = rowIds[index];
+      touchRow(row);
+      table.getPage(row)[table.getOffset(row) + deltaWord] += batch.getWeight(index);
+    }
+  }
+
+  /** Returns the distinct rows whose weight or match count can differ from the last epoch's. */
+  public IntList getTouchedRows() {
+    return touchedRows;
+  }
+
+  /** Returns the weight without the change that has yet to be applied; it is 0 for a new row. */
+  public long getWeight(int row) {
+    return table.getWord(row, weightColumn);
+  }
+
+  public long getDelta(int row) {
+    return table.getWord(row, deltaWord);
+  }
+
+  /** Adds the row's change to its weight, and returns the new weight. */
+  public long applyDelta(int row) {
+    long weight = table.addWeight(row, getDelta(row));
+    Checks.checkState(
+        weight >= 0, "an operator received the retraction of a row that it does not store");
+    table.setWord(row, deltaWord, 0);
+    return weight;
+  }
+
+  /** Stores the first row, or -1, with the key of each row of {@code keyBatch}. */
+  public void findChains(Batch keyBatch, int[] firstRows) {
+    table.findChains(keyBatch, firstRows);
+  }
+
+  public int getNextInChain(int row) {
+    return table.getNextInChain(row);
+  }
+
+  public Batch gatherKeys(int[] rows, int count) {
+    List<Vector> columns = new ArrayList<>(keys.length);
+    for (int key : keys) {
+      columns.add(table.gatherColumn(key, rows, count));
+    }
+    return new Batch(count, columns, null);
+  }
+
+  public Batch gatherRows(int[] rows, int count) {
+    return table.gatherRows(columnCount, rows, count, null);
+  }
+
+  /** Removes up to a batch of rows from the touched ones, and returns their number. */
+  public int takeTouchedRows(int[] rows) {
+    int count = Math.min(touchedRows.size(), Batch.TARGET_ROW_COUNT);
+    for (int index = count - 1; index >= 0; index--) {
+      rows[index] = touchedRows.removeLast();
+    }
+    if (touchedRows.isEmpty() && touchedRows.getArray().length > 64 * Batch.TARGET_ROW_COUNT) {
+      touchedRows = new IntList();
+    }
+    return count;
+  }
+
+  /** Ends the epoch of taken rows whose changes are applied. It overwrites {@code rows}. */
+  public void finishRows(int[] rows, int count) {
+    for (int index = 0; index < count; index++) {
+      table.setWord(rows[index], previousWord, 0);
+    }
+    table.deleteZeroWeightRows(rows, count);
+  }
+
+  void addMatches(int row, long count) {
+    touchRow(row);
+    table.markUpdated(row);
+    table.getPage(row)[table.getOffset(row) + matchCountColumn] += count;
+  }
+
+  /** Returns this epoch's change in the row's copies that have a match, or that have none. */
+  long getChange(int row, boolean isMatched) {
+    long previous = table.getWord(row, previousWord);
+    long oldWeight =
+        ((previous & HAD_MATCH) != 0) == isMatched ? previous >>> PREVIOUS_WEIGHT_SHIFT : 0;
+    return (hasMatch(row) == isMatched ? getWeight(row) : 0) - oldWeight;
+  }
+
+  private boolean hasMatch(int row) {
+    return matchCountColumn >= 0 && table.getWord(row, matchCountColumn) > 0;
+  }
+
+  private void touchRow(int row) {
+    if (table.getWord(row, previousWord) == 0) {
+      table.setWord(
+          row,
+          previousWord,
+          getWeight(row) << PREVIOUS_WEIGHT_SHIFT | (hasMatch(row) ? HAD_MATCH : 0) | IS_TOUCHED);
+      touchedRows.add(row);
+    }
+  }
+
+  private Batch appendExpiry(Batch batch, LongVector times) {
+    long[] seconds = new long[batch.rowCount()];
+    int count = 0;
+    for (int index = 0; index < batch.rowCount(); index++) {
+      long time = times.values()[index];
+      if (time > timeMicros && !times.isNull(index)) {
+        seconds[count] = OperatorContext.getExpirySecond(time);
+        rowIds[count++] = index;
+      }
+    }
+    Batch current = count == batch.rowCount() ? batch : batch.gather(rowIds, count);
+    List<Vector> columns = new ArrayList<>(current.columns());
+    columns.add(new LongVector(seconds, null));
+    return new Batch(count, columns, current.weights());
+  }
+}

@@ -1,0 +1,92 @@
+package io.termflow.dataflow.join;
+
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.LongVector;
+import io.termflow.core.batch.Vector;
+import io.termflow.core.batch.VectorBuilder;
+import io.termflow.core.type.DataType;
+import io.termflow.dataflow.operator.Operator;
+import io.termflow.dataflow.operator.OperatorContext;
+import io.termflow.dataflow.plan.PlanNode;
+import io.termflow.dataflow.value.TimeZones;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Joins each row with the values that a set-returning function yields for it. It has no state. */
+public final class TableFunctionOperator implements Operator {
+  private final OperatorContext context;
+  private final PlanNode.TableFunction function;
+  private final ZoneId zone;
+  private final int[] inputRows = new int[Batch.TARGET_ROW_COUNT];
+  private @Nullable Batch input;
+  private int row;
+
+  /** The number of values that {@code row} has yielded. */
+  private long position;
+
+  private @Nullable Series series;
+
+  public TableFunctionOperator(OperatorContext context, PlanNode.TableFunction function) {
+    this.context = context;
+    this.function = function;
+    zone = TimeZones.parseZone(context.timeZone());
+  }
+
+  @Override
+  public void addInput(int inputIndex, Batch batch) {
+    input = batch;
+    row = 0;
+  }
+
+  @Override
+  public boolean hasPendingWork() {
+    return input != null;
+  }
+
+  @Override
+  public void runStep() {
+    Batch batch = requireNonNull(input);
+    VectorBuilder values = VectorBuilder.create(function.type(), Batch.TARGET_ROW_COUNT);
+    long[] positions = new long[Batch.TARGET_ROW_COUNT];
+    int count = 0;
+    while (count < Batch.TARGET_ROW_COUNT && row < batch.rowCount()) {
+      if (appendNextValue(batch, values)) {
+        inputRows[count] = row;
+        positions[count++] = ++position;
+      } else {
+        row++;
+        position = 0;
+      }
+    }
+    Batch repeated = batch.gather(inputRows, count);
+    List<Vector> columns = new ArrayList<>(repeated.columns());
+    columns.add(values.build());
+    columns.add(new LongVector(positions, null));
+    context.emitBatch(new Batch(count, columns, repeated.weights()));
+    input = row < batch.rowCount() ? batch : null;
+  }
+
+  private boolean appendNextValue(Batch batch, VectorBuilder values) {
+    List<Integer> arguments = function.argumentColumns();
+    if (function.kind() == PlanNode.TableFunction.Kind.UNNEST) {
+      if (position < arguments.size()) {
+        values.appendRange(batch.getColumn(arguments.get((int) position)), row, row + 1);
+      }
+      return position < arguments.size();
+    }
+    if (position == 0) {
+      List<DataType> types = function.input().getOutputTypes();
+      series =
+          Series.create(
+              batch.selectColumns(arguments).getRow(row),
+              arguments.stream().map(types::get).toList(),
+              function.type(),
+              zone);
+    }
+    return requireNonNull(series).appendNextValue(values);
+  }
+}

@@ -1,0 +1,68 @@
+package io.termflow.dataflow.plan;
+
+import io.termflow.core.type.DataType;
+import java.util.List;
+
+/**
+ * A function of the sorted rows of a group. Aggregates ignore rows whose first argument is NULL.
+ *
+ * @param argumentColumns the SQL arguments; for an ordered-set aggregate, the WITHIN GROUP key and
+ *     then the fraction
+ */
+public record WindowCall(Kind kind, List<Integer> argumentColumns, Frame frame, DataType type) {
+  /** Each constant is the SQL function of that name. */
+  public enum Kind {
+    ROW_NUMBER,
+    RANK,
+    DENSE_RANK,
+    PERCENT_RANK,
+    CUME_DIST,
+    NTILE,
+    LAG,
+    LEAD,
+    FIRST_VALUE,
+    LAST_VALUE,
+    NTH_VALUE,
+    COUNT,
+    SUM,
+    MIN,
+    MAX,
+    STRING_AGG,
+    BIT_AND,
+    BIT_OR,
+    BIT_XOR,
+    PERCENTILE_CONT,
+    PERCENTILE_DISC,
+    MODE
+  }
+
+  /** The rows that a function sees from the current row. */
+  public record Frame(Bound start, Bound end, Exclusion exclusion) {
+    public static final Frame WHOLE_GROUP =
+        new Frame(new Unbounded(), new Unbounded(), Exclusion.NO_OTHERS);
+  }
+
+  public enum Exclusion {
+    NO_OTHERS,
+    CURRENT_ROW,
+    GROUP,
+    TIES
+  }
+
+  /** An inclusive end of a frame. */
+  public sealed interface Bound {}
+
+  public record Unbounded() implements Bound {}
+
+  /** The row at {@code offset} from the current one; a negative offset precedes it. */
+  public record RowOffset(long offset) implements Bound {}
+
+  /** The peer group at {@code offset} from the current one. */
+  public record PeerGroupOffset(long offset) implements Bound {}
+
+  /**
+   * The rows whose {@code keyColumn}, which is sorted like the only order key, reaches the current
+   * row's {@code boundColumn}. Both columns have one physical representation.
+   */
+  public record ValueBound(int keyColumn, int boundColumn) implements Bound {}
+}

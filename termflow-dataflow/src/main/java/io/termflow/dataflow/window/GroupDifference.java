@@ -1,0 +1,104 @@
+package io.termflow.dataflow.window;
+
+import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.LongVectorBuilder;
+import io.termflow.core.batch.Value;
+import io.termflow.core.batch.Vector;
+import io.termflow.core.batch.VectorBuilder;
+import io.termflow.core.type.DataType;
+import io.termflow.dataflow.plan.PlanNode;
+import io.termflow.dataflow.state.IntList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the output rows that differ between the old and the new rows of groups. */
+final class GroupDifference {
+  private final PlanNode.Window window;
+  private final Batch batch;
+  private final List<DataType> types;
+  private final RowOrder peerOrder;
+  private final IntList outputRows = new IntList();
+  private final LongVectorBuilder weights = new LongVectorBuilder(0);
+  private final List<VectorBuilder> results;
+
+  /** {@code batch} holds the distinct input rows of all groups that will be added. */
+  GroupDifference(PlanNode.Window window, Batch batch, List<DataType> types) {
+    this.window = window;
+    this.batch = batch;
+    this.types = types;
+    peerOrder = new RowOrder(batch, types, window.order());
+    results =
+        window.calls().stream()
+            .map(call -> VectorBuilder.create(call.type(), Batch.TARGET_ROW_COUNT))
+            .toList();
+  }
+
+  /** {@code oldRows} and {@code newRows} repeat or omit the entries of {@code sortedRows}. */
+  void addGroup(int[] sortedRows, int[] oldRows, int[] newRows) {
+    IntFunction<Value[]> oldValues = createEvaluator(oldRows);
+    IntFunction<Value[]> newValues = createEvaluator(newRows);
+    if (window.isRowPerGroup()) {
+      addChange(
+          sortedRows[0],
+          oldRows.length == 0 ? null : oldValues.apply(0),
+          newRows.length == 0 ? null : newValues.apply(0));
+      return;
+    }
+    int oldPosition = 0;
+    int newPosition = 0;
+    for (int row : sortedRows) {
+      while (true) {
+        boolean hasOld = oldPosition < oldRows.length && oldRows[oldPosition] == row;
+        boolean hasNew = newPosition < newRows.length && newRows[newPosition] == row;
+        if (!hasOld && !hasNew) {
+          break;
+        }
+        addChange(
+            row,
+            hasOld ? oldValues.apply(oldPosition++) : null,
+            hasNew ? newValues.apply(newPosition++) : null);
+      }
+    }
+  }
+
+  Batch buildBatch() {
+    Batch source = window.isRowPerGroup() ? batch.selectColumns(window.groupKeys()) : batch;
+    List<Vector> columns =
+        new ArrayList<>(source.gather(outputRows.getArray(), outputRows.size()).columns());
+    results.forEach(result -> columns.add(result.build()));
+    return new Batch(outputRows.size(), columns, weights.build().values());
+  }
+
+  private IntFunction<Value[]> createEvaluator(int[] batchRows) {
+    SortedRows rows = new SortedRows(batch, types, window.order(), peerOrder, batchRows);
+    List<IntFunction<Value>> calls =
+        window.calls().stream().map(call -> WindowFunctions.createEvaluator(call, rows)).toList();
+    return position -> {
+      Value[] values = new Value[calls.size()];
+      for (int call = 0; call < values.length; call++) {
+        values[call] = calls.get(call).apply(position);
+      }
+      return values;
+    };
+  }
+
+  private void addChange(int row, Value @Nullable [] oldValues, Value @Nullable [] newValues) {
+    if (!Arrays.equals(oldValues, newValues)) {
+      addRow(row, oldValues, -1);
+      addRow(row, newValues, 1);
+    }
+  }
+
+  private void addRow(int row, Value @Nullable [] values, long weight) {
+    if (values != null) {
+      outputRows.add(row);
+      weights.appendLong(weight);
+      for (int call = 0; call < values.length; call++) {
+        results.get(call).appendValue(values[call]);
+      }
+    }
+  }
+}

@@ -1,0 +1,174 @@
+package io.termflow.sql.optimizer;
+
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.core.type.DataType;
+import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.Expression.Column;
+import io.termflow.dataflow.plan.JoinKind;
+import io.termflow.sql.logical.AggregateFunction;
+import io.termflow.sql.logical.AggregateSignatures;
+import io.termflow.sql.logical.Assignment;
+import io.termflow.sql.logical.LogicalPlan;
+import io.termflow.sql.logical.LogicalPlan.Aggregate;
+import io.termflow.sql.logical.LogicalPlan.Join;
+import io.termflow.sql.logical.LogicalPlan.Project;
+import io.termflow.sql.logical.OrderKey;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * Rewrites an aggregate so that no function has DISTINCT or FILTER, and each Aggregate node has
+ * either only count, sum, min and max, or only other functions that share one order.
+ */
+final class AggregateNormalizer {
+  /** What functions must share to be computed by one branch of the plan. */
+  private record Branch(
+      List<Expression> distinctArguments, boolean isMergeable, List<OrderKey> order) {
+    static final Branch PLAIN = new Branch(List.of(), true, List.of());
+  }
+
+  private final PlannerContext context;
+  private final Map<Branch, List<AggregateFunction>> branches = new LinkedHashMap<>();
+
+  AggregateNormalizer(PlannerContext context) {
+    this.context = context;
+  }
+
+  LogicalPlan normalizeAggregate(Aggregate aggregate) {
+    BitSet notNullIds = PlanProperties.getNotNullIds(aggregate.input());
+    List<Assignment> results = Assignment.createIdentities(Assignment.getColumns(aggregate.keys()));
+    results =
+        Plans.concatenate(
+            results,
+            Plans.mapList(
+                aggregate.functions(),
+                function ->
+                    new Assignment(function.column(), reduceFunction(function, notNullIds))));
+    List<AggregateFunction> plain =
+        Objects.requireNonNullElse(branches.remove(Branch.PLAIN), List.of());
+    // The plain functions share the first DISTINCT branch, so the usual query reads its input once.
+    Branch first =
+        branches.keySet().stream().filter(Branch::isMergeable).findFirst().orElse(Branch.PLAIN);
+    List<AggregateFunction> firstFunctions =
+        Objects.requireNonNullElse(branches.remove(first), List.of());
+    LogicalPlan input =
+        branches.isEmpty() ? aggregate.input() : Plans.makeDeterministic(aggregate.input());
+    boolean needsFirstBranch =
+        !plain.isEmpty()
+            || !firstFunctions.isEmpty()
+            || aggregate.keys().isEmpty()
+            || branches.isEmpty();
+    LogicalPlan plan =
+        needsFirstBranch
+            ? createBranch(input, aggregate.keys(), first, firstFunctions, plain)
+            : null;
+    for (Map.Entry<Branch, List<AggregateFunction>> entry : branches.entrySet()) {
+      List<Assignment> keys =
+          plan == null
+              ? aggregate.keys()
+              : Plans.mapList(
+                  Assignment.getExpressions(aggregate.keys()), context::createAssignment);
+      LogicalPlan branch = createBranch(input, keys, entry.getKey(), entry.getValue(), List.of());
+      plan =
+          plan == null
+              ? branch
+              : new Join(
+                  JoinKind.LEFT,
+                  plan,
+                  branch,
+                  Expressions.joinConjuncts(
+                      EquiCondition.createNotDistinct(
+                          Assignment.getColumns(aggregate.keys()), Assignment.getColumns(keys))));
+    }
+    return new Project(requireNonNull(plan), results);
+  }
+
+  private Expression reduceFunction(AggregateFunction function, BitSet notNullIds) {
+    List<Expression> arguments = function.arguments();
+    List<OrderKey> order = function.order();
+    if (AggregateSignatures.isOrderedSetAggregate(function.name())) {
+      arguments = Plans.concatenate(List.of(order.getFirst().expression()), arguments);
+    }
+    List<Expression> filtered = AggregateReducer.applyFilter(arguments, function.filter());
+    boolean isDistinct =
+        function.isDistinct()
+            && !Set.of("min", "max", "bool_and", "bool_or", "every").contains(function.name());
+    List<Expression> distinctArguments = isDistinct ? filtered : List.of();
+    // DISTINCT requires each order key to be an argument, and the key must stay one.
+    List<OrderKey> filteredOrder =
+        Plans.mapList(
+            order,
+            key ->
+                key.withExpression(
+                    AggregateReducer.applyFilter(List.of(key.expression()), function.filter())
+                        .getFirst()));
+    return new AggregateReducer(
+            context,
+            notNullIds,
+            (name, callArguments, type) ->
+                addCall(name, callArguments, type, distinctArguments, filteredOrder))
+        .reduceFunction(function.name(), filtered, function.column().type());
+  }
+
+  private Column addCall(
+      String name,
+      List<Expression> arguments,
+      DataType type,
+      List<Expression> distinctArguments,
+      List<OrderKey> order) {
+    AggregateFunction call = new AggregateFunction(context.createColumn(type), name, arguments);
+    boolean isMergeable = PartialAggregation.isMergeable(call);
+    Branch branch = new Branch(distinctArguments, isMergeable, isMergeable ? List.of() : order);
+    List<AggregateFunction> calls = branches.computeIfAbsent(branch, _ -> new ArrayList<>());
+    for (AggregateFunction existing : calls) {
+      if (existing.name().equals(name) && existing.arguments().equals(arguments)) {
+        return existing.column();
+      }
+    }
+    calls.add(new AggregateFunction(call.column(), name, arguments, false, null, branch.order()));
+    return call.column();
+  }
+
+  private LogicalPlan createBranch(
+      LogicalPlan input,
+      List<Assignment> keys,
+      Branch branch,
+      List<AggregateFunction> functions,
+      List<AggregateFunction> plain) {
+    if (branch.distinctArguments().isEmpty()) {
+      return new Aggregate(input, keys, Plans.concatenate(plain, functions));
+    }
+    List<Assignment> values = Plans.mapList(branch.distinctArguments(), context::createAssignment);
+    PartialAggregation levels = PartialAggregation.split(plain, context);
+    Aggregate lower = new Aggregate(input, Plans.concatenate(keys, values), levels.partials());
+    Aggregate upper =
+        (Aggregate)
+            Plans.mapExpressions(
+                new Aggregate(lower, List.of(), functions),
+                argument -> replaceValues(argument, values));
+    return levels.createAggregate(
+        lower, Assignment.createIdentities(Assignment.getColumns(keys)), upper.functions());
+  }
+
+  /** Replaces the outermost occurrences of the assigned expressions by their columns. */
+  private static Expression replaceValues(Expression expression, List<Assignment> values) {
+    for (Assignment value : values) {
+      if (value.expression().equals(expression)) {
+        return value.column();
+      }
+    }
+    return expression instanceof Expression.Call call
+        ? new Expression.Call(
+            call.name(),
+            Plans.mapList(call.arguments(), argument -> replaceValues(argument, values)),
+            call.type())
+        : expression;
+  }
+}

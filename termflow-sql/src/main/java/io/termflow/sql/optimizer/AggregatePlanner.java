@@ -1,0 +1,133 @@
+package io.termflow.sql.optimizer;
+
+import io.termflow.core.type.DataType;
+import io.termflow.dataflow.plan.AggregateCall;
+import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.Expression.Column;
+import io.termflow.dataflow.plan.PlanNode;
+import io.termflow.dataflow.value.ValueOrder;
+import io.termflow.sql.logical.AggregateFunction;
+import io.termflow.sql.logical.Assignment;
+import io.termflow.sql.logical.LogicalPlan.Aggregate;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Plans count, sum, min and max. If the input's expiry is a function of the keys, groups expire as
+ * a whole. Otherwise rows are first reduced to one-second panes, which do.
+ */
+final class AggregatePlanner {
+  private final PlannerContext context;
+  private final boolean isOneOff;
+
+  AggregatePlanner(PlannerContext context, boolean isOneOff) {
+    this.context = context;
+    this.isOneOff = isOneOff;
+  }
+
+  Dataflow planAggregate(Dataflow input, Aggregate aggregate, BitSet usedIds) {
+    // A canonical key can print differently, so the result shows one of the original values.
+    List<Assignment> keys = new ArrayList<>();
+    List<AggregateFunction> functions = new ArrayList<>(aggregate.functions());
+    for (Assignment key : aggregate.keys()) {
+      if (ValueOrder.isCanonical(key.column().type()) || !usedIds.get(key.column().index())) {
+        keys.add(key);
+      } else {
+        keys.add(context.createAssignment(key.expression()));
+        functions.add(new AggregateFunction(key.column(), "min", List.of(key.expression())));
+      }
+    }
+    Layout keyLayout = new Layout();
+    keyLayout.addKeys(input, Assignment.getExpressions(keys));
+    Expression expiry = input.expiry();
+    if (expiry == null || (!keys.isEmpty() && keyLayout.expressByColumns(expiry) != null)) {
+      return createAggregate(input, keys, functions, keys.size());
+    }
+    Column pane = context.createColumn(DataType.TIMESTAMPTZ);
+    Expression paneExpiry = TemporalBounds.roundUpToSecond(expiry);
+    Map<Integer, Expression> definitions = new TreeMap<>(input.definitions());
+    definitions.put(pane.index(), paneExpiry);
+    Dataflow panedInput = input.withDefinitions(definitions).withExpiry(paneExpiry);
+    PartialAggregation levels = PartialAggregation.split(functions, context);
+    Dataflow panes =
+        createAggregate(
+            panedInput,
+            Plans.concatenate(keys, List.of(new Assignment(pane, pane))),
+            levels.partials(),
+            keys.size());
+    Dataflow merged =
+        createAggregate(
+            panes,
+            Assignment.createIdentities(Assignment.getColumns(keys)),
+            levels.merges(),
+            keys.size());
+    Map<Integer, Expression> results = new TreeMap<>(merged.definitions());
+    for (AggregateFunction function : functions) {
+      if (keys.isEmpty() && function.name().equals("count")) {
+        results.put(
+            function.column().index(),
+            merged.resolveColumns(PartialAggregation.replaceNull(function.column())));
+      }
+    }
+    return merged.withDefinitions(results);
+  }
+
+  /** Distributes the rows by the first {@code partitionKeyCount} keys, unless they already are. */
+  private Dataflow createAggregate(
+      Dataflow source,
+      List<Assignment> keys,
+      List<AggregateFunction> functions,
+      int partitionKeyCount) {
+    Layout layout = new Layout();
+    List<Integer> keyPositions = layout.addKeys(source, Assignment.getExpressions(keys));
+    // The keys are the first columns of both the input and the output.
+    List<Integer> groupKeys = keyPositions.stream().distinct().toList();
+    Expression expiry = source.expiry() == null ? null : layout.expressByColumns(source.expiry());
+    Map<Integer, Expression> definitions = new TreeMap<>();
+    for (int index = 0; index < keys.size(); index++) {
+      Column column = keys.get(index).column();
+      definitions.put(column.index(), new Column(keyPositions.get(index), column.type()));
+    }
+    List<AggregateCall> calls = new ArrayList<>();
+    for (AggregateFunction function : functions) {
+      int argument =
+          function.arguments().isEmpty()
+              ? -1
+              : layout.addColumn(source.resolveColumns(function.arguments().getFirst()));
+      AggregateCall call =
+          new AggregateCall(
+              AggregateCall.Kind.valueOf(function.name().toUpperCase(Locale.ROOT)),
+              argument,
+              function.column().type());
+      if (!calls.contains(call)) {
+        calls.add(call);
+      }
+      definitions.put(
+          function.column().index(),
+          new Column(groupKeys.size() + calls.indexOf(call), call.type()));
+    }
+    Dataflow input =
+        source
+            .materializeColumns(layout, new BitSet())
+            .colocateRows(keyPositions.stream().limit(partitionKeyCount).distinct().toList());
+    PlanNode node =
+        new PlanNode.Aggregate(
+            input.node(),
+            groupKeys,
+            calls,
+            input.isAppendOnly(),
+            expiry,
+            input.partitionings().getFirst());
+    boolean isAppendOnly = isOneOff || (input.isAppendOnly() && calls.isEmpty() && expiry == null);
+    return new Dataflow(
+        node,
+        definitions,
+        null,
+        isAppendOnly,
+        input.partitionings().stream().filter(groupKeys::containsAll).toList());
+  }
+}

@@ -1,0 +1,200 @@
+package io.termflow.sql.optimizer;
+
+import io.termflow.core.batch.Value;
+import io.termflow.core.type.DataType;
+import io.termflow.core.type.TypeKind;
+import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.plan.Expression;
+import io.termflow.sql.logical.AggregateSignatures;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Expresses aggregates through count, sum, min and max, where that is possible. */
+final class AggregateReducer {
+  /** Registers the call of an aggregate that is not reduced further, and returns its column. */
+  interface Sink {
+    Expression addCall(String name, List<Expression> arguments, DataType type);
+  }
+
+  private final PlannerContext context;
+  private final BitSet notNullIds;
+  private final Sink sink;
+
+  AggregateReducer(PlannerContext context, BitSet notNullIds, Sink sink) {
+    this.context = context;
+    this.notNullIds = notNullIds;
+    this.sink = sink;
+  }
+
+  /** Makes the arguments NULL, and so ignored, for the rows that {@code filter} rejects. */
+  static List<Expression> applyFilter(List<Expression> arguments, @Nullable Expression filter) {
+    if (filter == null) {
+      return arguments;
+    }
+    return Plans.mapList(
+        arguments.isEmpty() ? List.of(Expressions.TRUE) : arguments,
+        (Expression argument) -> keepIf(filter, argument));
+  }
+
+  /** Returns the value of the aggregate {@code name} as an expression on the sink's columns. */
+  Expression reduceFunction(String name, List<Expression> arguments, DataType type) {
+    Expression result =
+        switch (name) {
+          case "count" ->
+              arguments.isEmpty()
+                  ? sink.addCall(name, arguments, type)
+                  : addCount(arguments.getFirst());
+          case "bool_and", "every" -> sink.addCall("min", arguments, type);
+          case "bool_or" -> sink.addCall("max", arguments, type);
+          case "avg" -> reduceAverage(arguments.getFirst(), type);
+          case "variance", "var_samp", "var_pop", "stddev", "stddev_samp", "stddev_pop" ->
+              reduceVariance(name, arguments.getFirst());
+          case "corr",
+              "covar_pop",
+              "covar_samp",
+              "regr_count",
+              "regr_avgx",
+              "regr_avgy",
+              "regr_sxx",
+              "regr_syy",
+              "regr_sxy",
+              "regr_slope",
+              "regr_intercept",
+              "regr_r2" ->
+              reduceRegression(name, arguments.getFirst(), arguments.getLast());
+          default -> sink.addCall(name, arguments, type);
+        };
+    return Expressions.createCast(result, type);
+  }
+
+  private Expression addCount(Expression argument) {
+    return sink.addCall(
+        "count",
+        PlanProperties.isNotNull(argument, notNullIds) ? List.of() : List.of(argument),
+        DataType.BIGINT);
+  }
+
+  private Expression addSum(Expression argument) {
+    return sink.addCall(
+        "sum",
+        List.of(argument),
+        AggregateSignatures.resolveAggregate("sum", List.of(argument.type())).resultType());
+  }
+
+  private Expression reduceAverage(Expression argument, DataType type) {
+    Expression sum = addSum(argument);
+    return context.createCall(
+        "/", type.kind() == TypeKind.NUMERIC ? toNumeric(sum) : sum, addCount(argument));
+  }
+
+  private Expression reduceVariance(String name, Expression argument) {
+    Expression value = toExactValue(argument);
+    Expression count = toNumeric(addCount(argument));
+    Expression variance =
+        divide(addCoMoment(count, value, value), getPairCount(count, name.endsWith("_pop")));
+    if (argument.type().kind() == TypeKind.DOUBLE) {
+      variance = propagateNonFinite(variance, List.of(argument));
+    }
+    return name.startsWith("stddev") ? context.createCall("sqrt", variance) : variance;
+  }
+
+  private Expression reduceRegression(String name, Expression dependent, Expression independent) {
+    Expression x = keepIf(Expressions.createIsNotNull(dependent), independent);
+    Expression y = keepIf(Expressions.createIsNotNull(independent), dependent);
+    if (name.equals("regr_count")) {
+      return addCount(x);
+    }
+    if (name.equals("regr_avgx") || name.equals("regr_avgy")) {
+      return reduceAverage(name.endsWith("x") ? x : y, DataType.DOUBLE);
+    }
+    Expression count = toNumeric(addCount(x));
+    Expression exactX = toExactValue(x);
+    Expression exactY = toExactValue(y);
+    Expression xx = addCoMoment(count, exactX, exactX);
+    Expression yy = addCoMoment(count, exactY, exactY);
+    Expression xy = addCoMoment(count, exactX, exactY);
+    Expression result =
+        switch (name) {
+          case "regr_sxx" -> divide(xx, count);
+          case "regr_syy" -> divide(yy, count);
+          case "regr_sxy" -> divide(xy, count);
+          case "regr_slope" -> divide(xy, xx);
+          case "regr_intercept" ->
+              divide(
+                  context.createCall(
+                      "-", multiply(addSum(exactY), xx), multiply(addSum(exactX), xy)),
+                  multiply(count, xx));
+          case "corr" -> divide(xy, context.createCall("sqrt", multiply(xx, yy)));
+          case "regr_r2" ->
+              context.createCall(
+                  Expressions.COALESCE, divide(multiply(xy, xy), multiply(xx, yy)), divide(xx, xx));
+          default -> divide(xy, getPairCount(count, name.equals("covar_pop")));
+        };
+    return propagateNonFinite(
+        result,
+        name.equals("regr_sxx")
+            ? List.of(x)
+            : name.equals("regr_syy") ? List.of(y) : List.of(x, y));
+  }
+
+  /** Returns n * sum(x * y) - sum(x) * sum(y), which numeric arithmetic computes exactly. */
+  private Expression addCoMoment(Expression count, Expression x, Expression y) {
+    Expression products = addSum(multiply(toNumeric(x), toNumeric(y)));
+    return context.createCall(
+        "-", multiply(count, products), multiply(toNumeric(addSum(x)), toNumeric(addSum(y))));
+  }
+
+  private Expression getPairCount(Expression count, boolean isPopulation) {
+    return multiply(
+        count, isPopulation ? count : context.createCall("-", count, Expressions.createBigint(1)));
+  }
+
+  /** Sums of floating-point squares would cancel catastrophically, so they are kept as numeric. */
+  private Expression toExactValue(Expression value) {
+    return value.type().kind() == TypeKind.DOUBLE
+        ? keepIf(isFinite(value), toNumeric(value))
+        : value;
+  }
+
+  /** Converts {@code result} to double precision; it is NaN if any argument was not finite. */
+  private Expression propagateNonFinite(Expression result, List<Expression> arguments) {
+    Expression isNonFinite =
+        Expressions.joinDisjuncts(
+            Plans.mapList(arguments, argument -> Expressions.createNot(isFinite(argument))));
+    return Expressions.createIf(
+        context.createCall(
+            ">", addCount(keepIf(isNonFinite, Expressions.TRUE)), Expressions.createBigint(0)),
+        createDouble(Double.NaN),
+        Expressions.createCast(result, DataType.DOUBLE));
+  }
+
+  private Expression isFinite(Expression value) {
+    return context.createCall(
+        "<", context.createCall("abs", value), createDouble(Double.POSITIVE_INFINITY));
+  }
+
+  private Expression multiply(Expression left, Expression right) {
+    return context.createCall("*", left, right);
+  }
+
+  /** Returns NULL for a divisor of 0. */
+  private Expression divide(Expression dividend, Expression divisor) {
+    return context.createCall(
+        "/",
+        dividend,
+        context.createCall(Expressions.NULLIF, divisor, Expressions.createBigint(0)));
+  }
+
+  private Expression toNumeric(Expression value) {
+    return context.resolver().resolveCast(value, DataType.NUMERIC);
+  }
+
+  private static Expression createDouble(double value) {
+    return new Expression.Literal(Value.of(Double.doubleToLongBits(value)), DataType.DOUBLE);
+  }
+
+  private static Expression keepIf(Expression condition, Expression value) {
+    return Expressions.createIf(condition, value, Expressions.createNull(value.type()));
+  }
+}

@@ -1,0 +1,89 @@
+package io.termflow.sql.optimizer;
+
+import io.termflow.core.type.DataType;
+import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.JoinKind;
+import io.termflow.sql.logical.Assignment;
+import io.termflow.sql.logical.LogicalPlan;
+import io.termflow.sql.logical.LogicalPlan.Clock;
+import io.termflow.sql.logical.LogicalPlan.Filter;
+import io.termflow.sql.logical.LogicalPlan.Join;
+import io.termflow.sql.logical.LogicalPlan.Project;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Replaces each use of now() that {@link TemporalBounds} cannot solve by a column of a join with
+ * the clock. The clock's side computes the largest expressions that read no row, so the join does
+ * nothing while their values, such as current_date, stay the same.
+ */
+final class ClockJoins {
+  private final PlannerContext context;
+
+  ClockJoins(PlannerContext context) {
+    this.context = context;
+  }
+
+  LogicalPlan rewritePlan(LogicalPlan plan) {
+    return Plans.rewriteNodes(plan, this::rewriteNode);
+  }
+
+  private LogicalPlan rewriteNode(LogicalPlan node) {
+    if (Plans.getExpressions(node).stream().noneMatch(Expressions::containsNow)) {
+      return node;
+    }
+    Map<Expression, Assignment> values = new LinkedHashMap<>();
+    if (node instanceof Filter filter) {
+      List<Expression> conjuncts = new ArrayList<>(Expressions.splitConjuncts(filter.predicate()));
+      List<Expression> unsolved =
+          Plans.extractItems(
+              conjuncts,
+              conjunct ->
+                  Expressions.containsNow(conjunct)
+                      && TemporalBounds.solvePredicate(conjunct, context) == null);
+      Expression condition = extractValues(Expressions.joinConjuncts(unsolved), values);
+      return unsolved.isEmpty()
+          ? node
+          : joinClock(Plans.addFilter(filter.input(), conjuncts), values, condition);
+    }
+    LogicalPlan rewritten =
+        Plans.mapExpressions(node, expression -> extractValues(expression, values));
+    if (rewritten instanceof Join join) {
+      return new Join(
+          join.kind(),
+          joinClock(join.left(), values, Expressions.TRUE),
+          join.right(),
+          join.condition(),
+          join.markColumn());
+    }
+    return Plans.mapInputs(rewritten, input -> joinClock(input, values, Expressions.TRUE));
+  }
+
+  private Expression extractValues(Expression expression, Map<Expression, Assignment> values) {
+    if (!Expressions.containsNow(expression)) {
+      return expression;
+    }
+    if (expression instanceof Expression.Call call && !Columns.readsNone(call)) {
+      return new Expression.Call(
+          call.name(),
+          Plans.mapList(call.arguments(), argument -> extractValues(argument, values)),
+          call.type());
+    }
+    return values.computeIfAbsent(expression, context::createAssignment).column();
+  }
+
+  private LogicalPlan joinClock(
+      LogicalPlan input, Map<Expression, Assignment> values, Expression condition) {
+    Clock clock = new Clock(context.createColumn(DataType.TIMESTAMPTZ));
+    LogicalPlan row =
+        Plans.mapExpressions(
+            new Project(clock, List.copyOf(values.values())),
+            value ->
+                Expressions.rewriteNodes(
+                    value, part -> part instanceof Expression.Now ? clock.column() : part));
+    return new Join(JoinKind.INNER, input, row, condition);
+  }
+}

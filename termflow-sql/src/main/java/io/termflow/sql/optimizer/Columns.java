@@ -1,0 +1,103 @@
+package io.termflow.sql.optimizer;
+
+import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.Expression.Call;
+import io.termflow.dataflow.plan.Expression.Column;
+import io.termflow.sql.logical.Assignment;
+import io.termflow.sql.logical.LogicalPlan;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+
+/** Analyzes and replaces the columns that expressions read. */
+final class Columns {
+  /** Substitution stops at this many nodes, because nested definitions grow exponentially. */
+  static final int MAX_INLINED_NODE_COUNT = 500;
+
+  private Columns() {}
+
+  static BitSet collectIds(List<? extends Expression> expressions) {
+    BitSet ids = new BitSet();
+    expressions.forEach(expression -> ids.or(Expressions.collectColumns(expression)));
+    return ids;
+  }
+
+  static BitSet getOutputIds(LogicalPlan plan) {
+    return collectIds(plan.getColumns());
+  }
+
+  /** Returns {@code ids} and those that {@code expressions} read. */
+  static BitSet addIds(BitSet ids, List<? extends Expression> expressions) {
+    BitSet union = collectIds(expressions);
+    union.or(ids);
+    return union;
+  }
+
+  static boolean containsAll(BitSet superset, BitSet subset) {
+    return subset.stream().allMatch(superset::get);
+  }
+
+  static boolean readsOnly(Expression expression, BitSet ids) {
+    return containsAll(ids, Expressions.collectColumns(expression));
+  }
+
+  static boolean readsAny(Expression expression, BitSet ids) {
+    return Expressions.collectColumns(expression).intersects(ids);
+  }
+
+  static boolean readsNone(Expression expression) {
+    return !Expressions.containsNode(expression, node -> node instanceof Column);
+  }
+
+  static int countNodes(Expression expression) {
+    return 1 + Expressions.getArguments(expression).stream().mapToInt(Columns::countNodes).sum();
+  }
+
+  /** Returns a function that replaces each assigned column by its definition. */
+  static UnaryOperator<Expression> createInliner(List<Assignment> assignments) {
+    return createSubstitution(
+        Assignment.getColumns(assignments), Assignment.getExpressions(assignments));
+  }
+
+  static UnaryOperator<Expression> createSubstitution(
+      List<Column> columns, List<? extends Expression> replacements) {
+    Map<Integer, Expression> definitions = new HashMap<>();
+    for (int index = 0; index < columns.size(); index++) {
+      definitions.put(columns.get(index).index(), replacements.get(index));
+    }
+    return expression ->
+        Expressions.substituteColumns(
+            expression, column -> definitions.getOrDefault(column.index(), column));
+  }
+
+  /** Returns whether {@code predicate} cannot be true when all columns in {@code ids} are NULL. */
+  static boolean rejectsNulls(Expression predicate, BitSet ids) {
+    List<Expression> arguments = Expressions.getArguments(predicate);
+    if (Expressions.isCall(predicate, Expressions.AND)) {
+      return arguments.stream().anyMatch(argument -> rejectsNulls(argument, ids));
+    }
+    if (Expressions.isCall(predicate, Expressions.OR)) {
+      return arguments.stream().allMatch(argument -> rejectsNulls(argument, ids));
+    }
+    if (Expressions.isCall(predicate, Expressions.NOT)
+        && Expressions.isCall(arguments.getFirst(), Expressions.IS_NULL)) {
+      return propagatesNulls(Expressions.getArguments(arguments.getFirst()).getFirst(), ids);
+    }
+    return propagatesNulls(predicate, ids);
+  }
+
+  private static boolean propagatesNulls(Expression expression, BitSet ids) {
+    return switch (expression) {
+      case Column column -> ids.get(column.index());
+      case Call call when call.name().equals(Expressions.IN) ->
+          propagatesNulls(call.arguments().getFirst(), ids);
+      case Call call ->
+          Expressions.isStrict(call)
+              && call.arguments().stream().anyMatch(argument -> propagatesNulls(argument, ids));
+      default -> false;
+    };
+  }
+}

@@ -1,0 +1,218 @@
+package io.termflow.sql.optimizer;
+
+import io.termflow.core.type.DataType;
+import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.Expression.Column;
+import io.termflow.sql.logical.AggregateFunction;
+import io.termflow.sql.logical.AggregateSignatures;
+import io.termflow.sql.logical.Assignment;
+import io.termflow.sql.logical.LogicalPlan;
+import io.termflow.sql.logical.LogicalPlan.Aggregate;
+import io.termflow.sql.logical.LogicalPlan.Apply;
+import io.termflow.sql.logical.LogicalPlan.DistinctOn;
+import io.termflow.sql.logical.LogicalPlan.Filter;
+import io.termflow.sql.logical.LogicalPlan.Project;
+import io.termflow.sql.logical.LogicalPlan.SetOperation;
+import io.termflow.sql.logical.LogicalPlan.Sort;
+import io.termflow.sql.logical.LogicalPlan.TableFunction;
+import io.termflow.sql.logical.LogicalPlan.TopN;
+import io.termflow.sql.logical.LogicalPlan.Union;
+import io.termflow.sql.logical.LogicalPlan.Values;
+import io.termflow.sql.logical.LogicalPlan.Window;
+import io.termflow.sql.logical.WindowFunction;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Reduces a bound plan to the nodes and functions that have operators. The result has no Apply,
+ * Sort, DistinctOn or SetOperation, and its Values hold only literals. A rewritten node keeps its
+ * column ids, but may have further columns and another column order.
+ */
+final class Normalizer {
+  private final PlannerContext context;
+
+  Normalizer(PlannerContext context) {
+    this.context = context;
+  }
+
+  LogicalPlan normalizePlan(LogicalPlan plan) {
+    if (plan instanceof SetOperation operation) {
+      return normalizeSetOperation(operation);
+    }
+    LogicalPlan prepared =
+        plan instanceof Filter filter ? Decorrelator.simplifyRequiredMarks(filter) : plan;
+    LogicalPlan node =
+        Plans.mapExpressions(
+            Plans.mapInputs(prepared, this::normalizePlan), context::foldConstants);
+    return switch (node) {
+      case Values values -> normalizeValues(values);
+      case Apply apply ->
+          new Decorrelator(context)
+              .removeApply(
+                  apply,
+                  plan instanceof Apply original ? original.right().getColumns() : List.of());
+      case Aggregate aggregate -> new AggregateNormalizer(context).normalizeAggregate(aggregate);
+      case Window window -> normalizeWindow(window);
+      case DistinctOn distinct ->
+          new TopN(distinct.input(), distinct.keys(), distinct.order(), 0, 1, null);
+      case Sort sort -> normalizeSort(sort);
+      default -> node;
+    };
+  }
+
+  private LogicalPlan normalizeValues(Values values) {
+    List<List<Expression>> literalRows = new ArrayList<>(values.rows());
+    List<List<Expression>> computedRows =
+        Plans.extractItems(
+            literalRows,
+            row -> !row.stream().allMatch(value -> value instanceof Expression.Literal));
+    List<LogicalPlan> inputs = new ArrayList<>();
+    if (!literalRows.isEmpty() || computedRows.isEmpty()) {
+      inputs.add(new Values(literalRows, values.columns()));
+    }
+    for (List<Expression> row : computedRows) {
+      inputs.add(
+          new Project(
+              LogicalPlan.SINGLE_ROW,
+              IntStream.range(0, row.size())
+                  .mapToObj(index -> new Assignment(values.columns().get(index), row.get(index)))
+                  .toList()));
+    }
+    return inputs.size() == 1
+        ? inputs.getFirst()
+        : new Union(inputs, Collections.nCopies(inputs.size(), values.columns()), values.columns());
+  }
+
+  private LogicalPlan normalizeSort(Sort sort) {
+    RowLimit rows = RowLimit.evaluate(sort, context);
+    if (rows.limit() < 0 && rows.offset() == 0) {
+      return sort.input();
+    }
+    if (!sort.isWithTies() || rows.limit() <= 0) {
+      return new TopN(sort.input(), List.of(), sort.order(), rows.offset(), rows.limit(), null);
+    }
+    Column rank = context.createColumn(DataType.BIGINT);
+    Column rowNumber = context.createColumn(DataType.BIGINT);
+    List<WindowFunction> functions =
+        List.of(
+            new WindowFunction(rank, "rank", List.of(), null, WindowFunction.Frame.DEFAULT),
+            new WindowFunction(
+                rowNumber, "row_number", List.of(), null, WindowFunction.Frame.DEFAULT));
+    return Plans.addFilter(
+        new Window(sort.input(), List.of(), sort.order(), functions),
+        List.of(
+            context.createCall("<=", rank, Expressions.createBigint(rows.offset() + rows.limit())),
+            context.createCall(">", rowNumber, Expressions.createBigint(rows.offset()))));
+  }
+
+  private LogicalPlan normalizeWindow(Window window) {
+    List<WindowFunction> functions = new ArrayList<>();
+    List<Assignment> results = new ArrayList<>();
+    BitSet notNullIds = PlanProperties.getNotNullIds(window.input());
+    for (WindowFunction function : window.functions()) {
+      if (!AggregateSignatures.isAggregate(function.name())) {
+        functions.add(function);
+        continue;
+      }
+      AggregateReducer reducer =
+          new AggregateReducer(
+              context,
+              notNullIds,
+              (name, arguments, type) -> {
+                Column column = context.createColumn(type);
+                functions.add(new WindowFunction(column, name, arguments, null, function.frame()));
+                return column;
+              });
+      results.add(
+          new Assignment(
+              function.column(),
+              reducer.reduceFunction(
+                  function.name(),
+                  AggregateReducer.applyFilter(function.arguments(), function.filter()),
+                  function.column().type())));
+    }
+    LogicalPlan reduced =
+        new Window(
+            window.input(),
+            window.partitionKeys(),
+            window.order(),
+            functions,
+            window.tieBreakers());
+    return results.isEmpty() ? reduced : Plans.addColumns(reduced, results);
+  }
+
+  private LogicalPlan normalizeSetOperation(SetOperation operation) {
+    List<Column> columns = operation.columns();
+    if (operation.kind() == SetOperation.Kind.UNION) {
+      List<LogicalPlan> inputs = new ArrayList<>();
+      collectUnionInputs(operation, operation.isAll(), inputs);
+      LogicalPlan union =
+          new Union(
+              Plans.mapList(inputs, this::normalizePlan),
+              Plans.mapList(inputs, LogicalPlan::getColumns),
+              columns);
+      return operation.isAll()
+          ? union
+          : new Aggregate(union, Assignment.createIdentities(columns), List.of());
+    }
+    // Counts the copies of each row in both inputs; the tag is NULL for the right input.
+    Column tag = context.createColumn(DataType.BOOLEAN);
+    LogicalPlan union =
+        new Union(
+            List.of(
+                Plans.addColumns(
+                    normalizePlan(operation.left()),
+                    List.of(new Assignment(tag, Expressions.TRUE))),
+                Plans.addColumns(
+                    normalizePlan(operation.right()),
+                    List.of(new Assignment(tag, Expressions.createNull(DataType.BOOLEAN))))),
+            List.of(
+                Plans.concatenate(operation.left().getColumns(), List.of(tag)),
+                Plans.concatenate(operation.right().getColumns(), List.of(tag))),
+            Plans.concatenate(columns, List.of(tag)));
+    Column leftCount = context.createColumn(DataType.BIGINT);
+    Column totalCount = context.createColumn(DataType.BIGINT);
+    LogicalPlan counts =
+        new Aggregate(
+            union,
+            Assignment.createIdentities(columns),
+            List.of(
+                new AggregateFunction(leftCount, "count", List.of(tag)),
+                new AggregateFunction(totalCount, "count", List.of())));
+    Expression rightCount = context.createCall("-", totalCount, leftCount);
+    Expression zero = Expressions.createBigint(0);
+    Expression one = Expressions.createBigint(1);
+    boolean isIntersect = operation.kind() == SetOperation.Kind.INTERSECT;
+    if (!operation.isAll()) {
+      return Plans.addFilter(
+          counts,
+          List.of(
+              context.createCall(">", leftCount, zero),
+              context.createCall(isIntersect ? ">" : "=", rightCount, zero)));
+    }
+    Expression copyCount =
+        context.createCall(isIntersect ? Expressions.LEAST : "-", leftCount, rightCount);
+    return new TableFunction(
+        counts,
+        "generate_series",
+        List.of(one, copyCount, one),
+        context.createColumn(DataType.BIGINT),
+        null);
+  }
+
+  private static void collectUnionInputs(
+      LogicalPlan plan, boolean isAll, List<LogicalPlan> inputs) {
+    if (plan instanceof SetOperation operation
+        && operation.kind() == SetOperation.Kind.UNION
+        && (operation.isAll() || !isAll)) {
+      collectUnionInputs(operation.left(), isAll, inputs);
+      collectUnionInputs(operation.right(), isAll, inputs);
+    } else {
+      inputs.add(plan);
+    }
+  }
+}

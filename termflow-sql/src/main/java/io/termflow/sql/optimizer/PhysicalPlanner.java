@@ -1,0 +1,396 @@
+package io.termflow.sql.optimizer;
+
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.core.type.DataType;
+import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.plan.DataflowPlan;
+import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.Expression.Column;
+import io.termflow.dataflow.plan.PlanNode;
+import io.termflow.dataflow.plan.ScanSpec;
+import io.termflow.dataflow.plan.SortKey;
+import io.termflow.sql.logical.Assignment;
+import io.termflow.sql.logical.LogicalPlan;
+import io.termflow.sql.logical.LogicalPlan.Aggregate;
+import io.termflow.sql.logical.LogicalPlan.Apply;
+import io.termflow.sql.logical.LogicalPlan.Clock;
+import io.termflow.sql.logical.LogicalPlan.DistinctOn;
+import io.termflow.sql.logical.LogicalPlan.Filter;
+import io.termflow.sql.logical.LogicalPlan.Join;
+import io.termflow.sql.logical.LogicalPlan.Project;
+import io.termflow.sql.logical.LogicalPlan.Scan;
+import io.termflow.sql.logical.LogicalPlan.SetOperation;
+import io.termflow.sql.logical.LogicalPlan.Sort;
+import io.termflow.sql.logical.LogicalPlan.TableFunction;
+import io.termflow.sql.logical.LogicalPlan.TopN;
+import io.termflow.sql.logical.LogicalPlan.Union;
+import io.termflow.sql.logical.LogicalPlan.Values;
+import io.termflow.sql.logical.LogicalPlan.Window;
+import io.termflow.sql.logical.OrderKey;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** Chooses the operators and exchanges of an optimized plan, and drops its unused columns. */
+final class PhysicalPlanner {
+  private final PlannerContext context;
+  private final boolean isOneOff;
+  private final List<DataflowPlan.Source> sources = new ArrayList<>();
+
+  /** A one-off plan runs for a single epoch, so none of its operators retracts a row. */
+  PhysicalPlanner(PlannerContext context, boolean isOneOff) {
+    this.context = context;
+    this.isOneOff = isOneOff;
+  }
+
+  DataflowPlan planView(LogicalPlan root, List<Column> columns) {
+    BitSet ids = Columns.collectIds(columns);
+    Dataflow flow = planNode(root, ids).enforceBounds(null, ids);
+    List<Expression> outputs = Plans.mapList(columns, flow::resolveColumns);
+    List<Integer> uniqueKey =
+        PlanProperties.getUniqueKeys(root).stream()
+            .filter(key -> Columns.containsAll(ids, key))
+            .findFirst()
+            .map(
+                key ->
+                    IntStream.range(0, columns.size())
+                        .filter(index -> key.get(columns.get(index).index()))
+                        .boxed()
+                        .toList())
+            .orElse(null);
+    List<DataType> types = flow.node().getOutputTypes();
+    List<Integer> partitionKeys =
+        flow.partitionings().stream()
+            .map(
+                keys ->
+                    Plans.mapList(
+                        keys, (Integer key) -> outputs.indexOf(new Column(key, types.get(key)))))
+            .filter(keys -> !keys.contains(-1))
+            .findFirst()
+            .orElse(null);
+    PlanNode node = Layout.createProjection(flow.node(), outputs);
+    if (partitionKeys == null && !flow.isAppendOnly()) {
+      partitionKeys =
+          uniqueKey != null ? uniqueKey : IntStream.range(0, columns.size()).boxed().toList();
+      node = new PlanNode.Exchange(node, partitionKeys);
+    }
+    return new DataflowPlan(
+        List.copyOf(sources), node, uniqueKey, partitionKeys, context.zone().getId());
+  }
+
+  /**
+   * Plans the rows of {@code input} as {@code outputs}, of which the caller needs only the first
+   * {@code rowCount} in {@code order}, or all for -1.
+   */
+  DataflowPlan planQuery(
+      LogicalPlan input, List<Expression> outputs, List<OrderKey> order, long rowCount) {
+    BitSet ids = Columns.collectIds(outputs);
+    Dataflow flow = planNode(input, ids);
+    if (rowCount >= 0 && !pushLimit(flow, order, rowCount)) {
+      flow = TopNPlanner.planTopN(flow, new TopN(input, List.of(), order, 0, rowCount, null), ids);
+    }
+    return new DataflowPlan(
+        List.copyOf(sources),
+        Layout.createProjection(flow.node(), Plans.mapList(outputs, flow::resolveColumns)),
+        null,
+        null,
+        context.zone().getId());
+  }
+
+  private boolean pushLimit(Dataflow flow, List<OrderKey> order, long rowCount) {
+    if (!(flow.node() instanceof PlanNode.Scan scan)) {
+      return false;
+    }
+    DataflowPlan.Source source = sources.get(scan.sourceIndex());
+    ScanSpec spec = source.scan();
+    List<SortKey> keys = new ArrayList<>();
+    for (OrderKey key : order) {
+      if (!(flow.resolveColumns(key.expression()) instanceof Column column)) {
+        return false;
+      }
+      keys.add(
+          new SortKey(spec.columns().get(column.index()), key.isDescending(), key.areNullsFirst()));
+    }
+    sources.set(
+        scan.sourceIndex(),
+        new DataflowPlan.Source(
+            source.relationId(),
+            new ScanSpec(spec.columns(), spec.filter(), keys, rowCount, spec.timeZone())));
+    return true;
+  }
+
+  /**
+   * Returns a dataflow that defines at least those of {@code plan}'s columns in {@code usedIds}.
+   */
+  private Dataflow planNode(LogicalPlan plan, BitSet usedIds) {
+    Dataflow flow =
+        switch (plan) {
+          case Scan scan -> planScan(scan, List.of(), usedIds);
+          case Values values ->
+              new Dataflow(
+                  new PlanNode.Values(
+                      Plans.mapList(
+                          values.rows(),
+                          row -> Plans.mapList(row, value -> ((Expression.Literal) value).value())),
+                      Plans.mapList(values.columns(), Column::type)),
+                  Dataflow.definePositions(values.columns(), 0),
+                  null,
+                  true,
+                  Dataflow.SINGLE_TASK);
+          case Clock clock ->
+              new Dataflow(
+                  new PlanNode.Clock(List.of(DataType.TIMESTAMPTZ)),
+                  Dataflow.definePositions(clock.getColumns(), 0),
+                  null,
+                  false,
+                  Dataflow.SINGLE_TASK);
+          case Filter filter -> planFilter(filter, usedIds);
+          case Project project -> planProject(project, usedIds);
+          case Union union -> planUnion(union, usedIds);
+          case Join join ->
+              JoinPlanner.planJoin(
+                  planInput(join.left(), join, usedIds),
+                  planInput(join.right(), join, usedIds),
+                  join,
+                  usedIds);
+          case Aggregate aggregate -> planAggregate(aggregate, usedIds);
+          case TopN topN ->
+              TopNPlanner.planTopN(planInput(topN.input(), topN, usedIds), topN, usedIds);
+          case Window window -> planWindow(window, usedIds);
+          case TableFunction function -> planTableFunction(function, usedIds);
+          case Apply _, Sort _, DistinctOn _, SetOperation _ ->
+              throw new IllegalArgumentException(
+                  "plan is not normalized: " + plan.getClass().getSimpleName());
+        };
+    return isOneOff
+        ? new Dataflow(flow.node(), flow.definitions(), null, true, Dataflow.SINGLE_TASK)
+        : flow;
+  }
+
+  private Dataflow planInput(LogicalPlan input, LogicalPlan parent, BitSet usedIds) {
+    return planNode(input, Columns.addIds(usedIds, Plans.getExpressions(parent)));
+  }
+
+  private Dataflow planScan(Scan scan, List<Expression> conjuncts, BitSet usedIds) {
+    List<Column> columns =
+        scan.columns().stream().filter(column -> usedIds.get(column.index())).toList();
+    Expression filter =
+        conjuncts.isEmpty()
+            ? null
+            : Expressions.substituteColumns(
+                Expressions.joinConjuncts(conjuncts),
+                column -> new Column(scan.columns().indexOf(column), column.type()));
+    sources.add(
+        new DataflowPlan.Source(
+            scan.relationId(),
+            new ScanSpec(
+                Plans.mapList(columns, scan.columns()::indexOf),
+                filter,
+                List.of(),
+                -1,
+                context.zone().getId())));
+    return new Dataflow(
+        new PlanNode.Scan(sources.size() - 1, Plans.mapList(columns, Column::type)),
+        Dataflow.definePositions(columns, 0),
+        null,
+        scan.isAppendOnly(),
+        List.of());
+  }
+
+  /**
+   * A source's filter runs on a node that other views share, so it must be cheap and infallible.
+   */
+  static boolean canPushToSource(Expression conjunct) {
+    return !Expressions.containsNow(conjunct)
+        && !Expressions.canFail(conjunct)
+        && Expressions.isCheap(conjunct);
+  }
+
+  /** Treats calls on parameters as the literals that they become when the parameters are bound. */
+  private static Expression hideParameterCalls(Expression conjunct) {
+    return Expressions.rewriteNodes(
+        conjunct,
+        node ->
+            Columns.readsNone(node)
+                    && Expressions.getArguments(node).stream()
+                        .anyMatch(argument -> argument instanceof Expression.Parameter)
+                ? new Expression.Parameter(0, node.type())
+                : node);
+  }
+
+  private Dataflow planFilter(Filter filter, BitSet usedIds) {
+    List<Expression> conjuncts = new ArrayList<>(Expressions.splitConjuncts(filter.predicate()));
+    Dataflow flow;
+    if (filter.input() instanceof Scan scan) {
+      List<Expression> pushed =
+          Plans.extractItems(conjuncts, conjunct -> canPushToSource(hideParameterCalls(conjunct)));
+      flow = planScan(scan, pushed, Columns.addIds(usedIds, conjuncts));
+    } else {
+      flow = planInput(filter.input(), filter, usedIds);
+    }
+    // Conjuncts that cannot fail come first; the others see only rows that earlier ones accept.
+    flow =
+        addFilter(
+            flow,
+            Plans.extractItems(
+                conjuncts,
+                conjunct -> !Expressions.containsNow(conjunct) && !Expressions.canFail(conjunct)));
+    while (!conjuncts.isEmpty()) {
+      boolean isTemporal = Expressions.containsNow(conjuncts.getFirst());
+      List<Expression> run =
+          conjuncts.stream()
+              .takeWhile(conjunct -> Expressions.containsNow(conjunct) == isTemporal)
+              .toList();
+      conjuncts.subList(0, run.size()).clear();
+      flow =
+          isTemporal
+              ? addBounds(flow, run, Columns.addIds(usedIds, conjuncts))
+              : addFilter(flow, run);
+    }
+    return flow;
+  }
+
+  private static Dataflow addFilter(Dataflow input, List<Expression> conjuncts) {
+    if (conjuncts.isEmpty()) {
+      return input;
+    }
+    Expression predicate = input.resolveColumns(Expressions.joinConjuncts(conjuncts));
+    Dataflow current = input.skipExpiredRows(List.of(predicate));
+    return current.withNode(new PlanNode.Filter(current.node(), predicate));
+  }
+
+  private Dataflow addBounds(Dataflow input, List<Expression> conjuncts, BitSet usedIds) {
+    TemporalBounds bounds = new TemporalBounds(null, input.expiry());
+    for (Expression conjunct : conjuncts) {
+      bounds =
+          bounds.intersectBounds(
+              requireNonNull(
+                  TemporalBounds.solvePredicate(input.resolveColumns(conjunct), context)));
+    }
+    Dataflow flow = input.withExpiry(bounds.expiry());
+    return bounds.validFrom() == null ? flow : flow.enforceBounds(bounds.validFrom(), usedIds);
+  }
+
+  private Dataflow planProject(Project project, BitSet usedIds) {
+    List<Assignment> assignments =
+        project.assignments().stream()
+            .filter(assignment -> usedIds.get(assignment.column().index()))
+            .toList();
+    BitSet inputIds = Columns.collectIds(Assignment.getExpressions(assignments));
+    Dataflow input = planNode(project.input(), inputIds);
+    if (input.definitions().values().stream()
+        .anyMatch(definition -> Columns.countNodes(definition) > Columns.MAX_INLINED_NODE_COUNT)) {
+      input = input.materializeColumns(new Layout(), inputIds);
+    }
+    Map<Integer, Expression> definitions = new TreeMap<>();
+    for (Assignment assignment : assignments) {
+      definitions.put(assignment.column().index(), input.resolveColumns(assignment.expression()));
+    }
+    return input.withDefinitions(definitions);
+  }
+
+  private Dataflow planUnion(Union union, BitSet usedIds) {
+    List<Integer> positions =
+        IntStream.range(0, union.columns().size())
+            .filter(position -> usedIds.get(union.columns().get(position).index()))
+            .boxed()
+            .toList();
+    List<List<Column>> inputColumns =
+        Plans.mapList(union.inputColumns(), columns -> Plans.mapList(positions, columns::get));
+    List<Dataflow> inputs =
+        IntStream.range(0, inputColumns.size())
+            .mapToObj(
+                index ->
+                    planNode(
+                        union.inputs().get(index), Columns.collectIds(inputColumns.get(index))))
+            .toList();
+    boolean hasExpiry = inputs.stream().allMatch(input -> input.expiry() != null);
+    boolean isAppendOnly = true;
+    List<PlanNode> nodes = new ArrayList<>();
+    for (int index = 0; index < inputs.size(); index++) {
+      Dataflow input =
+          hasExpiry
+              ? inputs.get(index)
+              : inputs.get(index).enforceBounds(null, Columns.collectIds(inputColumns.get(index)));
+      List<Expression> outputs = Plans.mapList(inputColumns.get(index), input::resolveColumns);
+      PlanNode node = input.skipExpiredRows(outputs).node();
+      if (hasExpiry) {
+        outputs.add(TemporalBounds.roundUpToSecond(requireNonNull(input.expiry())));
+      }
+      nodes.add(Layout.createProjection(node, outputs));
+      isAppendOnly &= input.isAppendOnly();
+    }
+    boolean isSingleTask =
+        inputs.stream().allMatch(input -> input.partitionings().contains(List.<Integer>of()));
+    return new Dataflow(
+        new PlanNode.Union(nodes, List.of()),
+        Dataflow.definePositions(Plans.mapList(positions, union.columns()::get), 0),
+        hasExpiry ? new Column(positions.size(), DataType.TIMESTAMPTZ) : null,
+        isAppendOnly,
+        isSingleTask ? Dataflow.SINGLE_TASK : List.of());
+  }
+
+  private Dataflow planAggregate(Aggregate original, BitSet usedIds) {
+    Aggregate aggregate =
+        new Aggregate(
+            original.input(),
+            original.keys(),
+            original.functions().stream()
+                .filter(function -> usedIds.get(function.column().index()))
+                .toList());
+    if (aggregate.functions().isEmpty()
+        && !aggregate.keys().isEmpty()
+        && PlanProperties.isUnique(
+            aggregate.input(), Assignment.getExpressions(aggregate.keys()))) {
+      return planProject(new Project(aggregate.input(), aggregate.keys()), usedIds);
+    }
+    Dataflow input = planInput(aggregate.input(), aggregate, new BitSet());
+    return aggregate.functions().stream().allMatch(PartialAggregation::isMergeable)
+        ? new AggregatePlanner(context, isOneOff).planAggregate(input, aggregate, usedIds)
+        : new WindowPlanner(context).planOrderedAggregate(input, aggregate);
+  }
+
+  private Dataflow planWindow(Window original, BitSet usedIds) {
+    Window window =
+        new Window(
+            original.input(),
+            original.partitionKeys(),
+            original.order(),
+            original.functions().stream()
+                .filter(function -> usedIds.get(function.column().index()))
+                .toList(),
+            original.tieBreakers());
+    return window.functions().isEmpty()
+        ? planNode(window.input(), usedIds)
+        : new WindowPlanner(context)
+            .planWindow(planInput(window.input(), window, usedIds), window, usedIds);
+  }
+
+  private Dataflow planTableFunction(TableFunction function, BitSet usedIds) {
+    Dataflow source = planInput(function.input(), function, usedIds);
+    Layout layout = new Layout();
+    List<Integer> arguments =
+        Plans.mapList(
+            function.arguments(), argument -> layout.addColumn(source.resolveColumns(argument)));
+    Dataflow input = source.materializeColumns(layout, usedIds);
+    int position = layout.getExpressions().size();
+    Map<Integer, Expression> definitions = new TreeMap<>(input.definitions());
+    definitions.putAll(
+        Dataflow.definePositions(
+            function.ordinality() == null
+                ? List.of(function.column())
+                : List.of(function.column(), function.ordinality()),
+            position));
+    PlanNode.TableFunction.Kind kind =
+        PlanNode.TableFunction.Kind.valueOf(function.name().toUpperCase(Locale.ROOT));
+    return input
+        .withNode(
+            new PlanNode.TableFunction(input.node(), kind, arguments, function.column().type()))
+        .withDefinitions(definitions);
+  }
+}

@@ -1,0 +1,47 @@
+package io.termflow.sql.optimizer;
+
+import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Value;
+import io.termflow.core.type.DataType;
+import io.termflow.dataflow.expression.ExpressionCompiler;
+import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.function.FunctionResolver;
+import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.Expression.Column;
+import io.termflow.dataflow.value.TimeZones;
+import io.termflow.sql.logical.Assignment;
+import io.termflow.sql.logical.ColumnAllocator;
+import io.termflow.sql.logical.LogicalPlan;
+import java.time.ZoneId;
+
+/** What the rewrites of one query share. */
+record PlannerContext(ColumnAllocator allocator, ZoneId zone, FunctionResolver resolver) {
+  static PlannerContext create(LogicalPlan root, String timeZone) {
+    ZoneId zone = TimeZones.parseZone(timeZone);
+    return new PlannerContext(Plans.createAllocator(root), zone, new FunctionResolver(zone));
+  }
+
+  Column createColumn(DataType type) {
+    return allocator.createColumn(type);
+  }
+
+  Assignment createAssignment(Expression expression) {
+    return new Assignment(createColumn(expression.type()), expression);
+  }
+
+  Expression createCall(String name, Expression... arguments) {
+    return resolver.resolveCall(name, arguments);
+  }
+
+  Expression foldConstants(Expression expression) {
+    return Expressions.foldConstants(expression, zone);
+  }
+
+  /** Evaluates the argument of {@code clause}, which must be the same for all rows and times. */
+  Value evaluateConstant(Expression expression, String clause) {
+    if (!Columns.readsNone(expression) || Expressions.containsNow(expression)) {
+      throw TermflowException.createUnsupported(clause + " that depends on a column or on now()");
+    }
+    return ExpressionCompiler.evaluateConstant(expression, zone, 0);
+  }
+}

@@ -1,0 +1,332 @@
+package io.termflow.sql.optimizer;
+
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.Expression.Column;
+import io.termflow.sql.logical.AggregateFunction;
+import io.termflow.sql.logical.Assignment;
+import io.termflow.sql.logical.ColumnAllocator;
+import io.termflow.sql.logical.LogicalPlan;
+import io.termflow.sql.logical.LogicalPlan.Aggregate;
+import io.termflow.sql.logical.LogicalPlan.Apply;
+import io.termflow.sql.logical.LogicalPlan.Clock;
+import io.termflow.sql.logical.LogicalPlan.DistinctOn;
+import io.termflow.sql.logical.LogicalPlan.Filter;
+import io.termflow.sql.logical.LogicalPlan.Join;
+import io.termflow.sql.logical.LogicalPlan.Project;
+import io.termflow.sql.logical.LogicalPlan.Scan;
+import io.termflow.sql.logical.LogicalPlan.SetOperation;
+import io.termflow.sql.logical.LogicalPlan.Sort;
+import io.termflow.sql.logical.LogicalPlan.TableFunction;
+import io.termflow.sql.logical.LogicalPlan.TopN;
+import io.termflow.sql.logical.LogicalPlan.Union;
+import io.termflow.sql.logical.LogicalPlan.Values;
+import io.termflow.sql.logical.LogicalPlan.Window;
+import io.termflow.sql.logical.OrderKey;
+import io.termflow.sql.logical.WindowFunction;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Traverses and builds logical plans. */
+final class Plans {
+  private Plans() {}
+
+  static List<LogicalPlan> getInputs(LogicalPlan plan) {
+    List<LogicalPlan> inputs = new ArrayList<>();
+    mapInputs(
+        plan,
+        input -> {
+          inputs.add(input);
+          return input;
+        });
+    return inputs;
+  }
+
+  static LogicalPlan mapInputs(LogicalPlan plan, UnaryOperator<LogicalPlan> mapper) {
+    return switch (plan) {
+      case Scan _, Values _, Clock _ -> plan;
+      case Filter node -> new Filter(mapper.apply(node.input()), node.predicate());
+      case Project node -> new Project(mapper.apply(node.input()), node.assignments());
+      case Join node ->
+          new Join(
+              node.kind(),
+              mapper.apply(node.left()),
+              mapper.apply(node.right()),
+              node.condition(),
+              node.markColumn());
+      case Apply node ->
+          new Apply(
+              node.kind(),
+              mapper.apply(node.left()),
+              mapper.apply(node.right()),
+              node.condition(),
+              node.markColumn());
+      case Aggregate node ->
+          new Aggregate(mapper.apply(node.input()), node.keys(), node.functions());
+      case Window node ->
+          new Window(
+              mapper.apply(node.input()),
+              node.partitionKeys(),
+              node.order(),
+              node.functions(),
+              node.tieBreakers());
+      case DistinctOn node -> new DistinctOn(mapper.apply(node.input()), node.keys(), node.order());
+      case Sort node ->
+          new Sort(
+              mapper.apply(node.input()),
+              node.order(),
+              node.offset(),
+              node.limit(),
+              node.isWithTies());
+      case TopN node ->
+          new TopN(
+              mapper.apply(node.input()),
+              node.keys(),
+              node.order(),
+              node.offset(),
+              node.limit(),
+              node.rowNumber());
+      case SetOperation node ->
+          new SetOperation(
+              node.kind(),
+              node.isAll(),
+              mapper.apply(node.left()),
+              mapper.apply(node.right()),
+              node.columns());
+      case Union node ->
+          new Union(mapList(node.inputs(), mapper), node.inputColumns(), node.columns());
+      case TableFunction node ->
+          new TableFunction(
+              mapper.apply(node.input()),
+              node.name(),
+              node.arguments(),
+              node.column(),
+              node.ordinality());
+    };
+  }
+
+  /** Returns the expressions of the node itself, without those of its inputs. */
+  static List<Expression> getExpressions(LogicalPlan plan) {
+    List<Expression> expressions = new ArrayList<>();
+    mapExpressions(
+        plan,
+        expression -> {
+          expressions.add(expression);
+          return expression;
+        });
+    return expressions;
+  }
+
+  /** Replaces the expressions of the node itself. */
+  static LogicalPlan mapExpressions(LogicalPlan plan, UnaryOperator<Expression> mapper) {
+    return switch (plan) {
+      case Scan _, Clock _, SetOperation _, Union _ -> plan;
+      case Values node ->
+          new Values(mapList(node.rows(), row -> mapList(row, mapper)), node.columns());
+      case Filter node -> new Filter(node.input(), mapper.apply(node.predicate()));
+      case Project node -> new Project(node.input(), mapAssignments(node.assignments(), mapper));
+      case Join node ->
+          new Join(
+              node.kind(),
+              node.left(),
+              node.right(),
+              mapper.apply(node.condition()),
+              node.markColumn());
+      case Apply node ->
+          new Apply(
+              node.kind(),
+              node.left(),
+              node.right(),
+              mapper.apply(node.condition()),
+              node.markColumn());
+      case Aggregate node ->
+          new Aggregate(
+              node.input(),
+              mapAssignments(node.keys(), mapper),
+              mapList(node.functions(), function -> mapFunction(function, mapper)));
+      case Window node ->
+          new Window(
+              node.input(),
+              mapList(node.partitionKeys(), mapper),
+              mapOrder(node.order(), mapper),
+              mapList(node.functions(), function -> mapFunction(function, mapper)),
+              mapOrder(node.tieBreakers(), mapper));
+      case DistinctOn node ->
+          new DistinctOn(
+              node.input(), mapList(node.keys(), mapper), mapOrder(node.order(), mapper));
+      case Sort node ->
+          new Sort(
+              node.input(),
+              mapOrder(node.order(), mapper),
+              mapOptional(node.offset(), mapper),
+              mapOptional(node.limit(), mapper),
+              node.isWithTies());
+      case TopN node ->
+          new TopN(
+              node.input(),
+              mapList(node.keys(), mapper),
+              mapOrder(node.order(), mapper),
+              node.offset(),
+              node.limit(),
+              node.rowNumber());
+      case TableFunction node ->
+          new TableFunction(
+              node.input(),
+              node.name(),
+              mapList(node.arguments(), mapper),
+              node.column(),
+              node.ordinality());
+    };
+  }
+
+  /** Replaces every node by the result of {@code rewriter}, inputs first. */
+  static LogicalPlan rewriteNodes(LogicalPlan plan, UnaryOperator<LogicalPlan> rewriter) {
+    return rewriter.apply(mapInputs(plan, input -> rewriteNodes(input, rewriter)));
+  }
+
+  static LogicalPlan rewriteExpressions(LogicalPlan plan, UnaryOperator<Expression> rewriter) {
+    return rewriteNodes(plan, node -> mapExpressions(node, rewriter));
+  }
+
+  static void visitNodes(LogicalPlan plan, Consumer<LogicalPlan> visitor) {
+    visitor.accept(plan);
+    getInputs(plan).forEach(input -> visitNodes(input, visitor));
+  }
+
+  /** Returns the ids that any expression in the tree names. */
+  static BitSet collectReferences(LogicalPlan plan) {
+    BitSet references = new BitSet();
+    visitNodes(plan, node -> references.or(Columns.collectIds(getExpressions(node))));
+    return references;
+  }
+
+  /** Returns an allocator of ids that the tree does not use. */
+  static ColumnAllocator createAllocator(LogicalPlan plan) {
+    BitSet ids = new BitSet();
+    visitNodes(plan, node -> ids.or(Columns.collectIds(node.getColumns())));
+    return new ColumnAllocator(ids.length());
+  }
+
+  static LogicalPlan addFilter(LogicalPlan input, List<Expression> conjuncts) {
+    Expression predicate = Expressions.joinConjuncts(conjuncts);
+    return predicate.equals(Expressions.TRUE) ? input : new Filter(input, predicate);
+  }
+
+  /** Returns the columns of {@code input}, followed by {@code assignments}. */
+  static LogicalPlan addColumns(LogicalPlan input, List<Assignment> assignments) {
+    return new Project(
+        input, concatenate(Assignment.createIdentities(input.getColumns()), assignments));
+  }
+
+  /**
+   * Breaks every tie of a limit or window explicitly, so that copies of {@code plan} choose the
+   * same rows whichever of their columns are used.
+   */
+  static LogicalPlan makeDeterministic(LogicalPlan plan) {
+    return rewriteNodes(
+        plan,
+        node ->
+            switch (node) {
+              case TopN topN ->
+                  new TopN(
+                      topN.input(),
+                      topN.keys(),
+                      appendColumns(topN.order(), topN.input()),
+                      topN.offset(),
+                      topN.limit(),
+                      topN.rowNumber());
+              case Window window ->
+                  new Window(
+                      window.input(),
+                      window.partitionKeys(),
+                      window.order(),
+                      window.functions(),
+                      appendColumns(window.tieBreakers(), window.input()));
+              default -> node;
+            });
+  }
+
+  static <T, R> List<R> mapList(List<? extends T> items, Function<T, R> mapper) {
+    List<R> mapped = new ArrayList<>(items.size());
+    items.forEach(item -> mapped.add(mapper.apply(item)));
+    return mapped;
+  }
+
+  static <T> List<T> concatenate(List<? extends T> first, List<? extends T> second) {
+    List<T> items = new ArrayList<>(first);
+    items.addAll(second);
+    return items;
+  }
+
+  /** Removes the items that satisfy {@code condition} from {@code items}, and returns them. */
+  static <T> List<T> extractItems(List<T> items, Predicate<T> condition) {
+    Map<Boolean, List<T>> partitions = items.stream().collect(Collectors.partitioningBy(condition));
+    items.clear();
+    items.addAll(requireNonNull(partitions.get(false)));
+    return requireNonNull(partitions.get(true));
+  }
+
+  private static List<OrderKey> appendColumns(List<OrderKey> order, LogicalPlan input) {
+    List<OrderKey> keys = new ArrayList<>(order);
+    for (Column column : input.getColumns()) {
+      if (keys.stream().noneMatch(key -> key.expression().equals(column))) {
+        keys.add(new OrderKey(column, false, false));
+      }
+    }
+    return keys;
+  }
+
+  private static List<Assignment> mapAssignments(
+      List<Assignment> assignments, UnaryOperator<Expression> mapper) {
+    return mapList(
+        assignments,
+        assignment -> new Assignment(assignment.column(), mapper.apply(assignment.expression())));
+  }
+
+  private static List<OrderKey> mapOrder(List<OrderKey> order, UnaryOperator<Expression> mapper) {
+    return mapList(order, key -> key.withExpression(mapper.apply(key.expression())));
+  }
+
+  private static AggregateFunction mapFunction(
+      AggregateFunction function, UnaryOperator<Expression> mapper) {
+    return new AggregateFunction(
+        function.column(),
+        function.name(),
+        mapList(function.arguments(), mapper),
+        function.isDistinct(),
+        mapOptional(function.filter(), mapper),
+        mapOrder(function.order(), mapper));
+  }
+
+  private static WindowFunction mapFunction(
+      WindowFunction function, UnaryOperator<Expression> mapper) {
+    WindowFunction.Frame frame = function.frame();
+    UnaryOperator<WindowFunction.Bound> mapBound =
+        bound -> new WindowFunction.Bound(bound.kind(), mapOptional(bound.offset(), mapper));
+    return new WindowFunction(
+        function.column(),
+        function.name(),
+        mapList(function.arguments(), mapper),
+        mapOptional(function.filter(), mapper),
+        new WindowFunction.Frame(
+            frame.unit(),
+            mapBound.apply(frame.start()),
+            mapBound.apply(frame.end()),
+            frame.exclusion()));
+  }
+
+  private static @Nullable Expression mapOptional(
+      @Nullable Expression expression, UnaryOperator<Expression> mapper) {
+    return expression == null ? null : mapper.apply(expression);
+  }
+}

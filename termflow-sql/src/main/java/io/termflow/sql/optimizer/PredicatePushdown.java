@@ -1,0 +1,331 @@
+package io.termflow.sql.optimizer;
+
+import io.termflow.core.batch.Value;
+import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.Expression.Call;
+import io.termflow.dataflow.plan.Expression.Column;
+import io.termflow.dataflow.plan.Expression.Literal;
+import io.termflow.dataflow.plan.JoinKind;
+import io.termflow.dataflow.value.ValueOrder;
+import io.termflow.sql.logical.Assignment;
+import io.termflow.sql.logical.LogicalPlan;
+import io.termflow.sql.logical.LogicalPlan.Aggregate;
+import io.termflow.sql.logical.LogicalPlan.Filter;
+import io.termflow.sql.logical.LogicalPlan.Join;
+import io.termflow.sql.logical.LogicalPlan.Project;
+import io.termflow.sql.logical.LogicalPlan.TableFunction;
+import io.termflow.sql.logical.LogicalPlan.TopN;
+import io.termflow.sql.logical.LogicalPlan.Union;
+import io.termflow.sql.logical.LogicalPlan.Window;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves each conjunct of a normalized plan as far down as it can go. On the way it narrows outer
+ * joins, turns mark joins into semi and anti joins, limits row_number() and orders inner joins.
+ * Conjuncts of an inner query stay ahead of those that arrive from an outer one.
+ */
+final class PredicatePushdown {
+  private final PlannerContext context;
+
+  PredicatePushdown(PlannerContext context) {
+    this.context = context;
+  }
+
+  LogicalPlan optimizePlan(LogicalPlan plan) {
+    return pushConjuncts(plan, List.of());
+  }
+
+  private LogicalPlan pushConjuncts(LogicalPlan plan, List<Expression> predicates) {
+    List<Expression> conjuncts = splitConjuncts(predicates);
+    return switch (plan) {
+      case Filter filter ->
+          pushConjuncts(filter.input(), Plans.concatenate(List.of(filter.predicate()), conjuncts));
+      case Project project -> {
+        UnaryOperator<Expression> inliner = Columns.createInliner(project.assignments());
+        yield pushToInput(
+            project,
+            conjuncts,
+            conjunct ->
+                Columns.countNodes(inliner.apply(conjunct))
+                    <= Columns.countNodes(conjunct) + Columns.MAX_INLINED_NODE_COUNT,
+            inliner);
+      }
+      case Aggregate aggregate when !aggregate.keys().isEmpty() -> {
+        BitSet keyIds = collectKeyIds(Assignment.getColumns(aggregate.keys()));
+        yield pushToInput(
+            aggregate,
+            conjuncts,
+            conjunct -> Columns.readsOnly(conjunct, keyIds),
+            Columns.createInliner(aggregate.keys()));
+      }
+      case TopN topN -> pushOnColumns(topN, conjuncts, collectKeyIds(topN.keys()));
+      case Window window -> {
+        TopN topN = limitRowNumber(window, conjuncts);
+        yield pushOnColumns(
+            topN == null ? window : topN, conjuncts, collectKeyIds(window.partitionKeys()));
+      }
+      case TableFunction function ->
+          pushOnColumns(function, conjuncts, Columns.getOutputIds(function.input()));
+      case Union union ->
+          new Union(
+              IntStream.range(0, union.inputs().size())
+                  .mapToObj(
+                      index ->
+                          pushConjuncts(
+                              union.inputs().get(index),
+                              Plans.mapList(
+                                  conjuncts,
+                                  Columns.createSubstitution(
+                                      union.columns(), union.inputColumns().get(index)))))
+                  .toList(),
+              union.inputColumns(),
+              union.columns());
+      case Join join -> pushToJoin(join, conjuncts);
+      default -> Plans.addFilter(Plans.mapInputs(plan, this::optimizePlan), conjuncts);
+    };
+  }
+
+  private LogicalPlan pushOnColumns(LogicalPlan plan, List<Expression> conjuncts, BitSet ids) {
+    return pushToInput(
+        plan, conjuncts, conjunct -> Columns.readsOnly(conjunct, ids), UnaryOperator.identity());
+  }
+
+  private LogicalPlan pushToInput(
+      LogicalPlan plan,
+      List<Expression> conjuncts,
+      Predicate<Expression> canPush,
+      UnaryOperator<Expression> translator) {
+    List<Expression> pushed = Plans.mapList(Plans.extractItems(conjuncts, canPush), translator);
+    return Plans.addFilter(Plans.mapInputs(plan, input -> pushConjuncts(input, pushed)), conjuncts);
+  }
+
+  /** Omits keys such as 1.0 and 1.00, which a predicate can tell apart within one group. */
+  private static BitSet collectKeyIds(List<? extends Expression> keys) {
+    return Columns.collectIds(
+        keys.stream()
+            .filter(key -> key instanceof Column && ValueOrder.isCanonical(key.type()))
+            .toList());
+  }
+
+  private List<Expression> splitConjuncts(List<Expression> predicates) {
+    Set<Expression> conjuncts = new LinkedHashSet<>();
+    for (Expression conjunct :
+        Expressions.splitConjuncts(context.foldConstants(Expressions.joinConjuncts(predicates)))) {
+      if (Expressions.isCall(conjunct, Expressions.NOT)
+          && Expressions.isCall(Expressions.createNot(conjunct), Expressions.OR)) {
+        conjuncts.addAll(
+            splitConjuncts(
+                Plans.mapList(
+                    Expressions.splitDisjuncts(Expressions.createNot(conjunct)),
+                    Expressions::createNot)));
+      } else {
+        conjuncts.addAll(factorDisjunction(conjunct));
+      }
+    }
+    return new ArrayList<>(conjuncts);
+  }
+
+  /** Rewrites (a AND b) OR (a AND c) as a, b OR c, which can expose a join key. */
+  private static List<Expression> factorDisjunction(Expression predicate) {
+    List<List<Expression>> branches =
+        Plans.mapList(Expressions.splitDisjuncts(predicate), Expressions::splitConjuncts);
+    if (branches.size() < 2) {
+      return List.of(predicate);
+    }
+    List<Expression> common =
+        branches.getFirst().stream()
+            .filter(
+                conjunct ->
+                    !Expressions.canFail(conjunct)
+                        && branches.stream().allMatch(branch -> branch.contains(conjunct)))
+            .toList();
+    Expression remainder =
+        Expressions.joinDisjuncts(
+            Plans.mapList(
+                branches,
+                branch ->
+                    Expressions.joinConjuncts(
+                        branch.stream().filter(conjunct -> !common.contains(conjunct)).toList())));
+    return Plans.concatenate(common, List.of(remainder));
+  }
+
+  /** Removes upper bounds on a sole row_number() from {@code conjuncts}; null if there is none. */
+  private static @Nullable TopN limitRowNumber(Window window, List<Expression> conjuncts) {
+    if (window.functions().size() != 1
+        || !window.functions().getFirst().name().equals("row_number")) {
+      return null;
+    }
+    Column rowNumber = window.functions().getFirst().column();
+    long limit = Long.MAX_VALUE;
+    for (Expression conjunct : List.copyOf(conjuncts)) {
+      if (conjunct instanceof Call call
+          && Expressions.isComparison(call.name())
+          && call.arguments().contains(rowNumber)) {
+        int side = call.arguments().indexOf(rowNumber);
+        String name = side == 0 ? call.name() : Expressions.commuteComparison(call.name());
+        if (call.arguments().get(1 - side) instanceof Literal(Value.LongValue(long bound), _)
+            && bound > 0
+            && bound < Integer.MAX_VALUE
+            && Set.of("<", "<=", "=").contains(name)) {
+          limit = Math.min(limit, name.equals("<") ? bound - 1 : bound);
+          if (!name.equals("=") || bound == 1) {
+            conjuncts.remove(conjunct);
+          }
+        }
+      }
+    }
+    return limit == Long.MAX_VALUE
+        ? null
+        : new TopN(
+            window.input(),
+            window.partitionKeys(),
+            Plans.concatenate(window.order(), window.tieBreakers()),
+            0,
+            limit,
+            rowNumber);
+  }
+
+  private LogicalPlan pushToJoin(Join original, List<Expression> conjuncts) {
+    Column mark = original.markColumn();
+    if (mark != null
+        && (conjuncts.contains(mark) || conjuncts.contains(Expressions.createNot(mark)))) {
+      boolean isSemi = conjuncts.contains(mark);
+      Join join =
+          new Join(
+              isSemi ? JoinKind.SEMI : JoinKind.ANTI,
+              original.left(),
+              original.right(),
+              original.condition());
+      return pushConjuncts(
+          Plans.addColumns(
+              join, List.of(new Assignment(mark, isSemi ? Expressions.TRUE : Expressions.FALSE))),
+          conjuncts);
+    }
+    List<Expression> rowChecks = Plans.extractItems(conjuncts, Decorrelator::containsRowCheck);
+    Join join = narrowJoin(original, conjuncts);
+    return Plans.addFilter(
+        join.kind() == JoinKind.INNER
+            ? pushToInnerJoin(join, conjuncts)
+            : pushToOuterJoin(join, conjuncts),
+        rowChecks);
+  }
+
+  /** Stops preserving rows that {@code conjuncts} reject when padded; RIGHT becomes LEFT. */
+  private static Join narrowJoin(Join join, List<Expression> conjuncts) {
+    if (!join.kind().hasRightColumns()) {
+      return join;
+    }
+    Expression predicate = Expressions.joinConjuncts(conjuncts);
+    boolean isLeftPreserved =
+        join.kind().isLeftPreserved()
+            && !Columns.rejectsNulls(predicate, Columns.getOutputIds(join.right()));
+    boolean isRightPreserved =
+        join.kind().isRightPreserved()
+            && !Columns.rejectsNulls(predicate, Columns.getOutputIds(join.left()));
+    if (isRightPreserved && !isLeftPreserved) {
+      return new Join(JoinKind.LEFT, join.right(), join.left(), join.condition());
+    }
+    return new Join(
+        isRightPreserved ? JoinKind.FULL : isLeftPreserved ? JoinKind.LEFT : JoinKind.INNER,
+        join.left(),
+        join.right(),
+        join.condition());
+  }
+
+  private LogicalPlan pushToOuterJoin(Join join, List<Expression> conjuncts) {
+    if (join.kind() == JoinKind.FULL) {
+      return Plans.addFilter(Plans.mapInputs(join, this::optimizePlan), conjuncts);
+    }
+    BitSet leftIds = Columns.getOutputIds(join.left());
+    List<Expression> condition = splitConjuncts(List.of(join.condition()));
+    List<Expression> rightConjuncts =
+        Plans.extractItems(condition, conjunct -> !Columns.readsAny(conjunct, leftIds));
+    List<Expression> leftConjuncts =
+        Plans.extractItems(conjuncts, conjunct -> Columns.readsOnly(conjunct, leftIds));
+    if (join.kind() == JoinKind.SEMI) {
+      leftConjuncts.addAll(
+          Plans.extractItems(
+              condition,
+              conjunct -> Columns.readsOnly(conjunct, leftIds) && !Expressions.canFail(conjunct)));
+    }
+    BitSet rightIds = Columns.getOutputIds(join.right());
+    rightConjuncts.addAll(
+        inferConstants(leftConjuncts, condition).stream()
+            .filter(conjunct -> Columns.readsOnly(conjunct, rightIds))
+            .toList());
+    return Plans.addFilter(
+        new Join(
+            join.kind(),
+            pushConjuncts(join.left(), leftConjuncts),
+            pushConjuncts(join.right(), rightConjuncts),
+            Expressions.joinConjuncts(condition),
+            join.markColumn()),
+        conjuncts);
+  }
+
+  private LogicalPlan pushToInnerJoin(Join join, List<Expression> outerConjuncts) {
+    List<LogicalPlan> inputs = new ArrayList<>();
+    List<Expression> predicates = new ArrayList<>();
+    flattenInnerJoin(join, inputs, predicates);
+    List<Expression> known = splitConjuncts(Plans.concatenate(predicates, outerConjuncts));
+    List<Expression> conjuncts =
+        splitConjuncts(Plans.concatenate(known, inferConstants(known, known)));
+    List<Expression> rowChecks = Plans.extractItems(conjuncts, Decorrelator::containsRowCheck);
+    inputs.replaceAll(
+        input -> {
+          BitSet ids = Columns.getOutputIds(input);
+          return pushConjuncts(
+              input, Plans.extractItems(conjuncts, conjunct -> Columns.readsOnly(conjunct, ids)));
+        });
+    return Plans.addFilter(JoinOrdering.joinInputs(inputs, conjuncts), rowChecks);
+  }
+
+  private static void flattenInnerJoin(
+      LogicalPlan plan, List<LogicalPlan> inputs, List<Expression> predicates) {
+    if (plan instanceof Join join && join.kind() == JoinKind.INNER) {
+      flattenInnerJoin(join.left(), inputs, predicates);
+      flattenInnerJoin(join.right(), inputs, predicates);
+      predicates.add(join.condition());
+    } else if (plan instanceof Filter filter) {
+      flattenInnerJoin(filter.input(), inputs, predicates);
+      predicates.add(filter.predicate());
+    } else {
+      inputs.add(plan);
+    }
+  }
+
+  /** Derives b = constant from a = constant in {@code facts} and a = b in {@code equalities}. */
+  private static List<Expression> inferConstants(
+      List<Expression> facts, List<Expression> equalities) {
+    List<Expression> inferred = new ArrayList<>();
+    for (Expression fact : facts) {
+      BitSet ids = Expressions.collectColumns(fact);
+      EquiCondition constant = ids.cardinality() == 1 ? EquiCondition.match(fact, ids) : null;
+      if (constant == null
+          || constant.areNullsEqual()
+          || !(constant.inside() instanceof Column column)
+          || Expressions.containsNow(fact)) {
+        continue;
+      }
+      for (Expression conjunct : equalities) {
+        EquiCondition equality = EquiCondition.match(conjunct, ids);
+        if (equality != null
+            && equality.inside().equals(column)
+            && equality.outside() instanceof Column other
+            && other.type().equals(column.type())) {
+          inferred.add(Expressions.substituteColumns(fact, _ -> other));
+        }
+      }
+    }
+    return inferred;
+  }
+}

@@ -1,0 +1,264 @@
+package io.termflow.sql.optimizer;
+
+import io.termflow.core.batch.Value;
+import io.termflow.core.type.DataType;
+import io.termflow.core.type.TypeKind;
+import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.Expression.Call;
+import io.termflow.dataflow.plan.Expression.Literal;
+import io.termflow.dataflow.value.Interval;
+import io.termflow.dataflow.value.Intervals;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A predicate on now() in the form {@code validFrom <= now() < expiry}. Both bounds are timestamptz
+ * expressions on the row; an absent one is unlimited.
+ */
+record TemporalBounds(@Nullable Expression validFrom, @Nullable Expression expiry) {
+  private static final long SECOND_MICROS = 1_000_000;
+  private static final long DAY_MICROS = 86_400 * SECOND_MICROS;
+  private static final Map<String, Interval> TRUNCATION_UNITS =
+      Map.of(
+          "second",
+          new Interval(0, 0, SECOND_MICROS),
+          "minute",
+          new Interval(0, 0, 60 * SECOND_MICROS),
+          "hour",
+          new Interval(0, 0, 3600 * SECOND_MICROS),
+          "day",
+          new Interval(0, 1, 0),
+          "week",
+          new Interval(0, 7, 0),
+          "month",
+          new Interval(1, 0, 0),
+          "quarter",
+          new Interval(3, 0, 0),
+          "year",
+          new Interval(12, 0, 0));
+
+  /**
+   * Solves a comparison for now(). Returns null unless one operand is free of now() and the other
+   * is a known function of it that never decreases.
+   */
+  static @Nullable TemporalBounds solvePredicate(Expression predicate, PlannerContext context) {
+    if (!(predicate instanceof Call call) || !Expressions.isComparison(call.name())) {
+      return null;
+    }
+    int side = Expressions.containsNow(call.arguments().getFirst()) ? 0 : 1;
+    Expression clock = call.arguments().get(side);
+    Expression value = call.arguments().get(1 - side);
+    if (!Expressions.containsNow(clock) || Expressions.containsNow(value)) {
+      return null;
+    }
+    // now() - t < i is now() < t + i, with a month of 30 days and a day of 24 hours.
+    Interval age = getInterval(value);
+    if (age != null
+        && clock instanceof Call(String name, List<Expression> operands, _)
+        && name.equals("-")
+        && operands.getLast().type().kind() == TypeKind.TIMESTAMPTZ
+        && !Expressions.containsNow(operands.getLast())) {
+      long days = age.months() * 30L + age.days();
+      if (Math.abs(days) > 1_000_000) {
+        return null;
+      }
+      clock = operands.getFirst();
+      value = addMicros(operands.getLast(), days * DAY_MICROS + age.micros());
+    }
+    if (!isTime(clock.type()) || clock.type().kind() != value.type().kind()) {
+      return null;
+    }
+    Expression reached = findFirstTime(clock, value, context);
+    Expression exceeded = findFirstTime(clock, addSteps(value, 1, context), context);
+    if (reached == null || exceeded == null) {
+      return null;
+    }
+    return switch (side == 0 ? call.name() : Expressions.commuteComparison(call.name())) {
+      case "<" -> new TemporalBounds(null, reached);
+      case "<=" -> new TemporalBounds(null, exceeded);
+      case ">" -> new TemporalBounds(exceeded, null);
+      case ">=" -> new TemporalBounds(reached, null);
+      case "=" -> new TemporalBounds(reached, exceeded);
+      default -> null;
+    };
+  }
+
+  TemporalBounds intersectBounds(TemporalBounds other) {
+    return new TemporalBounds(
+        chooseBound(">", validFrom, other.validFrom), chooseBound("<", expiry, other.expiry));
+  }
+
+  /** Rounds up to a whole second, which epoch times, being whole seconds, cannot distinguish. */
+  static Expression roundUpToSecond(Expression time) {
+    return Expressions.createCall(
+        "date_bin",
+        DataType.TIMESTAMPTZ,
+        createInterval(new Interval(0, 0, SECOND_MICROS)),
+        addMicros(time, SECOND_MICROS - 1),
+        new Literal(Value.of(0), DataType.TIMESTAMPTZ));
+  }
+
+  /** Returns whether {@code expiry} is a function of {@code key} that never decreases. */
+  static boolean isMonotonic(Expression expiry, Expression key) {
+    if (expiry.equals(key)) {
+      return true;
+    }
+    List<Expression> arguments = Expressions.getArguments(expiry);
+    if (Expressions.isCall(expiry, "date_bin")) {
+      return arguments.getFirst() instanceof Literal
+          && arguments.getLast() instanceof Literal
+          && isMonotonic(arguments.get(1), key);
+    }
+    Interval shift = Expressions.isCall(expiry, "+") ? getInterval(arguments.getLast()) : null;
+    return shift != null
+        && shift.months() == 0
+        && shift.days() == 0
+        && isMonotonic(arguments.getFirst(), key);
+  }
+
+  /** Returns the least now() for which {@code clock >= value}, or null if it is not known. */
+  private static @Nullable Expression findFirstTime(
+      Expression clock, Expression value, PlannerContext context) {
+    if (!(clock instanceof Call call)) {
+      return clock instanceof Expression.Now ? value : null;
+    }
+    // Where the UTC offset changes, local time and days are not monotonic.
+    boolean hasFixedOffset = context.zone().getRules().isFixedOffset();
+    List<Expression> arguments = call.arguments();
+    Expression first = arguments.isEmpty() ? call : arguments.getFirst();
+    switch (call.name()) {
+      case "+", "-" -> {
+        if (arguments.size() != 2) {
+          return null;
+        }
+        int side = call.name().equals("+") && first instanceof Literal ? 1 : 0;
+        Expression operand = arguments.get(side);
+        Long shift = getShift(arguments.get(1 - side), clock.type(), hasFixedOffset);
+        return shift == null || operand.type().kind() != clock.type().kind()
+            ? null
+            : findFirstTime(
+                operand,
+                addSteps(value, call.name().equals("+") ? -shift : shift, context),
+                context);
+      }
+      case "date_bin" -> {
+        Interval stride = getInterval(first);
+        if (stride == null || stride.months() != 0 || !(arguments.getLast() instanceof Literal)) {
+          return null;
+        }
+        Expression previous =
+            Expressions.createCall(
+                call.name(), call.type(), first, addMicros(value, -1), arguments.getLast());
+        return findFirstTime(
+            arguments.get(1),
+            addMicros(previous, stride.days() * DAY_MICROS + stride.micros()),
+            context);
+      }
+      case "date_trunc" -> {
+        Interval unit =
+            first instanceof Literal(Value.BytesValue name, _)
+                ? TRUNCATION_UNITS.get(name.getString().toLowerCase(Locale.ROOT))
+                : null;
+        if (unit == null || arguments.size() != 2 || !hasFixedOffset) {
+          return null;
+        }
+        Expression previous =
+            Expressions.createCall(call.name(), call.type(), first, addMicros(value, -1));
+        return findFirstTime(
+            arguments.getLast(),
+            Expressions.createCall("+", call.type(), previous, createInterval(unit)),
+            context);
+      }
+      case Expressions.CAST -> {
+        if (!hasFixedOffset || !isTime(first.type())) {
+          return null;
+        }
+        boolean isFromDate = first.type().kind() == TypeKind.DATE;
+        return findFirstTime(
+            first,
+            isFromDate
+                ? addSteps(Expressions.createCast(addMicros(value, -1), DataType.DATE), 1, context)
+                : Expressions.createCast(value, first.type()),
+            context);
+      }
+      default -> {
+        return null;
+      }
+    }
+  }
+
+  /** Returns a literal's length in the steps of {@code type}, or null if that length varies. */
+  private static @Nullable Long getShift(
+      Expression literal, DataType type, boolean hasFixedOffset) {
+    if (type.kind() == TypeKind.DATE) {
+      return literal instanceof Literal(Value.LongValue(long days), DataType literalType)
+              && !isTime(literalType)
+          ? days
+          : null;
+    }
+    Interval interval = getInterval(literal);
+    if (interval == null
+        || interval.months() != 0
+        || Math.abs(interval.days()) > 1_000_000
+        || (interval.days() != 0 && !hasFixedOffset && type.kind() == TypeKind.TIMESTAMPTZ)) {
+      return null;
+    }
+    return interval.days() * DAY_MICROS + interval.micros();
+  }
+
+  /** Adds days to a date, or microseconds to a timestamp. */
+  private static Expression addSteps(Expression time, long stepCount, PlannerContext context) {
+    return time.type().kind() == TypeKind.DATE
+        ? context.createCall("+", time, new Literal(Value.of(stepCount), DataType.INTEGER))
+        : addMicros(time, stepCount);
+  }
+
+  private static Expression addMicros(Expression time, long micros) {
+    List<Expression> arguments = Expressions.getArguments(time);
+    Interval shift = Expressions.isCall(time, "+") ? getInterval(arguments.getLast()) : null;
+    if (shift != null
+        && shift.months() == 0
+        && shift.days() == 0
+        && arguments.getFirst().type().equals(time.type())) {
+      return addMicros(arguments.getFirst(), shift.micros() + micros);
+    }
+    return micros == 0
+        ? time
+        : Expressions.createCall(
+            "+", time.type(), time, createInterval(new Interval(0, 0, micros)));
+  }
+
+  /** Unlike least and greatest, the result is NULL if either bound is. */
+  private static @Nullable Expression chooseBound(
+      String comparison, @Nullable Expression first, @Nullable Expression second) {
+    if (first == null || second == null) {
+      return first == null ? second : first;
+    }
+    Expression isFirst =
+        Expressions.joinDisjuncts(
+            List.of(
+                Expressions.createIsNull(first),
+                Expressions.createCall(comparison, DataType.BOOLEAN, first, second)));
+    return Expressions.createIf(isFirst, first, second);
+  }
+
+  private static boolean isTime(DataType type) {
+    return type.kind() == TypeKind.TIMESTAMPTZ
+        || type.kind() == TypeKind.TIMESTAMP
+        || type.kind() == TypeKind.DATE;
+  }
+
+  private static @Nullable Interval getInterval(Expression expression) {
+    return expression instanceof Literal(Value.BytesValue value, DataType type)
+            && type.kind() == TypeKind.INTERVAL
+        ? Intervals.fromValue(value)
+        : null;
+  }
+
+  private static Literal createInterval(Interval interval) {
+    return new Literal(Intervals.toValue(interval), DataType.INTERVAL);
+  }
+}

@@ -1,0 +1,68 @@
+package io.termflow.sql.optimizer;
+
+import io.termflow.core.type.DataType;
+import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.Expression.Column;
+import io.termflow.dataflow.plan.PlanNode;
+import io.termflow.dataflow.plan.SortKey;
+import io.termflow.sql.logical.LogicalPlan;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+
+/** Plans LIMIT, DISTINCT ON and a bounded row_number(). */
+final class TopNPlanner {
+  private TopNPlanner() {}
+
+  static Dataflow planTopN(Dataflow source, LogicalPlan.TopN topN, BitSet usedIds) {
+    Layout layout = new Layout();
+    List<Integer> groupKeys = layout.addKeys(source, topN.keys()).stream().distinct().toList();
+    List<SortKey> order = layout.addOrder(source, topN.order(), groupKeys);
+    Map<Integer, Expression> definitions = source.addColumns(layout, usedIds, true);
+    Dataflow input = source.materializeColumns(layout, new BitSet()).colocateRows(groupKeys);
+    Expression expiry = input.expiry();
+    PlanNode node = input.node();
+    List<Integer> partitionKeys = input.partitionings().getFirst();
+    boolean isAppendOnly = input.isAppendOnly();
+    if (expiry != null
+        && !(isAppendOnly && expiresInOrder(expiry, groupKeys, order, node.getOutputTypes()))) {
+      node = new PlanNode.TemporalFilter(node, null, expiry, partitionKeys);
+      expiry = null;
+      isAppendOnly = false;
+    }
+    Column rowNumber = topN.rowNumber();
+    boolean hasRowNumber = rowNumber != null && usedIds.get(rowNumber.index());
+    if (rowNumber != null && hasRowNumber) {
+      definitions.putAll(
+          Dataflow.definePositions(List.of(rowNumber), node.getOutputTypes().size()));
+    }
+    return new Dataflow(
+        new PlanNode.TopN(
+            node,
+            groupKeys,
+            order,
+            topN.offset(),
+            topN.limit(),
+            hasRowNumber,
+            isAppendOnly,
+            expiry,
+            partitionKeys),
+        definitions,
+        null,
+        false,
+        input.partitionings());
+  }
+
+  /** Returns whether no row expires before one that follows it in its group. */
+  private static boolean expiresInOrder(
+      Expression expiry, List<Integer> groupKeys, List<SortKey> order, List<DataType> types) {
+    if (Expressions.collectColumns(expiry).stream().allMatch(groupKeys::contains)) {
+      return true;
+    }
+    return !order.isEmpty()
+        && order.getFirst().isDescending()
+        && TemporalBounds.isMonotonic(
+            expiry, new Column(order.getFirst().column(), types.get(order.getFirst().column())));
+  }
+}

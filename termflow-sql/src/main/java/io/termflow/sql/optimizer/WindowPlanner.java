@@ -1,0 +1,201 @@
+package io.termflow.sql.optimizer;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.core.type.DataType;
+import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.Expression.Column;
+import io.termflow.dataflow.plan.PlanNode;
+import io.termflow.dataflow.plan.SortKey;
+import io.termflow.dataflow.plan.WindowCall;
+import io.termflow.dataflow.value.ValueOrder;
+import io.termflow.sql.logical.AggregateFunction;
+import io.termflow.sql.logical.Assignment;
+import io.termflow.sql.logical.LogicalPlan;
+import io.termflow.sql.logical.OrderKey;
+import io.termflow.sql.logical.WindowFunction;
+import io.termflow.sql.logical.WindowFunction.BoundKind;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Plans window functions, and the aggregates that need all rows of a group in order. */
+final class WindowPlanner {
+  private static final long MAX_FRAME_OFFSET = Integer.MAX_VALUE;
+
+  private final PlannerContext context;
+  private final Layout layout = new Layout();
+
+  WindowPlanner(PlannerContext context) {
+    this.context = context;
+  }
+
+  Dataflow planWindow(Dataflow source, LogicalPlan.Window window, BitSet usedIds) {
+    List<Integer> groupKeys =
+        layout.addKeys(source, window.partitionKeys()).stream().distinct().toList();
+    List<SortKey> order = layout.addOrder(source, window.order(), List.of());
+    // The operator orders peers by column position.
+    layout.addOrder(source, window.tieBreakers(), List.of());
+    List<WindowCall> calls =
+        Plans.mapList(
+            window.functions(),
+            function ->
+                createCall(
+                    source,
+                    function.name(),
+                    function.arguments(),
+                    planFrame(source, function.frame(), window.order()),
+                    function.column()));
+    Dataflow input = source.materializeColumns(layout, usedIds).colocateRows(groupKeys);
+    Map<Integer, Expression> definitions = new TreeMap<>(input.definitions());
+    definitions.putAll(
+        Dataflow.definePositions(
+            Plans.mapList(window.functions(), WindowFunction::column),
+            layout.getExpressions().size()));
+    return new Dataflow(
+        new PlanNode.Window(
+            input.node(),
+            groupKeys,
+            order,
+            calls,
+            false,
+            input.expiry(),
+            input.partitionings().getFirst()),
+        definitions,
+        null,
+        false,
+        input.partitionings());
+  }
+
+  Dataflow planOrderedAggregate(Dataflow source, LogicalPlan.Aggregate aggregate) {
+    List<Integer> keyPositions =
+        layout.addKeys(source, Assignment.getExpressions(aggregate.keys()));
+    List<Integer> groupKeys = keyPositions.stream().distinct().toList();
+    List<SortKey> order =
+        layout.addOrder(source, aggregate.functions().getFirst().order(), List.of());
+    List<WindowCall> calls =
+        Plans.mapList(
+            aggregate.functions(),
+            function ->
+                createCall(
+                    source,
+                    function.name(),
+                    function.arguments(),
+                    WindowCall.Frame.WHOLE_GROUP,
+                    function.column()));
+    Map<Integer, Expression> definitions =
+        Dataflow.definePositions(
+            Plans.mapList(aggregate.functions(), AggregateFunction::column), groupKeys.size());
+    for (int index = 0; index < keyPositions.size(); index++) {
+      Assignment key = aggregate.keys().get(index);
+      int position = keyPositions.get(index);
+      if (!ValueOrder.isCanonical(key.column().type())) {
+        position = groupKeys.size() + calls.size();
+        calls.add(
+            createCall(
+                source,
+                "min",
+                List.of(key.expression()),
+                WindowCall.Frame.WHOLE_GROUP,
+                key.column()));
+      }
+      definitions.put(key.column().index(), new Column(position, key.column().type()));
+    }
+    Dataflow input = source.materializeColumns(layout, new BitSet()).colocateRows(groupKeys);
+    return new Dataflow(
+        new PlanNode.Window(
+            input.node(),
+            groupKeys,
+            order,
+            calls,
+            true,
+            input.expiry(),
+            input.partitionings().getFirst()),
+        definitions,
+        null,
+        false,
+        List.of(input.partitionings().getFirst()));
+  }
+
+  private WindowCall createCall(
+      Dataflow source,
+      String name,
+      List<Expression> arguments,
+      WindowCall.Frame frame,
+      Column result) {
+    return new WindowCall(
+        WindowCall.Kind.valueOf(name.toUpperCase(Locale.ROOT)),
+        Plans.mapList(arguments, argument -> layout.addColumn(source.resolveColumns(argument))),
+        frame,
+        result.type());
+  }
+
+  private WindowCall.Frame planFrame(
+      Dataflow source, WindowFunction.Frame frame, List<OrderKey> order) {
+    return new WindowCall.Frame(
+        planBound(source, frame.unit(), frame.start(), order),
+        planBound(source, frame.unit(), frame.end(), order),
+        WindowCall.Exclusion.valueOf(frame.exclusion().name()));
+  }
+
+  private WindowCall.Bound planBound(
+      Dataflow source, WindowFunction.Unit unit, WindowFunction.Bound bound, List<OrderKey> order) {
+    if (bound.kind() == BoundKind.UNBOUNDED_PRECEDING
+        || bound.kind() == BoundKind.UNBOUNDED_FOLLOWING) {
+      return new WindowCall.Unbounded();
+    }
+    Expression offset = bound.offset();
+    long distance = 0;
+    if (offset != null) {
+      Expression.Literal literal = evaluateOffset(offset);
+      if (unit == WindowFunction.Unit.RANGE) {
+        return planValueBound(
+            source, order.getFirst(), literal, bound.kind() == BoundKind.FOLLOWING);
+      }
+      distance =
+          Math.min(literal.value().getLong(), MAX_FRAME_OFFSET)
+              * (bound.kind() == BoundKind.PRECEDING ? -1 : 1);
+    }
+    return unit == WindowFunction.Unit.ROWS
+        ? new WindowCall.RowOffset(distance)
+        : new WindowCall.PeerGroupOffset(distance);
+  }
+
+  private Expression.Literal evaluateOffset(Expression offset) {
+    Expression.Literal literal =
+        new Expression.Literal(context.evaluateConstant(offset, "a frame offset"), offset.type());
+    if (literal.value().isNull()) {
+      throw new TermflowException(SqlState.NULL_VALUE_NOT_ALLOWED, "frame offset must not be null");
+    }
+    if (context
+            .evaluateConstant(
+                context.createCall("<", literal, context.createCall("-", literal, literal)),
+                "a frame offset")
+            .getLong()
+        != 0) {
+      throw new TermflowException(
+          SqlState.INVALID_PRECEDING_OR_FOLLOWING_SIZE, "frame offset must not be negative");
+    }
+    return literal;
+  }
+
+  private WindowCall.Bound planValueBound(
+      Dataflow source, OrderKey order, Expression offset, boolean isFollowing) {
+    Expression key = source.resolveColumns(order.expression());
+    // A wider type keeps the bound of an extreme key from overflowing.
+    Expression widened =
+        switch (key.type().kind()) {
+          case SMALLINT, INTEGER -> Expressions.createCast(key, DataType.BIGINT);
+          case BIGINT -> context.resolver().resolveCast(key, DataType.NUMERIC);
+          default -> key;
+        };
+    Expression bound =
+        context.createCall(isFollowing == order.isDescending() ? "-" : "+", widened, offset);
+    List<Expression> operands = Expressions.getArguments(context.createCall("<", key, bound));
+    return new WindowCall.ValueBound(
+        layout.addColumn(operands.getFirst()), layout.addColumn(operands.getLast()));
+  }
+}
