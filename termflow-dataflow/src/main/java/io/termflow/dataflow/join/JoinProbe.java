@@ -7,7 +7,7 @@ import io.termflow.dataflow.expression.ExpressionCompiler;
 import io.termflow.dataflow.operator.OperatorContext;
 import io.termflow.dataflow.plan.JoinKind;
 import io.termflow.dataflow.plan.PlanNode;
-import io.termflow.dataflow.value.TimeZones;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -56,8 +56,7 @@ final class JoinProbe {
     residual =
         join.residual() == null
             ? null
-            : ExpressionCompiler.compilePredicate(
-                join.residual(), TimeZones.parseZone(context.timeZone()));
+            : ExpressionCompiler.compilePredicate(join.residual(), ZoneId.of(context.timeZone()));
   }
 
   /** Returns whether the result depends on which rows of that input have a match. */

@@ -12,7 +12,7 @@ import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.state.IntList;
 import io.termflow.dataflow.state.StateTable;
 import io.termflow.dataflow.state.TableSpec;
-import io.termflow.dataflow.value.TimeZones;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -51,7 +51,7 @@ public final class KeyedRows {
     expiry =
         input.expiry() == null
             ? null
-            : ExpressionCompiler.compile(input.expiry(), TimeZones.parseZone(context.timeZone()));
+            : ExpressionCompiler.compile(input.expiry(), ZoneId.of(context.timeZone()));
     weightColumn = columnCount + (expiry == null ? 0 : 1);
     matchCountColumn = countsMatches ? weightColumn + 1 : -1;
     deltaWord = Math.max(weightColumn, matchCountColumn) + 1;

@@ -7,9 +7,7 @@ import io.termflow.core.batch.Value;
 import io.termflow.core.batch.VectorBuilder;
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
-import io.termflow.dataflow.expression.ExpressionCompiler;
-import io.termflow.dataflow.expression.Expressions;
-import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.value.DateTimes;
 import io.termflow.dataflow.value.Interval;
 import io.termflow.dataflow.value.Intervals;
 import io.termflow.dataflow.value.Numerics;
@@ -61,19 +59,7 @@ interface Series {
                 ValueOrder.INTERVAL.compareValues(step, Intervals.toValue(new Interval(0, 0, 0)))));
     ZoneId stepZone = resultType.kind() == TypeKind.TIMESTAMPTZ ? zone : ZoneOffset.UTC;
     return new LongSeries(
-        start,
-        stop,
-        direction,
-        value ->
-            ExpressionCompiler.evaluateConstant(
-                    Expressions.createCall(
-                        "+",
-                        resultType,
-                        new Expression.Literal(Value.of(value), resultType),
-                        new Expression.Literal(Intervals.toValue(increment), DataType.INTERVAL)),
-                    stepZone,
-                    0)
-                .getLong());
+        start, stop, direction, value -> DateTimes.addInterval(value, increment, stepZone));
   }
 
   private static Series fromValues(Iterator<Value> values) {

@@ -10,7 +10,6 @@ import io.termflow.core.type.DataType;
 import io.termflow.dataflow.operator.Operator;
 import io.termflow.dataflow.operator.OperatorContext;
 import io.termflow.dataflow.plan.PlanNode;
-import io.termflow.dataflow.value.TimeZones;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +32,7 @@ public final class TableFunctionOperator implements Operator {
   public TableFunctionOperator(OperatorContext context, PlanNode.TableFunction function) {
     this.context = context;
     this.function = function;
-    zone = TimeZones.parseZone(context.timeZone());
+    zone = ZoneId.of(context.timeZone());
   }
 
   @Override

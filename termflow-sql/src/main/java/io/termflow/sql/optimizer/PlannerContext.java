@@ -8,7 +8,6 @@ import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.function.FunctionResolver;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Column;
-import io.termflow.dataflow.value.TimeZones;
 import io.termflow.sql.logical.Assignment;
 import io.termflow.sql.logical.ColumnAllocator;
 import io.termflow.sql.logical.LogicalPlan;
@@ -17,7 +16,7 @@ import java.time.ZoneId;
 /** What the rewrites of one query share. */
 record PlannerContext(ColumnAllocator allocator, ZoneId zone, FunctionResolver resolver) {
   static PlannerContext create(LogicalPlan root, String timeZone) {
-    ZoneId zone = TimeZones.parseZone(timeZone);
+    ZoneId zone = ZoneId.of(timeZone);
     return new PlannerContext(Plans.createAllocator(root), zone, new FunctionResolver(zone));
   }
 

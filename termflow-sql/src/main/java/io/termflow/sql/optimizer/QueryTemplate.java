@@ -11,7 +11,6 @@ import io.termflow.dataflow.plan.Expression.Parameter;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.dataflow.plan.SortKey;
-import io.termflow.dataflow.value.TimeZones;
 import io.termflow.sql.logical.LogicalPlan;
 import io.termflow.sql.logical.LogicalPlan.Filter;
 import io.termflow.sql.logical.LogicalPlan.Project;
@@ -41,7 +40,7 @@ final class QueryTemplate implements PreparedQuery {
 
   QueryTemplate(LogicalPlan query, String timeZone) {
     this.timeZone = timeZone;
-    zone = TimeZones.parseZone(timeZone);
+    zone = ZoneId.of(timeZone);
     root =
         Plans.rewriteExpressions(
             query,
