@@ -1,0 +1,209 @@
+package io.termflow.benchmark;
+
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.benchmark.check.AnswerChecker;
+import io.termflow.benchmark.client.SystemTables.ViewStatus;
+import io.termflow.benchmark.fault.Fault;
+import io.termflow.benchmark.history.History;
+import io.termflow.benchmark.history.LoadClock;
+import io.termflow.benchmark.history.WriteIndex;
+import io.termflow.benchmark.report.Report;
+import io.termflow.benchmark.report.ResourceMonitor;
+import io.termflow.benchmark.report.RunAnalysis;
+import io.termflow.benchmark.workload.FreightGenerator;
+import io.termflow.benchmark.workload.InputFiles;
+import io.termflow.benchmark.workload.Schema;
+import io.termflow.benchmark.workload.Step;
+import io.termflow.benchmark.workload.StepSource;
+import io.termflow.cli.CommandException;
+import io.termflow.cli.cluster.ClusterLayout;
+import io.termflow.cli.cluster.LocalCluster;
+import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.runtime.NodeConfig.Role;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * One run: starts a cluster, drives the load and the faults, checks the answers and computes the
+ * report.
+ */
+public final class Benchmark {
+  /** Shows the cluster to the user, on its own thread, while the load runs. */
+  public interface Observer {
+    void observeLoad(List<Address> frontends, LoadClock clock, long endNanos);
+  }
+
+  /** The time that clients have to connect before the first scheduled statement. */
+  private static final Duration CONNECT_TIME = Duration.ofSeconds(1);
+
+  private final BenchmarkOptions options;
+  private final Consumer<String> progress;
+  private final Schema schema;
+  private final StepSource source;
+  private final History history;
+
+  /**
+   * Reads the workload. {@code progress} receives a line for each phase and each failure that is
+   * injected.
+   */
+  public Benchmark(BenchmarkOptions options, Consumer<String> progress) throws IOException {
+    options.validate();
+    this.options = options;
+    this.progress = progress;
+    Path directory = options.workloadDirectory;
+    schema =
+        Schema.read(
+            directory != null ? directory : getFreightDirectory(),
+            options.viewPattern,
+            options.viewStride);
+    source =
+        directory != null
+            ? new InputFiles(
+                directory.resolve("input"), schema, options.eventsPerSecond, options.seconds)
+            : new FreightGenerator(options.seed, options.eventsPerSecond, options.seconds);
+    history = new History(schema.views().stream().map(Schema.View::name).toList());
+  }
+
+  /** Returns the freight workload of the checkout or archive. */
+  public static Path getFreightDirectory() {
+    return Path.of(System.getProperty("termflow.root", "."), "workloads", "freight");
+  }
+
+  public Report run(Observer observer) throws IOException, SQLException {
+    try (var workspace = new Workspace(options.temporaryParent)) {
+      LocalCluster cluster = options.frontends != null ? null : openCluster(workspace);
+      List<Address> frontends =
+          cluster != null
+              ? cluster.getLayout().getSqlAddresses()
+              : requireNonNull(options.frontends);
+      long rowCount =
+          source.getSteps().stream()
+              .filter(step -> !step.isBeforeLoad())
+              .mapToLong(Step::rowCount)
+              .sum();
+      CommandException.check(
+          rowCount > 0, "--rate times --seconds is too small for one statement; raise either");
+      double seconds =
+          Math.min(options.seconds, Math.ceil(10.0 * rowCount / options.eventsPerSecond) / 10);
+      long endNanos = (long) (seconds * 1e9);
+      double warmUpSeconds = options.getWarmUpSeconds(seconds);
+      var resources = new ResourceMonitor(cluster);
+      LoadClock clock;
+      List<Fault> faults;
+      long unexplainedResetCount;
+      int workerCount;
+      try (var driver = new LoadDriver(options, schema, source, history, frontends, progress)) {
+        progress.accept(
+            "creating " + schema.views().size() + " views and loading the reference data");
+        driver.createSchema();
+        workerCount = driver.countWorkers();
+        Map<String, ViewStatus> viewsBefore = driver.getViews();
+        progress.accept(
+            String.format(
+                Locale.ROOT,
+                "sending %,d events per second for %.0f s, with seed %d",
+                options.eventsPerSecond,
+                seconds,
+                options.seed));
+        clock = LoadClock.startAfter(CONNECT_TIME);
+        faults =
+            driver.runLoad(
+                clock,
+                (long) (warmUpSeconds * 1e9),
+                endNanos,
+                resources,
+                cluster,
+                () -> observer.observeLoad(frontends, clock, endNanos));
+        progress.accept("reading the last epoch of every view");
+        driver.readFinalSamples();
+        unexplainedResetCount = countUnexplainedResets(viewsBefore, driver.getViews(), faults);
+        if (options.frontends != null || options.clusterDirectory != null) {
+          driver.dropSchema();
+        }
+      }
+      workspace.removeCluster();
+
+      progress.accept("checking " + history.getSamples().size() + " answers against DuckDB");
+      var writes = new WriteIndex(history, source.getSteps());
+      writes.checkStatementBoundaries();
+      AnswerChecker.Result checks =
+          new AnswerChecker(schema, source, history)
+              .checkSamples(
+                  clock.start(),
+                  workspace.getOracleDirectory(),
+                  options.checkRowCount,
+                  Duration.ofSeconds(options.checkSeconds));
+      var settings =
+          new Report.Settings(
+              options.seed,
+              workerCount,
+              schema.views().size(),
+              options.eventsPerSecond,
+              options.readsPerSecond,
+              seconds,
+              warmUpSeconds,
+              options.getFaultCount(),
+              Runtime.getRuntime().availableProcessors());
+      var analysis = new RunAnalysis(settings, history, clock.start(), faults);
+      analysis.analyzeReads(writes, options.seriesFile);
+      Report report = analysis.createReport(resources.getUsage(), checks, unexplainedResetCount);
+      if (!options.keepsLogs
+          && report.wrongAnswerCount() == 0
+          && report.getAllCriteria().stream()
+              .allMatch(criterion -> criterion.isPerformance() || criterion.isMet())) {
+        workspace.discardLogs();
+      }
+      return report;
+    }
+  }
+
+  private LocalCluster openCluster(Workspace workspace) throws IOException {
+    if (options.clusterDirectory != null) {
+      LocalCluster cluster = LocalCluster.open(options.clusterDirectory);
+      CommandException.check(
+          cluster
+              .findProcess(cluster.getLayout().getNodes(Role.FRONTEND).getFirst().id())
+              .isPresent(),
+          "the cluster in "
+              + options.clusterDirectory
+              + " is not running; start it with termflow cluster start");
+      options.checkScenarios(cluster.getLayout());
+      return cluster;
+    }
+    ClusterLayout layout = options.createLayout();
+    options.checkScenarios(layout);
+    progress.accept(
+        "starting " + layout.nodes().size() + " nodes, with SQL on port " + layout.sqlPort());
+    LocalCluster cluster = workspace.startCluster(layout);
+    progress.accept("the nodes log to " + cluster.getLogDirectory());
+    return cluster;
+  }
+
+  /** Counts the views whose term rose by more than it did during faults. */
+  private long countUnexplainedResets(
+      Map<String, ViewStatus> before, Map<String, ViewStatus> after, List<Fault> faults) {
+    return schema.views().stream()
+        .map(Schema.View::name)
+        .filter(
+            view ->
+                getTerm(after, view) - getTerm(before, view)
+                    > faults.stream()
+                        .mapToLong(
+                            fault ->
+                                getTerm(fault.viewsAfter(), view)
+                                    - getTerm(fault.viewsBefore(), view))
+                        .sum())
+        .count();
+  }
+
+  private static long getTerm(Map<String, ViewStatus> views, String view) {
+    return requireNonNull(views.get(view), view).term();
+  }
+}

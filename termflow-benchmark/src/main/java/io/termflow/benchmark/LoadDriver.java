@@ -1,0 +1,311 @@
+package io.termflow.benchmark;
+
+import io.termflow.benchmark.client.ReadLoad;
+import io.termflow.benchmark.client.SqlClient;
+import io.termflow.benchmark.client.StepWriter;
+import io.termflow.benchmark.client.SystemTables;
+import io.termflow.benchmark.client.SystemTables.ViewStatus;
+import io.termflow.benchmark.client.TaskGroup;
+import io.termflow.benchmark.client.ViewQueries;
+import io.termflow.benchmark.fault.Fault;
+import io.termflow.benchmark.fault.FaultContext;
+import io.termflow.benchmark.fault.FaultInjector;
+import io.termflow.benchmark.history.Epoch;
+import io.termflow.benchmark.history.History;
+import io.termflow.benchmark.history.LoadClock;
+import io.termflow.benchmark.history.Sample;
+import io.termflow.benchmark.history.ViewHistory;
+import io.termflow.benchmark.history.Write;
+import io.termflow.benchmark.report.ResourceMonitor;
+import io.termflow.benchmark.workload.Schema;
+import io.termflow.benchmark.workload.SqlText;
+import io.termflow.benchmark.workload.Step;
+import io.termflow.benchmark.workload.StepSource;
+import io.termflow.cli.cluster.LocalCluster;
+import io.termflow.protocol.runtime.Address;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Drives one workload on a running cluster: its schema, writers, readers, samples and faults. */
+final class LoadDriver implements AutoCloseable {
+  private static final Duration WRITE_GRACE_TIME = Duration.ofSeconds(10);
+  private static final Duration RESOURCE_SAMPLE_INTERVAL = Duration.ofSeconds(2);
+
+  private final BenchmarkOptions options;
+  private final Schema schema;
+  private final StepSource source;
+  private final History history;
+  private final List<Address> frontends;
+  private final Consumer<String> progress;
+  private final SystemTables tables;
+  private final String producerPrefix = "bench-" + UUID.randomUUID() + "-";
+  private final List<String> dropStatements = new ArrayList<>();
+
+  LoadDriver(
+      BenchmarkOptions options,
+      Schema schema,
+      StepSource source,
+      History history,
+      List<Address> frontends,
+      Consumer<String> progress) {
+    this.options = options;
+    this.schema = schema;
+    this.source = source;
+    this.history = history;
+    this.frontends = frontends;
+    this.progress = progress;
+    tables = new SystemTables(frontends);
+  }
+
+  Map<String, ViewStatus> getViews() {
+    return tables.getViews();
+  }
+
+  int countWorkers() {
+    return tables.getNodeIds("role = 'worker'").size();
+  }
+
+  /** Creates the tables and views, and loads the reference data. */
+  void createSchema() throws IOException, SQLException {
+    for (Schema.Table table : schema.tables()) {
+      tables.execute(
+          table.definition()
+              + " "
+              + (table.options().isEmpty() && !table.hasPrimaryKey()
+                  ? options.formatTableOptions()
+                  : table.options()));
+      dropStatements.add("DROP TABLE " + SqlText.quoteIdentifier(table.name()));
+    }
+    createViews();
+    try (var writer =
+        new StepWriter(
+            new SqlClient(frontends, 0), producerPrefix + "reference", source, history)) {
+      writer.sendSteps(
+          source.getSteps().stream().filter(Step::isBeforeLoad).toList(),
+          LoadClock.startAfter(Duration.ZERO),
+          Long.MAX_VALUE);
+    }
+    tables.execute("FLUSH");
+  }
+
+  /** Creates views concurrently, except that a view which names another waits for all before it. */
+  private void createViews() {
+    Set<String> names =
+        schema.views().stream()
+            .map(view -> view.name().toLowerCase(Locale.ROOT))
+            .collect(Collectors.toSet());
+    try (var creators = new TaskGroup("create", 8)) {
+      for (Schema.View view : schema.views()) {
+        String query = view.query().toLowerCase(Locale.ROOT);
+        if (names.stream().anyMatch(query::contains)) {
+          creators.awaitAll();
+        }
+        creators.submit(
+            () -> {
+              try (var client = new SqlClient(frontends, 0)) {
+                client.execute(view.statement());
+              }
+            });
+        dropStatements.add("DROP MATERIALIZED VIEW " + SqlText.quoteIdentifier(view.name()));
+      }
+      creators.awaitAll();
+    }
+  }
+
+  /** Drops what {@link #createSchema} created. */
+  void dropSchema() {
+    dropStatements.reversed().forEach(tables::execute);
+  }
+
+  /**
+   * Runs the load from the clock's start to {@code endNanos}, with {@code observer} beside it, and
+   * returns the faults.
+   */
+  List<Fault> runLoad(
+      LoadClock clock,
+      long warmUpNanos,
+      long endNanos,
+      ResourceMonitor resources,
+      @Nullable LocalCluster cluster,
+      TaskGroup.Job observer) {
+    var random = new SplittableRandom(options.seed);
+    List<Fault> faults = new ArrayList<>();
+    try (var tasks = new TaskGroup("load", Integer.MAX_VALUE)) {
+      startWriters(tasks, clock, endNanos);
+      var reads = new ReadLoad(history, clock, options.readsPerSecond, endNanos);
+      for (int index = 0; index < options.getReaderCount(); index++) {
+        var client = new SqlClient(frontends, index);
+        RandomGenerator readerRandom = random.split();
+        tasks.submit(
+            () -> {
+              try (client) {
+                client.getConnection();
+                reads.sendReads(client, readerRandom);
+              }
+            });
+      }
+      RandomGenerator sampleRandom = random.split();
+      tasks.submit(() -> readRandomSamples(clock, endNanos, sampleRandom));
+      tasks.submit(() -> monitorResources(clock, warmUpNanos, endNanos, resources));
+      tasks.submit(observer);
+      if (cluster != null && options.getFaultCount() > 0) {
+        var context =
+            new FaultContext(
+                cluster,
+                frontends,
+                history,
+                clock,
+                resources,
+                random.split(),
+                Duration.ofSeconds(options.stallSeconds),
+                progress);
+        tasks.submit(() -> injectFaults(context, warmUpNanos, endNanos, faults));
+      }
+      tasks.awaitAll();
+    }
+    return faults;
+  }
+
+  /**
+   * Waits until every view has all writes, and samples each. An epoch that lacks a write is a wrong
+   * answer.
+   */
+  void readFinalSamples() {
+    tables.execute("FLUSH");
+    tables.getViews().values().stream()
+        .filter(view -> view.state().equals("SUSPENDED") && history.hasView(view.name()))
+        .forEach(
+            view -> history.addWrongAnswer(view.name() + " is suspended: " + view.lastError()));
+    Map<List<Object>, Write> lastWrites = new HashMap<>();
+    history
+        .getWrites()
+        .forEach(
+            write ->
+                lastWrites.merge(
+                    List.of(write.step().table(), write.partition()),
+                    write,
+                    (left, right) -> left.endOffset() > right.endOffset() ? left : right));
+    try (var readers = new TaskGroup("final", 4)) {
+      for (ViewHistory view : history.getViews()) {
+        readers.submit(
+            () -> {
+              try (var client = new SqlClient(frontends, 0)) {
+                Sample sample = ViewQueries.readSample(client, view, Sample.Kind.FINAL);
+                history.addSample(sample);
+                Epoch epoch = sample.epoch();
+                lastWrites.values().stream()
+                    .filter(
+                        write ->
+                            epoch.getInputs().contains(write.step().table())
+                                && epoch.getEndOffset(write.step().table(), write.partition())
+                                    < write.endOffset())
+                    .findFirst()
+                    .ifPresent(
+                        write ->
+                            history.addWrongAnswer(
+                                view.getView() + " lacks " + write + " after FLUSH"));
+              }
+            });
+      }
+      readers.awaitAll();
+    }
+  }
+
+  /** A table with a primary key has one writer, which keeps its statements in order. */
+  private void startWriters(TaskGroup tasks, LoadClock clock, long endNanos) {
+    int nextWriterIndex = 0;
+    for (Schema.Table table : schema.tables()) {
+      List<Step> steps =
+          source.getSteps().stream()
+              .filter(step -> !step.isBeforeLoad() && step.table().equals(table.name()))
+              .toList();
+      int writerCount = table.hasPrimaryKey() ? 1 : options.getWriterCount();
+      for (int first = 0; first < writerCount; first++) {
+        List<Step> assigned =
+            IntStream.iterate(first, index -> index < steps.size(), index -> index + writerCount)
+                .mapToObj(steps::get)
+                .toList();
+        var writer =
+            new StepWriter(
+                new SqlClient(frontends, nextWriterIndex),
+                producerPrefix + nextWriterIndex,
+                source,
+                history);
+        nextWriterIndex++;
+        tasks.submit(
+            () -> {
+              try (writer) {
+                writer.sendSteps(assigned, clock, endNanos + WRITE_GRACE_TIME.toNanos());
+              }
+            });
+      }
+    }
+  }
+
+  private void readRandomSamples(LoadClock clock, long endNanos, RandomGenerator random)
+      throws SQLException {
+    List<ViewHistory> views = history.getViews();
+    try (var client = new SqlClient(frontends, 1)) {
+      for (int index = 1; index <= options.sampleCount && clock.getNanos() < endNanos; index++) {
+        clock.sleepUntil(endNanos / (options.sampleCount + 1) * index);
+        history.addSample(
+            ViewQueries.readSample(
+                client, views.get(random.nextInt(views.size())), Sample.Kind.RANDOM));
+      }
+    }
+  }
+
+  private void monitorResources(
+      LoadClock clock, long warmUpNanos, long endNanos, ResourceMonitor resources) {
+    clock.sleepUntil(warmUpNanos);
+    resources.startMeasurement();
+    for (long nanos = warmUpNanos; nanos < endNanos; ) {
+      nanos = Math.min(endNanos, nanos + RESOURCE_SAMPLE_INTERVAL.toNanos());
+      clock.sleepUntil(nanos);
+      resources.takeSample();
+    }
+  }
+
+  /** The measured time has one more slot than there are faults; the first slot has none. */
+  private void injectFaults(
+      FaultContext context, long warmUpNanos, long endNanos, List<Fault> faults)
+      throws IOException, SQLException {
+    try (var injector = new FaultInjector(context)) {
+      long slotNanos = (endNanos - warmUpNanos) / (options.getFaultCount() + 1);
+      for (int index = 0; index < options.getFaultCount(); index++) {
+        context.clock().sleepUntil(warmUpNanos + (index + 1) * slotNanos);
+        if (index > 0 && context.clock().getNanos() > endNanos - Duration.ofSeconds(2).toNanos()) {
+          progress.accept(
+              "the load ends after "
+                  + index
+                  + " of "
+                  + options.getFaultCount()
+                  + " faults; raise --seconds");
+          return;
+        }
+        faults.add(
+            injector.injectFault(
+                options.getScenarios().get(index % options.getScenarios().size())));
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    tables.close();
+  }
+}

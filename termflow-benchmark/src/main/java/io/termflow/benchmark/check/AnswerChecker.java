@@ -1,0 +1,176 @@
+package io.termflow.benchmark.check;
+
+import io.termflow.benchmark.history.Epoch;
+import io.termflow.benchmark.history.History;
+import io.termflow.benchmark.history.Sample;
+import io.termflow.benchmark.history.Write;
+import io.termflow.benchmark.workload.Schema;
+import io.termflow.benchmark.workload.StepSource;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares the samples of a run with DuckDB's results, and records each difference as a wrong
+ * answer.
+ */
+public final class AnswerChecker {
+  /** The number of samples compared, by kind, and the number not compared, by reason. */
+  public record Result(
+      Map<Sample.Kind, Integer> checkedCounts,
+      long checkedRowCount,
+      Map<String, Integer> uncheckedCounts) {}
+
+  private final Schema schema;
+  private final StepSource source;
+  private final History history;
+  private final Map<String, Sample> finalSamples = new HashMap<>();
+  private final Map<String, Integer> uncheckedCounts = new TreeMap<>();
+
+  public AnswerChecker(Schema schema, StepSource source, History history) {
+    this.schema = schema;
+    this.source = source;
+    this.history = history;
+    history.getSamples().stream()
+        .filter(sample -> sample.kind() == Sample.Kind.FINAL)
+        .forEach(sample -> finalSamples.put(sample.view(), sample));
+  }
+
+  /**
+   * Checks the samples whose prefix lies within the first {@code maxRowCount} rows of the workload.
+   * Samples from after a reset are exempt from {@code timeout}.
+   */
+  public Result checkSamples(Instant loadStart, Path directory, long maxRowCount, Duration timeout)
+      throws SQLException, IOException {
+    List<Write> writes = new ArrayList<>();
+    Map<List<Object>, Long> firstOmittedOffsets = new HashMap<>();
+    long rowCount = 0;
+    for (Write write : history.getWrites()) {
+      rowCount += write.step().rowCount();
+      if (rowCount <= maxRowCount) {
+        writes.add(write);
+      } else {
+        firstOmittedOffsets.merge(
+            List.of(write.step().table(), write.partition()), write.endOffset(), Math::min);
+      }
+    }
+    Map<Sample.Kind, Integer> checkedCounts = new EnumMap<>(Sample.Kind.class);
+    long checkedRowCount = 0;
+    try (var oracle = new Oracle(schema, source, loadStart, writes, directory)) {
+      oracle.loadWrites();
+      long deadlineNanos = System.nanoTime() + timeout.toNanos();
+      for (Sample sample : sortSamples()) {
+        Epoch epoch = resolveInputViews(sample);
+        if (epoch == null) {
+          countUnchecked("the prefix or time of an input view is unknown");
+        } else if (epoch.positions().stream()
+            .anyMatch(
+                position ->
+                    position.endOffset()
+                        >= firstOmittedOffsets.getOrDefault(
+                            List.of(position.input(), position.partition()), Long.MAX_VALUE))) {
+          countUnchecked("the prefix exceeds --check-rows");
+        } else if (sample.kind() != Sample.Kind.AFTER_RESET
+            && System.nanoTime() - deadlineNanos > 0) {
+          countUnchecked("--check-seconds passed");
+        } else if (compareSample(oracle, sample, epoch)) {
+          checkedCounts.merge(sample.kind(), 1, Integer::sum);
+          checkedRowCount += sample.rows().size();
+        }
+      }
+    }
+    return new Result(checkedCounts, checkedRowCount, uncheckedCounts);
+  }
+
+  private boolean compareSample(Oracle oracle, Sample sample, Epoch epoch) throws IOException {
+    try {
+      ResultRows.findDifference(sample.rows(), oracle.evaluateView(sample.view(), epoch))
+          .ifPresent(
+              difference ->
+                  history.addWrongAnswer(
+                      sample.view()
+                          + " at epoch "
+                          + epoch.number()
+                          + " ("
+                          + sample.kind()
+                          + ", "
+                          + epoch.time()
+                          + "): "
+                          + difference));
+      return true;
+    } catch (SQLException failure) {
+      countUnchecked(
+          "DuckDB cannot evaluate "
+              + sample.view()
+              + ": "
+              + String.valueOf(failure.getMessage()).lines().findFirst().orElse(""));
+      return false;
+    }
+  }
+
+  /**
+   * Orders each kind by the offsets of its tables with a primary key, so that those tables mostly
+   * roll forward.
+   */
+  private List<Sample> sortSamples() {
+    Function<Sample, String> keyedOffsets =
+        sample ->
+            sample.epoch().positions().stream()
+                .filter(position -> schema.hasPrimaryKey(position.input()))
+                .map(position -> "%s %020d".formatted(position.input(), position.endOffset()))
+                .collect(Collectors.joining());
+    return history.getSamples().stream()
+        .sorted(Comparator.comparing(Sample::kind).thenComparing(keyedOffsets))
+        .toList();
+  }
+
+  /**
+   * Replaces each input view by the tables that it reads. That is exact only for a final sample,
+   * where every view has all writes, and only if no input view depends on its own {@code now()}.
+   */
+  private @Nullable Epoch resolveInputViews(Sample sample) {
+    Set<Epoch.Position> positions = new LinkedHashSet<>();
+    for (Epoch.Position position : sample.epoch().positions()) {
+      if (schema.findTable(position.input()).isPresent()) {
+        positions.add(position);
+        continue;
+      }
+      Sample input = finalSamples.get(position.input());
+      Epoch inputEpoch =
+          input == null || sample.kind() != Sample.Kind.FINAL || usesTime(position.input())
+              ? null
+              : resolveInputViews(input);
+      if (inputEpoch == null) {
+        return null;
+      }
+      positions.addAll(inputEpoch.positions());
+    }
+    return new Epoch(sample.epoch().number(), sample.epoch().time(), List.copyOf(positions));
+  }
+
+  private boolean usesTime(String viewName) {
+    return schema.views().stream()
+        .anyMatch(
+            view ->
+                view.name().equals(viewName)
+                    && DuckDbDialect.rewriteQuery(view.query()).contains("getvariable("));
+  }
+
+  private void countUnchecked(String reason) {
+    uncheckedCounts.merge(reason, 1, Integer::sum);
+  }
+}

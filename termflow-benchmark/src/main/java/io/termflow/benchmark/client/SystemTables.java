@@ -1,0 +1,85 @@
+package io.termflow.benchmark.client;
+
+import io.termflow.protocol.runtime.Address;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Typed queries on the system tables, and statements that control the cluster. Thread-safe. */
+public final class SystemTables implements AutoCloseable {
+  /** A row of {@code termflow.views}. */
+  public record ViewStatus(
+      String name,
+      String state,
+      long term,
+      long epoch,
+      long stalenessMillis,
+      long stateBytes,
+      String lastError) {
+    public boolean isRunning() {
+      return state.equals("RUNNING");
+    }
+  }
+
+  /** A row of {@code termflow.tasks}. */
+  public record TaskPlacement(String view, String nodeId) {}
+
+  private final SqlClient client;
+
+  public SystemTables(List<Address> frontends) {
+    client = new SqlClient(frontends, 0);
+  }
+
+  public synchronized Map<String, ViewStatus> getViews() {
+    Map<String, ViewStatus> views = new TreeMap<>();
+    client
+        .queryRows(
+            "SELECT view_name, state, term, committed_epoch, staleness_ms, state_bytes, last_error FROM termflow.views",
+            row ->
+                new ViewStatus(
+                    row.getString(1),
+                    row.getString(2),
+                    row.getLong(3),
+                    row.getLong(4),
+                    row.getLong(5),
+                    row.getLong(6),
+                    Objects.toString(row.getString(7), "")))
+        .forEach(view -> views.put(view.name(), view));
+    return views;
+  }
+
+  public synchronized List<TaskPlacement> getTasks() {
+    return client.queryRows(
+        "SELECT view_name, node_id FROM termflow.tasks",
+        row -> new TaskPlacement(row.getString(1), row.getString(2)));
+  }
+
+  /**
+   * Returns the ids of the rows of {@code termflow.nodes} that satisfy the SQL {@code condition}.
+   */
+  public synchronized List<String> getNodeIds(String condition) {
+    return client.queryRows(
+        "SELECT node_id FROM termflow.nodes WHERE " + condition, row -> row.getString(1));
+  }
+
+  /** Returns the number of STALE_TERM refusals by node id. */
+  public synchronized Map<String, Long> getStaleRefusals() {
+    return client
+        .queryRows(
+            "SELECT node_id, refusal_count FROM termflow.refusals WHERE reason = 'STALE_TERM'",
+            row -> Map.entry(row.getString(1), row.getLong(2)))
+        .stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Long::sum));
+  }
+
+  public synchronized void execute(String sql) {
+    client.execute(sql);
+  }
+
+  @Override
+  public synchronized void close() {
+    client.close();
+  }
+}

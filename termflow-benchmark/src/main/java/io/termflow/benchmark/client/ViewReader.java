@@ -1,0 +1,113 @@
+package io.termflow.benchmark.client;
+
+import io.termflow.benchmark.history.Epoch;
+import io.termflow.benchmark.history.ViewHistory;
+import io.termflow.benchmark.workload.SqlText;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
+import java.sql.SQLException;
+import java.sql.Types;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
+
+/** The two kinds of read of one view: a lookup by its leading key, and a scan. Thread-safe. */
+final class ViewReader {
+  private static final int MAX_WHOLE_ROW_COUNT = 2_000;
+  private static final long SURVEY_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final double LOOKUP_SHARE = 0.8;
+
+  /**
+   * What a recent whole read showed: keys to look up, and the statements that suit the view's size.
+   */
+  private record Survey(List<List<String>> keys, String lookupSql, String scanSql) {}
+
+  private final ViewHistory view;
+  private final String wholeSql;
+  private final AtomicLong nextSurveyNanos = new AtomicLong();
+  private volatile Survey survey;
+
+  ViewReader(ViewHistory view) {
+    this.view = view;
+    wholeSql = formatRead("LIMIT " + (MAX_WHOLE_ROW_COUNT + 1));
+    survey = new Survey(List.of(), wholeSql, wholeSql);
+  }
+
+  ViewHistory getHistory() {
+    return view;
+  }
+
+  /** Reads the view and its epoch in one round trip. */
+  Epoch readView(SqlClient client, long nowNanos, RandomGenerator random) throws SQLException {
+    Survey current = survey;
+    long dueNanos = nextSurveyNanos.get();
+    boolean isSurvey =
+        current.keys().isEmpty()
+            || (nowNanos >= dueNanos
+                && nextSurveyNanos.compareAndSet(
+                    dueNanos,
+                    nowNanos + SURVEY_INTERVAL_NANOS / 2 + random.nextLong(SURVEY_INTERVAL_NANOS)));
+    boolean isLookup = !isSurvey && random.nextDouble() < LOOKUP_SHARE;
+    PreparedStatement statement =
+        client.prepareStatement(
+            isSurvey ? wholeSql : isLookup ? current.lookupSql() : current.scanSql());
+    if (isLookup) {
+      List<String> key = current.keys().get(random.nextInt(current.keys().size()));
+      for (int index = 0; index < key.size(); index++) {
+        statement.setObject(index + 1, key.get(index), Types.OTHER);
+      }
+    }
+    Epoch epoch = ViewQueries.executePin(statement, view);
+    statement.getMoreResults();
+    try (ResultSet rows = statement.getResultSet()) {
+      if (isSurvey) {
+        survey = createSurvey(rows);
+      }
+    }
+    return epoch;
+  }
+
+  private Survey createSurvey(ResultSet rows) throws SQLException {
+    ResultSetMetaData columns = rows.getMetaData();
+    int leadingCount = Math.min(2, columns.getColumnCount());
+    List<List<String>> leadingValues = new ArrayList<>();
+    int rowCount = 0;
+    for (; rows.next(); rowCount++) {
+      if (leadingValues.size() < 16 || rowCount % 16 == 0) {
+        leadingValues.add(Arrays.asList(rows.getString(1), rows.getString(leadingCount)));
+      }
+    }
+    boolean isLarge = rowCount > MAX_WHOLE_ROW_COUNT;
+    // In a large view, a window's start alone would select thousands of rows.
+    int keyLength = isLarge && columns.getColumnType(1) == Types.TIMESTAMP ? leadingCount : 1;
+    var condition = new StringJoiner(" AND ", "WHERE ", "");
+    for (int column = 1; column <= keyLength; column++) {
+      condition.add(SqlText.quoteIdentifier(columns.getColumnLabel(column)) + " = ?");
+    }
+    List<List<String>> keys =
+        leadingValues.stream()
+            .map(values -> values.subList(0, keyLength))
+            .filter(key -> !key.contains(null))
+            .toList();
+    return new Survey(
+        keys,
+        formatRead(condition.toString()),
+        isLarge
+            ? formatRead("ORDER BY " + (leadingCount == 2 ? "1, 2" : "1") + " LIMIT 100")
+            : wholeSql);
+  }
+
+  private String formatRead(String clauses) {
+    return ViewQueries.formatPin(view.getView())
+        + "; SELECT * FROM "
+        + SqlText.quoteIdentifier(view.getView())
+        + " "
+        + clauses
+        + "; COMMIT";
+  }
+}

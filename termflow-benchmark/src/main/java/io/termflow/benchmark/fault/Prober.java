@@ -1,0 +1,167 @@
+package io.termflow.benchmark.fault;
+
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.benchmark.client.SqlClient;
+import io.termflow.benchmark.client.SystemTables;
+import io.termflow.benchmark.client.SystemTables.ViewStatus;
+import io.termflow.benchmark.client.TaskGroup;
+import io.termflow.benchmark.client.ViewQueries;
+import io.termflow.benchmark.history.Epoch;
+import io.termflow.benchmark.history.Read;
+import io.termflow.benchmark.history.Sample;
+import io.termflow.benchmark.history.ViewHistory;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Deque;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Reads the epoch of each affected view every 50 ms during one fault. The first epoch seen in each
+ * new term stays pinned, and is read in full a little later, so that the read does not slow the
+ * recovery that is being measured.
+ */
+final class Prober implements AutoCloseable {
+  private static final Duration INTERVAL = Duration.ofMillis(50);
+  private static final Duration SAMPLE_DELAY = Duration.ofSeconds(2);
+
+  /** The state of one probed view. At most one probe of it is in flight. */
+  private static final class Target {
+    final ViewHistory view;
+    final AtomicBoolean isInFlight = new AtomicBoolean();
+    volatile long sampledTerm;
+
+    Target(ViewHistory view, long term) {
+      this.view = view;
+      sampledTerm = term;
+    }
+  }
+
+  private final FaultContext context;
+  private final Map<String, ViewStatus> viewsBefore;
+  private final Map<String, Target> targets = new ConcurrentHashMap<>();
+  private final Map<String, Long> runningNanos = new ConcurrentHashMap<>();
+  private final Deque<SqlClient> idleClients = new ConcurrentLinkedDeque<>();
+  private final AtomicInteger clientCount = new AtomicInteger();
+  private final TaskGroup timers = new TaskGroup("probe-timer", 2);
+  private final TaskGroup probes = new TaskGroup("probe", 32);
+  private final TaskGroup samplers = new TaskGroup("probe-sample", 4);
+  private volatile Map<String, ViewStatus> statuses;
+  private volatile boolean isStopped;
+
+  Prober(FaultContext context, Map<String, ViewStatus> viewsBefore) {
+    this.context = context;
+    this.viewsBefore = viewsBefore;
+    statuses = viewsBefore;
+    timers.submit(() -> repeatUntilStopped(this::startProbes));
+    timers.submit(
+        () -> {
+          try (var tables = new SystemTables(context.frontends())) {
+            repeatUntilStopped(() -> statuses = tables.getViews());
+          }
+        });
+  }
+
+  /** Starts to probe {@code view}, at once. */
+  void addView(String view) {
+    targets.computeIfAbsent(
+        view,
+        _ ->
+            new Target(
+                context.history().getView(view), requireNonNull(viewsBefore.get(view)).term()));
+  }
+
+  /**
+   * Stops probing, waits for the samples, and returns when each reset view first committed in its
+   * last term.
+   */
+  Map<String, Long> finish() {
+    isStopped = true;
+    timers.awaitAll();
+    probes.awaitAll();
+    samplers.awaitAll();
+    return runningNanos;
+  }
+
+  private void repeatUntilStopped(Runnable action) {
+    while (!isStopped) {
+      long nextNanos = context.clock().getNanos() + INTERVAL.toNanos();
+      action.run();
+      context.clock().sleepUntil(nextNanos);
+    }
+  }
+
+  private void startProbes() {
+    long scheduledNanos = context.clock().getNanos();
+    for (Target target : targets.values()) {
+      if (target.isInFlight.compareAndSet(false, true)) {
+        probes.submit(() -> probeView(target, scheduledNanos));
+      }
+    }
+  }
+
+  private void probeView(Target target, long scheduledNanos) {
+    String view = target.view.getView();
+    ViewStatus status = requireNonNull(statuses.get(view));
+    boolean hasNewTerm = status.term() > target.sampledTerm;
+    SqlClient client =
+        Objects.requireNonNullElseGet(
+            idleClients.poll(),
+            () -> new SqlClient(context.frontends(), clientCount.incrementAndGet()));
+    try {
+      Epoch epoch =
+          ViewQueries.executePin(
+              client.prepareStatement(ViewQueries.formatPin(view) + (hasNewTerm ? "" : "; COMMIT")),
+              target.view);
+      long responseNanos = context.clock().getNanos();
+      target.view.addRead(new Read(scheduledNanos, responseNanos, epoch, true));
+      if (hasNewTerm && (status.isRunning() || epoch.number() > status.epoch())) {
+        target.sampledTerm = status.term();
+        runningNanos.put(view, responseNanos);
+        samplers.submit(
+            () -> readSample(client, target.view, epoch, responseNanos + SAMPLE_DELAY.toNanos()));
+        return;
+      }
+      if (hasNewTerm) {
+        client.prepareStatement("COMMIT").execute();
+      }
+      idleClients.push(client);
+    } catch (SQLException failure) {
+      context.history().addClientError("probe", failure);
+      target.view.addRead(new Read(scheduledNanos, context.clock().getNanos(), null, true));
+      client.close();
+    } finally {
+      target.isInFlight.set(false);
+    }
+  }
+
+  private void readSample(SqlClient client, ViewHistory view, Epoch epoch, long dueNanos)
+      throws SQLException {
+    try (client) {
+      context.clock().sleepUntil(dueNanos);
+      try {
+        context
+            .history()
+            .addSample(ViewQueries.readPinnedSample(client, view, Sample.Kind.AFTER_RESET, epoch));
+      } catch (SQLException failure) {
+        context.history().addClientError("pinned read", failure);
+        client.close();
+        context.history().addSample(ViewQueries.readSample(client, view, Sample.Kind.AFTER_RESET));
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    isStopped = true;
+    timers.close();
+    probes.close();
+    samplers.close();
+    idleClients.forEach(SqlClient::close);
+  }
+}

@@ -1,0 +1,91 @@
+package io.termflow.benchmark.report;
+
+import io.termflow.benchmark.check.AnswerChecker;
+import io.termflow.benchmark.fault.Criterion;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * The result of a run. The JSON report has these components, named in snake case; docs/benchmark.md
+ * defines them.
+ */
+public record Report(
+    Settings settings,
+    double achievedEventsPerSecond,
+    double achievedReadsPerSecond,
+    double steadyP50StalenessSeconds,
+    double steadyP99StalenessSeconds,
+    double steadyMaxStalenessSeconds,
+    double steadyP99BetweenReadsStalenessSeconds,
+    double steadyP99NowAgeSeconds,
+    double maxAffectedStalenessSeconds,
+    double medianAffectedStalenessSeconds,
+    double unaffectedExtraP99Seconds,
+    double unaffectedExtraMaxSeconds,
+    double readP50Seconds,
+    double readP99Seconds,
+    double writeP50Seconds,
+    double writeP99Seconds,
+    long failedReadCount,
+    double engineCores,
+    long engineMemoryMib,
+    double loadGeneratorCores,
+    Map<String, ResourceMonitor.Usage> usageByRole,
+    int checkedAnswerCount,
+    int wrongAnswerCount,
+    AnswerChecker.Result checks,
+    List<String> wrongAnswers,
+    Map<String, Integer> clientErrors,
+    List<Criterion> criteria,
+    List<FaultSummary> faults,
+    List<ViewSummary> stalestViews) {
+  /** What was run. */
+  public record Settings(
+      long seed,
+      int workerCount,
+      int viewCount,
+      int eventsPerSecond,
+      int readsPerSecond,
+      double seconds,
+      double warmUpSeconds,
+      int plannedFaultCount,
+      int processorCount) {}
+
+  /** One fault. {@code freshAfterSeconds} counts from its last failure. */
+  public record FaultSummary(
+      String scenario,
+      List<String> actions,
+      double startSeconds,
+      double maxAffectedStalenessSeconds,
+      double maxAffectedNowAgeSeconds,
+      double freshAfterSeconds,
+      double unaffectedExtraP99Seconds,
+      double unaffectedExtraMaxSeconds,
+      int unaffectedViewCount,
+      long unaffectedMinCommitCount,
+      long failedReadCount,
+      List<AffectedView> affectedViews,
+      List<Criterion> criteria) {}
+
+  /**
+   * One view during one fault. {@code resetSeconds} runs from the start of the fault to the first
+   * commit of its last term.
+   */
+  public record AffectedView(
+      String view,
+      long termBefore,
+      long termAfter,
+      double resetSeconds,
+      double maxStalenessSeconds) {}
+
+  /** One view outside faults. */
+  public record ViewSummary(String view, double p99StalenessSeconds, double readP99Seconds) {}
+
+  /** Returns the criteria of the run and of each fault. */
+  public List<Criterion> getAllCriteria() {
+    return Stream.concat(
+            criteria.stream(), faults.stream().flatMap(fault -> fault.criteria().stream()))
+        .toList();
+  }
+}

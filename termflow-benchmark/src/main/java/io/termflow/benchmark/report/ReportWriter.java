@@ -1,0 +1,167 @@
+package io.termflow.benchmark.report;
+
+import com.google.gson.FieldNamingPolicy;
+import com.google.gson.GsonBuilder;
+import io.termflow.benchmark.fault.Criterion;
+import io.termflow.benchmark.history.Sample;
+import java.io.PrintStream;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Formats a report as a table, and as JSON. */
+public final class ReportWriter {
+  private ReportWriter() {}
+
+  public static String formatJson(Report report) {
+    return new GsonBuilder()
+            .setFieldNamingPolicy(FieldNamingPolicy.LOWER_CASE_WITH_UNDERSCORES)
+            .setPrettyPrinting()
+            .disableHtmlEscaping()
+            .create()
+            .toJson(report)
+        + "\n";
+  }
+
+  public static void printTable(Report report, PrintStream output) {
+    Report.Settings settings = report.settings();
+    output.printf(
+        Locale.ROOT,
+        "%n%d views, %d workers, seed %d; measured from second %.0f to second %.0f%n",
+        settings.viewCount(),
+        settings.workerCount(),
+        settings.seed(),
+        settings.warmUpSeconds(),
+        settings.seconds());
+    if (report.wrongAnswerCount() == 0) {
+      printPerformance(report, output);
+    } else {
+      output.println("A run with a wrong answer has no performance result.");
+    }
+    output.println();
+    report.clientErrors().entrySet().stream()
+        .limit(10)
+        .forEach(
+            error ->
+                output.println("Client error, " + error.getValue() + " times: " + error.getKey()));
+    printAnswers(report, output);
+  }
+
+  /** Prints how many answers were checked, and the wrong ones. */
+  public static void printAnswers(Report report, PrintStream output) {
+    report
+        .checks()
+        .uncheckedCounts()
+        .forEach(
+            (reason, count) -> output.println("Not checked, " + count + " answers: " + reason));
+    report.wrongAnswers().forEach(answer -> output.println("WRONG: " + answer));
+    output.printf(
+        Locale.ROOT,
+        "Checked %d answers with %,d rows against DuckDB, %d of them just after a reset: %d wrong.%n",
+        report.checkedAnswerCount(),
+        report.checks().checkedRowCount(),
+        report.checks().checkedCounts().getOrDefault(Sample.Kind.AFTER_RESET, 0),
+        report.wrongAnswerCount());
+  }
+
+  private static void printPerformance(Report report, PrintStream output) {
+    output.printf(
+        Locale.ROOT,
+        "  Events per second        %,.0f of %,d%n",
+        report.achievedEventsPerSecond(),
+        report.settings().eventsPerSecond());
+    output.printf(
+        Locale.ROOT,
+        "  Reads per second         %,.0f (%d failed)%n",
+        report.achievedReadsPerSecond(),
+        report.failedReadCount());
+    output.printf(
+        Locale.ROOT,
+        "  Steady staleness         p50 %.3f s, p99 %.3f s, max %.3f s; age of now() p99 %.3f s%n",
+        report.steadyP50StalenessSeconds(),
+        report.steadyP99StalenessSeconds(),
+        report.steadyMaxStalenessSeconds(),
+        report.steadyP99NowAgeSeconds());
+    output.printf(
+        Locale.ROOT,
+        "  Worst affected staleness median %.3f s, max %.3f s%n",
+        report.medianAffectedStalenessSeconds(),
+        report.maxAffectedStalenessSeconds());
+    output.printf(
+        Locale.ROOT,
+        "  Unaffected extra         p99 %.3f s, max %.3f s%n",
+        report.unaffectedExtraP99Seconds(),
+        report.unaffectedExtraMaxSeconds());
+    output.printf(
+        Locale.ROOT,
+        "  Read latency             p50 %.1f ms, p99 %.1f ms%n",
+        1e3 * report.readP50Seconds(),
+        1e3 * report.readP99Seconds());
+    output.printf(
+        Locale.ROOT,
+        "  Write acknowledgement    p50 %.1f ms, p99 %.1f ms%n",
+        1e3 * report.writeP50Seconds(),
+        1e3 * report.writeP99Seconds());
+    output.printf(
+        Locale.ROOT,
+        "  Engine                   %6.2f cores %,8d MiB%n",
+        report.engineCores(),
+        report.engineMemoryMib());
+    report
+        .usageByRole()
+        .forEach(
+            (role, usage) ->
+                output.printf(
+                    Locale.ROOT,
+                    "  %-24s %6.2f cores %,8d MiB%n",
+                    role.equals(ResourceMonitor.LOAD_GENERATOR)
+                        ? "  (load generator)"
+                        : "  " + role,
+                    usage.cores(),
+                    usage.peakMemoryMib()));
+    output.println(
+        "  Stalest views (p99)      "
+            + report.stalestViews().stream()
+                .limit(4)
+                .map(
+                    view ->
+                        String.format(
+                            Locale.ROOT, "%s %.2f s", view.view(), view.p99StalenessSeconds()))
+                .collect(Collectors.joining(", ")));
+    for (Report.FaultSummary fault : report.faults()) {
+      output.printf(
+          Locale.ROOT,
+          "  Fault at %5.0f s: %s; worst staleness %.3f s, fresh after %.3f s%n",
+          fault.startSeconds(),
+          String.join("; ", fault.actions()),
+          fault.maxAffectedStalenessSeconds(),
+          fault.freshAfterSeconds());
+    }
+    output.println("\nCriteria (the worst value of each)");
+    Map<String, Criterion> worst = new TreeMap<>();
+    report
+        .getAllCriteria()
+        .forEach(
+            criterion ->
+                worst.merge(
+                    criterion.name(),
+                    criterion,
+                    (left, right) ->
+                        (left.value() > right.value()) == left.comparison().equals("<=")
+                            ? left
+                            : right));
+    worst
+        .values()
+        .forEach(
+            criterion ->
+                output.printf(
+                    Locale.ROOT,
+                    "  %-6s %-46s %10.3f %s %s%n",
+                    criterion.isMet() ? "met" : "MISSED",
+                    criterion.name(),
+                    criterion.value(),
+                    criterion.comparison(),
+                    criterion.limit()));
+  }
+}

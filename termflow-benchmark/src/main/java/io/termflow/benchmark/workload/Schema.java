@@ -1,0 +1,92 @@
+package io.termflow.benchmark.workload;
+
+import io.termflow.cli.CommandException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/** The tables of a schema.sql file, and the selected views of a views.sql file. */
+public record Schema(List<Table> tables, List<View> views) {
+  /**
+   * A table. {@code definition} is its CREATE statement without {@code options}, the WITH clause.
+   */
+  public record Table(String name, String definition, String options, boolean hasPrimaryKey) {}
+
+  /** A view. {@code columnList} is empty, or the column names in parentheses. */
+  public record View(String name, String statement, String columnList, String query) {}
+
+  /**
+   * Reads the views whose name matches {@code viewPattern}, and keeps every {@code viewStride}-th
+   * of them.
+   */
+  public static Schema read(Path directory, Pattern viewPattern, int viewStride)
+      throws IOException {
+    Path schemaFile = directory.resolve("schema.sql");
+    Path viewsFile = directory.resolve("views.sql");
+    List<Table> tables = new ArrayList<>();
+    for (String statement : readStatements(schemaFile)) {
+      Matcher parts =
+          SqlText.matchStatement(
+              "(CREATE\\s+TABLE\\s+(?:IF\\s+NOT\\s+EXISTS\\s+)?"
+                  + SqlText.NAME
+                  + ".*?\\))\\s*(WITH\\s*\\([^()]*\\))?",
+              statement,
+              schemaFile,
+              "CREATE TABLE statements");
+      tables.add(
+          new Table(
+              SqlText.parseIdentifier(parts.group(2)),
+              parts.group(1),
+              Objects.toString(parts.group(3), ""),
+              statement.matches("(?is).*\\bPRIMARY\\s+KEY\\b.*")));
+    }
+    List<View> views = new ArrayList<>();
+    for (String statement : readStatements(viewsFile)) {
+      Matcher parts =
+          SqlText.matchStatement(
+              "CREATE\\s+MATERIALIZED\\s+VIEW\\s+(?:IF\\s+NOT\\s+EXISTS\\s+)?"
+                  + SqlText.NAME
+                  + "\\s*(\\([^()]*\\))?\\s*(?:WITH\\s*\\([^()]*\\)\\s*)?AS\\b(.*)",
+              statement,
+              viewsFile,
+              "CREATE MATERIALIZED VIEW statements");
+      views.add(
+          new View(
+              SqlText.parseIdentifier(parts.group(1)),
+              statement,
+              Objects.toString(parts.group(2), ""),
+              parts.group(3)));
+    }
+    views.removeIf(view -> !viewPattern.matcher(view.name()).matches());
+    CommandException.check(
+        !views.isEmpty(), "no view in " + viewsFile + " matches --views " + viewPattern);
+    return new Schema(
+        tables,
+        IntStream.range(0, views.size())
+            .filter(index -> index % viewStride == 0)
+            .mapToObj(views::get)
+            .toList());
+  }
+
+  public Optional<Table> findTable(String name) {
+    return tables.stream().filter(table -> table.name().equals(name)).findFirst();
+  }
+
+  public boolean hasPrimaryKey(String tableName) {
+    return findTable(tableName).filter(Table::hasPrimaryKey).isPresent();
+  }
+
+  private static List<String> readStatements(Path file) throws IOException {
+    CommandException.check(
+        Files.isRegularFile(file),
+        file + " does not exist; a workload directory needs schema.sql, views.sql and input/");
+    return SqlText.splitStatements(Files.readString(file));
+  }
+}
