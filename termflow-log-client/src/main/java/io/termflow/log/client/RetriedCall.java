@@ -16,6 +16,9 @@ abstract class RetriedCall<R> {
   private static final long PROBE_TIMEOUT_MILLIS = 400;
   private static final long MAX_BACKOFF_MILLIS = 100;
 
+  /** With no other server to turn to, probes only have to notice a connection that is dead. */
+  private static final int SINGLE_SERVER_PROBE_SCALE = 8;
+
   final EventLoop loop;
   final ServerDirectory servers;
   private final CompletableFuture<R> result = new CompletableFuture<>();
@@ -69,16 +72,14 @@ abstract class RetriedCall<R> {
   }
 
   /**
-   * Sends a request. Where another server could take over, a late response makes the client ping
-   * the server and close the connection if that goes unanswered, so a frozen server is left quickly
-   * while a slow request is not interrupted.
+   * Sends a request. A late response makes the client ping the server and close the connection if
+   * that goes unanswered, so a frozen server is left quickly while a slow request is not
+   * interrupted.
    */
   final <T extends Message> CompletableFuture<T> callServer(
       Connection connection, Request<T> request) {
     CompletableFuture<T> response = connection.call(request, TIMEOUT_MILLIS);
-    if (servers.getServerCount() > 1) {
-      scheduleProbe(connection, response);
-    }
+    scheduleProbe(connection, response);
     return response.whenComplete(
         (_, failure) -> {
           if (failure != null
@@ -89,11 +90,12 @@ abstract class RetriedCall<R> {
   }
 
   private void scheduleProbe(Connection connection, CompletableFuture<?> response) {
+    int scale = servers.getServerCount() > 1 ? 1 : SINGLE_SERVER_PROBE_SCALE;
     EventLoop.Timer timer =
         loop.schedule(
-            PROBE_DELAY_MILLIS,
+            scale * PROBE_DELAY_MILLIS,
             () -> {
-              long timeoutMillis = PROBE_TIMEOUT_MILLIS * (1 + failedProbeCount);
+              long timeoutMillis = scale * PROBE_TIMEOUT_MILLIS * (1 + failedProbeCount);
               var _ =
                   connection
                       .call(new Ping(), timeoutMillis)

@@ -60,7 +60,15 @@ final class WriteCall extends RetriedCall<WriteResult> {
     }
     return callServer(
             leader,
-            new WriteStatement(table, partition, writeId, isGeneratedId, mutation, uploadId, piece))
+            new WriteStatement(
+                table,
+                partition,
+                writeId,
+                isGeneratedId,
+                isOutcomeUnknown,
+                mutation,
+                uploadId,
+                piece))
         .whenComplete(
             (_, failure) -> {
               if (failure != null) {
@@ -78,10 +86,12 @@ final class WriteCall extends RetriedCall<WriteResult> {
     return super.handleFailure(failure);
   }
 
-  /** An unanswered attempt can still arrive and succeed, so a later error is not a refusal. */
+  /**
+   * An unanswered attempt can still succeed, unless the server has recorded a refusal of the id.
+   */
   @Override
   TermflowException describeFailure(TermflowException failure) {
-    return isOutcomeUnknown
+    return isOutcomeUnknown && (!isGeneratedId || failure.getSqlState().isRetryable())
         ? new TermflowException(
             SqlState.STATEMENT_COMPLETION_UNKNOWN,
             "the write to table \""

@@ -73,11 +73,13 @@ final class StatementWriter {
         previous == null
             ? CompletableFuture.completedFuture(statement).thenCompose(this::startStatement)
             : previous.thenComposeAsync(_ -> startStatement(statement), loop);
-    return result.whenComplete(
-        (_, _) -> {
-          writesInProgress.remove(producer, finished);
-          finished.complete(Message.DONE);
-        });
+    return result
+        .exceptionallyCompose(failure -> recordRefusal(statement, TermflowException.from(failure)))
+        .whenComplete(
+            (_, _) -> {
+              writesInProgress.remove(producer, finished);
+              finished.complete(Message.DONE);
+            });
   }
 
   void forgetTable(long tableId) {
@@ -149,7 +151,35 @@ final class StatementWriter {
               + table.name()
               + "\"");
     }
-    return last != null && writeId.sequence() == last.sequence() ? last.result() : null;
+    if (last == null || writeId.sequence() > last.sequence()) {
+      return null;
+    }
+    ProducerTable.Refusal refusal = last.refusal();
+    if (refusal != null) {
+      throw new TermflowException(refusal.sqlState(), refusal.message());
+    }
+    return last.result();
+  }
+
+  /** Fails with {@code failure}, once no other attempt with a generated write id can succeed. */
+  private CompletableFuture<WriteResult> recordRefusal(
+      Statement statement, TermflowException failure) {
+    WriteStatement request = statement.request();
+    ProducerTable.LastWrite last = state.getProducers().getLastWrite(statement.getProducer());
+    if (!request.isGeneratedId()
+        || !request.hasUnansweredAttempt()
+        || failure.getSqlState().isRetryable()
+        || (last != null && last.sequence() >= request.writeId().sequence())) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    ProducerTable.Refusal refusal =
+        new ProducerTable.Refusal(failure.getSqlState(), String.valueOf(failure.getMessage()));
+    return appender
+        .submitCommand(
+            new LogCommand.RefuseWrite(
+                new ProducerTable.LastWrite(
+                    statement.getProducer(), request.writeId().sequence(), null, refusal)))
+        .thenCompose(_ -> CompletableFuture.failedFuture(failure));
   }
 
   private CompletableFuture<Submission> enqueueKeyedStatement(Statement statement) {

@@ -37,6 +37,9 @@ public sealed interface LogCommand {
       byte[] lastPiece)
       implements LogCommand {}
 
+  /** Makes the refusal of a generated write id final, so that a delayed attempt cannot succeed. */
+  record RefuseWrite(ProducerTable.LastWrite refusal) implements LogCommand {}
+
   record TrimPartition(PartitionId partition, long floorOffset, long startOffset)
       implements LogCommand {}
 

@@ -109,6 +109,7 @@ public final class LogState {
             pieces.computeIfAbsent(piece.statementId(), _ -> new ArrayList<>()).add(piece.bytes());
         case DiscardPieces _ -> pieces.clear();
         case CommitStatement commit -> commitStatement(commit, entry.timeMicros());
+        case LogCommand.RefuseWrite refuse -> producers.recordWrite(refuse.refusal());
         case TrimPartition trim -> trimPartition(trim);
         case DropTable drop -> dropTable(drop.tableId());
         case NoOperation _ -> {}
@@ -192,7 +193,8 @@ public final class LogState {
           new ProducerTable.LastWrite(
               commit.producer(),
               commit.sequence(),
-              new WriteResult(commit.partition().partition(), endOffset, commit.tagRowCount())));
+              new WriteResult(commit.partition().partition(), endOffset, commit.tagRowCount()),
+              null));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.termflow.log.state;
 
+import io.termflow.core.SqlState;
 import io.termflow.log.state.LogCommand.ProducerKey;
 import io.termflow.protocol.message.LogMessage.WriteResult;
 import java.util.ArrayList;
@@ -13,7 +14,14 @@ public final class ProducerTable {
   /** A generated producer is forgotten after this many others have written. */
   static final int MAX_GENERATED_COUNT = 1 << 15;
 
-  public record LastWrite(ProducerKey producer, long sequence, WriteResult result) {}
+  /** It has either a {@code result} or a {@code refusal}. */
+  public record LastWrite(
+      ProducerKey producer,
+      long sequence,
+      @Nullable WriteResult result,
+      @Nullable Refusal refusal) {}
+
+  public record Refusal(SqlState sqlState, String message) {}
 
   private final Map<ProducerKey, LastWrite> named = new LinkedHashMap<>();
   private final LinkedHashMap<ProducerKey, LastWrite> generated = new LinkedHashMap<>();

@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Computes and validates what one statement removes and adds, without changing the table. */
 final class ChangeSet {
+  private static final int MAX_SHOWN_LENGTH = 100;
+
   private final KeyedRows rows;
   private final Relation.Table table;
   private final ZoneId zone;
@@ -166,8 +168,10 @@ final class ChangeSet {
     StringJoiner values = new StringJoiner(", ", "(", ")");
     for (int column : table.primaryKey()) {
       names.add(table.columns().get(column).name());
+      String text =
+          ValueFormat.create(table.columns().get(column).type(), zone).formatValue(row[column]);
       values.add(
-          ValueFormat.create(table.columns().get(column).type(), zone).formatValue(row[column]));
+          text.length() <= MAX_SHOWN_LENGTH ? text : text.substring(0, MAX_SHOWN_LENGTH) + "...");
     }
     return names + "=" + values;
   }

@@ -78,6 +78,8 @@ public sealed interface LogMessage extends Message {
    * To the leader. The payload is the uploaded pieces followed by {@code lastPiece}.
    *
    * @param isGeneratedId whether the client chose {@code writeId}; only recent such ids are kept
+   * @param hasUnansweredAttempt whether an earlier attempt can still arrive; a refusal of a
+   *     generated id is then recorded, so that it is final
    * @param mutation without its rows, which are in the payload
    */
   record WriteStatement(
@@ -85,6 +87,7 @@ public sealed interface LogMessage extends Message {
       int partition,
       WriteId writeId,
       boolean isGeneratedId,
+      boolean hasUnansweredAttempt,
       Mutation mutation,
       long uploadId,
       byte[] lastPiece)

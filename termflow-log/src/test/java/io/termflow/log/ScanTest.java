@@ -1,0 +1,130 @@
+package io.termflow.log;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.Value;
+import io.termflow.core.type.DataType;
+import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.plan.Expression;
+import io.termflow.protocol.message.LogMessage.PartitionRead;
+import io.termflow.protocol.model.Relation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Filters and column lists against a row-by-row model, from the cache and from disk. */
+class ScanTest {
+  private static final Relation.Table TABLE = SimulatedLog.createTable(1, 1, false, -1);
+  private static final Expression AMOUNT = new Expression.Column(2, DataType.BIGINT);
+
+  private record Condition(Expression expression, Predicate<List<Value>> model) {}
+
+  @Test
+  void returnsTheSelectedRowsAndColumns() {
+    Random random = new Random(1);
+    SimulatedLog log =
+        new SimulatedLog(
+            1, 1, new LogLimits(64 << 10, 1 << 20, 2 << 20, 1 << 20, 40, 1 << 24, 0, 0, 500));
+    List<Long> ends = new ArrayList<>(List.of(0L));
+    for (int statement = 0; statement < 80; statement++) {
+      ends.add(
+          log.insertRows(
+                  TABLE, ends.getLast(), 1 + random.nextInt(random.nextInt(8) == 0 ? 12_000 : 300))
+              .endOffset());
+    }
+    List<List<Value>> rows = SimulatedLog.createRows(0, ends.getLast().intValue());
+    for (int round = 0; round < 150; round++) {
+      long toOffset = ends.get(random.nextBoolean() ? 80 : 1 + random.nextInt(80));
+      long fromOffset = random.nextLong(toOffset + 1);
+      List<Condition> conditions =
+          Stream.generate(() -> createCondition(random)).limit(random.nextInt(4)).toList();
+      List<Integer> columns = random.ints(random.nextInt(4), 0, 3).boxed().toList();
+      Expression filter =
+          conditions.isEmpty()
+              ? null
+              : Expressions.joinConjuncts(conditions.stream().map(Condition::expression).toList());
+      List<List<Value>> expected =
+          rows.subList((int) fromOffset, (int) toOffset).stream()
+              .filter(row -> conditions.stream().allMatch(condition -> condition.model().test(row)))
+              .map(row -> columns.stream().map(row::get).toList())
+              .toList();
+      List<Batch> actual =
+          log.fetchAll(
+              new PartitionRead(
+                  1, 0, fromOffset, toOffset, List.of(SimulatedLog.createScan(columns, filter))));
+      assertTrue(expected.equals(SimulatedLog.listRows(actual)), "round " + round + ": " + filter);
+    }
+  }
+
+  @Test
+  void mergesSmallStatementsIntoOneBatch() {
+    SimulatedLog log = new SimulatedLog(1, 1, LogLimits.createDefault(1 << 30));
+    for (int id = 0; id < 100; id++) {
+      log.insertRows(TABLE, id, 1);
+    }
+    assertEquals(List.of(100), log.fetchPartition(TABLE, 0).stream().map(Batch::rowCount).toList());
+  }
+
+  @Test
+  void reportsAFilterErrorOnlyForRowsThatReachIt() {
+    SimulatedLog log = new SimulatedLog(1, 1);
+    log.insertRows(TABLE, 90, 20);
+    Expression division =
+        compare(
+            ">",
+            Expressions.createCall("/", DataType.BIGINT, Expressions.createBigint(100), AMOUNT),
+            0);
+    assertEquals(
+        SqlState.DIVISION_BY_ZERO,
+        log.awaitError(log.client.fetch(List.of(createRead(0, division)))));
+    assertEquals(8, SimulatedLog.listRows(log.fetchAll(createRead(11, division))).size());
+    assertEquals(
+        16,
+        SimulatedLog.listRows(
+                log.fetchAll(
+                    createRead(
+                        0, Expressions.joinConjuncts(List.of(compare("<>", AMOUNT, 0), division)))))
+            .size());
+  }
+
+  private static PartitionRead createRead(long fromOffset, Expression filter) {
+    return new PartitionRead(
+        1, 0, fromOffset, 20, List.of(SimulatedLog.createScan(List.of(0), filter)));
+  }
+
+  static Expression compare(String operator, Expression left, long right) {
+    return Expressions.createCall(
+        operator, DataType.BOOLEAN, left, Expressions.createBigint(right));
+  }
+
+  private static Condition createCondition(Random random) {
+    long bound = 30L * random.nextInt(4);
+    String label = "label" + random.nextInt(2);
+    return switch (random.nextInt(4)) {
+      case 0 ->
+          new Condition(compare("=", AMOUNT, bound), row -> row.get(2).equals(Value.of(bound)));
+      case 1 ->
+          new Condition(
+              compare(">", AMOUNT, bound),
+              row -> !row.get(2).isNull() && row.get(2).getLong() > bound);
+      case 2 ->
+          new Condition(
+              compare(">=", new Expression.Column(0, DataType.BIGINT), bound),
+              row -> row.getFirst().getLong() >= bound);
+      default ->
+          new Condition(
+              Expressions.createCall(
+                  "=",
+                  DataType.BOOLEAN,
+                  new Expression.Column(1, DataType.TEXT),
+                  Expressions.createText(label)),
+              row -> row.get(1).equals(Value.of(label)));
+    };
+  }
+}
