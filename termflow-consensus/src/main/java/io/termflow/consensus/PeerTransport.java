@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -59,6 +60,7 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
   private final PeerListener listener;
   private final Map<Integer, PeerClient> clients = new HashMap<>();
   private final Map<Integer, LogAppender> appenders = new ConcurrentHashMap<>();
+  private final Set<Integer> appendingPeers = ConcurrentHashMap.newKeySet();
   private volatile RaftServer.@Nullable Division division;
 
   PeerTransport(GroupLayout layout, VoteGuard guard) throws IOException {
@@ -89,8 +91,9 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
               MemberStatus.class,
               client.sendRequest(FrameKind.PROBE, request, PROBE_TIMEOUT_MILLIS));
       LogAppender appender = appenders.get(peerIndex);
-      if (status.isLeaseGranted() && appender != null) {
-        // Without this, a slow sync on the followers would make the leader step down.
+      if (status.isLeaseGranted() && appender != null && appendingPeers.contains(peerIndex)) {
+        // Without this, a slow sync on the followers would make the leader step down. At other
+        // times it would suppress the heartbeats, which Ratis schedules from the last response.
         appender.getFollower().updateLastRpcResponseTime();
       }
       return status;
@@ -182,12 +185,18 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
   @Override
   public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
       throws IOException {
-    AppendEntriesReplyProto reply =
-        AppendEntriesReplyProto.parseFrom(
-            sendRequest(
-                request.getServerRequest(), FrameKind.APPEND_ENTRIES, request.toByteArray()));
-    FollowerInfo follower =
-        requireNonNull(appenders.get(getTargetIndex(request.getServerRequest()))).getFollower();
+    int peerIndex = getTargetIndex(request.getServerRequest());
+    AppendEntriesReplyProto reply;
+    appendingPeers.add(peerIndex);
+    try {
+      reply =
+          AppendEntriesReplyProto.parseFrom(
+              sendRequest(
+                  request.getServerRequest(), FrameKind.APPEND_ENTRIES, request.toByteArray()));
+    } finally {
+      appendingPeers.remove(peerIndex);
+    }
+    FollowerInfo follower = requireNonNull(appenders.get(peerIndex)).getFollower();
     if (reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY
         && reply.getNextIndex() <= follower.getMatchIndex()) {
       // The follower lost entries. Only this call lowers the match index, below which Ratis would

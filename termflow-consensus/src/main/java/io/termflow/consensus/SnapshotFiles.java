@@ -26,7 +26,7 @@ final class SnapshotFiles {
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
   private static final SnapshotRetentionPolicy RETENTION =
       new SnapshotRetentionPolicy() {
-        /** The older one may still be on its way to a follower. */
+        // The older one may still be on its way to a follower.
         @Override
         public int getNumSnapshotsRetained() {
           return 2;

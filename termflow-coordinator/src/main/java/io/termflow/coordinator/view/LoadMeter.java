@@ -10,7 +10,6 @@ final class LoadMeter {
   private final double[] busyFractions;
   private final long startMillis;
   private long lastEpochMillis;
-  private long backlogStartMillis = -1;
   private long freshMicros;
 
   LoadMeter(int taskCount, long nowMillis, long lastEpochMillis, long freshMicros) {
@@ -38,10 +37,7 @@ final class LoadMeter {
       hasBacklog |= acknowledgement.hasBacklog();
     }
     if (!hasBacklog) {
-      backlogStartMillis = -1;
       freshMicros = epoch.startMicros();
-    } else if (backlogStartMillis < 0) {
-      backlogStartMillis = nowMillis;
     }
   }
 
@@ -64,11 +60,6 @@ final class LoadMeter {
 
   long getIdleMillis(long nowMillis) {
     return nowMillis - lastEpochMillis;
-  }
-
-  /** Returns for how long every epoch has ended before the end of the input. */
-  long getBacklogMillis(long nowMillis) {
-    return backlogStartMillis < 0 ? 0 : nowMillis - backlogStartMillis;
   }
 
   /** Returns the wall time up to which the committed epoch contains all input. */

@@ -55,6 +55,7 @@ public final class ViewRegistry implements Membership.Listener {
   private final Map<Long, ViewSupervisor> supervisors = new LinkedHashMap<>();
   private final List<List<ViewSupervisor>> phases = new ArrayList<>();
   private final Services services = new RegistryServices();
+  private final TaskMover mover;
   private @Nullable HolderSelector holderSelector;
   private boolean areHoldersOutdated;
   private boolean isPlacementScheduled;
@@ -67,6 +68,7 @@ public final class ViewRegistry implements Membership.Listener {
   public ViewRegistry(LeaderContext context, Consumer<Long> changeListener) {
     this.context = context;
     this.changeListener = changeListener;
+    mover = new TaskMover(context, supervisors, this::createPlacer);
     for (int phase = 0; phase < PHASE_COUNT; phase++) {
       phases.add(new ArrayList<>());
     }
@@ -236,6 +238,7 @@ public final class ViewRegistry implements Membership.Listener {
         // Quarantines and broken links expire without an event.
         context.brokenLinks().removeExpiredLinks(context.clock().getMillis());
         invalidateHolders();
+        mover.startMoves();
         services.schedulePlacement();
       }
     }

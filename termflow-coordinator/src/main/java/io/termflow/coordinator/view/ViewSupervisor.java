@@ -200,6 +200,7 @@ final class ViewSupervisor {
    */
   void moveTasks(String cause, List<String> sourceIds, int parallelism) {
     handleEvent(new TermEvent.ResetRequired(cause));
+    avoidedIds.clear();
     avoidedIds.addAll(sourceIds);
     nextParallelism = parallelism;
     isMoving = true;

@@ -1,0 +1,153 @@
+package io.termflow.consensus;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.termflow.consensus.TestGroup.Replica;
+import io.termflow.core.TermflowException;
+import io.termflow.protocol.runtime.ConsensusGroup;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RatisConsensusTest {
+  @TempDir Path directory;
+
+  @Test
+  void singleMemberPurgesItsLogAndRestartsFromSnapshot() throws Exception {
+    try (TestGroup group = new TestGroup(directory, 1)) {
+      group.startAll();
+      group.appendValues(300, 16 << 10);
+      group.appendValues(1, ConsensusGroup.MAX_ENTRY_BYTES);
+      group.stopAll();
+      try (Stream<Path> files = Files.walk(directory)) {
+        assertTrue(files.noneMatch(file -> file.getFileName().toString().startsWith("log_0-")));
+      }
+      group.startAll();
+      group.appendValues(1, 4);
+      group.waitUntilConverged();
+      assertTrue(group.getReplica(0).hasRestoredSnapshot);
+    }
+  }
+
+  @Test
+  void fiveMembersSurviveTwoLeadersAndRestartTogether() throws Exception {
+    try (TestGroup group = new TestGroup(directory, 5)) {
+      group.startAll();
+      group.appendValues(10, 4);
+      group.waitUntilConverged();
+      group.stopMember(group.appendValues(10, 4).index);
+      group.stopMember(group.appendValues(10, 4).index);
+      group.appendValues(10, 4);
+      group.stopAll();
+      group.startAll();
+      group.appendValues(1, 4);
+      group.waitUntilConverged();
+    }
+  }
+
+  @Test
+  void isolatedLeaderNeitherCommitsNorConfirms() throws Exception {
+    try (TestGroup group = startGroupOfThree()) {
+      Replica deposed = group.appendValues(1, 4);
+      long term = deposed.leaderTerm;
+      // The frozen loop learns nothing, so the calls below reach a member that believes it leads.
+      CompletableFuture<Boolean> thaw = new CompletableFuture<>();
+      deposed.loop.execute(thaw::join);
+      CompletableFuture<?> append = deposed.appendValue(term, -1, 4);
+      CompletableFuture<?> confirmation = deposed.confirmLeadership(term);
+      group.setIsolated(deposed.index, true);
+      TestGroup.waitUntil(() -> group.findLeader() != deposed);
+      group.appendValues(5, 4);
+      thaw.complete(true);
+
+      assertThrows(ExecutionException.class, append::get);
+      assertThrows(ExecutionException.class, confirmation::get);
+      group.setIsolated(deposed.index, false);
+      group.waitUntilConverged();
+      assertFalse(deposed.values.contains(-1));
+    }
+  }
+
+  @Test
+  void emptyMemberCatchesUpWhileTheGroupIsIdle() throws Exception {
+    try (TestGroup group = startGroupOfThree()) {
+      for (int valueCount : new int[] {5, 200}) {
+        int follower = (group.appendValues(valueCount, 8 << 10).index + 1) % 3;
+        group.waitUntilConverged();
+        group.stopMember(follower);
+        Files.move(group.getDirectory(follower), directory.resolve("lost-" + valueCount));
+        Replica replacement = group.startMember(follower);
+        group.waitUntilConverged();
+        assertEquals(valueCount == 200, replacement.hasRestoredSnapshot);
+      }
+      group.stopMember(group.appendValues(1, 4).index);
+      group.appendValues(1, 4);
+      group.stopAll();
+      group.startAll();
+      group.waitUntilConverged();
+    }
+  }
+
+  @Test
+  void memberWithOlderCopyOfItsDiskDoesNotElectALaggingMember() throws Exception {
+    try (TestGroup group = startGroupOfThree()) {
+      group.stopAll();
+      copyDirectory(group.getDirectory(1), directory.resolve("backup"));
+      // Members 0 and 1 resume alone, because their storage is intact.
+      group.startMember(0);
+      group.startMember(1);
+      group.appendValues(10, 4);
+      group.stopAll();
+      Files.move(group.getDirectory(1), directory.resolve("lost"));
+      Files.move(directory.resolve("backup"), group.getDirectory(1));
+
+      // Only member 0 has the last values; a leader among the others would discard them.
+      group.startMember(1);
+      group.startMember(2);
+      Thread.sleep(VoteGuard.RECOVERY_TIMEOUT_MILLIS + 2000);
+      assertNull(group.findLeader());
+
+      group.startMember(0);
+      group.appendValues(1, 4);
+      group.waitUntilConverged();
+    }
+  }
+
+  @Test
+  void refusesAnotherMemberCountForExistingStorage() throws Exception {
+    try (TestGroup group = new TestGroup(directory, 1)) {
+      group.startAll();
+    }
+    try (TestGroup group = new TestGroup(directory, 3)) {
+      TermflowException error = assertThrows(TermflowException.class, () -> group.startMember(0));
+      assertTrue(error.getMessage().contains("member 0 of 1"), error.getMessage());
+    }
+  }
+
+  private TestGroup startGroupOfThree() throws Exception {
+    TestGroup group = new TestGroup(directory, 3);
+    group.startAll();
+    group.appendValues(5, 4);
+    group.waitUntilConverged();
+    return group;
+  }
+
+  private static void copyDirectory(Path source, Path target) throws IOException {
+    try (Stream<Path> files = Files.walk(source)) {
+      for (Path file : files.toList()) {
+        Files.copy(
+            file, target.resolve(source.relativize(file)), StandardCopyOption.COPY_ATTRIBUTES);
+      }
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package io.termflow.consensus;
+
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import org.junit.jupiter.api.Test;
+
+class VoteGuardTest {
+  private static final LogPosition LATEST_ENTRY = new LogPosition(4, 90);
+  private static final LogPosition OLDER_ENTRY = new LogPosition(3, 95);
+
+  private long nowMillis;
+
+  private VoteGuard createGuard(int memberCount, boolean isStorageIntact) {
+    VoteGuard guard = new VoteGuard(memberCount, isStorageIntact, () -> nowMillis);
+    nowMillis += VoteGuard.VOTE_DELAY_MILLIS;
+    return guard;
+  }
+
+  private static void reportPeers(VoteGuard guard) {
+    guard.addPeerStatus(1, new MemberStatus(3, OLDER_ENTRY, true, false));
+    guard.addPeerStatus(2, new MemberStatus(5, LATEST_ENTRY, true, false));
+  }
+
+  @Test
+  void recoveringMemberRespectsWhatItMayHaveForgotten() {
+    VoteGuard guard = createGuard(3, true);
+    assertFalse(guard.admitLeader(5));
+    assertFalse(guard.admitVote(6, LATEST_ENTRY, false));
+    reportPeers(guard);
+
+    assertFalse(guard.admitLeader(4));
+    assertTrue(guard.admitLeader(5));
+    assertFalse(guard.admitVote(6, OLDER_ENTRY, false));
+    assertFalse(guard.admitVote(5, LATEST_ENTRY, false));
+    assertTrue(guard.admitVote(6, LATEST_ENTRY, false));
+    assertFalse(guard.finishRecovery(LATEST_ENTRY));
+    assertTrue(guard.finishRecovery(new LogPosition(5, 91)));
+  }
+
+  @Test
+  void onlyIntactStorageStopsWaitingForPeers() {
+    VoteGuard intact = createGuard(3, true);
+    VoteGuard replaced = createGuard(3, false);
+    nowMillis += VoteGuard.RECOVERY_TIMEOUT_MILLIS;
+    assertTrue(intact.finishRecovery(LogPosition.EMPTY));
+    assertFalse(replaced.finishRecovery(LogPosition.EMPTY));
+  }
+
+  @Test
+  void oneOfFiveNeedsThreeRecoveredPeers() {
+    VoteGuard guard = createGuard(5, false);
+    reportPeers(guard);
+    guard.addPeerStatus(3, new MemberStatus(0, LogPosition.EMPTY, false, false));
+    assertTrue(guard.needsPeerStatus());
+    guard.addPeerStatus(3, new MemberStatus(5, LATEST_ENTRY, true, false));
+    assertFalse(guard.needsPeerStatus());
+  }
+
+  @Test
+  void leaseEndsBeforeItsGrantorVotes() {
+    VoteGuard guard = createGuard(3, true);
+    reportPeers(guard);
+    LeaderLease lease = new LeaderLease(2);
+    assertTrue(guard.grantLease(5, 5));
+    lease.addGrant(1, 5, nowMillis);
+    assertTrue(lease.isValid(5, nowMillis));
+    assertFalse(lease.isValid(6, nowMillis));
+
+    while (!guard.admitVote(6, LATEST_ENTRY, false)) {
+      nowMillis++;
+    }
+    assertFalse(lease.isValid(5, nowMillis));
+    assertFalse(guard.grantLease(5, 5));
+  }
+}

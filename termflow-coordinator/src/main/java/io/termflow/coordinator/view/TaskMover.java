@@ -1,0 +1,184 @@
+package io.termflow.coordinator.view;
+
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.coordinator.placement.Placer;
+import io.termflow.coordinator.state.Change;
+import io.termflow.coordinator.state.NodeRecord;
+import io.termflow.coordinator.state.ViewRecord;
+import io.termflow.protocol.model.ViewState;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/**
+ * Starts the resets that no failure causes, a few views at a time: to drain workers, to rebalance
+ * on request, and to raise the parallelism of views that have outgrown it.
+ */
+final class TaskMover {
+  private static final int MAX_CONCURRENT_MOVES = 4;
+
+  /** A view that does not return to RUNNING within this time stops delaying other moves. */
+  private static final long MOVE_TIMEOUT_MILLIS = 60_000;
+
+  private final LeaderContext context;
+  private final Map<Long, ViewSupervisor> supervisors;
+  private final Supplier<Placer> placerFactory;
+  private final ParallelismPolicy parallelismPolicy = new ParallelismPolicy();
+  private final Map<Long, Long> moveStartMillis = new HashMap<>();
+
+  /** Moving each view at most once makes a rebalance finish. */
+  private final Set<Long> rebalancedViewIds = new HashSet<>();
+
+  TaskMover(
+      LeaderContext context,
+      Map<Long, ViewSupervisor> supervisors,
+      Supplier<Placer> placerFactory) {
+    this.context = context;
+    this.supervisors = supervisors;
+    this.placerFactory = placerFactory;
+  }
+
+  /** Called once a second. */
+  void startMoves() {
+    long nowMillis = context.clock().getMillis();
+    moveStartMillis
+        .entrySet()
+        .removeIf(
+            move -> {
+              ViewSupervisor supervisor = supervisors.get(move.getKey());
+              return supervisor == null
+                  || supervisor.isRunning()
+                  || nowMillis - move.getValue() > MOVE_TIMEOUT_MILLIS;
+            });
+    List<ViewSupervisor> runningViews =
+        supervisors.values().stream().filter(ViewSupervisor::isRunning).toList();
+    if (context.state().getNodes().getNodes().stream().anyMatch(NodeRecord::isDraining)) {
+      drainWorkers(runningViews);
+    }
+    if (context.state().isRebalancing()) {
+      rebalanceViews(runningViews);
+    }
+    raiseParallelism(runningViews, nowMillis);
+  }
+
+  private boolean canMove(ViewSupervisor supervisor) {
+    return moveStartMillis.size() < MAX_CONCURRENT_MOVES && supervisor.isRunning();
+  }
+
+  private void moveTasks(
+      ViewSupervisor supervisor, String cause, List<String> sourceIds, int parallelism) {
+    moveStartMillis.put(supervisor.getView().viewId(), context.clock().getMillis());
+    supervisor.moveTasks(cause, sourceIds, parallelism);
+  }
+
+  private void drainWorkers(List<ViewSupervisor> runningViews) {
+    if (placerFactory.get().getTaskCounts().isEmpty()) {
+      return;
+    }
+    for (ViewSupervisor supervisor : runningViews) {
+      ViewRecord view = supervisor.getView();
+      List<String> drainingIds =
+          view.getMemberIds().stream()
+              .filter(id -> context.state().getNodes().getNode(id).isDraining())
+              .toList();
+      if (!drainingIds.isEmpty() && canMove(supervisor)) {
+        moveTasks(
+            supervisor,
+            "draining " + String.join(", ", drainingIds),
+            drainingIds,
+            view.parallelism());
+      }
+    }
+  }
+
+  private void rebalanceViews(List<ViewSupervisor> runningViews) {
+    Map<String, Integer> taskCounts = placerFactory.get().getTaskCounts();
+    if (taskCounts.isEmpty()) {
+      return;
+    }
+    // The busiest workers give up their tasks first.
+    List<ViewSupervisor> orderedViews =
+        runningViews.stream()
+            .sorted(
+                Comparator.comparingInt(
+                    supervisor ->
+                        -taskCounts.getOrDefault(
+                            findBusiestMember(supervisor.getView(), taskCounts), 0)))
+            .toList();
+    for (ViewSupervisor supervisor : orderedViews) {
+      if (canMove(supervisor) && !rebalancedViewIds.contains(supervisor.getView().viewId())) {
+        rebalanceView(supervisor, taskCounts);
+      }
+    }
+    if (moveStartMillis.isEmpty()) {
+      rebalancedViewIds.clear();
+      context.proposer().proposeChange(new Change.FinishRebalance(), _ -> {});
+    }
+  }
+
+  private static String findBusiestMember(ViewRecord view, Map<String, Integer> taskCounts) {
+    return Collections.max(
+        view.getMemberIds(), Comparator.comparingInt(id -> taskCounts.getOrDefault(id, 0)));
+  }
+
+  private void rebalanceView(ViewSupervisor supervisor, Map<String, Integer> taskCounts) {
+    ViewRecord view = supervisor.getView();
+    List<String> memberIds = view.getMemberIds();
+    Map.Entry<String, Integer> target =
+        taskCounts.entrySet().stream()
+            .filter(entry -> !memberIds.contains(entry.getKey()))
+            .min(Map.Entry.comparingByValue())
+            .orElse(null);
+    if (target == null) {
+      return;
+    }
+    List<String> sourceIds = new ArrayList<>();
+    String busiestId = findBusiestMember(view, taskCounts);
+    if (taskCounts.getOrDefault(busiestId, 0) >= target.getValue() + 2) {
+      sourceIds.add(busiestId);
+      taskCounts.merge(busiestId, -1, Integer::sum);
+    } else if (memberIds.size() >= view.parallelism()) {
+      return;
+    }
+    taskCounts.merge(target.getKey(), 1, Integer::sum);
+    rebalancedViewIds.add(view.viewId());
+    moveTasks(supervisor, "rebalance", sourceIds, view.parallelism());
+  }
+
+  private void raiseParallelism(List<ViewSupervisor> runningViews, long nowMillis) {
+    long wallMicros = context.loop().getWallMicros();
+    List<ParallelismPolicy.Sample> samples =
+        runningViews.stream()
+            .map(
+                supervisor ->
+                    ParallelismPolicy.Sample.create(
+                        supervisor.getView(), supervisor.getMeter(), nowMillis, wallMicros))
+            .toList();
+    // A view that fails forever must not keep the others from growing.
+    boolean isRecovering =
+        supervisors.values().stream()
+            .anyMatch(
+                supervisor ->
+                    !supervisor.isRunning()
+                        && supervisor.getView().state() != ViewState.SUSPENDED
+                        && supervisor.getIdleMillis() < MOVE_TIMEOUT_MILLIS
+                        && !moveStartMillis.containsKey(supervisor.getView().viewId()));
+    ParallelismPolicy.Decision decision =
+        parallelismPolicy.decideRaise(
+            samples, isRecovering, () -> placerFactory.get().getTaskCounts().size(), nowMillis);
+    if (decision != null && moveStartMillis.isEmpty()) {
+      moveTasks(
+          requireNonNull(supervisors.get(decision.viewId())),
+          decision.cause(),
+          List.of(),
+          decision.parallelism());
+    }
+  }
+}

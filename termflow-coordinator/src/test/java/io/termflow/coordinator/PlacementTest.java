@@ -1,0 +1,120 @@
+package io.termflow.coordinator;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.termflow.protocol.message.CatalogMessage.Rebalance;
+import io.termflow.protocol.message.CatalogMessage.SetDraining;
+import io.termflow.protocol.message.MembershipMessage.NodeState;
+import io.termflow.protocol.message.MembershipMessage.ResetStatus;
+import io.termflow.protocol.message.MembershipMessage.ViewStatus;
+import io.termflow.protocol.message.TaskMessage.FailureKind;
+import io.termflow.protocol.message.TaskMessage.TaskFailed;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class PlacementTest {
+  @Test
+  void everyOneOf400WorkersGetsATaskAndNoneTooMany() {
+    TestCluster cluster = new TestCluster(1, 1, 400, 25, 300);
+    assertEquals(400, cluster.countTasksByWorker().size());
+    for (ViewStatus view : cluster.getStatus().views()) {
+      assertEquals(
+          2,
+          view.taskNodeIds().stream()
+              .map(id -> cluster.getMachine(id).getConfig().hostId())
+              .distinct()
+              .count());
+    }
+    cluster.script.stateBytes = 100 << 20;
+    for (int kill = 0; kill < 30; kill++) {
+      Map.Entry<String, Long> busiest =
+          Collections.max(cluster.countTasksByWorker().entrySet(), Map.Entry.comparingByValue());
+      assertTrue(busiest.getValue() <= 8);
+      cluster.getMachine(busiest.getKey()).killProcess();
+      cluster.simulation.runFor(100);
+    }
+    cluster.waitUntilRunning();
+  }
+
+  @Test
+  void parallelismIsLimitedByTheWorkers() {
+    TestCluster cluster = new TestCluster(1, 1, 1, 1, 1);
+    assertEquals(List.of("worker-0"), cluster.getView(cluster.viewIds.getFirst()).taskNodeIds());
+    cluster.addWorker("host-0");
+    cluster.addWorker("host-0");
+    cluster.simulation.runFor(5000);
+    long wideId = cluster.createView(8);
+    cluster.waitUntilRunning();
+    assertEquals(3, cluster.getView(wideId).taskNodeIds().size());
+    assertEquals(Set.of(1L), Set.copyOf(cluster.getTerms().values()));
+    assertEquals(3, cluster.workers.get("worker-0").getHolders(wideId).copyCount());
+  }
+
+  @Test
+  void twoWorkersThatCannotReachEachOtherEndInOneTask() {
+    TestCluster cluster = new TestCluster(1, 1, 2, 2, 1);
+    cluster.script.findFailure =
+        deploy ->
+            deploy.members().size() == 2
+                ? new TaskFailed(
+                    deploy.task(),
+                    FailureKind.PEER_UNREACHABLE,
+                    "no answer",
+                    deploy.members().get(1 - deploy.task().taskIndex()).nodeId())
+                : null;
+    cluster.waitUntilRunning();
+    assertEquals(1, cluster.getView(cluster.viewIds.getFirst()).taskNodeIds().size());
+  }
+
+  @Test
+  void drainAndRebalanceMoveAFewViewsAtATime() {
+    TestCluster cluster = new TestCluster(1, 1, 8, 4, 32);
+    cluster.script.isStalled = task -> task.term() > 1;
+    cluster.changeCatalog(new SetDraining("host-0", true));
+    cluster.simulation.runFor(5000);
+    assertEquals(4, cluster.getStatus().resets().size());
+    cluster.resumeTasks();
+    cluster.waitUntil(() -> cluster.countTasksByWorker().size() == 6);
+    cluster.waitUntilRunning();
+    assertEquals(NodeState.DRAINING, cluster.getNodeState("worker-4"));
+    assertTrue(
+        cluster.readEpochs().values().stream()
+            .flatMap(epoch -> epoch.checkpoints().stream())
+            .noneMatch(
+                checkpoint -> checkpoint.ranges().getFirst().holders().contains("worker-4")));
+
+    cluster.changeCatalog(new SetDraining("host-0", false));
+    cluster.changeCatalog(new Rebalance());
+    cluster.simulation.runFor(20_000);
+    Collection<Long> taskCounts = cluster.countTasksByWorker().values();
+    assertEquals(8, taskCounts.size());
+    assertTrue(
+        Collections.max(taskCounts) - Collections.min(taskCounts) <= 2, taskCounts::toString);
+    Map<Long, Long> terms = cluster.getTerms();
+    cluster.addWorker("host-9");
+    cluster.simulation.runFor(5000);
+    assertEquals(terms, cluster.getTerms());
+  }
+
+  @Test
+  void largeStateRaisesParallelismOnceUnlessItIsFixedOrTheLoadIsModest() {
+    TestCluster cluster = new TestCluster(1, 1, 12, 4, 1);
+    long fixedId = cluster.createView(2);
+    cluster.script.stateBytes = 160 << 20;
+    cluster.simulation.runFor(200_000);
+    assertEquals(List.of(), cluster.getStatus().resets());
+
+    cluster.script.busyMicros = 50_000;
+    cluster.simulation.runFor(300_000);
+    assertEquals(
+        List.of("parallelism raised from 2 to 5: a task has 80 MiB of state"),
+        cluster.getStatus().resets().stream().map(ResetStatus::cause).toList());
+    assertEquals(5, cluster.getView(cluster.viewIds.getFirst()).taskNodeIds().size());
+    assertEquals(2, cluster.getView(fixedId).taskNodeIds().size());
+  }
+}

@@ -1,0 +1,188 @@
+package io.termflow.coordinator;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.termflow.protocol.client.NodeSession;
+import io.termflow.protocol.message.CatalogMessage.HoldChannels;
+import io.termflow.protocol.message.Message;
+import io.termflow.protocol.message.Request;
+import io.termflow.protocol.message.TaskMessage.Acknowledge;
+import io.termflow.protocol.message.TaskMessage.Barrier;
+import io.termflow.protocol.message.TaskMessage.Deploy;
+import io.termflow.protocol.message.TaskMessage.FenceView;
+import io.termflow.protocol.message.TaskMessage.HolderPolicy;
+import io.termflow.protocol.message.TaskMessage.RunningTask;
+import io.termflow.protocol.message.TaskMessage.TaskFailed;
+import io.termflow.protocol.message.TaskMessage.TaskId;
+import io.termflow.protocol.message.TaskMessage.UpdateHolders;
+import io.termflow.protocol.model.Checkpoint;
+import io.termflow.protocol.model.PartitionRange;
+import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.protocol.runtime.NodeEnvironment;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** A worker without operators or channels: it follows the task protocol and its script. */
+final class ScriptedWorker implements NodeSession.Listener {
+  private static final class Task {
+    final Deploy deploy;
+    final NavigableMap<Long, Barrier> openBarriers = new TreeMap<>();
+    final NavigableMap<Long, Acknowledge> acknowledgements = new TreeMap<>();
+    HolderPolicy holders;
+    long lastBarrierEpoch;
+    long lastAcknowledgedEpoch;
+    TaskFailed failure;
+
+    Task(Deploy deploy) {
+      this.deploy = deploy;
+      holders = deploy.holders();
+      lastBarrierEpoch = deploy.restoredEpoch() == null ? 0 : deploy.restoredEpoch().epoch();
+      lastAcknowledgedEpoch = lastBarrierEpoch;
+    }
+  }
+
+  final List<HoldChannels> channelHolds = new ArrayList<>();
+  final NodeSession session;
+  private final WorkerScript script;
+  private final String nodeId;
+  private final Map<Long, Task> tasks = new TreeMap<>();
+  private final Map<Long, Long> fences = new HashMap<>();
+
+  ScriptedWorker(NodeEnvironment environment, EventLoop loop, WorkerScript script) {
+    this.script = script;
+    nodeId = environment.getConfig().nodeId();
+    session = NodeSession.start(environment, loop, environment.getConfig().listenAddress(), this);
+  }
+
+  List<TaskId> listTasks() {
+    return tasks.values().stream().map(task -> task.deploy.task()).toList();
+  }
+
+  HolderPolicy getHolders(long viewId) {
+    return tasks.get(viewId).holders;
+  }
+
+  @Override
+  public List<RunningTask> getRunningTasks() {
+    return tasks.values().stream()
+        .map(task -> new RunningTask(task.deploy.task(), List.copyOf(task.openBarriers.values())))
+        .toList();
+  }
+
+  @Override
+  public void handleRegistered(long incarnation) {
+    for (Task task : tasks.values()) {
+      task.acknowledgements.values().forEach(session::send);
+      if (task.failure != null) {
+        session.send(task.failure);
+      }
+    }
+  }
+
+  @Override
+  public CompletableFuture<? extends Message> handleRequest(Request<?> request) {
+    channelHolds.add((HoldChannels) request);
+    return CompletableFuture.completedFuture(Message.DONE);
+  }
+
+  @Override
+  public void handleMessage(Message message) {
+    switch (message) {
+      case Deploy deploy -> {
+        script.checkDeployment(deploy);
+        assertTrue(
+            deploy.task().term() >= fences.getOrDefault(deploy.task().viewId(), 0L),
+            "a fenced term is not deployed");
+        fenceView(deploy.task().viewId(), deploy.task().term());
+        tasks.putIfAbsent(deploy.task().viewId(), new Task(deploy));
+      }
+      case FenceView(long viewId, long term) -> fenceView(viewId, term);
+      case UpdateHolders update -> getTask(update.task()).holders = update.holders();
+      case Barrier barrier -> handleBarrier(getTask(barrier.task()), barrier);
+      default -> throw new AssertionError(message);
+    }
+  }
+
+  private Task getTask(TaskId id) {
+    Task task = tasks.get(id.viewId());
+    assertEquals(
+        id, task == null ? null : task.deploy.task(), "a message follows its task's deployment");
+    return task;
+  }
+
+  private void fenceView(long viewId, long term) {
+    fences.merge(viewId, term, Math::max);
+    tasks.computeIfPresent(viewId, (_, task) -> task.deploy.task().term() < term ? null : task);
+  }
+
+  private void handleBarrier(Task task, Barrier barrier) {
+    script.checkBarrier(barrier);
+    assertTrue(barrier.epoch() <= task.lastBarrierEpoch + 1, "epochs are consecutive");
+    task.lastBarrierEpoch = Math.max(task.lastBarrierEpoch, barrier.epoch());
+    task.openBarriers.put(barrier.epoch(), barrier);
+    task.openBarriers.headMap(barrier.committedEpoch(), true).clear();
+    task.acknowledgements.headMap(barrier.committedEpoch(), true).clear();
+    if (task.failure == null) {
+      task.failure = script.findFailure.apply(task.deploy);
+      if (task.failure != null) {
+        session.send(task.failure);
+      }
+    }
+    acknowledgeBarriers(task);
+  }
+
+  /** Continues the tasks that the script no longer stalls. */
+  void resumeTasks() {
+    tasks.values().forEach(this::acknowledgeBarriers);
+  }
+
+  private void acknowledgeBarriers(Task task) {
+    TaskId id = task.deploy.task();
+    while (task.failure == null
+        && !script.isStalled.test(id)
+        && task.lastAcknowledgedEpoch < task.lastBarrierEpoch) {
+      Barrier barrier = task.openBarriers.get(++task.lastAcknowledgedEpoch);
+      List<String> holderIds = new ArrayList<>(List.of(nodeId));
+      task.holders.candidates().stream()
+          .limit(task.holders.copyCount() - 1)
+          .forEach(holder -> holderIds.add(holder.nodeId()));
+      Checkpoint checkpoint =
+          new Checkpoint(
+              List.of(new Checkpoint.ChunkRange(id.term(), 0, barrier.epoch(), holderIds)),
+              script.stateBytes / task.deploy.members().size());
+      Acknowledge acknowledgement =
+          new Acknowledge(
+              id,
+              barrier.epoch(),
+              barrier.timeMicros(),
+              listOffsets(task.deploy),
+              checkpoint,
+              script.busyMicros,
+              100,
+              script.hasBacklog.test(id));
+      task.acknowledgements.put(barrier.epoch(), acknowledgement);
+      script.recordAcknowledgement(id, barrier.epoch());
+      session.send(acknowledgement);
+    }
+  }
+
+  private List<PartitionRange> listOffsets(Deploy deploy) {
+    List<PartitionRange> offsets = new ArrayList<>();
+    for (int tableIndex = 0; tableIndex < deploy.tables().size(); tableIndex++) {
+      Relation.Table table = deploy.tables().get(tableIndex);
+      for (int partition = 0; partition < table.partitionCount(); partition++) {
+        if ((tableIndex + partition) % deploy.members().size() == deploy.task().taskIndex()) {
+          offsets.add(new PartitionRange(table.id(), partition, 0, script.logEndOffset));
+        }
+      }
+    }
+    return offsets;
+  }
+}

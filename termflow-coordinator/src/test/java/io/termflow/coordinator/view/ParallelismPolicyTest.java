@@ -1,0 +1,45 @@
+package io.termflow.coordinator.view;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+
+import io.termflow.coordinator.view.ParallelismPolicy.Decision;
+import io.termflow.coordinator.view.ParallelismPolicy.Sample;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class ParallelismPolicyTest {
+  private static Sample createLaggingView(long viewId, double totalBusyFraction) {
+    return new Sample(viewId, 2, true, 100_000, 5000, 0.95, totalBusyFraction, 1000, 2000);
+  }
+
+  /** Returns the first decision in a minute, during which a recovery occurs every period. */
+  private static Decision findDecision(List<Sample> samples, int recoveryPeriodSeconds) {
+    ParallelismPolicy policy = new ParallelismPolicy();
+    return IntStream.range(1, 60)
+        .mapToObj(
+            second ->
+                policy.decideRaise(
+                    samples, second % recoveryPeriodSeconds == 0, () -> 16, second * 1000L))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
+  @Test
+  void persistentLagDoublesTheTasks() {
+    assertEquals(4, findDecision(List.of(createLaggingView(1, 1.8)), 100).parallelism());
+  }
+
+  @Test
+  void nothingChangesDuringRecoveriesOrWhenMoreTasksCannotHelp() {
+    assertNull(findDecision(List.of(createLaggingView(1, 1.8)), 20));
+    assertNull(findDecision(List.of(createLaggingView(1, 1.0)), 100));
+    assertNull(
+        findDecision(
+            LongStream.range(0, 8).mapToObj(id -> createLaggingView(id, 1.8)).toList(), 100));
+  }
+}

@@ -1,0 +1,132 @@
+package io.termflow.coordinator.view;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+
+import io.termflow.coordinator.state.Member;
+import io.termflow.coordinator.state.ViewRecord;
+import io.termflow.protocol.message.TaskMessage.Acknowledge;
+import io.termflow.protocol.message.TaskMessage.Barrier;
+import io.termflow.protocol.message.TaskMessage.FailureKind;
+import io.termflow.protocol.message.TaskMessage.RunningTask;
+import io.termflow.protocol.message.TaskMessage.TaskFailed;
+import io.termflow.protocol.message.TaskMessage.TaskId;
+import io.termflow.protocol.model.Checkpoint;
+import io.termflow.protocol.model.ViewState;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class TermControllerTest {
+  private static final long VIEW_ID = 7;
+  private static final long TERM = 5;
+  private static final long TIME_MICROS = 3_000_000;
+  private static final Checkpoint CHECKPOINT = new Checkpoint(List.of(), 0);
+
+  private static TermController createController(TermController.Phase phase) {
+    List<Member> members = List.of(new Member("a", 1), new Member("b", 1));
+    TermController controller =
+        new TermController(
+            new ViewRecord(VIEW_ID, ViewState.RESETTING, TERM, members, 2, false, null, null, 0),
+            10_000);
+    sendEvent(controller, new TermEvent.MemberReported(0, createRunningTask(0, TIME_MICROS)));
+    switch (phase) {
+      case ADOPTING -> {}
+      case RUNNING -> sendEvent(controller, new TermEvent.MemberReported(1, null));
+      case ENDED -> sendEvent(controller, new TermEvent.ResetRequired("test"));
+    }
+    assertEquals(phase, controller.getPhase());
+    return controller;
+  }
+
+  private static RunningTask createRunningTask(int taskIndex, long timeMicros) {
+    TaskId task = new TaskId(VIEW_ID, TERM, taskIndex);
+    return new RunningTask(task, List.of(new Barrier(task, 1, timeMicros, 0)));
+  }
+
+  private static List<TermAction> sendEvent(TermController controller, TermEvent event) {
+    return controller.handleEvent(event, 0, 9_700_000);
+  }
+
+  private static TermEvent createAcknowledgement(
+      long term, int taskIndex, long epoch, long timeMicros) {
+    return new TermEvent.TaskAcknowledged(
+        new Acknowledge(
+            new TaskId(VIEW_ID, term, taskIndex),
+            epoch,
+            timeMicros,
+            List.of(),
+            CHECKPOINT,
+            0,
+            0,
+            false));
+  }
+
+  @Test
+  void messagesOfOtherTermsAndDuplicatesDoNothingInEveryPhase() {
+    for (TermController.Phase phase : TermController.Phase.values()) {
+      TermController controller = createController(phase);
+      List<TermEvent> events =
+          new ArrayList<>(
+              List.of(
+                  createAcknowledgement(TERM, 0, 1, TIME_MICROS),
+                  createAcknowledgement(TERM, 0, 1, TIME_MICROS),
+                  createAcknowledgement(TERM, 1, 9, TIME_MICROS),
+                  createAcknowledgement(TERM, 2, 1, TIME_MICROS),
+                  new TermEvent.CommitDecided(true)));
+      for (long term : new long[] {TERM - 1, TERM + 1}) {
+        TaskId task = new TaskId(VIEW_ID, term, 1);
+        events.add(createAcknowledgement(term, 1, 1, TIME_MICROS));
+        events.add(new TermEvent.TaskAdvanced(task));
+        events.add(
+            new TermEvent.TaskStopped(new TaskFailed(task, FailureKind.QUERY, "late", null)));
+      }
+      for (TermEvent event : events) {
+        assertEquals(List.of(), sendEvent(controller, event), phase + " " + event);
+        assertEquals(phase, controller.getPhase());
+      }
+    }
+  }
+
+  @Test
+  void adoptedBarrierIsRepeatedUnchangedOnlyAfterAllMembersReport() {
+    TermController controller = createController(TermController.Phase.ADOPTING);
+    assertEquals(List.of(), sendEvent(controller, new TermEvent.EpochDue()));
+    List<TermAction> actions = sendEvent(controller, new TermEvent.MemberReported(1, null));
+
+    assertEquals(new TermAction.DeployTask(1), actions.getFirst());
+    assertEquals(
+        List.of(TIME_MICROS, TIME_MICROS, 9_000_000L, 9_000_000L),
+        actions.stream()
+            .skip(1)
+            .map(action -> ((TermAction.SendBarrier) action).barrier().timeMicros())
+            .toList());
+    assertEquals(List.of(), sendEvent(controller, new TermEvent.EpochDue()));
+  }
+
+  @Test
+  void contradictoryTimesEndTheTermWithoutACommit() {
+    TermController running = createController(TermController.Phase.RUNNING);
+    sendEvent(running, createAcknowledgement(TERM, 0, 1, TIME_MICROS));
+    assertInstanceOf(
+        TermAction.EndTerm.class,
+        sendEvent(running, createAcknowledgement(TERM, 1, 1, 4_000_000)).getFirst());
+    assertEquals(List.of(), sendEvent(running, createAcknowledgement(TERM, 1, 1, TIME_MICROS)));
+
+    TermController adopting = createController(TermController.Phase.ADOPTING);
+    assertInstanceOf(
+        TermAction.EndTerm.class,
+        sendEvent(adopting, new TermEvent.MemberReported(1, createRunningTask(1, 4_000_000)))
+            .getFirst());
+  }
+
+  @Test
+  void reportedProgressPostponesTheDeadline() {
+    TermController controller = createController(TermController.Phase.RUNNING);
+    controller.handleEvent(new TermEvent.TaskAdvanced(new TaskId(VIEW_ID, TERM, 0)), 9000, 0);
+    assertEquals(List.of(), controller.handleEvent(new TermEvent.EpochDue(), 18_000, 0));
+    assertInstanceOf(
+        TermAction.EndTerm.class,
+        controller.handleEvent(new TermEvent.EpochDue(), 19_001, 0).getFirst());
+  }
+}
