@@ -8,6 +8,19 @@
   </parent>
   <artifactId>termflow-testkit</artifactId>
 
+  <properties>
+    <!-- google-java-format uses javac's parser. -->
+    <test.jvm.options>
+      --enable-native-access=ALL-UNNAMED
+      --add-exports=jdk.compiler/com.sun.tools.javac.api=ALL-UNNAMED
+      --add-exports=jdk.compiler/com.sun.tools.javac.code=ALL-UNNAMED
+      --add-exports=jdk.compiler/com.sun.tools.javac.file=ALL-UNNAMED
+      --add-exports=jdk.compiler/com.sun.tools.javac.parser=ALL-UNNAMED
+      --add-exports=jdk.compiler/com.sun.tools.javac.tree=ALL-UNNAMED
+      --add-exports=jdk.compiler/com.sun.tools.javac.util=ALL-UNNAMED
+    </test.jvm.options>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.termflow</groupId>
@@ -18,6 +31,12 @@
       <groupId>io.termflow</groupId>
       <artifactId>termflow-simulation</artifactId>
       <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.google.googlejavaformat</groupId>
+      <artifactId>google-java-format</artifactId>
+      <version>1.36.1</version>
       <scope>test</scope>
     </dependency>
   </dependencies>

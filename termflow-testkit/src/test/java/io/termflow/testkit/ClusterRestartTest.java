@@ -1,0 +1,123 @@
+package io.termflow.testkit;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.termflow.benchmark.client.SqlClient;
+import io.termflow.benchmark.client.StepWriter;
+import io.termflow.benchmark.client.ViewQueries;
+import io.termflow.benchmark.history.History;
+import io.termflow.benchmark.history.Sample;
+import io.termflow.benchmark.history.ViewHistory;
+import io.termflow.cli.cluster.ClusterLayout;
+import io.termflow.cli.cluster.ClusterSize;
+import io.termflow.cli.cluster.LocalCluster;
+import io.termflow.cli.cluster.NodeProcess.Signal;
+import io.termflow.cli.cluster.Ports;
+import io.termflow.cli.cluster.Waiting;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Stops or kills a whole cluster while it takes writes, and starts it again. */
+@Timeout(value = 10, unit = TimeUnit.MINUTES)
+final class ClusterRestartTest {
+  private static final int ROWS_PER_WRITE = 100;
+
+  @TempDir Path directory;
+
+  @AfterEach
+  void killCluster() throws IOException {
+    if (LocalCluster.exists(directory)) {
+      LocalCluster.open(directory).killAll();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1", "3"})
+  void restartLosesNoWriteAndTakesNoViewBackwards(int replicaCount) throws Exception {
+    ClusterLayout layout =
+        ClusterLayout.create(
+            new ClusterSize(3, 3, replicaCount, replicaCount, 1), Ports.findFreeRange(1), false);
+    LocalCluster cluster = LocalCluster.start(directory, layout);
+    var history = new History(List.of("totals"));
+    ViewHistory view = history.getView("totals");
+    var acknowledgedCount = new AtomicInteger();
+    try (var client = new SqlClient(layout.getSqlAddresses(), 0)) {
+      client.execute("CREATE TABLE events (write_number integer NOT NULL, amount bigint NOT NULL)");
+      client.execute(
+          "CREATE MATERIALIZED VIEW totals AS SELECT write_number, count(*) AS row_count FROM events GROUP BY write_number");
+      for (boolean isKill : List.of(true, false, true)) {
+        int targetCount = acknowledgedCount.get() + 20;
+        var writer =
+            CompletableFuture.runAsync(
+                () -> writeUntilFailure(layout, acknowledgedCount),
+                task -> Thread.ofPlatform().daemon().start(task));
+        assertTrue(
+            Waiting.waitUntil(
+                Duration.ofMinutes(2),
+                Duration.ofMillis(10),
+                () -> acknowledgedCount.get() >= targetCount));
+        client.execute("FLUSH");
+        int visibleCount = ViewQueries.readSample(client, view, Sample.Kind.RANDOM).rows().size();
+        if (isKill) {
+          cluster.killAll();
+        } else {
+          cluster.signalNode("worker-1", Signal.STOP);
+          assertEquals(layout.nodes().size(), cluster.stop());
+        }
+        writer.join();
+        LocalCluster.start(directory, LocalCluster.open(directory).getLayout());
+
+        assertTrue(
+            ViewQueries.readSample(client, view, Sample.Kind.RANDOM).rows().size() >= visibleCount);
+        // The write that was in flight may or may not have been stored; repeating its id makes it
+        // count once.
+        client.runWithRetry(connection -> sendWrite(connection, acknowledgedCount.get()));
+        int writeCount = acknowledgedCount.incrementAndGet();
+        client.execute("FLUSH");
+        assertEquals(
+            IntStream.range(0, writeCount)
+                .mapToObj(number -> List.of(number, ROWS_PER_WRITE))
+                .toList(),
+            client.queryRows(
+                "SELECT write_number, row_count FROM totals ORDER BY write_number",
+                row -> List.of(row.getInt(1), row.getInt(2))));
+      }
+    }
+    assertEquals(List.of(), history.getWrongAnswers());
+  }
+
+  private static void writeUntilFailure(ClusterLayout layout, AtomicInteger acknowledgedCount) {
+    try (var client = new SqlClient(layout.getSqlAddresses(), 0)) {
+      while (true) {
+        sendWrite(client.getConnection(), acknowledgedCount.get());
+        acknowledgedCount.incrementAndGet();
+      }
+    } catch (SQLException failure) {
+      assertTrue(failure.getSQLState().matches("(08|40|57P).*"), failure::toString);
+    }
+  }
+
+  private static long sendWrite(Connection connection, int number) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute("SET termflow.write_id = 'restart:" + (number + 1) + "'");
+    }
+    byte[] rows = (number + ",1\n").repeat(ROWS_PER_WRITE).getBytes(StandardCharsets.US_ASCII);
+    return StepWriter.copyRows(connection, "events", rows, rows.length);
+  }
+}
