@@ -77,7 +77,7 @@ final class ScriptedWorker implements NodeSession.Listener {
   }
 
   @Override
-  public void handleRegistered(long incarnation) {
+  public void handleRegistered(NodeSession registeredSession) {
     for (Task task : tasks.values()) {
       task.acknowledgements.values().forEach(session::send);
       if (task.failure != null) {

@@ -20,7 +20,7 @@ import java.util.function.Predicate;
  * What the scripted workers of one event loop share: their behaviour, and a model that checks the
  * coordinator.
  */
-final class WorkerScript {
+class WorkerScript {
   record TermKey(long viewId, long term) {}
 
   record EpochKey(long viewId, long term, long epoch) {}
