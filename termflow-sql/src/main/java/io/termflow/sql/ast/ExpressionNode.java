@@ -41,6 +41,8 @@ public sealed interface ExpressionNode {
 
   record IsDistinct(ExpressionNode left, ExpressionNode right) implements ExpressionNode {}
 
+  record Between(ExpressionNode operand, ExpressionNode low, ExpressionNode high, boolean isSymmetric) implements ExpressionNode {}
+
   record InList(ExpressionNode operand, List<ExpressionNode> items) implements ExpressionNode {}
 
   /** {@code left symbol ANY (array)}, or ALL. */
@@ -77,7 +79,4 @@ public sealed interface ExpressionNode {
       @Nullable ExpressionNode filter, @Nullable WindowNode window) {
     public static final CallModifiers NONE = new CallModifiers(false, false, List.of(), false, null, null);
   }
-
-  /** A construct that is recognized but is refused when it is bound. */
-  record UnsupportedExpression(String construct) implements ExpressionNode {}
 }

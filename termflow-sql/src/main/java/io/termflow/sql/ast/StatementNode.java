@@ -59,5 +59,5 @@ public sealed interface StatementNode permits UtilityStatement, StatementNode.Qu
   record ExplainView(QualifiedName name, List<Option> options) implements StatementNode {}
 
   /** A PostgreSQL statement that is refused when it is bound. */
-  record Unsupported(String construct) implements StatementNode {}
+  record Unsupported(String message) implements StatementNode {}
 }

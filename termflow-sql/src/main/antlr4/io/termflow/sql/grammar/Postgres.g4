@@ -1,11 +1,22 @@
-// The PostgreSQL dialect. SqlTokenizer produces the tokens, and takes the keywords and punctuation
+// The PostgreSQL dialect. CharacterScanner produces the tokens, and takes the keywords and punctuation
 // from the literals of this file. A new keyword is reserved unless it is listed in nonReserved.
-grammar Sql;
+grammar Postgres;
 
 tokens {
-    IDENTIFIER, QUOTED_IDENTIFIER, STRING, INTEGER, DECIMAL, PARAMETER, OPERATOR,
+    IDENTIFIER, QUOTED_IDENTIFIER, STRING, INTEGER, DECIMAL, PARAMETER, OPERATOR, SEMICOLON, INVALID,
     // A row of VALUES that has only constants, already converted to syntax nodes.
     CONSTANT_ROW
+}
+
+// Ends the parse at a PostgreSQL construct that the grammar recognizes only by its first tokens.
+@parser::members {
+private static void refuse(String construct) {
+    throw io.termflow.core.TermflowException.createUnsupported(construct);
+}
+
+private String getPreviousWord() {
+    return _input.LT(-1).getText().toUpperCase(java.util.Locale.ROOT);
+}
 }
 
 root : (statement | utilityStatement) EOF ;
@@ -14,16 +25,17 @@ statement
     : query                                                                    # queryStatement
     | withClause? 'INSERT' 'INTO' qualifiedName ('AS' identifier)?
       (identifierList? query | 'DEFAULT' 'VALUES') onConflict? returning?      # insert
-    | withClause? 'UPDATE' targetTable 'SET' assignments fromClause? whereClause? returning? # update
-    | withClause? 'DELETE' 'FROM' targetTable ('USING' fromItem (',' fromItem)*)?
+    | withClause? 'UPDATE' targetTable 'SET' assignments
+      ('FROM' {refuse("UPDATE ... FROM");})? whereClause? returning?           # update
+    | withClause? 'DELETE' 'FROM' targetTable ('USING' {refuse("DELETE ... USING");})?
       whereClause? returning?                                                  # delete
     | 'CREATE' 'TABLE' ifNotExists? qualifiedName
       '(' (tableElement (',' tableElement)*)? ')' ('WITH' optionList)? tableSuffix? # createTable
-    | 'CREATE' 'TABLE' ifNotExists? qualifiedName identifierList? 'AS' query   # createTableAs
+    | 'CREATE' 'TABLE' ifNotExists? qualifiedName 'AS' {refuse("CREATE TABLE AS");} # createTableAs
     | 'CREATE' 'MATERIALIZED' 'VIEW' ifNotExists? qualifiedName identifierList?
       ('WITH' optionList)? 'AS' query ('WITH' noData='NO'? 'DATA')?            # createView
     | 'ALTER' relationKind ifExists? qualifiedName
-      ('SET' optionList | 'RESET' optionList? | action=alterAction .*?)        # alterRelation
+      ('SET' optionList | reset='RESET' optionList? | alterAction)             # alterRelation
     | 'DROP' relationKind ifExists? qualifiedName (',' qualifiedName)*
       (cascade='CASCADE' | 'RESTRICT')?                                        # dropRelations
     | 'COPY' qualifiedName identifierList? direction=('FROM' | 'TO') copyTail  # copyTable
@@ -43,9 +55,9 @@ utilityStatement
       )                                                                        # setVariable
     | 'RESET' variableName                                                     # resetVariable
     | 'SHOW' variableName                                                      # showVariable
-    | ('BEGIN' ('WORK' | 'TRANSACTION')? | start='START' 'TRANSACTION') transactionModes? # begin
+    | ('BEGIN' ('WORK' | 'TRANSACTION')? | 'START' 'TRANSACTION') transactionModes? # begin
     | verb=('COMMIT' | 'END' | 'ROLLBACK' | 'ABORT') ('WORK' | 'TRANSACTION')?
-      ('AND' noChain='NO'? chain='CHAIN' | savepoint='TO' 'SAVEPOINT'? identifier)? # endTransaction
+      ('AND' noChain='NO'? chain='CHAIN' | 'TO' {refuse("ROLLBACK TO SAVEPOINT");})? # endTransaction
     | 'DEALLOCATE' 'PREPARE'? (identifier | 'ALL')                             # deallocate
     | 'DISCARD' label                                                          # discard
     | 'FLUSH'                                                                  # flush
@@ -56,10 +68,10 @@ utilityStatement
 ifExists : 'IF' 'EXISTS' ;
 ifNotExists : 'IF' 'NOT' 'EXISTS' ;
 relationKind : 'TABLE' | view='MATERIALIZED' 'VIEW' ;
-alterAction : IDENTIFIER | 'ALTER' | 'DROP' | 'SET' (IDENTIFIER | 'SCHEMA') ;
-tableSuffix : (IDENTIFIER | 'PARTITION' | 'USING' | 'ON') .*? ;
+alterAction : (IDENTIFIER | 'ALTER' | 'DROP' | 'SET' (IDENTIFIER | 'SCHEMA')) {refuse("ALTER ... " + getPreviousWord());} ;
+tableSuffix : (IDENTIFIER | 'PARTITION' | 'USING' | 'ON') {refuse("CREATE TABLE ... " + getPreviousWord());} ;
 targetTable : 'ONLY'? qualifiedName ('AS'? identifier)? ;
-returning : 'RETURNING' selectItem (',' selectItem)* ;
+returning : 'RETURNING' {refuse("RETURNING");} ;
 assignments : assignment (',' assignment)* ;
 assignment : (identifier | identifierList) '=' expression ;
 
@@ -79,15 +91,18 @@ columnConstraint
       | otherConstraint )
     ;
 
-otherConstraint : ('UNIQUE' | 'CHECK' | 'REFERENCES' | 'FOREIGN' | 'GENERATED' | 'LIKE') .*? ;
+otherConstraint
+    : ('UNIQUE' | 'CHECK' | 'REFERENCES' | 'FOREIGN' 'KEY' {refuse("FOREIGN KEY");} | 'GENERATED' | 'LIKE')
+      {refuse(getPreviousWord() + " in CREATE TABLE");}
+    ;
 
 optionList : '(' option (',' option)* ')' ;
 option : label ('=' optionValue)? ;
 optionValue : STRING | ('+' | '-')? (INTEGER | DECIMAL) | identifier | 'TRUE' | 'FALSE' | 'ON' | 'BINARY' ;
 
 copyTail
-    : (stream=('STDIN' | 'STDOUT') | 'PROGRAM'? STRING) 'WITH'?
-      ('(' copyOption (',' copyOption)* ')' | legacyCopyOption*) whereClause?
+    : (stream=('STDIN' | 'STDOUT') | 'PROGRAM'? STRING {refuse("COPY with a server file or program");}) 'WITH'?
+      ('(' copyOption (',' copyOption)* ')' | legacyCopyOption*) ('WHERE' {refuse("COPY ... WHERE");})?
     ;
 
 copyOption : label (optionValue | identifierList | star='*')? ;
@@ -129,11 +144,12 @@ limit
     ;
 
 offset : 'OFFSET' expression ('ROW' | 'ROWS')? ;
-locking : 'FOR' ('UPDATE' | 'NO' | 'KEY' | IDENTIFIER) .*? ;
+locking : 'FOR' ('UPDATE' | 'NO' | 'KEY' | IDENTIFIER) {refuse("a locking clause such as FOR UPDATE");} ;
 
 queryBody
     : 'SELECT' ('ALL' | distinct='DISTINCT' ('ON' '(' expressionList ')')?)?
-      (selectItem (',' selectItem)*)? ('INTO' into=qualifiedName)? fromClause? whereClause? groupBy?
+      (selectItem (',' selectItem)*)? ('INTO' {refuse("SELECT INTO");})?
+      fromClause? whereClause? groupBy?
       ('HAVING' having=expression)? ('WINDOW' namedWindow (',' namedWindow)*)?  # select
     | 'VALUES' valuesRow (',' valuesRow)*                                       # values
     | 'TABLE' qualifiedName                                                     # tableQuery
@@ -169,13 +185,13 @@ fromItem : fromPrimary join* ;
 
 join
     : ('CROSS' | natural='NATURAL' joinKind?) 'JOIN' fromPrimary
-    | joinKind? 'JOIN' fromItem ('ON' expression | 'USING' identifierList ('AS' identifier)?)
+    | joinKind? 'JOIN' fromItem ('ON' expression | 'USING' identifierList ('AS' {refuse("an alias for USING");})?)
     ;
 
 joinKind : 'INNER' | ('LEFT' | 'RIGHT' | 'FULL') 'OUTER'? ;
 
 fromPrimary
-    : 'ONLY'? qualifiedName tableAlias? (sample='TABLESAMPLE' .*?)?             # namedTable
+    : 'ONLY'? qualifiedName tableAlias? ('TABLESAMPLE' {refuse("TABLESAMPLE");})? # namedTable
     | lateral='LATERAL'? '(' query ')' tableAlias?                              # derivedTable
     | 'LATERAL'? functionName '(' expressionList? ')' ('WITH' ordinality='ORDINALITY')? tableAlias? # functionTable
     | '(' fromItem ')' tableAlias?                                              # nestedJoin
@@ -194,6 +210,7 @@ expression
     | expression (comparisonOperator | otherOperator | not='NOT'? like=('LIKE' | 'ILIKE'))
       quantifier=('ANY' | 'SOME' | 'ALL') '(' (query | expression) ')'          # quantified
     | expression not='NOT'? (kind=('LIKE' | 'ILIKE') | kind='SIMILAR' 'TO') operand ('ESCAPE' operand)? # like
+    | expression 'OVERLAPS' {refuse("OVERLAPS");}                               # overlaps
     | expression comparisonOperator expression                                  # comparison
     | expression ('IS' not='NOT'? test=('NULL' | 'TRUE' | 'FALSE' | 'UNKNOWN') | test=('ISNULL' | 'NOTNULL')) # isTest
     | expression 'IS' not='NOT'? 'DISTINCT' 'FROM' expression                   # isDistinct
@@ -205,7 +222,7 @@ expression
 operand
     : primary                                                                   # plainPrimary
     | operand '::' typeName                                                     # postfixCast
-    | operand '[' expression? (':' expression?)? ']'                            # subscript
+    | operand '[' {refuse("a subscript");}                                       # subscript
     | operator=('+' | '-') operand                                              # sign
     | operand 'COLLATE' qualifiedName                                           # collate
     | operand 'AT' 'TIME' 'ZONE' operand                                        # atTimeZone
@@ -230,7 +247,7 @@ primary
     | 'CASE' subject=expression? whenClause+ ('ELSE' otherwise=expression)? 'END' # case
     | 'CAST' '(' expression 'AS' typeName ')'                                   # cast
     | 'EXISTS' '(' query ')'                                                    # exists
-    | 'ARRAY' ('[' expressionList? ']' | '(' query ')')                         # array
+    | 'ARRAY' ('[' expressionList? ']' | '(' {refuse("ARRAY(subquery)");})      # array
     | 'ROW' '(' expressionList? ')'                                             # row
     | 'EXTRACT' '(' (label | STRING) 'FROM' expression ')'                      # extract
     | 'POSITION' '(' operand 'IN' operand ')'                                   # position
@@ -247,10 +264,10 @@ primary
       withinGroup? ('FILTER' '(' whereClause ')')? ('OVER' (identifier | windowSpecification))? # functionCall
     | qualifiedName ('.' star='*')?                                             # columnReference
     | '(' query ')'                                                             # scalarSubquery
-    | '(' expressionList ')' ('.' (field=label | star='*'))?                    # parenthesized
+    | '(' expressionList ')' ('.' {refuse("field selection");})?                # parenthesized
     ;
 
-argument : (identifier '=>')? expression ;
+argument : (identifier '=>' {refuse("a named argument");})? expression ;
 whenClause : 'WHEN' expression 'THEN' expression ;
 withinGroup : 'WITHIN' 'GROUP' '(' orderBy ')' ;
 
@@ -285,7 +302,7 @@ nonReserved
     | 'MATERIALIZED' | 'MINUTE' | 'MONTH' | 'NAMES' | 'NEXT' | 'NO' | 'NOTHING' | 'NULLS' | 'OPERATOR'
     | 'ORDINALITY' | 'OTHERS' | 'OVER' | 'OVERLAY' | 'PARTITION' | 'PASSWORD' | 'POSITION' | 'PRECEDING'
     | 'PRECISION' | 'PREPARE' | 'PROGRAM' | 'QUOTE' | 'RANGE' | 'READ' | 'RECURSIVE' | 'REPEATABLE'
-    | 'RESET' | 'RESTRICT' | 'ROLE' | 'ROLLBACK' | 'ROLLUP' | 'ROW' | 'ROWS' | 'SAVEPOINT' | 'SCHEMA'
+    | 'RESET' | 'RESTRICT' | 'ROLE' | 'ROLLBACK' | 'ROLLUP' | 'ROW' | 'ROWS' | 'SCHEMA'
     | 'SECOND' | 'SERIALIZABLE' | 'SESSION' | 'SET' | 'SETS' | 'SHOW' | 'START' | 'STDIN' | 'STDOUT'
     | 'SUBSCRIBE' | 'SUBSTRING' | 'TIES' | 'TIME' | 'TIMESTAMP' | 'TRANSACTION' | 'TRIM' | 'UNBOUNDED'
     | 'UNCOMMITTED' | 'UNKNOWN' | 'UPDATE' | 'VALUES' | 'VARYING' | 'VIEW' | 'WITHIN' | 'WITHOUT'
@@ -301,7 +318,7 @@ reserved
     | 'GRANT' | 'GROUP' | 'HAVING' | 'ILIKE' | 'IN' | 'INNER' | 'INTERSECT' | 'INTO' | 'IS' | 'ISNULL'
     | 'JOIN' | 'LATERAL' | 'LEADING' | 'LEFT' | 'LIKE' | 'LIMIT' | 'LOCALTIME' | 'LOCALTIMESTAMP'
     | 'NATURAL' | 'NOT' | 'NOTNULL' | 'NULL' | 'OFFSET' | 'ON' | 'ONLY' | 'OR' | 'ORDER' | 'OUTER'
-    | 'PLACING' | 'PRIMARY' | 'REFERENCES' | 'RETURNING' | 'RIGHT' | 'SELECT' | 'SESSION_USER'
+    | 'OVERLAPS' | 'PLACING' | 'PRIMARY' | 'REFERENCES' | 'RETURNING' | 'RIGHT' | 'SELECT' | 'SESSION_USER'
     | 'SIMILAR' | 'SOME' | 'SYMMETRIC' | 'TABLE' | 'TABLESAMPLE' | 'THEN' | 'TO' | 'TRAILING' | 'TRUE'
     | 'UNION' | 'UNIQUE' | 'USER' | 'USING' | 'VERBOSE' | 'WHEN' | 'WHERE' | 'WINDOW' | 'WITH'
     ;

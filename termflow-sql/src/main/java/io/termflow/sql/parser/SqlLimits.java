@@ -1,0 +1,35 @@
+package io.termflow.sql.parser;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+
+/** Limits that bound the time, memory and stack depth that one statement can use. */
+public final class SqlLimits {
+  /** Characters of a query string. */
+  public static final int MAX_TEXT_LENGTH = 16 << 20;
+
+  /** Tokens of a statement; a row of VALUES that has only constants counts as one. */
+  public static final int MAX_TOKEN_COUNT = 500_000;
+
+  /** Open parentheses, brackets and CASE expressions. */
+  public static final int MAX_PARENTHESIS_DEPTH = 100;
+
+  /** Levels of the syntax tree. A chain of AND, OR or one set operator counts as one. */
+  public static final int MAX_TREE_DEPTH = 256;
+
+  /** Columns of a table or query. */
+  public static final int MAX_COLUMN_COUNT = 1600;
+
+  public static final int MAX_GROUPING_SET_COUNT = 256;
+  public static final int MAX_PARAMETER_COUNT = 65_535;
+
+  /** Bytes of an identifier; a longer one is truncated, as in PostgreSQL. */
+  public static final int MAX_IDENTIFIER_LENGTH = 63;
+
+  private SqlLimits() {}
+
+  /** Creates the error for a statement that has more than {@code limit} of {@code subject}. */
+  public static TermflowException createTooComplex(int limit, String subject) {
+    return new TermflowException(SqlState.STATEMENT_TOO_COMPLEX, "statement is too complex: it has more than " + limit + " " + subject);
+  }
+}
