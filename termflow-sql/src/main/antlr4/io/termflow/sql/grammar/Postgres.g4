@@ -35,7 +35,7 @@ statement
     | 'CREATE' 'MATERIALIZED' 'VIEW' ifNotExists? qualifiedName identifierList?
       ('WITH' optionList)? 'AS' query ('WITH' noData='NO'? 'DATA')?            # createView
     | 'ALTER' relationKind ifExists? qualifiedName
-      ('SET' optionList | reset='RESET' optionList? | alterAction)             # alterRelation
+      ('SET' optionList | isReset='RESET' optionList? | alterAction)             # alterRelation
     | 'DROP' relationKind ifExists? qualifiedName (',' qualifiedName)*
       (cascade='CASCADE' | 'RESTRICT')?                                        # dropRelations
     | 'COPY' qualifiedName identifierList? direction=('FROM' | 'TO') copyTail  # copyTable

@@ -1,14 +1,22 @@
 package io.termflow.sql.binder;
 
+import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.type.DataType;
+import io.termflow.sql.ast.FromNode;
+import io.termflow.sql.ast.QueryNode;
 import io.termflow.sql.ast.StatementNode;
+import io.termflow.sql.ast.UtilityStatement;
 import java.time.ZoneId;
 import java.util.List;
 
 /** Resolves the names and types of statements by PostgreSQL's rules. */
 public final class Binder {
-  private Binder() {}
+  private final BindContext context;
+
+  private Binder(BindContext context) {
+    this.context = context;
+  }
 
   /**
    * Binds one statement. The result is valid until the catalog or the time zone changes.
@@ -16,8 +24,82 @@ public final class Binder {
    * @param parameterTypes the declared types; UNKNOWN or a missing entry is inferred
    * @param zone the session's time zone, in which timestamptz literals are read
    */
-  public static Binding bindStatement(
-      StatementNode statement, List<DataType> parameterTypes, Catalog catalog, ZoneId zone) {
-    throw TermflowException.createUnsupported("binding");
+  public static Binding bindStatement(StatementNode statement, List<DataType> parameterTypes, Catalog catalog, ZoneId zone) {
+    BindContext context = new BindContext(catalog, zone, parameterTypes);
+    BoundStatement bound = new Binder(context).bindNode(statement);
+    if (context.hasUntypedParameter()) {
+      // The first pass inferred the types; this one gives every reference to a parameter that type.
+      return bindStatement(statement, context.getParameterTypes(), catalog, zone);
+    }
+    return new Binding(bound, context.getParameterTypes(), context.getSessionFunction() != null);
+  }
+
+  private BoundStatement bindNode(StatementNode statement) {
+    return switch (statement) {
+      case StatementNode.Query query -> bindQuery(query.query());
+      case StatementNode.Insert insert -> new InsertBinder(insert, context).bindInsert();
+      case StatementNode.Update update -> createMutationBinder(update.target()).bindUpdate(update);
+      case StatementNode.Delete delete -> createMutationBinder(delete.target()).bindDelete(delete);
+      case StatementNode.CreateTable create -> new DefinitionBinder(context).bindCreateTable(create);
+      case StatementNode.CreateView create -> new DefinitionBinder(context).bindCreateView(create);
+      case StatementNode.AlterRelation alter -> new DefinitionBinder(context).bindAlter(alter);
+      case StatementNode.DropRelations drop -> new DefinitionBinder(context).bindDrop(drop);
+      case StatementNode.CopyFrom copy -> bindCopyFrom(copy);
+      case StatementNode.CopyTo copy -> {
+        BoundStatement.Query query = bindQuery(copy.query());
+        yield new BoundStatement.CopyTo(query, new CopyOptionsBinder(copy.options(), query.columnNames(), false).bindOptions());
+      }
+      case StatementNode.Subscribe subscribe -> new BoundStatement.Subscribe(new DefinitionBinder(context).getView(subscribe.name()),
+          subscribe.fromEpoch(), new CopyOptionsBinder(subscribe.options(), List.of(), false).bindOptions());
+      case StatementNode.CallProcedure call -> new BoundStatement.CallProcedure(call.name(),
+          call.arguments().stream().map(ExpressionBinder.createForConstants(context, "CALL arguments")::bindTyped).toList());
+      case StatementNode.Explain explain -> bindExplain(explain);
+      case StatementNode.ExplainView explain -> {
+        checkExplainOptions(explain.options());
+        yield new BoundStatement.ExplainView(new DefinitionBinder(context).getView(explain.name()));
+      }
+      case UtilityStatement utility -> new BoundStatement.Utility(utility);
+      case StatementNode.Unsupported(String message) -> throw new TermflowException(SqlState.FEATURE_NOT_SUPPORTED, message);
+    };
+  }
+
+  private BoundStatement.Query bindQuery(QueryNode query) {
+    BoundRelation relation = QueryBinder.bindQuery(query, Environment.createRoot(context));
+    return new BoundStatement.Query(relation.plan(), relation.names(), context.getRelations());
+  }
+
+  private MutationBinder createMutationBinder(FromNode.NamedTable target) {
+    return new MutationBinder(TargetTable.resolveName(target.name(), context), target);
+  }
+
+  private BoundStatement bindCopyFrom(StatementNode.CopyFrom copy) {
+    TargetTable target = TargetTable.resolveName(copy.name(), context);
+    List<Integer> positions = target.getPositions(copy.columnNames());
+    List<String> names = positions.stream().map(position -> target.table().columns().get(position).name()).toList();
+    return new BoundStatement.CopyFrom(target.table(), positions, new CopyOptionsBinder(copy.options(), names, true).bindOptions());
+  }
+
+  private BoundStatement bindExplain(StatementNode.Explain explain) {
+    checkExplainOptions(explain.options());
+    return switch (explain.statement()) {
+      case StatementNode.Query query -> new BoundStatement.Explain(bindQuery(query.query()), false);
+      case StatementNode.CreateView create -> new BoundStatement.Explain(new DefinitionBinder(context).bindCreateView(create).query(), true);
+      default -> throw TermflowException.createUnsupported("EXPLAIN of anything but a query or a materialized view");
+    };
+  }
+
+  private static void checkExplainOptions(List<StatementNode.Option> given) {
+    Options options = new Options(given, SqlState.SYNTAX_ERROR);
+    String format = options.takeText("format");
+    if (options.takeBoolean("analyze")) {
+      throw TermflowException.createUnsupported("EXPLAIN ANALYZE");
+    }
+    if (format != null && !format.equals("text")) {
+      throw TermflowException.createUnsupported("EXPLAIN format " + format);
+    }
+    for (String ignored : List.of("verbose", "costs", "settings", "buffers", "timing", "summary")) {
+      options.takeBoolean(ignored);
+    }
+    options.checkAllTaken();
   }
 }

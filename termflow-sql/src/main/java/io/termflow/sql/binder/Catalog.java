@@ -11,7 +11,9 @@ import org.jspecify.annotations.Nullable;
  * Relation.Table} with a negative id; the frontend supplies its rows when a plan scans that id.
  */
 public interface Catalog {
-  /** The schema of all tables and views. */
+  String DATABASE_NAME = "termflow";
+
+/** The schema of all tables and views. */
   String USER_SCHEMA = "public";
 
   /**

@@ -102,7 +102,7 @@ final class StatementBuilder {
             buildOptions(create.optionList()), queries.buildQuery(query), sql.substring(query.getStart().getStartIndex(), query.getStop().getStopIndex() + 1));
       }
       case AlterRelationContext alter -> new AlterRelation(buildQualifiedName(alter.qualifiedName()), alter.relationKind().view != null,
-          alter.ifExists() != null, alter.reset != null, buildOptions(alter.optionList()));
+          alter.ifExists() != null, alter.isReset != null, buildOptions(alter.optionList()));
       case DropRelationsContext drop -> new DropRelations(drop.qualifiedName().stream().map(NameBuilder::buildQualifiedName).toList(),
           drop.relationKind().view != null, drop.ifExists() != null, drop.cascade != null);
       case CopyTableContext copy -> {

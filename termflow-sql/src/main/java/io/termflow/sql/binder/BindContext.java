@@ -1,0 +1,244 @@
+package io.termflow.sql.binder;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.core.type.DataType;
+import io.termflow.core.type.TypeKind;
+import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.function.CastContext;
+import io.termflow.dataflow.function.FunctionResolver;
+import io.termflow.dataflow.plan.Expression;
+import io.termflow.protocol.model.Relation;
+import io.termflow.sql.ast.QualifiedName;
+import io.termflow.sql.logical.Assignment;
+import io.termflow.sql.logical.ColumnAllocator;
+import io.termflow.sql.logical.LogicalPlan;
+import io.termflow.sql.parser.SqlLimits;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+import static io.termflow.sql.binder.Errors.createError;
+import static io.termflow.sql.binder.Errors.createSyntaxError;
+import static io.termflow.sql.binder.Errors.quoteName;
+import io.termflow.dataflow.plan.Expression.Column;
+import io.termflow.dataflow.plan.Expression.Parameter;
+/** The state of binding one statement: its columns, parameters, relations and complexity. */
+final class BindContext {
+  /** Bounds the work for constructs that are bound more than once, such as a WITH query. */
+  private static final int MAX_NODE_COUNT = 500_000;
+
+  /** Bounds the depth of a plan, which later phases traverse recursively. */
+  private static final int MAX_JOIN_COUNT = 500;
+
+  private final Catalog catalog;
+  private final ZoneId zone;
+  private final FunctionResolver resolver;
+  private final ColumnAllocator allocator = new ColumnAllocator();
+  private final List<DataType> parameterTypes;
+  private final Map<Long, Relation> relations = new LinkedHashMap<>();
+  private boolean hasUntypedParameter;
+  private boolean hasParameter;
+  private @Nullable String sessionFunction;
+  private int nodeCount;
+  private int joinCount;
+  private int depth;
+
+  BindContext(Catalog catalog, ZoneId zone, List<DataType> parameterTypes) {
+    this.catalog = catalog;
+    this.zone = zone;
+    this.resolver = new FunctionResolver(zone);
+    this.parameterTypes = new ArrayList<>(parameterTypes);
+  }
+
+  Catalog getCatalog() {
+    return catalog;
+  }
+
+  ZoneId getZone() {
+    return zone;
+  }
+
+  Column createColumn(DataType type) {
+    countNodes(1);
+    return allocator.createColumn(type);
+  }
+
+  /** Defines a new column for each expression. */
+  List<Assignment> createAssignments(List<? extends Expression> expressions) {
+    List<Assignment> assignments = new ArrayList<>(expressions.size());
+    for (Expression expression : expressions) {
+      assignments.add(new Assignment(createColumn(expression.type()), expression));
+    }
+    return assignments;
+  }
+
+  LogicalPlan createProject(LogicalPlan input, List<? extends Expression> expressions) {
+    return new LogicalPlan.Project(input, createAssignments(expressions));
+  }
+
+  /** Combines inputs that have the same column types in a balanced tree. */
+  LogicalPlan createUnionAll(List<LogicalPlan> inputs) {
+    if (inputs.size() == 1) {
+      return inputs.getFirst();
+    }
+    int middle = inputs.size() / 2;
+    return createSetOperation(LogicalPlan.SetOperation.Kind.UNION, true, createUnionAll(inputs.subList(0, middle)), createUnionAll(inputs.subList(middle, inputs.size())));
+  }
+
+  LogicalPlan createSetOperation(LogicalPlan.SetOperation.Kind kind, boolean isAll, LogicalPlan left, LogicalPlan right) {
+    return new LogicalPlan.SetOperation(kind, isAll, left, right, left.getColumns().stream().map(column -> createColumn(column.type())).toList());
+  }
+
+  LogicalPlan.Scan createScan(Relation relation) {
+    countNodes(relation.columns().size());
+    relations.putIfAbsent(relation.id(), relation);
+    return LogicalPlan.Scan.create(relation, allocator);
+  }
+
+  List<Relation> getRelations() {
+    return List.copyOf(relations.values());
+  }
+
+  void checkDatabase(QualifiedName name) {
+    if (name.parts().size() > 3) {
+      throw createSyntaxError("improper qualified name (too many dotted names): " + name);
+    }
+    if (name.parts().size() == 3 && !name.parts().getFirst().equals(Catalog.DATABASE_NAME)) {
+      throw TermflowException.createUnsupported("cross-database reference " + quoteName(name));
+    }
+    }
+
+@Nullable Relation findRelation(QualifiedName name) {
+checkDatabase(name);
+return catalog.findRelation(name.getQualifier(), name.getName());
+  }
+
+  Relation getRelation(QualifiedName name) {
+    Relation relation = findRelation(name);
+    if (relation == null) {
+      throw createError(SqlState.UNDEFINED_TABLE, "relation " + quoteName(name) + " does not exist");
+    }
+    return relation;
+  }
+
+  @Nullable Expression findSessionFunction(String name, List<Expression> arguments) {
+    Expression result = catalog.findFunction(name, arguments);
+    if (result != null) {
+      sessionFunction = name;
+      inferParameters(result);
+    }
+    return result;
+  }
+
+  /** Returns the name of one session function that the statement calls, or null. */
+  @Nullable String getSessionFunction() {
+    return sessionFunction;
+  }
+
+  Parameter createParameter(int number) {
+    while (parameterTypes.size() < number) {
+      parameterTypes.add(DataType.UNKNOWN);
+    }
+    Parameter parameter = new Parameter(number - 1, parameterTypes.get(number - 1));
+    hasParameter = true;
+    hasUntypedParameter |= isUntyped(parameter);
+    return parameter;
+  }
+
+  boolean hasParameter() {
+    return hasParameter;
+  }
+
+  /** Returns whether a parameter was referenced before its type was known. */
+  boolean hasUntypedParameter() {
+    return hasUntypedParameter;
+  }
+
+  /** Returns the parameter types; text for those that no context has decided. */
+  List<DataType> getParameterTypes() {
+    return parameterTypes.stream().map(type -> type.kind() == TypeKind.UNKNOWN ? DataType.TEXT : type).toList();
+  }
+
+  Expression resolveCall(String name, List<Expression> arguments) {
+    return inferParameters(resolver.resolveCall(name, arguments), arguments);
+  }
+
+  Expression resolveCall(String name, Expression... arguments) {
+    return resolveCall(name, List.of(arguments));
+  }
+
+  Expression resolveCast(Expression operand, DataType type) {
+    return inferParameters(resolver.resolveCast(operand, type), List.of(operand));
+  }
+
+  Expression coerceTo(Expression operand, DataType type, CastContext castContext) {
+    return inferParameters(resolver.coerceTo(operand, type, castContext), List.of(operand));
+  }
+
+  /** Converts {@code operand} to {@code type}, or fails with an error about the argument of {@code construct}. */
+  Expression coerceArgument(Expression operand, DataType type, String construct) {
+    if (!FunctionResolver.canCast(operand.type(), type, CastContext.ASSIGNMENT)) {
+      throw createError(SqlState.DATATYPE_MISMATCH, "argument of " + construct + " must be type " + type + ", not type " + operand.type().kind().getSqlName());
+    }
+    return coerceTo(operand, type, CastContext.ASSIGNMENT);
+  }
+
+  Expression resolveUnknown(Expression operand) {
+    return isUntyped(operand) ? coerceTo(operand, DataType.TEXT, CastContext.IMPLICIT) : operand;
+  }
+
+  static DataType findCommonType(String construct, List<Expression> operands) {
+    Expression untypedNull = Expressions.createNull(DataType.UNKNOWN);
+    return FunctionResolver.findCommonType(construct, operands.stream().filter(operand -> !operand.equals(untypedNull)).map(Expression::type).distinct().toList());
+  }
+
+  /** Returns whether {@code expression} is a literal or parameter whose context decides its type. */
+  static boolean isUntyped(Expression expression) {
+    return expression.type().kind() == TypeKind.UNKNOWN;
+  }
+
+  void countNodes(int count) {
+    nodeCount += count;
+    if (nodeCount > MAX_NODE_COUNT) {
+      throw SqlLimits.createTooComplex(MAX_NODE_COUNT, "expressions and columns");
+    }
+  }
+
+  /** Accounts for one more copy of {@code expression} in the result. */
+void countTree(Expression expression) {
+Expressions.visitNodes(expression, _ -> countNodes(1));
+}
+
+void countJoin() {
+    if (++joinCount > MAX_JOIN_COUNT) {
+      throw SqlLimits.createTooComplex(MAX_JOIN_COUNT, "joins, subqueries and windows");
+    }
+  }
+
+  /** Accounts for {@code levelCount} more levels of recursion, or fewer if it is negative. */
+  void changeDepth(int levelCount) {
+    depth += levelCount;
+    if (depth > SqlLimits.MAX_TREE_DEPTH) {
+      throw SqlLimits.createTooComplex(SqlLimits.MAX_TREE_DEPTH, "levels of nesting");
+    }
+  }
+
+  private Expression inferParameters(Expression result, List<Expression> arguments) {
+    if (hasUntypedParameter && arguments.stream().anyMatch(argument -> argument instanceof Parameter && isUntyped(argument))) {
+      inferParameters(result);
+    }
+    return result;
+  }
+
+  private void inferParameters(Expression result) {
+    Expressions.visitNodes(result, node -> {
+      if (node instanceof Parameter(int index, DataType type) && parameterTypes.get(index).kind() == TypeKind.UNKNOWN) {
+        parameterTypes.set(index, DataType.of(type.kind()));
+      }
+    });
+  }
+}

@@ -1,0 +1,136 @@
+package io.termflow.sql.binder;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.core.type.DataType;
+import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.plan.Expression;
+import io.termflow.sql.ast.ExpressionNode;
+import io.termflow.sql.parser.SqlLimits;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+import static io.termflow.sql.binder.Errors.createError;
+import static io.termflow.sql.binder.Errors.createSyntaxError;
+import io.termflow.sql.ast.ExpressionNode.ArrayComparison;
+import io.termflow.sql.ast.ExpressionNode.Between;
+import io.termflow.sql.ast.ExpressionNode.InList;
+import io.termflow.sql.ast.ExpressionNode.NullTest;
+import io.termflow.sql.ast.ExpressionNode.RowConstructor;
+/** Binds infix operators and the predicates that can take rows or lists. */
+final class ComparisonBinder {
+  private static final int MAX_ORDERED_FIELD_COUNT = 32;
+
+  private final ExpressionBinder binder;
+  private final BindContext context;
+
+  ComparisonBinder(ExpressionBinder binder) {
+    this.binder = binder;
+    this.context = binder.getContext();
+  }
+
+  /** Returns the fields of a row constructor, or any other node as the only field. */
+  static List<ExpressionNode> getFields(ExpressionNode node) {
+    return node instanceof RowConstructor(List<ExpressionNode> fields) ? fields : List.of(node);
+  }
+
+  Expression bindOperator(String symbol, ExpressionNode left, ExpressionNode right) {
+    if (left instanceof RowConstructor && right instanceof RowConstructor) {
+      return compareRows(symbol, binder.bindAll(getFields(left)), binder.bindAll(getFields(right)));
+    }
+    return context.resolveCall(symbol, binder.bindExpression(left), binder.bindExpression(right));
+  }
+
+  Expression compareRows(String symbol, List<Expression> left, List<Expression> right) {
+    if (left.size() != right.size()) {
+      throw createSyntaxError("unequal number of entries in row expressions");
+    }
+    if (left.size() == 1) {
+      return compareValues(symbol, left.getFirst(), right.getFirst());
+    }
+    if (left.isEmpty() || !(Expressions.isComparison(symbol) || symbol.equals(Expressions.IS_NOT_DISTINCT))) {
+      throw TermflowException.createUnsupported("operator " + symbol + " on rows of " + left.size() + " fields");
+    }
+    if (symbol.equals(Expressions.EQUAL) || symbol.equals(Expressions.NOT_EQUAL) || symbol.equals(Expressions.IS_NOT_DISTINCT)) {
+      List<Expression> pairs = IntStream.range(0, left.size()).mapToObj(index -> compareValues(symbol, left.get(index), right.get(index))).toList();
+      return joinConditions(!symbol.equals(Expressions.NOT_EQUAL), pairs);
+    }
+    if (left.size() > MAX_ORDERED_FIELD_COUNT) {
+      throw SqlLimits.createTooComplex(MAX_ORDERED_FIELD_COUNT, "fields in an ordering comparison of rows");
+    }
+    Expression result = compareValues(symbol, left.getLast(), right.getLast());
+    for (int index = left.size() - 2; index >= 0; index--) {
+      context.countTree(left.get(index));
+      context.countTree(right.get(index));
+      Expression isDecided = compareValues(symbol.substring(0, 1), left.get(index), right.get(index));
+      Expression isEqual = compareValues(Expressions.EQUAL, left.get(index), right.get(index));
+      result = joinConditions(false, List.of(isDecided, joinConditions(true, List.of(isEqual, result))));
+    }
+    return result;
+  }
+
+  Expression bindNullTest(NullTest test) {
+    List<Expression> tests = new ArrayList<>();
+    for (ExpressionNode field : getFields(test.operand())) {
+      Expression value = binder.bindExpression(field);
+      // An untyped parameter stays undecided, as in "$1 IS NULL OR id = $1".
+      Expression isNull = Expressions.createIsNull(value instanceof Expression.Parameter ? value : context.resolveUnknown(value));
+      tests.add(test.isNegated() ? Expressions.createNot(isNull) : isNull);
+    }
+    return joinConditions(true, tests);
+  }
+
+  Expression bindBetween(Between between) {
+    Expression range = bindRange(between.operand(), between.low(), between.high());
+    return between.isSymmetric() ? joinConditions(false, List.of(range, bindRange(between.operand(), between.high(), between.low()))) : range;
+  }
+
+  Expression bindInList(InList in) {
+    if (in.operand() instanceof RowConstructor) {
+      return joinConditions(false, in.items().stream().map(item -> bindOperator(Expressions.EQUAL, in.operand(), item)).toList());
+    }
+    return resolveIn(binder.bindExpression(in.operand()), binder.bindAll(in.items()));
+  }
+
+  Expression bindArrayComparison(ArrayComparison comparison) {
+    Expression left = binder.bindExpression(comparison.left());
+    List<Expression> elements = new ArrayBinder(binder).bindElements(comparison.array());
+    if (elements == null) {
+      return Expressions.createNull(DataType.BOOLEAN);
+    }
+    if (!elements.isEmpty() && comparison.symbol().equals(comparison.isAll() ? Expressions.NOT_EQUAL : Expressions.EQUAL)) {
+      Expression in = resolveIn(left, elements);
+      return comparison.isAll() ? Expressions.createNot(in) : in;
+    }
+    List<Expression> conditions = new ArrayList<>();
+    for (Expression element : elements) {
+      context.countTree(left);
+      conditions.add(compareValues(comparison.symbol(), left, element));
+    }
+    return joinConditions(comparison.isAll(), conditions);
+  }
+
+  private Expression resolveIn(Expression value, List<Expression> items) {
+    // An item with a column becomes a comparison of its own, which repeats the value.
+    items.stream().filter(item -> Expressions.containsNode(item, node -> node instanceof Expression.Column)).forEach(_ -> context.countTree(value));
+    return context.resolveCall(Expressions.IN, Stream.concat(Stream.of(value), items.stream()).toList());
+  }
+
+  private Expression bindRange(ExpressionNode operand, ExpressionNode low, ExpressionNode high) {
+    return joinConditions(true, List.of(bindOperator(Expressions.GREATER_OR_EQUAL, operand, low), bindOperator(Expressions.LESS_OR_EQUAL, operand, high)));
+  }
+
+  private Expression compareValues(String symbol, Expression left, Expression right) {
+    Expression result = context.resolveCall(symbol, left, right);
+    if (!result.type().equals(DataType.BOOLEAN)) {
+      throw createError(SqlState.DATATYPE_MISMATCH, "operator " + symbol + " must yield type boolean, not type " + result.type());
+    }
+    return result;
+  }
+
+  private static Expression joinConditions(boolean isAnd, List<Expression> conditions) {
+    return isAnd ? Expressions.joinConjuncts(conditions) : Expressions.joinDisjuncts(conditions);
+  }
+}

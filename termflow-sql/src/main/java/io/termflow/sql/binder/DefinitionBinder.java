@@ -1,0 +1,214 @@
+package io.termflow.sql.binder;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.core.type.DataType;
+import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.value.Interval;
+import io.termflow.dataflow.value.Intervals;
+import io.termflow.dataflow.value.ValueFormat;
+import io.termflow.protocol.model.Relation;
+import io.termflow.sql.ast.ExpressionNode;
+import io.termflow.sql.ast.QualifiedName;
+import io.termflow.sql.ast.StatementNode;
+import io.termflow.sql.parser.SqlLimits;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+import static io.termflow.sql.binder.Errors.createError;
+import static io.termflow.sql.binder.Errors.createSyntaxError;
+import static io.termflow.sql.binder.Errors.quoteName;
+import io.termflow.protocol.model.Relation.ColumnDefinition;
+/** Binds CREATE, ALTER and DROP of tables and views. */
+final class DefinitionBinder {
+  private static final int DEFAULT_STREAM_PARTITION_COUNT = 4;
+  private static final int MAX_PARTITION_COUNT = 1024;
+  private static final int MAX_PARALLELISM = 1024;
+  private static final long UNLIMITED_RETENTION = -1;
+  private static final long MILLIS_PER_DAY = 86_400_000;
+
+  private final BindContext context;
+
+  DefinitionBinder(BindContext context) {
+    this.context = context;
+  }
+
+  BoundStatement bindCreateTable(StatementNode.CreateTable create) {
+    String name = bindNewName(create.name());
+    List<String> names = create.columns().stream().map(StatementNode.ColumnNode::name).toList();
+    checkColumnNames(names, name);
+    checkUnique(create.primaryKey());
+    for (String key : create.primaryKey()) {
+      if (!names.contains(key)) {
+        throw createError(SqlState.UNDEFINED_COLUMN, "column " + quoteName(key) + " named in key does not exist");
+      }
+    }
+    List<ColumnDefinition> columns = create.columns().stream().map(column -> bindColumn(column, create.primaryKey().contains(column.name()))).toList();
+    checkSessionIndependent("a DEFAULT expression");
+    boolean hasKey = !create.primaryKey().isEmpty();
+    Options options = createOptions(create.options());
+    int partitionCount = options.takeCount("partitions", MAX_PARTITION_COUNT, hasKey ? 1 : DEFAULT_STREAM_PARTITION_COUNT);
+    if (hasKey && partitionCount != 1) {
+      throw createError(SqlState.INVALID_PARAMETER_VALUE, "table " + quoteName(name) + " has a primary key, so it must have 1 partition, not " + partitionCount);
+    }
+    long retentionMillis = parseRetention(options.takeText("retention"), hasKey);
+    options.checkAllTaken();
+    return new BoundStatement.CreateTable(new Relation.Table(0, name, columns, create.primaryKey().stream().map(names::indexOf).toList(), partitionCount, retentionMillis), create.isIfNotExists());
+  }
+
+  BoundStatement.CreateView bindCreateView(StatementNode.CreateView create) {
+    String name = bindNewName(create.name());
+    BoundRelation relation = QueryBinder.bindQuery(create.query(), Environment.createRoot(context));
+    if (create.columnNames().size() > relation.names().size()) {
+      throw createSyntaxError("too many column names were specified for " + quoteName(name));
+    }
+    List<String> names = FromBinder.renameColumns(name, relation.names(), create.columnNames());
+    checkColumnNames(names, name);
+    checkSessionIndependent("a materialized view");
+    for (Relation input : context.getRelations()) {
+      if (input.id() < 0) {
+        throw TermflowException.createUnsupported("system table " + quoteName(input.name()) + " in a materialized view");
+      }
+    }
+    Options options = createOptions(create.options());
+    int parallelism = options.takeCount("parallelism", MAX_PARALLELISM, 0);
+    options.checkAllTaken();
+    return new BoundStatement.CreateView(name, new BoundStatement.Query(relation.plan(), names, context.getRelations()), create.queryText(), parallelism, create.isIfNotExists());
+  }
+
+  BoundStatement bindAlter(StatementNode.AlterRelation alter) {
+    if (alter.isIfExists() && context.findRelation(alter.name()) == null) {
+      return new BoundStatement.Skipped(alter.isView() ? "ALTER MATERIALIZED VIEW" : "ALTER TABLE", "relation " + quoteName(alter.name()) + " does not exist, skipping");
+    }
+    Relation relation = checkKind(context.getRelation(alter.name()), alter.name(), alter.isView());
+    if (alter.options().isEmpty()) {
+      if (relation instanceof Relation.View view) {
+        return new BoundStatement.ResetView(view);
+      }
+      throw createSyntaxError("ALTER TABLE ... RESET requires a list of options");
+    }
+    Options options = createOptions(alter.options());
+    if (alter.isReset()) {
+      options.takeList(alter.isView() ? "parallelism" : "retention");
+    }
+    if (!alter.isView() && options.takeList("partitions") != null) {
+      throw TermflowException.createUnsupported("changing the partitions of a table");
+    }
+    BoundStatement statement = switch (relation) {
+      case Relation.View view -> new BoundStatement.SetParallelism(view, options.takeCount("parallelism", MAX_PARALLELISM, 0));
+      case Relation.Table table -> new BoundStatement.SetRetention(table, parseRetention(options.takeText("retention"), !table.primaryKey().isEmpty()));
+    };
+    options.checkAllTaken();
+    return statement;
+  }
+
+  BoundStatement bindDrop(StatementNode.DropRelations drop) {
+    Map<Long, Relation> relations = new LinkedHashMap<>();
+    List<String> notices = new ArrayList<>();
+    for (QualifiedName name : drop.names()) {
+      Relation relation = context.findRelation(name);
+      String problem = getKindName(drop.isView()) + " " + quoteName(name) + " does not exist";
+      if (relation != null) {
+        relations.put(relation.id(), checkKind(relation, name, drop.isView()));
+      } else if (drop.isIfExists()) {
+        notices.add(problem + ", skipping");
+      } else {
+        throw createError(SqlState.UNDEFINED_TABLE, problem);
+      }
+    }
+    return new BoundStatement.DropRelations(List.copyOf(relations.values()), drop.isView(), drop.isCascade(), notices);
+  }
+
+  Relation.View getView(QualifiedName name) {
+    return (Relation.View) checkKind(context.getRelation(name), name, true);
+  }
+
+  private ColumnDefinition bindColumn(StatementNode.ColumnNode column, boolean isKey) {
+    DataType type = TypeBinder.bindType(column.type());
+    if (column.collation() != null) {
+      TypeBinder.checkCollation(column.collation(), type);
+    }
+    if (column.defaultValue() instanceof ExpressionNode.ColumnReference) {
+      throw TermflowException.createUnsupported("a column reference in a DEFAULT expression");
+    }
+    Expression defaultValue = column.defaultValue() == null ? null
+        : TargetTable.coerceToColumn(ExpressionBinder.createForConstants(context, "DEFAULT expressions").bindExpression(column.defaultValue()), column.name(), type, context);
+    return new ColumnDefinition(column.name(), type, isKey || column.isNotNull(), defaultValue);
+  }
+
+  /** A month counts as 30 days. */
+  private long parseRetention(@Nullable String text, boolean hasKey) {
+    if (text == null || text.equalsIgnoreCase("unlimited")) {
+      return UNLIMITED_RETENTION;
+    }
+    if (hasKey) {
+      throw createError(SqlState.INVALID_PARAMETER_VALUE, "a table with a primary key keeps its rows, so it cannot have retention " + quoteName(text));
+    }
+    Interval interval = Intervals.fromValue(ValueFormat.create(DataType.INTERVAL, context.getZone()).parseValue(text.getBytes(StandardCharsets.UTF_8), false));
+    long millis = ((long) interval.months() * Intervals.DAYS_PER_MONTH + interval.days()) * MILLIS_PER_DAY + interval.micros() / 1000;
+    if (millis <= 0) {
+      throw createError(SqlState.INVALID_PARAMETER_VALUE, "retention " + quoteName(text) + " must be at least 1 millisecond, or 'unlimited'");
+    }
+    return millis;
+  }
+
+  private void checkSessionIndependent(String construct) {
+    if (context.hasParameter()) {
+      throw TermflowException.createUnsupported("a parameter in " + construct);
+    }
+    if (context.getSessionFunction() != null) {
+      throw TermflowException.createUnsupported("session function " + context.getSessionFunction() + " in " + construct);
+    }
+  }
+
+  private String bindNewName(QualifiedName name) {
+    context.checkDatabase(name);
+    String schema = name.getQualifier();
+    if (schema != null && !schema.equals(Catalog.USER_SCHEMA)) {
+      throw CallBinder.isSystemSchema(schema) ? createError(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to create " + quoteName(name))
+          : createError(SqlState.INVALID_SCHEMA_NAME, "schema " + quoteName(schema) + " does not exist");
+    }
+    return name.getName();
+  }
+
+  private static void checkColumnNames(List<String> names, String relationName) {
+    if (names.isEmpty()) {
+      throw TermflowException.createUnsupported("relation " + quoteName(relationName) + " without columns");
+    }
+    if (names.size() > SqlLimits.MAX_COLUMN_COUNT) {
+      throw createError(SqlState.PROGRAM_LIMIT_EXCEEDED, "tables can have at most " + SqlLimits.MAX_COLUMN_COUNT + " columns");
+    }
+    checkUnique(names);
+  }
+
+  private static void checkUnique(List<String> names) {
+    Set<String> seen = new HashSet<>();
+    for (String name : names) {
+      if (!seen.add(name)) {
+        throw createError(SqlState.DUPLICATE_COLUMN, "column " + quoteName(name) + " specified more than once");
+      }
+    }
+  }
+
+  private static Relation checkKind(Relation relation, QualifiedName name, boolean isView) {
+    if ((relation instanceof Relation.View) != isView) {
+      throw createError(SqlState.WRONG_OBJECT_TYPE, quoteName(name) + " is not a " + getKindName(isView));
+    }
+    TargetTable.checkNotVirtual(relation, name);
+    return relation;
+  }
+
+  private static String getKindName(boolean isView) {
+    return isView ? "materialized view" : "table";
+  }
+
+  private static Options createOptions(List<StatementNode.Option> options) {
+    return new Options(options, SqlState.INVALID_PARAMETER_VALUE);
+  }
+}

@@ -1,0 +1,199 @@
+package io.termflow.sql.binder;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.batch.Value;
+import io.termflow.core.type.DataType;
+import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.plan.Expression;
+import io.termflow.sql.logical.AggregateFunction;
+import io.termflow.sql.logical.Assignment;
+import io.termflow.sql.logical.LogicalPlan;
+import io.termflow.sql.logical.OrderKey;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+import static io.termflow.sql.binder.Errors.createError;
+import static io.termflow.sql.binder.Errors.createSyntaxError;
+import static io.termflow.sql.binder.Errors.quoteName;
+import io.termflow.dataflow.plan.Expression.Column;
+/** The group keys and aggregates of one SELECT, and the mapping of later expressions onto them. */
+final class Grouping {
+  private static final int MAX_GROUPING_ARGUMENT_COUNT = 31;
+
+  /** An aggregate call; equal calls share one result column. */
+  record Call(String name, List<Expression> arguments, boolean isDistinct, @Nullable Expression filter, List<OrderKey> order, DataType type) {
+    AggregateFunction createFunction(Column column) {
+      return new AggregateFunction(column, name, arguments, isDistinct, filter, order);
+    }
+  }
+
+  private final BindContext context;
+  private final Scope scope;
+  private final Clause inputClause;
+  private final Map<Expression, Column> keys = new LinkedHashMap<>();
+  private final List<Set<Expression>> sets = new ArrayList<>();
+  private final Map<Call, Column> aggregates = new LinkedHashMap<>();
+  private final Map<List<Expression>, Column> groupingCalls = new LinkedHashMap<>();
+  private final List<Expression> correlatedValues = new ArrayList<>();
+  private final BitSet inputColumns = new BitSet();
+  private boolean isExplicit;
+
+  Grouping(Environment environment, Scope scope) {
+    this.context = environment.context();
+    this.scope = scope;
+    this.inputClause = new Clause(environment, scope, "GROUP BY or the argument of an aggregate");
+  }
+
+  /** Returns the clause of the group keys and aggregate arguments, which is evaluated before grouping. */
+  Clause getInputClause() {
+    return inputClause;
+  }
+
+  ExpressionBinder createInputBinder() {
+    return new ExpressionBinder(inputClause);
+  }
+
+  /** Sets the grouping sets; HAVING without GROUP BY has one that is empty. */
+  void defineSets(List<List<Expression>> keySets, boolean isDistinct) {
+    isExplicit = true;
+    for (List<Expression> keySet : keySets) {
+      keySet.forEach(this::addKey);
+      Set<Expression> set = new LinkedHashSet<>(keySet);
+      if (!isDistinct || !sets.contains(set)) {
+        sets.add(set);
+      }
+    }
+  }
+
+  boolean isAggregated() {
+    return isExplicit || !aggregates.isEmpty();
+  }
+
+  Column addAggregate(Call call) {
+    return aggregates.computeIfAbsent(call, _ -> context.createColumn(call.type()));
+  }
+
+  Column addGroupingCall(List<Expression> arguments) {
+    if (arguments.isEmpty() || arguments.size() > MAX_GROUPING_ARGUMENT_COUNT) {
+      throw createSyntaxError("GROUPING must have between 1 and " + MAX_GROUPING_ARGUMENT_COUNT + " arguments");
+    }
+    if (!keys.keySet().containsAll(arguments)) {
+      throw createError(SqlState.GROUPING_ERROR, "arguments to GROUPING must be grouping expressions of the associated query level");
+    }
+    return groupingCalls.computeIfAbsent(arguments, _ -> context.createColumn(DataType.INTEGER));
+  }
+
+  /** Checks that a direct argument of an ordered-set aggregate has one value per group. */
+  void checkDirectArgument(Expression argument) {
+    correlatedValues.add(argument);
+  }
+
+  /** Maps a column that a subquery names. Without GROUP BY, it is an error only if an aggregate appears. */
+  Expression rewriteCorrelated(Expression value) {
+    if (isExplicit) {
+      return rewriteExpression(value);
+    }
+    correlatedValues.add(value);
+    return value;
+  }
+
+  /** Maps an output or sort expression, which can be a constant that is a key of only some sets. */
+  Expression rewriteOutput(Expression expression) {
+    Column key = sets.size() > 1 ? keys.get(expression) : null;
+    return key != null ? key : rewriteExpression(expression);
+  }
+
+  /** Replaces the group keys in {@code expression} by their columns; any other input column is an error. */
+  Expression rewriteExpression(Expression expression) {
+    if (!isAggregated() || expression instanceof Expression.Literal) {
+      return expression;
+    }
+    Column key = keys.get(expression);
+    if (key != null) {
+      return key;
+    }
+    if (expression instanceof Expression.Call(String name, List<Expression> arguments, DataType type)) {
+      List<Expression> rewritten = new ArrayList<>(arguments.size());
+      for (Expression argument : arguments) {
+        rewritten.add(rewriteExpression(argument));
+      }
+      return new Expression.Call(name, rewritten, type);
+    }
+    return expression instanceof Column column && isInputColumn(column) ? addDependentKey(column) : expression;
+  }
+
+  /**
+   * Returns the plan of the groups. Call it after every expression has been rewritten once, because
+   * that can add keys.
+   */
+  LogicalPlan createPlan(LogicalPlan from) {
+    if (!isAggregated()) {
+      return from;
+    }
+    correlatedValues.forEach(this::rewriteExpression);
+    LogicalPlan input = inputClause.attachSteps(from);
+    List<Column> outputs = Stream.of(keys.values(), aggregates.values(), groupingCalls.values()).flatMap(Collection::stream).toList();
+    if (sets.size() <= 1 && groupingCalls.isEmpty()) {
+      return new LogicalPlan.Aggregate(input, keys.entrySet().stream().map(key -> new Assignment(key.getValue(), key.getKey())).toList(),
+          aggregates.entrySet().stream().map(aggregate -> aggregate.getKey().createFunction(aggregate.getValue())).toList());
+    }
+    LogicalPlan union = context.createUnionAll(sets.stream().map(set -> createSetPlan(input, set)).toList());
+    List<Column> columns = union.getColumns();
+    return new LogicalPlan.Project(union, IntStream.range(0, columns.size()).mapToObj(index -> new Assignment(outputs.get(index), columns.get(index))).toList());
+  }
+
+  private LogicalPlan createSetPlan(LogicalPlan input, Set<Expression> set) {
+    List<Assignment> setKeys = new ArrayList<>();
+    List<AggregateFunction> functions = new ArrayList<>();
+    List<Expression> outputs = new ArrayList<>();
+    for (Expression key : keys.keySet()) {
+      if (set.contains(key)) {
+        setKeys.add(new Assignment(context.createColumn(key.type()), key));
+      }
+      outputs.add(set.contains(key) ? setKeys.getLast().column() : Expressions.createNull(key.type()));
+    }
+    for (Call call : aggregates.keySet()) {
+      functions.add(call.createFunction(context.createColumn(call.type())));
+      outputs.add(functions.getLast().column());
+    }
+    for (List<Expression> arguments : groupingCalls.keySet()) {
+      long mask = 0;
+      for (Expression argument : arguments) {
+        mask = mask << 1 | (set.contains(argument) ? 0 : 1);
+      }
+      outputs.add(new Expression.Literal(Value.of(mask), DataType.INTEGER));
+    }
+    return context.createProject(new LogicalPlan.Aggregate(input, setKeys, functions), outputs);
+  }
+
+  private boolean isInputColumn(Column column) {
+    if (inputColumns.isEmpty()) {
+      Stream.concat(scope.fields().stream(), scope.relations().stream().flatMap(relation -> relation.fields().stream()))
+          .forEach(field -> inputColumns.or(Expressions.collectColumns(field.value())));
+    }
+    return inputColumns.get(column.index());
+  }
+
+  /** A column of a table whose primary key is in every grouping set can be a key as well. */
+  private Column addDependentKey(Column column) {
+    Scope.NamedRelation owner = scope.findOwner(column);
+    if (owner == null || owner.primaryKey().isEmpty() || sets.isEmpty() || !sets.stream().allMatch(set -> set.containsAll(owner.primaryKey()))) {
+      throw createError(SqlState.GROUPING_ERROR, "column " + quoteName(scope.describeColumn(column)) + " must appear in the GROUP BY clause or be used in an aggregate function");
+    }
+    sets.forEach(set -> set.add(column));
+    return addKey(column);
+  }
+
+  private Column addKey(Expression key) {
+    return keys.computeIfAbsent(key, _ -> context.createColumn(key.type()));
+  }
+}

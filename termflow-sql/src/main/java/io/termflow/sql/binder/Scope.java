@@ -1,0 +1,100 @@
+package io.termflow.sql.binder;
+
+import io.termflow.core.SqlState;
+import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.plan.Expression;
+import io.termflow.sql.ast.QualifiedName;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+import static io.termflow.sql.binder.Errors.createError;
+import static io.termflow.sql.binder.Errors.quoteName;
+/**
+ * The names that a FROM clause makes visible.
+ *
+ * @param relations for qualified names
+ * @param fields for unqualified names and {@code *}, with the columns of USING merged
+ */
+record Scope(List<NamedRelation> relations, List<Field> fields) {
+  static final Scope EMPTY = new Scope(List.of(), List.of());
+
+  record Field(String name, Expression value) {}
+
+  /** {@code primaryKey} is empty unless the relation is a table that has one. */
+  record NamedRelation(String name, List<Field> fields, List<Expression> primaryKey) {}
+
+  static Scope createForRelation(String name, List<Field> fields, List<Integer> primaryKey) {
+    return new Scope(List.of(new NamedRelation(name, fields, primaryKey.stream().map(index -> fields.get(index).value()).toList())), fields);
+  }
+
+  static List<Field> createFields(List<String> names, List<? extends Expression> values) {
+    List<Field> fields = new ArrayList<>(names.size());
+    for (int index = 0; index < names.size(); index++) {
+      fields.add(new Field(names.get(index), values.get(index)));
+    }
+    return fields;
+  }
+
+  /** Returns the scope of a cross join of this scope and {@code right}. */
+  Scope concatenate(Scope right) {
+    for (NamedRelation relation : right.relations) {
+      if (findRelation(relation.name()) != null) {
+        throw createError(SqlState.DUPLICATE_ALIAS, "table name " + quoteName(relation.name()) + " specified more than once");
+      }
+    }
+    return new Scope(Stream.concat(relations.stream(), right.relations.stream()).toList(), Stream.concat(fields.stream(), right.fields.stream()).toList());
+  }
+
+  @Nullable NamedRelation findRelation(String name) {
+    for (NamedRelation relation : relations) {
+      if (relation.name().equals(name)) {
+        return relation;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the value of a column, or null if an outer scope may have it. */
+  @Nullable Expression findColumn(QualifiedName name) {
+    String qualifier = name.getQualifier();
+    if (qualifier == null) {
+      return findField(fields, name.getName());
+    }
+    NamedRelation relation = findRelation(qualifier);
+    if (relation == null) {
+      return null;
+    }
+    Expression value = findField(relation.fields(), name.getName());
+    if (value == null) {
+      throw createError(SqlState.UNDEFINED_COLUMN, "column " + name + " does not exist");
+    }
+    return value;
+  }
+
+  /** Returns the relation that has {@code column}, or null. */
+  @Nullable NamedRelation findOwner(Expression column) {
+    return relations.stream().filter(relation -> relation.fields().stream().anyMatch(field -> field.value().equals(column))).findFirst().orElse(null);
+  }
+
+  /** Returns the name of {@code column} for an error message. */
+  String describeColumn(Expression column) {
+    NamedRelation owner = findOwner(column);
+    return (owner == null ? fields : owner.fields()).stream().filter(field -> Expressions.containsNode(field.value(), column::equals))
+        .map(field -> (owner == null ? "" : owner.name() + ".") + field.name()).findFirst().orElse(ColumnNames.ANONYMOUS);
+  }
+
+  static @Nullable Expression findField(List<Field> fields, String name) {
+    Expression value = null;
+    for (Field field : fields) {
+      if (field.name().equals(name)) {
+        if (value != null) {
+          throw createError(SqlState.AMBIGUOUS_COLUMN, "column reference " + quoteName(name) + " is ambiguous");
+        }
+        value = field.value();
+      }
+    }
+    return value;
+  }
+}
