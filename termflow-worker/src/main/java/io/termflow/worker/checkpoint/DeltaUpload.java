@@ -105,7 +105,7 @@ final class DeltaUpload {
                   pendingWorkers.contains(worker)
                       || failedWorkers.contains(worker)
                       || getExpectedWorkers()
-                          .anyMatch(other -> other.hostId().equals(worker.hostId())));
+                          .anyMatch(other -> getDomain(other).equals(getDomain(worker))));
       if (target == null) {
         break;
       }
@@ -135,11 +135,12 @@ final class DeltaUpload {
   }
 
   private long countOtherDomains(Stream<WorkerEndpoint> workers) {
-    return workers
-        .map(WorkerEndpoint::hostId)
-        .filter(hostId -> !hostId.equals(self.hostId()))
-        .distinct()
-        .count();
+    return workers.filter(worker -> worker != self).map(this::getDomain).distinct().count();
+  }
+
+  /** Candidates share the task's host only in a cluster of one host, where each is a domain. */
+  private String getDomain(WorkerEndpoint worker) {
+    return worker.hostId().equals(self.hostId()) ? "worker " + worker.nodeId() : worker.hostId();
   }
 
   private void bypassSlowHolders() {
