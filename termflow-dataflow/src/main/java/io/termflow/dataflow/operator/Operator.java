@@ -30,6 +30,11 @@ public interface Operator {
   /** Called once per epoch, after the last batch of all inputs. */
   default void finishInputs() {}
 
+  /** Returns true to receive no call until a receiver outside the task has capacity again. */
+  default boolean isBlocked() {
+    return false;
+  }
+
   default boolean hasPendingWork() {
     return false;
   }

@@ -1,17 +1,36 @@
 package io.termflow.dataflow.operator;
 
 import io.termflow.core.batch.Batch;
+import io.termflow.dataflow.expression.CompiledExpression;
+import io.termflow.dataflow.expression.ExpressionCompiler;
+import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.state.StateStore;
+import java.time.ZoneId;
 import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an operator receives from its task.
  *
  * @param output the batches that the operator has emitted and its consumer has yet to take
+ * @param resultColumns if the task's result only selects output columns of the operator, those
  */
 public record OperatorContext(
-    StateStore state, int taskIndex, String timeZone, ArrayDeque<Batch> output) {
+    StateStore state,
+    int taskIndex,
+    String timeZone,
+    ArrayDeque<Batch> output,
+    @Nullable List<Integer> resultColumns) {
   private static final long MICROS_PER_SECOND = 1_000_000;
+
+  public OperatorContext withResultColumns(@Nullable List<Integer> columns) {
+    return new OperatorContext(state, taskIndex, timeZone, output, columns);
+  }
+
+  public CompiledExpression compileExpression(Expression expression) {
+    return ExpressionCompiler.compile(expression, ZoneId.of(timeZone));
+  }
 
   /** Emits a batch of any size, possibly empty. */
   public void emitBatch(Batch batch) {

@@ -22,6 +22,14 @@ public final class IntList {
     return values[--size];
   }
 
+  /** Moves as many of the last values as fit to {@code target}, and returns their number. */
+  public int removeInto(int[] target) {
+    int count = Math.min(size, target.length);
+    size -= count;
+    System.arraycopy(values, size, target, 0, count);
+    return count;
+  }
+
   public int size() {
     return size;
   }

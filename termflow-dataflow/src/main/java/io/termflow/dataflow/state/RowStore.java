@@ -155,6 +155,16 @@ public sealed class RowStore permits StateTable {
         && (word != NULL_WORD || isNullWord(row, column) == other.isNullWord(otherRow, column));
   }
 
+  /** Returns whether all columns are physically equal in a row of a store with the same columns. */
+  public final boolean hasSameColumns(int row, RowStore other, int otherRow) {
+    for (int column = types.size() - 1; column >= 0; column--) {
+      if (!hasSameValue(row, column, other, otherRow)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Copies one word of each of {@code rows[0..count)} to {@code words}. */
   public final void gatherWords(int column, int[] rows, int count, long[] words) {
     for (int index = 0; index < count; index++) {

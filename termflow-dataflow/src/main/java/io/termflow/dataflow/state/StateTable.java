@@ -79,6 +79,10 @@ public final class StateTable extends RowStore {
     return liveRows.contains(row);
   }
 
+  public boolean hasChains() {
+    return chainIndex != null;
+  }
+
   public UndoLog getUndoLog() {
     return requireNonNull(undoLog);
   }

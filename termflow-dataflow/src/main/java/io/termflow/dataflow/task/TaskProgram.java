@@ -10,6 +10,10 @@ import io.termflow.dataflow.plan.DataflowPlan;
  * each epoch {@link #beginEpoch}, input and {@link #runStep} until {@link #isEpochComplete}, and
  * {@link #takeDelta}. After an exception only {@link #getResult} may be used.
  *
+ * <p>{@link #addInput} and {@link #finishInput} only enqueue, and are valid only between {@link
+ * #beginEpoch} and that input's end; every input must be finished in every epoch. The result of an
+ * epoch is readable from {@link #isEpochComplete} on, and is retained until it is released.
+ *
  * <p>Inputs are numbered: first the plan's sources, then its exchanges. Every call takes about a
  * millisecond at most, whatever the size of the state and of the output.
  */

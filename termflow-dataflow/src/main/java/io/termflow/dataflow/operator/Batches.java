@@ -1,0 +1,30 @@
+package io.termflow.dataflow.operator;
+
+import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.LongVector;
+import io.termflow.core.batch.Vector;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Operations on batches that several operators share. */
+public final class Batches {
+  private Batches() {}
+
+  public static Batch negateWeights(Batch batch) {
+    long[] weights = new long[batch.rowCount()];
+    for (int row = 0; row < weights.length; row++) {
+      weights[row] = -batch.getWeight(row);
+    }
+    return new Batch(weights.length, batch.columns(), weights);
+  }
+
+  public static Batch selectFirstColumns(Batch batch, int columnCount) {
+    return new Batch(batch.rowCount(), batch.columns().subList(0, columnCount), batch.weights());
+  }
+
+  public static Batch appendColumn(Batch batch, long[] values) {
+    List<Vector> columns = new ArrayList<>(batch.columns());
+    columns.add(new LongVector(values, null));
+    return new Batch(batch.rowCount(), columns, batch.weights());
+  }
+}

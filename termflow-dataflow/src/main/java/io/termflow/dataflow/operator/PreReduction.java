@@ -1,0 +1,82 @@
+package io.termflow.dataflow.operator;
+
+import io.termflow.core.batch.Batch;
+import io.termflow.dataflow.state.StateTable;
+import io.termflow.dataflow.state.TableSpec;
+
+/**
+ * Combines rows of equal keys before an exchange. Its table is small enough to stay in cache, and
+ * is emitted whenever it is full or the epoch ends. After a table that did not halve its input,
+ * rows bypass it for a while.
+ */
+public abstract class PreReduction implements Operator {
+  private static final int MAX_ROW_COUNT = 1 << 15;
+  private static final int MIN_REDUCTION_FACTOR = 2;
+  private static final int BYPASS_FACTOR = 32;
+
+  protected final StateTable table;
+  protected final int[] rows = new int[Batch.TARGET_ROW_COUNT];
+  protected long timeMicros;
+  private final OperatorContext context;
+  private long inputRowCount;
+  private long remainingBypassRowCount;
+  private int nextEmittedRow = -1;
+
+  protected PreReduction(OperatorContext context, TableSpec spec) {
+    this.context = context;
+    table = context.state().createTransientTable(spec);
+  }
+
+  /** Adds input rows to the table. */
+  protected abstract void reduceRows(Batch batch);
+
+  /** Returns what the consumer receives for the table's {@code rows[0..count)}. */
+  protected abstract Batch readReducedRows(int count);
+
+  /** Returns what the consumer receives for input rows that bypass the table. */
+  protected abstract Batch bypassRows(Batch batch);
+
+  @Override
+  public final void beginEpoch(long epoch, long epochTimeMicros) {
+    timeMicros = epochTimeMicros;
+  }
+
+  @Override
+  public final void addInput(int inputIndex, Batch batch) {
+    if (remainingBypassRowCount > 0) {
+      remainingBypassRowCount -= batch.rowCount();
+      context.emitBatch(bypassRows(batch));
+      return;
+    }
+    reduceRows(batch);
+    inputRowCount += batch.rowCount();
+    if (table.getRowCount() >= MAX_ROW_COUNT) {
+      finishInputs();
+    }
+  }
+
+  @Override
+  public final void finishInputs() {
+    if (inputRowCount < (long) MIN_REDUCTION_FACTOR * table.getRowCount()) {
+      remainingBypassRowCount = BYPASS_FACTOR * inputRowCount;
+    }
+    inputRowCount = 0;
+    nextEmittedRow = table.getRowCount() > 0 ? 0 : -1;
+  }
+
+  @Override
+  public final boolean hasPendingWork() {
+    return nextEmittedRow >= 0;
+  }
+
+  @Override
+  public final void runStep() {
+    int count = table.scanRows(nextEmittedRow, rows);
+    nextEmittedRow += count;
+    context.emitBatch(readReducedRows(count));
+    if (nextEmittedRow == table.getRowCount()) {
+      table.clear();
+      nextEmittedRow = -1;
+    }
+  }
+}

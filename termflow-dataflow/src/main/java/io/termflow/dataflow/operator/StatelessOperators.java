@@ -1,0 +1,100 @@
+package io.termflow.dataflow.operator;
+
+import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.LongVector;
+import io.termflow.core.batch.Vector;
+import io.termflow.dataflow.expression.CompiledExpression;
+import io.termflow.dataflow.expression.CompiledPredicate;
+import io.termflow.dataflow.expression.ExpressionCompiler;
+import io.termflow.dataflow.plan.PlanNode;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The operators that keep no table. */
+public final class StatelessOperators {
+  private StatelessOperators() {}
+
+  /** Transforms each batch by itself. */
+  private abstract static class Transformation implements Operator {
+    long timeMicros;
+
+    @Override
+    public void beginEpoch(long epoch, long epochTimeMicros) {
+      timeMicros = epochTimeMicros;
+    }
+  }
+
+  /** Has no input, and emits its changes when an epoch begins. */
+  private abstract static class Generator implements Operator {
+    @Override
+    public void addInput(int inputIndex, Batch batch) {
+      throw new IllegalStateException("a leaf operator has no input " + inputIndex);
+    }
+  }
+
+  public static Operator createFilter(OperatorContext context, PlanNode.Filter node) {
+    CompiledPredicate predicate =
+        ExpressionCompiler.compilePredicate(node.predicate(), ZoneId.of(context.timeZone()));
+    return new Transformation() {
+      @Override
+      public void addInput(int inputIndex, Batch batch) {
+        context.emitBatch(predicate.filterBatch(batch, timeMicros));
+      }
+    };
+  }
+
+  public static Operator createProject(OperatorContext context, PlanNode.Project node) {
+    List<CompiledExpression> expressions =
+        node.expressions().stream().map(context::compileExpression).toList();
+    return new Transformation() {
+      @Override
+      public void addInput(int inputIndex, Batch batch) {
+        List<Vector> columns = new ArrayList<>(expressions.size());
+        for (CompiledExpression expression : expressions) {
+          columns.add(expression.evaluate(batch, timeMicros));
+        }
+        context.emitBatch(new Batch(batch.rowCount(), columns, batch.weights()));
+      }
+    };
+  }
+
+  public static Operator createUnion(OperatorContext context, PlanNode.Union node) {
+    return (inputIndex, batch) ->
+        context.emitBatch(
+            node.negatedInputs().contains(inputIndex) ? Batches.negateWeights(batch) : batch);
+  }
+
+  public static Operator createValues(OperatorContext context, PlanNode.Values node) {
+    return new Generator() {
+      @Override
+      public void beginEpoch(long epoch, long timeMicros) {
+        if (epoch == 1 && context.taskIndex() == 0) {
+          context.emitBatch(Batch.fromRows(node.types(), node.rows()));
+        }
+      }
+    };
+  }
+
+  public static Operator createClock(OperatorContext context) {
+    return new Generator() {
+      private long emittedMicros;
+
+      @Override
+      public boolean finishRestore(long epoch, long timeMicros) {
+        emittedMicros = timeMicros;
+        return true;
+      }
+
+      @Override
+      public void beginEpoch(long epoch, long timeMicros) {
+        if (context.taskIndex() == 0 && (epoch == 1 || timeMicros != emittedMicros)) {
+          List<Vector> column =
+              List.of(new LongVector(new long[] {timeMicros, emittedMicros}, null));
+          context.emitBatch(new Batch(epoch == 1 ? 1 : 2, column, new long[] {1, -1}));
+        }
+        emittedMicros = timeMicros;
+      }
+    };
+  }
+}

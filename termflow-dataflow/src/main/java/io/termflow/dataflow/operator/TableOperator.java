@@ -1,0 +1,175 @@
+package io.termflow.dataflow.operator;
+
+import io.termflow.core.batch.Batch;
+import io.termflow.core.type.DataType;
+import io.termflow.dataflow.plan.PlanNode;
+import io.termflow.dataflow.result.ResultTable;
+import io.termflow.dataflow.result.RowReader;
+import io.termflow.dataflow.state.RowStore;
+import io.termflow.dataflow.state.StateTable;
+import io.termflow.dataflow.state.TableSpec;
+import io.termflow.dataflow.state.UndoLog;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An operator whose output is a function of the rows of one table. It expires rows when an epoch
+ * begins, and when the input ends it emits the difference between each changed row and its image in
+ * the undo log, so its output is consolidated. If the table itself serves as the task's result, it
+ * emits nothing.
+ */
+public abstract class TableOperator implements Operator {
+  protected final OperatorContext context;
+  protected final StateTable table;
+  protected final int[] rows = new int[Batch.TARGET_ROW_COUNT];
+  protected long timeMicros;
+  private final int[] images = new int[Batch.TARGET_ROW_COUNT];
+  private final RowReader reader;
+  private final List<Integer> outputColumns;
+  private final @Nullable ResultTable resultTable;
+  private boolean isExpiring;
+  private int nextChange = -1;
+
+  /**
+   * Creates the operator's table.
+   *
+   * @param keyColumns for each column of the table's unique key, the output column that equals it
+   */
+  protected TableOperator(
+      OperatorContext context,
+      PlanNode node,
+      TableSpec spec,
+      RowReader reader,
+      List<Integer> keyColumns) {
+    this.context = context;
+    this.reader = reader;
+    List<DataType> types = node.getOutputTypes();
+    outputColumns = ColumnLists.createRange(types.size());
+    List<Integer> resultColumns = context.resultColumns();
+    // Otherwise the first result column would have no index.
+    boolean isResult =
+        resultColumns != null
+            && (resultColumns.isEmpty()
+                || keyColumns.isEmpty()
+                || keyColumns.contains(resultColumns.getFirst()));
+    if (resultColumns != null && isResult) {
+      if (keyColumns.size() > 1 && !resultColumns.isEmpty()) {
+        spec.setChainColumns(List.of(keyColumns.indexOf(resultColumns.getFirst())));
+      }
+      table = context.state().createTable(spec.setHistory(TableSpec.History.VERSIONS));
+      resultTable =
+          new ResultTable(
+              table,
+              reader,
+              ColumnLists.selectItems(types, resultColumns),
+              resultColumns,
+              keyColumns);
+    } else {
+      table = context.state().createTable(spec.setHistory(TableSpec.History.EPOCH));
+      resultTable = null;
+    }
+  }
+
+  /** Returns null unless the operator's table is the task's result. */
+  public final @Nullable ResultTable getResultTable() {
+    return resultTable;
+  }
+
+  /** Handles {@code rows[0..count)}, whose expiry is due. */
+  protected void expireRows(int count) {
+    table.deleteRows(rows, count);
+  }
+
+  /** Completes the changed live {@code rows[0..count)}, which it may delete or overwrite. */
+  protected void finishRows(int count) {}
+
+  /** Returns whether an existing row yields output. */
+  protected boolean isVisible(RowStore store, int row) {
+    return true;
+  }
+
+  /** Returns whether a row whose columns differ from its image yields the same output. */
+  protected boolean hasSameOutput(RowStore imageStore, int image, int row) {
+    return false;
+  }
+
+  /** Raises the errors that reading the output of {@code rows[0..count)} would raise. */
+  protected void checkOutput(int count) {}
+
+  @Override
+  public void beginEpoch(long epoch, long epochTimeMicros) {
+    timeMicros = epochTimeMicros;
+    isExpiring = table.hasExpiredRows(getEpochSecond());
+  }
+
+  @Override
+  public final void finishInputs() {
+    nextChange = table.getUndoLog().getChangeCount() > 0 ? 0 : -1;
+  }
+
+  @Override
+  public final boolean hasPendingWork() {
+    return isExpiring || nextChange >= 0;
+  }
+
+  @Override
+  public final void runStep() {
+    if (isExpiring) {
+      expireRows(table.pollExpiredRows(getEpochSecond(), rows));
+      isExpiring = table.hasExpiredRows(getEpochSecond());
+      return;
+    }
+    UndoLog undoLog = table.getUndoLog();
+    int endChange = Math.min(undoLog.getChangeCount(), nextChange + rows.length);
+    int liveCount = 0;
+    for (int change = nextChange; change < endChange; change++) {
+      rows[liveCount] = undoLog.getRow(undoLog.getImage(change));
+      liveCount += table.isLive(rows[liveCount]) ? 1 : 0;
+    }
+    finishRows(liveCount);
+    emitChanges(undoLog, endChange);
+    nextChange = endChange == undoLog.getChangeCount() ? -1 : endChange;
+  }
+
+  protected final long getEpochSecond() {
+    return OperatorContext.getEpochSecond(timeMicros);
+  }
+
+  private void emitChanges(UndoLog undoLog, int endChange) {
+    RowStore imageStore = undoLog.getImages();
+    int imageCount = 0;
+    int rowCount = 0;
+    for (int change = nextChange; change < endChange; change++) {
+      int image = undoLog.getImage(change);
+      int row = undoLog.getRow(image);
+      boolean wasLive = undoLog.isLive(image);
+      boolean isLive = table.isLive(row);
+      if (wasLive && isLive) {
+        if (table.hasSameColumns(row, imageStore, image)) {
+          table.markUnchanged(row);
+          continue;
+        }
+        if (resultTable == null && hasSameOutput(imageStore, image, row)) {
+          continue;
+        }
+      }
+      if (wasLive && isVisible(imageStore, image)) {
+        images[imageCount++] = image;
+      }
+      if (isLive && isVisible(table, row)) {
+        rows[rowCount++] = row;
+      }
+    }
+    if (resultTable != null) {
+      checkOutput(rowCount);
+      return;
+    }
+    if (imageCount > 0) {
+      context.emitBatch(
+          Batches.negateWeights(reader.readRows(outputColumns, imageStore, images, imageCount)));
+    }
+    if (rowCount > 0) {
+      context.emitBatch(reader.readRows(outputColumns, table, rows, rowCount));
+    }
+  }
+}

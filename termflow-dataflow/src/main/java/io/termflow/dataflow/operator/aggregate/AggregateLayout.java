@@ -1,0 +1,154 @@
+package io.termflow.dataflow.operator.aggregate;
+
+import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.Vector;
+import io.termflow.core.type.DataType;
+import io.termflow.dataflow.operator.Batches;
+import io.termflow.dataflow.operator.ColumnLists;
+import io.termflow.dataflow.plan.AggregateCall;
+import io.termflow.dataflow.plan.PlanNode;
+import io.termflow.dataflow.result.RowReader;
+import io.termflow.dataflow.state.RowStore;
+import io.termflow.dataflow.state.StateTable;
+import io.termflow.dataflow.state.TableSpec;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The columns of an aggregate's table: the group keys, the expiry second if groups expire, and the
+ * states of the accumulators. Accumulators read batches of the group keys followed by the distinct
+ * arguments. Batches of partial states are recognized by having more columns than that.
+ */
+final class AggregateLayout implements RowReader {
+  final int keyCount;
+  final List<Integer> inputColumns;
+  final List<Integer> partitionColumns;
+  final List<DataType> types;
+
+  /** The accumulators that receive the input. */
+  final List<Accumulator> accumulators = new ArrayList<>();
+
+  /** The accumulators whose state a {@link ValueHeap} sets. */
+  final List<ExtremeAccumulator> heapAccumulators = new ArrayList<>();
+
+  /** The accumulator of each call. */
+  final List<Accumulator> outputs = new ArrayList<>();
+
+  /** The column with the number of rows of a group under retraction; otherwise -1. */
+  final int rowCountColumn;
+
+  private final PlanNode.Aggregate node;
+  private final Map<AggregateCall, Accumulator> accumulatorsByCall = new HashMap<>();
+  private final boolean mustMarkUpdates;
+
+  AggregateLayout(PlanNode.Aggregate node) {
+    this.node = node;
+    keyCount = node.groupKeys().size();
+    inputColumns =
+        ColumnLists.appendMissing(
+            node.groupKeys(),
+            node.calls().stream()
+                .map(AggregateCall::argumentColumn)
+                .filter(column -> column >= 0)
+                .toList());
+    partitionColumns = ColumnLists.findIndexes(node.groupKeys(), node.partitionKeys());
+    types =
+        new ArrayList<>(ColumnLists.selectItems(node.input().getOutputTypes(), node.groupKeys()));
+    if (node.expiry() != null) {
+      types.add(TableSpec.WORD);
+    }
+    rowCountColumn =
+        node.isInputAppendOnly()
+            ? -1
+            : getAccumulator(new AggregateCall(AggregateCall.Kind.COUNT, -1, DataType.BIGINT))
+                .column;
+    node.calls().forEach(call -> outputs.add(getAccumulator(call)));
+    mustMarkUpdates = !accumulators.stream().allMatch(Accumulator::marksUpdates);
+  }
+
+  @Override
+  public Vector readColumn(int column, RowStore store, int[] rows, int count) {
+    return column < keyCount
+        ? store.gatherColumn(column, rows, count)
+        : outputs.get(column - keyCount).readOutput(store, rows, count);
+  }
+
+  TableSpec createSpec() {
+    TableSpec spec =
+        new TableSpec(types)
+            .setKeyCount(keyCount)
+            .setPartitionColumns(partitionColumns)
+            .setDerivedWordCount(heapAccumulators.size());
+    return node.expiry() == null
+        ? spec
+        : spec.setExpiryColumn(keyCount).setImmutableCount(keyCount + 1);
+  }
+
+  /** Returns the partial states in {@code rows[0..count)}, with a constant column as a marker. */
+  Batch readStates(StateTable table, int[] rows, int count) {
+    return Batches.appendColumn(table.gatherRows(types.size(), rows, count, null), new long[count]);
+  }
+
+  /** Adds rows or partial states to the groups {@code rows}. */
+  void accumulateRows(StateTable table, int[] rows, Batch batch, boolean isTracked) {
+    for (int position = 0;
+        isTracked && mustMarkUpdates && position < batch.rowCount();
+        position++) {
+      table.markUpdated(rows[position]);
+    }
+    for (Accumulator accumulator : accumulators) {
+      if (batch.columns().size() > types.size()) {
+        accumulator.mergeStates(table, rows, batch);
+      } else {
+        accumulator.addRows(table, rows, batch);
+      }
+    }
+  }
+
+  private Accumulator getAccumulator(AggregateCall call) {
+    Accumulator accumulator = accumulatorsByCall.get(call);
+    if (accumulator == null) {
+      accumulator =
+          createAccumulator(call, types.size(), inputColumns.indexOf(call.argumentColumn()));
+      accumulatorsByCall.put(call, accumulator);
+      types.addAll(accumulator.getStateTypes());
+      if (accumulator instanceof ExtremeAccumulator extreme && !node.isInputAppendOnly()) {
+        heapAccumulators.add(extreme);
+      } else {
+        accumulators.add(accumulator);
+      }
+    }
+    return accumulator;
+  }
+
+  private Accumulator createAccumulator(AggregateCall call, int column, int argument) {
+    return switch (call.kind()) {
+      case COUNT -> new CountAccumulator(column, argument);
+      case MIN -> new ExtremeAccumulator(column, argument, call.type(), false);
+      case MAX -> new ExtremeAccumulator(column, argument, call.type(), true);
+      case SUM ->
+          createSum(
+              column,
+              argument,
+              node.input().getOutputTypes().get(call.argumentColumn()),
+              call.type());
+    };
+  }
+
+  private Accumulator createSum(int column, int argument, DataType type, DataType resultType) {
+    boolean isAppendOnly = node.isInputAppendOnly();
+    return switch (type.kind()) {
+      case REAL, DOUBLE ->
+          isAppendOnly
+              ? new FloatSum(column, argument, resultType)
+              : new ExactFloatSum(column, argument, resultType);
+      case INTERVAL -> new IntervalSum(column, argument, isAppendOnly);
+      default ->
+          FixedPointSum.canSum(type)
+              ? new FixedPointSum(column, argument, type, resultType, isAppendOnly)
+              : new VariableScaleSum(column, argument, resultType);
+    };
+  }
+}

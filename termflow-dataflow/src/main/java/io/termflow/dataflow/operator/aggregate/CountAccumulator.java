@@ -1,0 +1,61 @@
+package io.termflow.dataflow.operator.aggregate;
+
+import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.Vector;
+import io.termflow.core.type.DataType;
+import io.termflow.dataflow.state.RowStore;
+import io.termflow.dataflow.state.StateTable;
+import io.termflow.dataflow.state.TableSpec;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Counts the rows whose argument is not NULL; all rows if the argument is -1. */
+final class CountAccumulator extends Accumulator {
+  CountAccumulator(int column, int argument) {
+    super(column, argument);
+  }
+
+  @Override
+  List<DataType> getStateTypes() {
+    return List.of(TableSpec.WORD);
+  }
+
+  @Override
+  void addRows(StateTable table, int[] rows, Batch batch) {
+    addCounts(
+        table,
+        rows,
+        batch.rowCount(),
+        batch.weights(),
+        argument < 0 ? null : batch.getColumn(argument).nulls());
+  }
+
+  @Override
+  void mergeStates(StateTable table, int[] rows, Batch states) {
+    addCounts(table, rows, states.rowCount(), getWords(states, column), null);
+  }
+
+  @Override
+  Vector readOutput(RowStore store, int[] rows, int count) {
+    return store.gatherColumn(column, rows, count);
+  }
+
+  @Override
+  boolean hasSameOutput(RowStore store, int row, RowStore otherStore, int otherRow) {
+    return store.getWord(row, column) == otherStore.getWord(otherRow, column);
+  }
+
+  private void addCounts(
+      StateTable table,
+      int[] rows,
+      int count,
+      long @Nullable [] weights,
+      boolean @Nullable [] nulls) {
+    for (int position = 0; position < count; position++) {
+      int row = rows[position];
+      long weight = weights == null ? 1 : weights[position];
+      table.getPage(row)[table.getOffset(row) + column] +=
+          nulls != null && nulls[position] ? 0 : weight;
+    }
+  }
+}

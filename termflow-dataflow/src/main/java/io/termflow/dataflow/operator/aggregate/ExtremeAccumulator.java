@@ -1,0 +1,108 @@
+package io.termflow.dataflow.operator.aggregate;
+
+import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.BytesDictionary;
+import io.termflow.core.batch.BytesVector;
+import io.termflow.core.batch.LongVector;
+import io.termflow.core.batch.Vector;
+import io.termflow.core.type.DataType;
+import io.termflow.dataflow.state.BytesPool;
+import io.termflow.dataflow.state.RowStore;
+import io.termflow.dataflow.state.StateTable;
+import io.termflow.dataflow.value.ValueOrder;
+import java.util.List;
+
+/**
+ * Keeps the minimum or maximum of an append-only input, or the current one of a {@link ValueHeap}.
+ */
+final class ExtremeAccumulator extends Accumulator {
+  private final DataType type;
+  private final ValueOrder order;
+  private final int sign;
+
+  ExtremeAccumulator(int column, int argument, DataType type, boolean isMaximum) {
+    super(column, argument);
+    this.type = type;
+    order = ValueOrder.of(type);
+    sign = isMaximum ? 1 : -1;
+  }
+
+  boolean isMaximum() {
+    return sign > 0;
+  }
+
+  @Override
+  List<DataType> getStateTypes() {
+    return List.of(type);
+  }
+
+  @Override
+  boolean marksUpdates() {
+    return true;
+  }
+
+  @Override
+  void addRows(StateTable table, int[] rows, Batch batch) {
+    addValues(table, rows, batch.rowCount(), batch.getColumn(argument));
+  }
+
+  @Override
+  void mergeStates(StateTable table, int[] rows, Batch states) {
+    addValues(table, rows, states.rowCount(), states.getColumn(column));
+  }
+
+  @Override
+  Vector readOutput(RowStore store, int[] rows, int count) {
+    return store.gatherColumn(column, rows, count);
+  }
+
+  @Override
+  boolean hasSameOutput(RowStore store, int row, RowStore otherStore, int otherRow) {
+    return store.hasSameValue(row, column, otherStore, otherRow);
+  }
+
+  private void addValues(StateTable table, int[] rows, int count, Vector vector) {
+    if (vector instanceof BytesVector bytes) {
+      addBytes(table, rows, count, bytes);
+      return;
+    }
+    long[] values = ((LongVector) vector).values();
+    boolean[] nulls = vector.nulls();
+    // Complementing both operands reverses their order.
+    long mask = sign > 0 ? 0 : -1;
+    for (int position = 0; position < count; position++) {
+      int row = rows[position];
+      long word = table.getWord(row, column);
+      if (((order.toSortKey(values[position]) ^ mask) > (order.toSortKey(word) ^ mask)
+              || (word == RowStore.NULL_WORD && table.isNull(row, column)))
+          && (nulls == null || !nulls[position])) {
+        table.markUpdated(row);
+        table.setLong(row, column, values[position]);
+      }
+    }
+  }
+
+  private void addBytes(StateTable table, int[] rows, int count, BytesVector vector) {
+    BytesDictionary dictionary = vector.dictionary();
+    BytesPool pool = table.getPool();
+    for (int position = 0; position < count; position++) {
+      int row = rows[position];
+      int code = vector.codes()[position];
+      long id = table.getWord(row, column);
+      if (!vector.isNull(position)
+          && (id == RowStore.NULL_WORD
+              || sign
+                      * order.compareBytes(
+                          dictionary.data(),
+                          dictionary.getStart(code),
+                          dictionary.getEnd(code),
+                          pool.getData(),
+                          pool.getStart(id),
+                          pool.getEnd(id))
+                  > 0)) {
+        table.markUpdated(row);
+        table.setValue(row, column, vector, position);
+      }
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package io.termflow.dataflow.operator.aggregate;
+
+import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.LongVector;
+import io.termflow.core.batch.Vector;
+import io.termflow.core.type.DataType;
+import io.termflow.core.type.TypeKind;
+import io.termflow.dataflow.state.RowStore;
+import io.termflow.dataflow.state.StateTable;
+import java.util.List;
+
+/** Sums the floating-point values of an append-only input in one double. */
+final class FloatSum extends Accumulator {
+  private final DataType resultType;
+
+  FloatSum(int column, int argument, DataType resultType) {
+    super(column, argument);
+    this.resultType = resultType;
+  }
+
+  /** Rounds the sum of finite values to {@code type}, and fails if it is not finite. */
+  static double fitType(double sum, DataType type) {
+    double rounded = type.kind() == TypeKind.REAL ? (float) sum : sum;
+    if (Double.isInfinite(rounded)) {
+      throw SumAccumulator.createOutOfRange(type);
+    }
+    return rounded;
+  }
+
+  @Override
+  List<DataType> getStateTypes() {
+    return List.of(DataType.DOUBLE);
+  }
+
+  @Override
+  void addRows(StateTable table, int[] rows, Batch batch) {
+    addValues(table, rows, batch, argument);
+  }
+
+  @Override
+  void mergeStates(StateTable table, int[] rows, Batch states) {
+    addValues(table, rows, states, column);
+  }
+
+  @Override
+  Vector readOutput(RowStore store, int[] rows, int count) {
+    LongVector sums = (LongVector) store.gatherColumn(column, rows, count);
+    for (int index = 0; index < count; index++) {
+      double sum = Double.longBitsToDouble(sums.values()[index]);
+      sums.values()[index] =
+          Double.doubleToLongBits(Double.isFinite(sum) ? fitType(sum, resultType) : sum);
+    }
+    return sums;
+  }
+
+  @Override
+  void checkOutput(RowStore store, int[] rows, int count) {
+    readOutput(store, rows, count);
+  }
+
+  @Override
+  boolean hasSameOutput(RowStore store, int row, RowStore otherStore, int otherRow) {
+    return store.hasSameValue(row, column, otherStore, otherRow);
+  }
+
+  private void addValues(StateTable table, int[] rows, Batch batch, int valueColumn) {
+    LongVector vector = (LongVector) batch.getColumn(valueColumn);
+    for (int position = 0; position < batch.rowCount(); position++) {
+      if (!vector.isNull(position)) {
+        int row = rows[position];
+        double value = Double.longBitsToDouble(vector.values()[position]);
+        double old =
+            table.isNull(row, column) ? -0.0 : Double.longBitsToDouble(table.getWord(row, column));
+        double sum = old + value * batch.getWeight(position);
+        if (Double.isInfinite(sum) && Double.isFinite(old) && Double.isFinite(value)) {
+          throw SumAccumulator.createOutOfRange(resultType);
+        }
+        table.setLong(row, column, Double.doubleToLongBits(sum));
+      }
+    }
+  }
+}

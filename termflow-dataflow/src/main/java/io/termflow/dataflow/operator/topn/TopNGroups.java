@@ -1,0 +1,65 @@
+package io.termflow.dataflow.operator.topn;
+
+import io.termflow.core.batch.Batch;
+import io.termflow.core.type.DataType;
+import io.termflow.dataflow.state.IntList;
+import io.termflow.dataflow.state.StateStore;
+import io.termflow.dataflow.state.StateTable;
+import io.termflow.dataflow.state.TableSpec;
+import java.util.List;
+
+/** The groups of a {@link TopNOperator}, with their links to its rows, and which ones changed. */
+final class TopNGroups {
+  static final int HEAP_ROOT = 0;
+  static final int LIST_HEAD = 1;
+
+  /** The last row of a list that reaches the limit. */
+  static final int FULL_TAIL = 2;
+
+  private static final int IS_CHANGED = 3;
+
+  final StateTable table;
+  final IntList changedGroups = new IntList();
+  private final IntList emptyGroups = new IntList();
+  private final int firstWord;
+
+  TopNGroups(StateStore state, List<DataType> keyTypes) {
+    firstWord = keyTypes.size();
+    table =
+        state.createTransientTable(
+            new TableSpec(keyTypes).setKeyCount(firstWord).setDerivedWordCount(IS_CHANGED + 1));
+  }
+
+  /** Returns the row of a link, or -1. */
+  int getLink(int group, int link) {
+    return (int) table.getWord(group, firstWord + link) - 1;
+  }
+
+  void setLink(int group, int link, int row) {
+    table.setWord(group, firstWord + link, row + 1L);
+  }
+
+  /** Finds or creates the group of each key, and adds it to {@link #changedGroups}. */
+  void findChangedGroups(Batch keys, int[] groups) {
+    table.findOrInsertRows(keys, groups);
+    for (int position = 0; position < keys.rowCount(); position++) {
+      if (table.getWord(groups[position], firstWord + IS_CHANGED) == 0) {
+        table.setWord(groups[position], firstWord + IS_CHANGED, 1);
+        changedGroups.add(groups[position]);
+      }
+    }
+  }
+
+  /** Ends the epoch's changes of a merged group. */
+  void finishGroup(int group) {
+    table.setWord(group, firstWord + IS_CHANGED, 0);
+    if (getLink(group, LIST_HEAD) < 0 && getLink(group, HEAP_ROOT) < 0) {
+      emptyGroups.add(group);
+    }
+  }
+
+  void deleteEmptyGroups() {
+    table.deleteRows(emptyGroups.getArray(), emptyGroups.size());
+    emptyGroups.clear();
+  }
+}

@@ -1,0 +1,116 @@
+package io.termflow.dataflow.result;
+
+import io.termflow.core.Checks;
+import io.termflow.core.batch.Batch;
+import io.termflow.dataflow.expression.CompiledPredicate;
+import io.termflow.dataflow.expression.ExpressionCompiler;
+import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.operator.ColumnLists;
+import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.ScanSpec;
+import io.termflow.dataflow.state.RowStore;
+import io.termflow.dataflow.state.UndoLog;
+import io.termflow.dataflow.task.ResultStore;
+import java.time.ZoneId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one version of the result table. Row ids are stable, so the cursor visits each id once and
+ * resolves it to that version, however the table changes between steps. A column is read only for
+ * the rows that the filter and the limit have not yet excluded.
+ */
+final class ResultCursor implements ResultStore.Cursor {
+  private final ResultTable result;
+  private final long version;
+  private final List<Integer> outputColumns;
+  private final List<Integer> filterColumns;
+  private final @Nullable CompiledPredicate filter;
+  private final @Nullable TopRows topRows;
+  private final int @Nullable [] candidateRows;
+  private final int candidateCount;
+  private final int[] tableRows;
+  private final int[] imageRows;
+  private @Nullable Runnable closeAction;
+  private long remainingRowCount;
+  private int nextCandidate;
+
+  ResultCursor(ResultTable result, long version, ScanSpec scan, Runnable closeAction) {
+    this.result = result;
+    this.version = version;
+    this.closeAction = closeAction;
+    outputColumns = ColumnLists.selectItems(result.readerColumns(), scan.columns());
+    Expression predicate = scan.filter();
+    List<Integer> columns =
+        predicate == null
+            ? List.of()
+            : Expressions.collectColumns(predicate).stream().boxed().toList();
+    filterColumns = ColumnLists.selectItems(result.readerColumns(), columns);
+    filter =
+        predicate == null
+            ? null
+            : ExpressionCompiler.compilePredicate(
+                Expressions.remapColumns(predicate, columns::indexOf), ZoneId.of(scan.timeZone()));
+    candidateRows = predicate == null ? null : IndexLookup.findRows(result, predicate, version);
+    candidateCount = candidateRows == null ? result.table().getRowLimit() : candidateRows.length;
+    boolean isTopK = scan.limit() > 0 && scan.limit() < candidateCount && !scan.order().isEmpty();
+    topRows = isTopK ? new TopRows(result, scan.order(), (int) scan.limit(), outputColumns) : null;
+    remainingRowCount = scan.limit() < 0 || isTopK ? Long.MAX_VALUE : scan.limit();
+    tableRows = new int[Math.min(candidateCount, Batch.TARGET_ROW_COUNT)];
+    imageRows = new int[tableRows.length];
+  }
+
+  @Override
+  public @Nullable Batch readBatch() {
+    Checks.checkState(closeAction != null, "the result cursor is closed");
+    if (nextCandidate == candidateCount || remainingRowCount <= 0) {
+      return topRows == null ? null : topRows.takeRows();
+    }
+    UndoLog undoLog = result.table().getUndoLog();
+    int tableCount = 0;
+    int imageCount = 0;
+    int endCandidate = Math.min(candidateCount, nextCandidate + tableRows.length);
+    for (int candidate = nextCandidate; candidate < endCandidate; candidate++) {
+      int row = candidateRows == null ? candidate : candidateRows[candidate];
+      int image = undoLog.findVersion(row, version);
+      if (image == UndoLog.CURRENT) {
+        tableRows[tableCount++] = row;
+      } else if (image != UndoLog.ABSENT) {
+        imageRows[imageCount++] = image;
+      }
+    }
+    nextCandidate = endCandidate;
+    Batch batch = readRows(result.table(), tableRows, tableCount);
+    return imageCount == 0
+        ? batch
+        : Batch.concatenate(List.of(batch, readRows(undoLog.getImages(), imageRows, imageCount)));
+  }
+
+  @Override
+  public void close() {
+    if (closeAction != null) {
+      closeAction.run();
+      closeAction = null;
+    }
+  }
+
+  private Batch readRows(RowStore store, int[] rows, int candidateRowCount) {
+    int count = candidateRowCount;
+    if (filter != null && count > 0) {
+      int[] selected = new int[count];
+      count =
+          filter.selectRows(
+              result.reader().readRows(filterColumns, store, rows, count), 0, selected);
+      for (int index = 0; index < count; index++) {
+        rows[index] = rows[selected[index]];
+      }
+    }
+    if (topRows != null) {
+      topRows.addRows(store, rows, count);
+      count = 0;
+    }
+    count = (int) Math.min(count, remainingRowCount);
+    remainingRowCount -= count;
+    return result.reader().readRows(outputColumns, store, rows, count);
+  }
+}

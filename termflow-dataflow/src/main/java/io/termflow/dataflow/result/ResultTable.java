@@ -1,0 +1,20 @@
+package io.termflow.dataflow.result;
+
+import io.termflow.core.type.DataType;
+import io.termflow.dataflow.state.StateTable;
+import java.util.List;
+
+/**
+ * The versioned table that holds a task's result. If it has chains, they index the first result
+ * column.
+ *
+ * @param types the types of the result columns
+ * @param readerColumns for each result column, the column of {@code reader}
+ * @param keyColumns for each column of the table's unique key, the column of {@code reader}
+ */
+public record ResultTable(
+    StateTable table,
+    RowReader reader,
+    List<DataType> types,
+    List<Integer> readerColumns,
+    List<Integer> keyColumns) {}

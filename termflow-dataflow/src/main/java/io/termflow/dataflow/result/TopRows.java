@@ -1,0 +1,144 @@
+package io.termflow.dataflow.result;
+
+import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.Hashing;
+import io.termflow.core.batch.Vector;
+import io.termflow.dataflow.plan.SortKey;
+import io.termflow.dataflow.state.RowStore;
+import io.termflow.dataflow.value.ValueOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Collects, unsorted, the first {@code limit} distinct stored rows in an order. */
+final class TopRows {
+  private final RowReader reader;
+  private final List<SortKey> order;
+  private final ValueOrder[] valueOrders;
+  private final int limit;
+
+  /** The reader's sort columns, followed by the output columns. */
+  private final List<Integer> columns = new ArrayList<>();
+
+  private final List<Batch> batches = new ArrayList<>();
+  private int rowCount;
+
+  /** Once {@code limit} rows are known, the last of them. */
+  private @Nullable Batch threshold;
+
+  TopRows(ResultTable result, List<SortKey> order, int limit, List<Integer> outputColumns) {
+    this.order = order;
+    this.limit = limit;
+    reader = result.reader();
+    valueOrders = new ValueOrder[order.size()];
+    for (int key = 0; key < order.size(); key++) {
+      columns.add(result.readerColumns().get(order.get(key).column()));
+      valueOrders[key] = ValueOrder.of(result.types().get(order.get(key).column()));
+    }
+    columns.addAll(outputColumns);
+  }
+
+  /** Considers {@code rows[0..count)}, starting with a small part that establishes a threshold. */
+  void addRows(RowStore store, int[] rows, int count) {
+    for (int start = 0, end; start < count; start = end) {
+      end = threshold == null ? (int) Math.min(count, start + 4L * limit) : count;
+      int[] selected = Arrays.copyOfRange(rows, start, end);
+      int selectedCount =
+          threshold == null ? selected.length : selectPreceding(store, selected, threshold);
+      if (selectedCount > 0) {
+        batches.add(reader.readRows(columns, store, selected, selectedCount));
+        rowCount += selectedCount;
+      }
+      if (rowCount >= 2L * limit) {
+        discardExcessRows();
+      }
+    }
+  }
+
+  /** Returns the output columns of the collected rows; null if there are none, or called again. */
+  @Nullable Batch takeRows() {
+    if (batches.isEmpty()) {
+      return null;
+    }
+    if (rowCount > limit) {
+      discardExcessRows();
+    }
+    Batch batch = Batch.concatenate(batches);
+    batches.clear();
+    return new Batch(
+        batch.rowCount(), batch.columns().subList(order.size(), columns.size()), batch.weights());
+  }
+
+  /** Moves the rows that precede {@code last} to the front, and returns their number. */
+  private int selectPreceding(RowStore store, int[] rows, Batch last) {
+    int[] tiedRows = rows.clone();
+    int tiedCount = rows.length;
+    int selectedCount = 0;
+    for (int key = 0; key < order.size() && tiedCount > 0; key++) {
+      Vector vector = reader.readColumn(columns.get(key), store, tiedRows, tiedCount);
+      Vector bound = last.getColumn(key);
+      int count = tiedCount;
+      tiedCount = 0;
+      for (int index = 0; index < count; index++) {
+        int comparison = compareValues(key, vector, index, bound, 0);
+        if (comparison < 0) {
+          rows[selectedCount++] = tiedRows[index];
+        } else if (comparison == 0) {
+          tiedRows[tiedCount++] = tiedRows[index];
+        }
+      }
+    }
+    return selectedCount;
+  }
+
+  /** Keeps the first {@code limit} rows, which it finds by quickselect. */
+  private void discardExcessRows() {
+    Batch batch = Batch.concatenate(batches);
+    int[] positions = new int[rowCount];
+    Arrays.setAll(positions, position -> position);
+    int low = 0;
+    int high = rowCount - 1;
+    while (low < high) {
+      int pivot = positions[low + Math.floorMod(Hashing.combineHash(low, high), high - low + 1)];
+      int left = low;
+      int right = high;
+      while (left <= right) {
+        while (compareRows(batch, positions[left], pivot) < 0) {
+          left++;
+        }
+        while (compareRows(batch, positions[right], pivot) > 0) {
+          right--;
+        }
+        if (left <= right) {
+          int swapped = positions[left];
+          positions[left++] = positions[right];
+          positions[right--] = swapped;
+        }
+      }
+      low = right < limit - 1 ? left : low;
+      high = left > limit - 1 ? right : high;
+    }
+    batches.clear();
+    batches.add(batch.gather(positions, limit));
+    rowCount = limit;
+    threshold = batch.gather(new int[] {positions[limit - 1]}, 1);
+  }
+
+  private int compareRows(Batch batch, int left, int right) {
+    int comparison = 0;
+    for (int key = 0; key < valueOrders.length && comparison == 0; key++) {
+      comparison = compareValues(key, batch.getColumn(key), left, batch.getColumn(key), right);
+    }
+    return comparison;
+  }
+
+  private int compareValues(int key, Vector left, int leftRow, Vector right, int rightRow) {
+    if (left.isNull(leftRow) || right.isNull(rightRow)) {
+      int comparison = (left.isNull(leftRow) ? 1 : 0) - (right.isNull(rightRow) ? 1 : 0);
+      return order.get(key).areNullsFirst() ? -comparison : comparison;
+    }
+    int comparison = valueOrders[key].compareRows(left, leftRow, right, rightRow);
+    return order.get(key).isDescending() ? -comparison : comparison;
+  }
+}

@@ -1,0 +1,30 @@
+package io.termflow.dataflow.task;
+
+import io.termflow.core.batch.Batch;
+import java.util.ArrayDeque;
+
+/**
+ * The batches between a producer and an operator, which it splits to the size that operators take.
+ */
+final class BatchQueue {
+  final ArrayDeque<Batch> batches = new ArrayDeque<>();
+
+  /** Whether the producer has added the last batch of the epoch. */
+  boolean isFinished;
+
+  private int nextRow;
+
+  /** Requires a batch. */
+  Batch takeBatch() {
+    Batch batch = batches.getFirst();
+    int startRow = nextRow;
+    nextRow = Math.min(batch.rowCount(), startRow + Batch.TARGET_ROW_COUNT);
+    Batch slice =
+        startRow == 0 && nextRow == batch.rowCount() ? batch : batch.slice(startRow, nextRow);
+    if (nextRow == batch.rowCount()) {
+      batches.removeFirst();
+      nextRow = 0;
+    }
+    return slice;
+  }
+}

@@ -1,0 +1,58 @@
+package io.termflow.dataflow.task;
+
+import io.termflow.dataflow.operator.Operator;
+import java.util.List;
+
+/** Feeds one operator from its input queues, while its consumer keeps up. */
+final class OperatorDriver {
+  final Operator operator;
+  final BatchQueue output;
+  private final List<BatchQueue> inputs;
+  private boolean areInputsFinished;
+  private int nextInputIndex;
+
+  OperatorDriver(Operator operator, List<BatchQueue> inputs, BatchQueue output) {
+    this.operator = operator;
+    this.inputs = inputs;
+    this.output = output;
+  }
+
+  void beginEpoch(long epoch, long timeMicros) {
+    areInputsFinished = output.isFinished = false;
+    operator.beginEpoch(epoch, timeMicros);
+  }
+
+  /** Makes at most one call that does work; returns whether there was progress. */
+  boolean runStep() {
+    if (output.isFinished || !output.batches.isEmpty() || operator.isBlocked()) {
+      return false;
+    }
+    if (operator.hasPendingWork()) {
+      operator.runStep();
+    } else if (!areInputsFinished && !feedInput()) {
+      return false;
+    }
+    output.isFinished = areInputsFinished && !operator.hasPendingWork();
+    return true;
+  }
+
+  /** Takes the inputs in turn, so that none is starved. */
+  private boolean feedInput() {
+    boolean areAllFinished = true;
+    for (int attempt = 0; attempt < inputs.size(); attempt++) {
+      int inputIndex = nextInputIndex;
+      nextInputIndex = (inputIndex + 1) % inputs.size();
+      BatchQueue input = inputs.get(inputIndex);
+      if (!input.batches.isEmpty()) {
+        operator.addInput(inputIndex, input.takeBatch());
+        return true;
+      }
+      areAllFinished &= input.isFinished;
+    }
+    if (areAllFinished) {
+      areInputsFinished = true;
+      operator.finishInputs();
+    }
+    return areAllFinished;
+  }
+}

@@ -1,0 +1,174 @@
+package io.termflow.dataflow.task;
+
+import io.termflow.core.Checks;
+import io.termflow.core.batch.Batch;
+import io.termflow.dataflow.result.VersionedResultStore;
+import io.termflow.dataflow.state.StateStore;
+import java.util.List;
+
+/**
+ * Runs a task's operators and then its checkpoint. A step gives each operator one turn, inputs
+ * first, so a batch passes through the whole pipeline while it is in cache. An operator waits while
+ * its output is unconsumed, which bounds the queues and propagates backpressure to the inputs.
+ */
+final class OperatorProgram implements TaskProgram {
+  private static final int MAX_QUEUED_BATCH_COUNT = 4;
+
+  private enum Phase {
+    RESTORING,
+    IDLE,
+    RUNNING,
+    CHECKPOINTING,
+    COMPLETE
+  }
+
+  private final StateStore state;
+  private final List<BatchQueue> inputs;
+  private final int sourceCount;
+  private final List<OperatorDriver> drivers;
+  private final VersionedResultStore result;
+  private Phase phase = Phase.RESTORING;
+  private boolean areTablesRestored;
+  private int restoredOperatorCount;
+  private long currentEpoch;
+
+  OperatorProgram(
+      StateStore state,
+      List<BatchQueue> inputs,
+      int sourceCount,
+      List<OperatorDriver> drivers,
+      VersionedResultStore result) {
+    this.state = state;
+    this.inputs = inputs;
+    this.sourceCount = sourceCount;
+    this.drivers = drivers;
+    this.result = result;
+  }
+
+  @Override
+  public int getExchangeCount() {
+    return inputs.size() - sourceCount;
+  }
+
+  @Override
+  public void restoreChunk(int writerIndex, int writerCount, byte[] chunk) {
+    checkPhase(Phase.RESTORING, "restoreChunk");
+    state.restoreChunk(writerIndex, writerCount, chunk);
+  }
+
+  @Override
+  public boolean finishRestore(long epoch, long timeMicros) {
+    checkPhase(Phase.RESTORING, "finishRestore");
+    areTablesRestored = areTablesRestored || state.finishRestore();
+    while (areTablesRestored
+        && restoredOperatorCount < drivers.size()
+        && drivers.get(restoredOperatorCount).operator.finishRestore(epoch, timeMicros)) {
+      restoredOperatorCount++;
+    }
+    if (restoredOperatorCount < drivers.size()) {
+      return false;
+    }
+    result.publishEpoch(epoch);
+    phase = Phase.IDLE;
+    return true;
+  }
+
+  /** Completes a restore from the result chunks alone, after which no epoch can run. */
+  ResultStore finishResultRestore(long epoch) {
+    while (!areTablesRestored) {
+      areTablesRestored = state.finishRestore();
+    }
+    result.publishEpoch(epoch);
+    return result;
+  }
+
+  @Override
+  public void beginEpoch(long epoch, long timeMicros) {
+    checkPhase(Phase.IDLE, "beginEpoch");
+    phase = Phase.RUNNING;
+    currentEpoch = epoch;
+    for (BatchQueue input : inputs) {
+      input.isFinished = false;
+    }
+    for (OperatorDriver driver : drivers) {
+      driver.beginEpoch(epoch, timeMicros);
+    }
+  }
+
+  @Override
+  public boolean canAcceptInput(int inputIndex) {
+    BatchQueue input = inputs.get(inputIndex);
+    return phase == Phase.RUNNING
+        && !input.isFinished
+        && input.batches.size() < MAX_QUEUED_BATCH_COUNT;
+  }
+
+  @Override
+  public void addInput(int inputIndex, Batch batch) {
+    checkPhase(Phase.RUNNING, "addInput");
+    Checks.checkState(!inputs.get(inputIndex).isFinished, "addInput was called after finishInput");
+    if (batch.rowCount() > 0) {
+      inputs.get(inputIndex).batches.add(batch);
+    }
+  }
+
+  @Override
+  public void finishInput(int inputIndex) {
+    checkPhase(Phase.RUNNING, "finishInput");
+    inputs.get(inputIndex).isFinished = true;
+  }
+
+  @Override
+  public boolean runStep() {
+    if (phase == Phase.CHECKPOINTING) {
+      if (state.runCheckpointStep()) {
+        result.publishEpoch(currentEpoch);
+        phase = Phase.COMPLETE;
+      }
+      return true;
+    }
+    if (phase != Phase.RUNNING) {
+      return false;
+    }
+    boolean hasProgress = false;
+    boolean isFinished = true;
+    for (OperatorDriver driver : drivers) {
+      hasProgress |= driver.runStep();
+      isFinished &= driver.output.isFinished;
+    }
+    if (isFinished) {
+      state.beginCheckpoint();
+      phase = Phase.CHECKPOINTING;
+    }
+    return hasProgress;
+  }
+
+  @Override
+  public boolean isEpochComplete() {
+    return phase == Phase.COMPLETE;
+  }
+
+  @Override
+  public StateDelta takeDelta() {
+    checkPhase(Phase.COMPLETE, "takeDelta");
+    phase = Phase.IDLE;
+    return state.takeDelta();
+  }
+
+  @Override
+  public long getStateBytes() {
+    return state.getMemoryBytes();
+  }
+
+  @Override
+  public ResultStore getResult() {
+    return result;
+  }
+
+  private void checkPhase(Phase expected, String methodName) {
+    if (phase != expected) {
+      throw new IllegalStateException(
+          methodName + " requires phase " + expected + ", but the task is in phase " + phase);
+    }
+  }
+}

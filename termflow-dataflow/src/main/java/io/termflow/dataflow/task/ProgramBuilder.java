@@ -1,0 +1,170 @@
+package io.termflow.dataflow.task;
+
+import io.termflow.dataflow.join.JoinOperator;
+import io.termflow.dataflow.join.TableFunctionOperator;
+import io.termflow.dataflow.operator.ColumnLists;
+import io.termflow.dataflow.operator.ExchangeSender;
+import io.termflow.dataflow.operator.Operator;
+import io.termflow.dataflow.operator.OperatorContext;
+import io.termflow.dataflow.operator.StatelessOperators;
+import io.termflow.dataflow.operator.TableOperator;
+import io.termflow.dataflow.operator.TemporalFilterOperator;
+import io.termflow.dataflow.operator.aggregate.AggregateOperator;
+import io.termflow.dataflow.operator.topn.FirstRowOperator;
+import io.termflow.dataflow.operator.topn.TopNOperator;
+import io.termflow.dataflow.plan.DataflowPlan;
+import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.PlanNode;
+import io.termflow.dataflow.result.ResultTable;
+import io.termflow.dataflow.result.ResultWriter;
+import io.termflow.dataflow.result.VersionedResultStore;
+import io.termflow.dataflow.state.StateStore;
+import io.termflow.dataflow.window.WindowOperator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Creates the operators of one task from a plan, inputs before their consumers. */
+final class ProgramBuilder {
+  private final DataflowPlan plan;
+  private final int taskIndex;
+  private final int taskCount;
+  private final TaskProgram.ExchangeOutput exchangeOutput;
+  private final StateStore state;
+  private final List<BatchQueue> inputs = new ArrayList<>();
+  private final List<OperatorDriver> drivers = new ArrayList<>();
+
+  ProgramBuilder(
+      DataflowPlan plan, int taskIndex, int taskCount, TaskProgram.ExchangeOutput exchangeOutput) {
+    this.plan = plan;
+    this.taskIndex = taskIndex;
+    this.taskCount = taskCount;
+    this.exchangeOutput = exchangeOutput;
+    state = new StateStore(taskIndex, taskCount);
+    plan.sources().forEach(_ -> inputs.add(new BatchQueue()));
+  }
+
+  OperatorProgram buildProgram() {
+    ResultTable result = buildResult();
+    return new OperatorProgram(
+        state, inputs, plan.sources().size(), drivers, new VersionedResultStore(result));
+  }
+
+  /** If the result only selects columns of the last operator's table, it is read from there. */
+  private ResultTable buildResult() {
+    PlanNode node = plan.root();
+    List<Integer> resultColumns = ColumnLists.createRange(node.getOutputTypes().size());
+    while (node instanceof PlanNode.Project project
+        && project.expressions().stream().allMatch(Expression.Column.class::isInstance)) {
+      resultColumns =
+          resultColumns.stream()
+              .map(column -> ((Expression.Column) project.expressions().get(column)).index())
+              .toList();
+      node = project.input();
+    }
+    BatchQueue changes = buildNode(node, resultColumns);
+    if (!drivers.isEmpty()
+        && drivers.getLast().operator instanceof TableOperator last
+        && last.getResultTable() != null) {
+      return last.getResultTable();
+    }
+    ResultWriter writer =
+        new ResultWriter(createContext(new BatchQueue(), null), plan, resultColumns);
+    drivers.add(new OperatorDriver(writer, List.of(changes), new BatchQueue()));
+    return writer.getResultTable();
+  }
+
+  private BatchQueue buildNode(PlanNode node, @Nullable List<Integer> resultColumns) {
+    if (node instanceof PlanNode.Scan scan) {
+      return inputs.get(scan.sourceIndex());
+    }
+    if (node instanceof PlanNode.Exchange exchange) {
+      return addExchange(buildNode(exchange.input(), null), exchange.keys());
+    }
+    BatchQueue reducedInput = buildReducedInput(node);
+    List<BatchQueue> nodeInputs = new ArrayList<>();
+    for (PlanNode input : node.getInputs()) {
+      nodeInputs.add(reducedInput == null ? buildNode(input, null) : reducedInput);
+    }
+    return addOperator(
+        nodeInputs, resultColumns, context -> createOperator(context, node, reducedInput != null));
+  }
+
+  private static Operator createOperator(
+      OperatorContext context, PlanNode node, boolean isInputReduced) {
+    return switch (node) {
+      case PlanNode.Values values -> StatelessOperators.createValues(context, values);
+      case PlanNode.Clock _ -> StatelessOperators.createClock(context);
+      case PlanNode.Filter filter -> StatelessOperators.createFilter(context, filter);
+      case PlanNode.Project project -> StatelessOperators.createProject(context, project);
+      case PlanNode.Union union -> StatelessOperators.createUnion(context, union);
+      case PlanNode.TemporalFilter filter -> new TemporalFilterOperator(context, filter);
+      case PlanNode.Aggregate aggregate ->
+          new AggregateOperator(context, aggregate, isInputReduced);
+      case PlanNode.TopN topN ->
+          FirstRowOperator.canExecute(topN)
+              ? new FirstRowOperator(context, topN)
+              : new TopNOperator(context, topN, false);
+      case PlanNode.Join join -> new JoinOperator(context, join);
+      case PlanNode.Window window -> new WindowOperator(context, window);
+      case PlanNode.TableFunction function -> new TableFunctionOperator(context, function);
+      default ->
+          throw new IllegalArgumentException(node.getClass().getSimpleName() + " has no operator");
+    };
+  }
+
+  /** Builds the exchange below {@code node} with a reduction before it; null if none applies. */
+  private @Nullable BatchQueue buildReducedInput(PlanNode node) {
+    if (taskCount == 1
+        || !(node instanceof PlanNode.Unary unary)
+        || !(unary.input() instanceof PlanNode.Exchange exchange)) {
+      return null;
+    }
+    List<Integer> keys = exchange.keys();
+    Function<OperatorContext, Operator> reduction;
+    if (node instanceof PlanNode.Aggregate aggregate && AggregateOperator.canPreReduce(aggregate)) {
+      keys = ColumnLists.findIndexes(aggregate.groupKeys(), keys);
+      reduction = context -> AggregateOperator.createPreReduction(context, aggregate);
+    } else if (node instanceof PlanNode.TopN topN && FirstRowOperator.canExecute(topN)) {
+      reduction = context -> FirstRowOperator.createPreReduction(context, topN);
+    } else if (node instanceof PlanNode.TopN topN
+        && topN.isInputAppendOnly()
+        && topN.limit() >= 0
+        && topN.groupKeys().isEmpty()) {
+      reduction = context -> new TopNOperator(context, topN, true);
+    } else {
+      return null;
+    }
+    return addExchange(
+        addOperator(List.of(buildNode(exchange.input(), null)), null, reduction), keys);
+  }
+
+  private BatchQueue addExchange(BatchQueue input, List<Integer> keys) {
+    if (taskCount == 1) {
+      return input;
+    }
+    int exchangeIndex = inputs.size() - plan.sources().size();
+    addOperator(
+        List.of(input),
+        null,
+        _ -> new ExchangeSender(exchangeOutput, exchangeIndex, keys, taskCount));
+    inputs.add(new BatchQueue());
+    return inputs.getLast();
+  }
+
+  private BatchQueue addOperator(
+      List<BatchQueue> operatorInputs,
+      @Nullable List<Integer> resultColumns,
+      Function<OperatorContext, Operator> factory) {
+    BatchQueue output = new BatchQueue();
+    drivers.add(
+        new OperatorDriver(
+            factory.apply(createContext(output, resultColumns)), operatorInputs, output));
+    return output;
+  }
+
+  private OperatorContext createContext(BatchQueue output, @Nullable List<Integer> resultColumns) {
+    return new OperatorContext(state, taskIndex, plan.timeZone(), output.batches, resultColumns);
+  }
+}

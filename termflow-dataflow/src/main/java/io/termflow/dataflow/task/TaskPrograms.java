@@ -1,0 +1,48 @@
+package io.termflow.dataflow.task;
+
+import io.termflow.core.batch.Batch;
+import io.termflow.dataflow.plan.DataflowPlan;
+
+/** Creates the programs that execute plans, and the readers of their checkpointed results. */
+public final class TaskPrograms implements TaskProgram.Factory {
+  /** The output of a program with one task, which has no exchanges. */
+  public static final TaskProgram.ExchangeOutput NO_EXCHANGES =
+      new TaskProgram.ExchangeOutput() {
+        @Override
+        public boolean hasCapacity(int exchangeIndex) {
+          return false;
+        }
+
+        @Override
+        public void sendBatch(int exchangeIndex, int targetTask, Batch batch) {
+          sendBarrier(exchangeIndex);
+        }
+
+        @Override
+        public void sendBarrier(int exchangeIndex) {
+          throw new IllegalStateException("a single task has no exchange " + exchangeIndex);
+        }
+      };
+
+  @Override
+  public TaskProgram createProgram(
+      DataflowPlan plan, int taskIndex, int taskCount, TaskProgram.ExchangeOutput output) {
+    return new ProgramBuilder(plan, taskIndex, taskCount, output).buildProgram();
+  }
+
+  @Override
+  public ResultStore.Loader createResultLoader(DataflowPlan plan) {
+    OperatorProgram program = new ProgramBuilder(plan, 0, 1, NO_EXCHANGES).buildProgram();
+    return new ResultStore.Loader() {
+      @Override
+      public void loadChunk(byte[] chunk) {
+        program.restoreChunk(0, 1, chunk);
+      }
+
+      @Override
+      public ResultStore finishLoad(long epoch) {
+        return program.finishResultRestore(epoch);
+      }
+    };
+  }
+}

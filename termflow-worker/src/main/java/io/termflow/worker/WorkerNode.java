@@ -1,0 +1,162 @@
+package io.termflow.worker;
+
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.dataflow.task.TaskProgram;
+import io.termflow.dataflow.task.TaskPrograms;
+import io.termflow.log.client.RemoteLogClient;
+import io.termflow.protocol.client.CoordinatorClient;
+import io.termflow.protocol.client.LeaderClient;
+import io.termflow.protocol.client.NodeIdentity;
+import io.termflow.protocol.client.NodeSession;
+import io.termflow.protocol.message.CatalogMessage.HoldChannels;
+import io.termflow.protocol.message.ChannelMessage;
+import io.termflow.protocol.message.ChannelMessage.OpenChannel;
+import io.termflow.protocol.message.CheckpointMessage.FetchChunks;
+import io.termflow.protocol.message.CheckpointMessage.StoreChunks;
+import io.termflow.protocol.message.Message;
+import io.termflow.protocol.message.ReadMessage.CloseCursor;
+import io.termflow.protocol.message.ReadMessage.GetRefusals;
+import io.termflow.protocol.message.ReadMessage.ReadNextPage;
+import io.termflow.protocol.message.ReadMessage.ReadResult;
+import io.termflow.protocol.message.Request;
+import io.termflow.protocol.message.TaskMessage;
+import io.termflow.protocol.message.TaskMessage.RunningTask;
+import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.runtime.Connection;
+import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.protocol.runtime.NodeConfig;
+import io.termflow.protocol.runtime.NodeEnvironment;
+import io.termflow.worker.channel.ChannelGate;
+import io.termflow.worker.channel.ChannelHold;
+import io.termflow.worker.read.ResultServer;
+import io.termflow.worker.runtime.Peers;
+import io.termflow.worker.runtime.Scheduler;
+import io.termflow.worker.store.ChunkCollector;
+import io.termflow.worker.store.ChunkStore;
+import io.termflow.worker.task.TaskManager;
+import io.termflow.worker.task.WorkerServices;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A worker: it runs tasks, holds checkpoint chunks and answers reads, all on one event loop. A
+ * machine with several cores runs several workers.
+ */
+public final class WorkerNode {
+  private final boolean isFaultInjectionEnabled;
+  private final ChannelHold hold = new ChannelHold();
+  private final ChannelGate gate;
+  private final ChunkStore store;
+  private final TaskManager tasks;
+  private final ResultServer results;
+  private @Nullable NodeSession session;
+  private long incarnation;
+
+  private WorkerNode(NodeEnvironment environment, TaskProgram.Factory programs) {
+    NodeConfig config = environment.getConfig();
+    isFaultInjectionEnabled = config.isFaultInjectionEnabled();
+    EventLoop loop = environment.createEventLoop("worker");
+    CoordinatorClient coordinator = new LeaderClient(loop, config.coordinators());
+    PeerHandler peerHandler = new PeerHandler();
+    WorkerServices services =
+        new WorkerServices(
+            loop,
+            new Scheduler(loop),
+            new Peers(loop, config.nodeId(), peerHandler),
+            new RemoteLogClient(loop, coordinator),
+            programs,
+            message -> requireNonNull(session).send(message));
+    gate = new ChannelGate(loop);
+    // The identity is checked first, so that the files of another node are never touched.
+    NodeIdentity.loadNodeInfo(environment, environment.getSeedSource(), config.listenAddress());
+    store = new ChunkStore(loop, environment.getDisk());
+    tasks = new TaskManager(services, gate, environment.getMemoryBytes());
+    results = new ResultServer(services, tasks, coordinator);
+    Address address = environment.listen(List.of(new NodeEnvironment.Acceptor(loop, peerHandler)));
+    NodeSession.start(environment, loop, address, new SessionListener());
+    loop.execute(
+        () -> {
+          tasks.startMonitoring();
+          results.startCleanup();
+          ChunkCollector.start(loop, coordinator, store);
+        });
+  }
+
+  public static WorkerNode start(NodeEnvironment environment) {
+    return new WorkerNode(environment, new TaskPrograms());
+  }
+
+  private final class SessionListener implements NodeSession.Listener {
+    @Override
+    public List<RunningTask> getRunningTasks() {
+      return tasks.describeTasks();
+    }
+
+    @Override
+    public void handleRegistered(NodeSession registered) {
+      session = registered;
+      if (registered.getIncarnation() != incarnation) {
+        incarnation = registered.getIncarnation();
+        tasks.fenceAllTasks();
+      }
+      // The leader repeats the holds that still apply.
+      hold.releaseAll();
+      tasks.resendReports();
+    }
+
+    @Override
+    public void handleMessage(Message message) {
+      if (message instanceof TaskMessage command) {
+        tasks.handleMessage(command);
+      } else if (message instanceof HoldChannels(long viewId, long maxTerm)
+          && isFaultInjectionEnabled) {
+        hold.setMaxTerm(viewId, maxTerm);
+      }
+    }
+
+    @Override
+    public CompletableFuture<? extends Message> handleRequest(Request<?> request) {
+      handleMessage((Message) request);
+      return CompletableFuture.completedFuture(Message.DONE);
+    }
+  }
+
+  private final class PeerHandler implements Connection.Handler {
+    @Override
+    public void handleMessage(Connection connection, Message message) {
+      if (message instanceof ChannelMessage channelMessage) {
+        hold.deliver(
+            channelMessage.channel(), () -> gate.handleMessage(connection, channelMessage));
+      } else if (message instanceof CloseCursor(long cursorId)) {
+        results.closeCursor(connection, cursorId);
+      }
+    }
+
+    @Override
+    public CompletableFuture<? extends Message> handleRequest(
+        Connection connection, Request<?> request) {
+      return switch (request) {
+        case OpenChannel open -> {
+          CompletableFuture<Message> response = new CompletableFuture<>();
+          hold.deliver(
+              open.channel(),
+              () -> gate.handleOpen(connection, open).thenAccept(response::complete));
+          yield response;
+        }
+        case StoreChunks chunks -> store.storeChunks(chunks);
+        case FetchChunks fetch -> store.fetchChunks(fetch);
+        case ReadResult read -> results.readResult(connection, read);
+        case ReadNextPage(long cursorId) -> results.readNextPage(connection, cursorId);
+        case GetRefusals _ -> CompletableFuture.completedFuture(gate.getRefusals());
+        default -> Connection.Handler.super.handleRequest(connection, request);
+      };
+    }
+
+    @Override
+    public void handleClose(Connection connection) {
+      tasks.handleConnectionClose(connection);
+    }
+  }
+}
