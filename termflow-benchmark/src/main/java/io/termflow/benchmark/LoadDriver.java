@@ -239,10 +239,12 @@ final class LoadDriver implements AutoCloseable {
             IntStream.iterate(first, index -> index < steps.size(), index -> index + writerCount)
                 .mapToObj(steps::get)
                 .toList();
+        // Consecutive last characters give consecutive hash codes, and so spread over the partitions.
+        String producer = producerPrefix + (nextWriterIndex - first % 16) + (char) ('a' + first % 16);
         var writer =
             new StepWriter(
                 new SqlClient(frontends, nextWriterIndex),
-                producerPrefix + nextWriterIndex,
+                producer,
                 source,
                 history);
         nextWriterIndex++;

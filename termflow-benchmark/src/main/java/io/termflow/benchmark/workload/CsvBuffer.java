@@ -1,5 +1,12 @@
 package io.termflow.benchmark.workload;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.util.stream.LongStream;
+
 import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
 import java.util.Arrays;
@@ -10,12 +17,14 @@ import java.util.Arrays;
  */
 public final class CsvBuffer {
   private static final int MAX_FIELD_LENGTH = 32;
-  private static final long MICROS_PER_DAY = 86_400_000_000L;
+  private static final long MICROS_PER_MINUTE = 60_000_000L;
+  private static final long[] POWERS_OF_TEN = LongStream.iterate(1, power -> power * 10).limit(9).toArray();
+  private static final VarHandle LITTLE_ENDIAN_LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private byte[] bytes = new byte[1 << 16];
   private int length;
-  private long cachedDay = Long.MIN_VALUE;
-  private byte[] cachedDate = {};
+  private final long[] cachedMinutes = new long[8];
+  private final byte[][] cachedPrefixes = new byte[8][];
 
   /** Returns the backing array, of which {@link #getLength} bytes are valid. */
   public byte[] getBytes() {
@@ -61,27 +70,25 @@ public final class CsvBuffer {
     putNumber(Math.abs(value), ',');
   }
 
-  /** Appends a non-negative {@code value}, rounded to {@code scale} fractional digits. */
+  /** Appends a non-negative {@code value}, rounded to {@code scale} fractional digits, from 1 to 8. */
   void appendDecimal(double value, int scale) {
     reserveBytes(MAX_FIELD_LENGTH);
-    long factor = Math.powExact(10L, scale);
-    long unscaled = Math.round(value * factor);
-    putNumber(unscaled / factor, '.');
-    putDigits(unscaled % factor, scale, ',');
+    long factor = POWERS_OF_TEN[scale];
+    long whole = (long) (value + 0.5 / factor);
+    putNumber(whole, '.');
+    putDigits(Math.clamp((long) ((value - whole) * factor + 0.5), 0, (int) factor - 1), scale, ',');
   }
 
   void appendTimestamp(long epochMicros) {
-    long day = Math.floorDiv(epochMicros, MICROS_PER_DAY);
-    if (day != cachedDay) {
-      cachedDay = day;
-      cachedDate = (LocalDate.ofEpochDay(day) + " ").getBytes(StandardCharsets.US_ASCII);
+    long minute = Math.floorDiv(epochMicros, MICROS_PER_MINUTE);
+    int cacheIndex = Math.floorMod(minute, 8);
+    if (cachedPrefixes[cacheIndex] == null || cachedMinutes[cacheIndex] != minute) {
+      cachedMinutes[cacheIndex] = minute;
+      cachedPrefixes[cacheIndex] = (LocalDateTime.ofEpochSecond(minute * 60, 0, ZoneOffset.UTC) + ":").replace('T', ' ').getBytes(StandardCharsets.US_ASCII);
     }
-    appendRaw(cachedDate);
-    long micros = epochMicros - day * MICROS_PER_DAY;
-    long seconds = micros / 1_000_000;
-    putDigits(seconds / 3600, 2, ':');
-    putDigits(seconds / 60 % 60, 2, ':');
-    putDigits(seconds % 60, 2, '.');
+    appendRaw(cachedPrefixes[cacheIndex]);
+    int micros = (int) (epochMicros - minute * MICROS_PER_MINUTE);
+    putDigits(micros / 1_000_000, 2, '.');
     putDigits(micros % 1_000_000, 6, 'Z');
     bytes[length++] = ',';
   }
@@ -91,22 +98,36 @@ public final class CsvBuffer {
   }
 
   private void putNumber(long value, char terminator) {
-    int digitCount = 1;
-    for (long limit = 10; digitCount < 19 && value >= limit; limit *= 10) {
-      digitCount++;
+    if (value >= POWERS_OF_TEN[8]) {
+      putNumber(value / 100_000_000, terminator);
+      length--;
+      putDigits((int) (value % 100_000_000), 8, terminator);
+    } else {
+      long digits = splitDigits((int) value);
+      putLastDigits(digits, 8 - Long.numberOfTrailingZeros(digits | (1L << 56)) / 8, terminator);
     }
-    putDigits(value, digitCount, terminator);
   }
 
-  private void putDigits(long value, int digitCount, char terminator) {
-    long remaining = value;
-    for (int index = length + digitCount - 1; index >= length; index--) {
-      long quotient = remaining / 10;
-      bytes[index] = (byte) ('0' + remaining - quotient * 10);
-      remaining = quotient;
-    }
-    length += digitCount;
-    bytes[length++] = (byte) terminator;
+  private void putDigits(int value, int digitCount, char terminator) {
+    putLastDigits(splitDigits(value), digitCount, terminator);
+  }
+
+  private void putLastDigits(long digits, int digitCount, char terminator) {
+    LITTLE_ENDIAN_LONG.set(bytes, length, (digits | 0x3030303030303030L) >>> (64 - 8 * digitCount));
+    bytes[length + digitCount] = (byte) terminator;
+    length += digitCount + 1;
+  }
+
+  /**
+   * Returns the 8 decimal digits of {@code value}, one per byte, the most significant in the lowest
+   * byte. It halves all lanes at once, with no branch on the number of digits.
+   */
+  private static long splitDigits(int value) {
+    long quads = (value / 10_000) | ((long) (value % 10_000) << 32);
+    long hundreds = ((quads * 10_486) >>> 20) & 0x0000007F0000007FL;
+    long pairs = hundreds | ((quads - hundreds * 100) << 16);
+    long tens = ((pairs * 103) >>> 10) & 0x000F000F000F000FL;
+    return tens | ((pairs - tens * 10) << 8);
   }
 
   private void reserveBytes(int byteCount) {

@@ -1,5 +1,8 @@
 package io.termflow.benchmark.workload;
 
+import java.math.BigDecimal;
+import java.util.SplittableRandom;
+
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -64,6 +67,20 @@ final class FreightGeneratorTest {
     assertEquals(
         List.of(0, 0, 1, 1, 2, 2),
         Stream.of(0.0, 0.54, 0.55, 0.81, 0.82, 0.999999).map(distribution::getKey).toList());
+  }
+
+  @Test
+  void numbersAreFormattedAsTheJdkDoes() {
+    var random = new SplittableRandom(1);
+    var buffer = new CsvBuffer();
+    for (int index = 0; index < 100_000; index++) {
+      long value = random.nextLong() >> random.nextInt(1, 64);
+      int cents = random.nextInt(10_000_000);
+      buffer.clear();
+      buffer.appendLong(value);
+      buffer.appendDecimal(Math.max(0, cents / 100.0 - 0.004), 2);
+      assertEquals(value + "," + BigDecimal.valueOf(cents, 2) + ",", buffer.getText());
+    }
   }
 
   private static String generateText(FreightGenerator generator, Step step) {
