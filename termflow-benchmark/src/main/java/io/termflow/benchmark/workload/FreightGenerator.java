@@ -90,9 +90,13 @@ public final class FreightGenerator implements StepSource {
       output.appendRaw(createUpdate(step.table(), random).getBytes(StandardCharsets.UTF_8));
       return;
     }
+    long[] trackers =
+        drawTrackers(
+            step.table().equals("gps_events") ? step.rowCount() : 0, elapsedSeconds, random);
     for (int row = 0; row < step.rowCount(); row++) {
       switch (step.table()) {
-        case "gps_events" -> writePing(firstId + row, elapsedSeconds, random, output);
+        case "gps_events" ->
+            writePing(firstId + row, trackers[row], elapsedSeconds, random, output);
         case "shipment_events" -> writeShipmentEvent(firstId + row, nowMicros, output);
         case "customs_events" -> writeCustomsEvent(firstId + row, random, output);
         case "vehicles" -> writeVehicle(row, output);
@@ -119,19 +123,34 @@ public final class FreightGenerator implements StepSource {
     output.appendText(getTier(hashToUnit(customer, 4)));
   }
 
-  /** One tracker sends 3% of all pings; it changes every 30 seconds. */
+  /**
+   * Draws the sender of each ping, packed as carrier, region and vehicle. Separate short loops let
+   * their cache misses overlap. One tracker sends 3% of all pings; it changes every 30 seconds.
+   */
+  private long[] drawTrackers(int count, double elapsedSeconds, SplittableRandom random) {
+    int hotVehicle = (int) (hashToUnit((long) (elapsedSeconds / 30), 6) * VEHICLE_COUNT);
+    long[] trackers = new long[count];
+    for (int row = 0; row < count; row++) {
+      trackers[row] =
+          random.nextDouble() < 0.03 ? hotVehicle : VEHICLES.getKey(random.nextDouble());
+    }
+    for (int row = 0; row < count; row++) {
+      int vehicle = (int) trackers[row];
+      trackers[row] |=
+          ((long) vehicleCarriers[vehicle] << 40) | ((long) vehicleRegions[vehicle] << 32);
+    }
+    return trackers;
+  }
+
   private void writePing(
-      long pingId, double elapsedSeconds, SplittableRandom random, CsvBuffer output) {
-    int vehicle =
-        random.nextDouble() < 0.03
-            ? (int) (hashToUnit((long) (elapsedSeconds / 30), 6) * VEHICLE_COUNT)
-            : VEHICLES.getKey(random.nextDouble());
-    int region = vehicleRegions[vehicle];
+      long pingId, long tracker, double elapsedSeconds, SplittableRandom random, CsvBuffer output) {
+    int vehicle = (int) tracker;
+    int region = (byte) (tracker >>> 32);
     int regionRow = region / 4;
     double drift = elapsedSeconds * 2e-4;
     output.appendLong(pingId);
     output.appendLong(vehicle);
-    output.appendLong(vehicleCarriers[vehicle]);
+    output.appendLong(tracker >>> 40);
     output.appendLong(region);
     output.appendDecimal(
         40
