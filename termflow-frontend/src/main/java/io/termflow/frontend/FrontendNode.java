@@ -1,0 +1,58 @@
+package io.termflow.frontend;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.frontend.cluster.ClusterGateway;
+import io.termflow.frontend.session.Services;
+import io.termflow.frontend.wire.SqlServer;
+import io.termflow.log.client.RemoteLogClient;
+import io.termflow.protocol.client.NodeSession;
+import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.runtime.Connection;
+import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.protocol.runtime.NodeEnvironment;
+import java.net.InetSocketAddress;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The frontend role: serves SQL clients over the PostgreSQL wire protocol. */
+public final class FrontendNode {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FrontendNode.class);
+
+  private FrontendNode() {}
+
+  /** Returns at once. The SQL port opens when the node has registered with the coordinator. */
+  public static void start(NodeEnvironment environment) {
+    Address sqlAddress = environment.getConfig().sqlAddress();
+    if (sqlAddress == null) {
+      throw new TermflowException(
+          SqlState.CONFIG_FILE_ERROR,
+          "frontend " + environment.getConfig().nodeId() + " has no SQL address");
+    }
+    InetSocketAddress socketAddress = SqlServer.resolveAddress(sqlAddress);
+    Services services =
+        Services.create(
+            new ClusterGateway(environment, RemoteLogClient::new),
+            environment.getMemoryBytes() / 2);
+    EventLoop loop = environment.createEventLoop("session");
+    Address address =
+        environment.listen(List.of(new NodeEnvironment.Acceptor(loop, Connection.Handler.NONE)));
+    NodeSession.start(
+        environment,
+        loop,
+        address,
+        new NodeSession.Listener() {
+          private boolean isServing;
+
+          @Override
+          public void handleRegistered(NodeSession session) {
+            if (!isServing) {
+              isServing = true;
+              SqlServer.start(socketAddress, services);
+              LOGGER.info("accepting SQL clients on {}", sqlAddress);
+            }
+          }
+        });
+  }
+}

@@ -1,0 +1,67 @@
+package io.termflow.frontend.cluster;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/** Ends the running statement of one connection, on a cancel request or a timeout. */
+public final class Cancellation {
+  private volatile boolean isRequested;
+  private volatile @Nullable CompletableFuture<?> awaitedFuture;
+  private long timeoutMillis;
+  private long startNanos;
+
+  /** Discards earlier requests. {@code timeoutMillis} is 0 for no timeout. */
+  public void beginStatement(long timeoutMillis) {
+    this.timeoutMillis = timeoutMillis;
+    startNanos = System.nanoTime();
+    isRequested = false;
+  }
+
+  /** May be called from any thread. */
+  public void requestCancel() {
+    isRequested = true;
+    CompletableFuture<?> future = awaitedFuture;
+    if (future != null) {
+      future.completeExceptionally(createCanceled("user request"));
+    }
+  }
+
+  public void throwIfCanceled() {
+    if (isRequested) {
+      throw createCanceled("user request");
+    }
+    if (timeoutMillis > 0 && getRemainingMillis() <= 0) {
+      throw createCanceled("statement timeout");
+    }
+  }
+
+  /** Blocks until {@code future} completes or the statement is canceled. */
+  <T> T await(CompletableFuture<T> future) {
+    awaitedFuture = future;
+    try {
+      throwIfCanceled();
+      return timeoutMillis > 0
+          ? future.get(getRemainingMillis(), TimeUnit.MILLISECONDS)
+          : future.get();
+    } catch (TimeoutException timeout) {
+      throw createCanceled("statement timeout");
+    } catch (ExecutionException | InterruptedException failure) {
+      throw TermflowException.from(failure);
+    } finally {
+      awaitedFuture = null;
+    }
+  }
+
+  private long getRemainingMillis() {
+    return timeoutMillis - (System.nanoTime() - startNanos) / 1_000_000;
+  }
+
+  private static TermflowException createCanceled(String cause) {
+    return new TermflowException(SqlState.QUERY_CANCELED, "canceling statement due to " + cause);
+  }
+}

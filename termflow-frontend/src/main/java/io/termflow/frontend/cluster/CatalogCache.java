@@ -1,0 +1,58 @@
+package io.termflow.frontend.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.protocol.message.CatalogMessage.CatalogSnapshot;
+import io.termflow.protocol.message.CatalogMessage.GetCatalog;
+import io.termflow.protocol.model.Relation;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+
+/** The newest catalog that this frontend has seen. Each statement checks that it is current. */
+public final class CatalogCache {
+  private final ClusterGateway cluster;
+  private final AtomicReference<CatalogVersion> cached =
+      new AtomicReference<>(new CatalogVersion(-1, List.of()));
+  private final Object downloadLock = new Object();
+
+  public CatalogCache(ClusterGateway cluster) {
+    this.cluster = cluster;
+  }
+
+  /** The result can be stale. */
+  public CatalogVersion getCached() {
+    return requireNonNull(cached.get());
+  }
+
+  /** Returns a catalog that includes every change acknowledged before this call. */
+  public CatalogVersion getCurrent(Cancellation cancellation) {
+    return getAtLeast(cluster.getEpochs(List.of(), cancellation).catalogVersion(), cancellation);
+  }
+
+  /** Concurrent callers share one download. */
+  public CatalogVersion getAtLeast(long version, Cancellation cancellation) {
+    if (getCached().getVersion() < version) {
+      synchronized (downloadLock) {
+        if (getCached().getVersion() < version) {
+          CatalogSnapshot snapshot = cluster.callCoordinator(new GetCatalog(), cancellation);
+          cached.accumulateAndGet(
+              new CatalogVersion(snapshot.version(), snapshot.relations()),
+              (current, next) -> next.getVersion() > current.getVersion() ? next : current);
+        }
+      }
+    }
+    return getCached();
+  }
+
+  /** Spares the download of all plans after each view of a long script, if no change intervened. */
+  public void addCreatedView(long version, Relation.View view) {
+    CatalogVersion current = getCached();
+    if (current.getVersion() == version - 1) {
+      cached.compareAndSet(
+          current,
+          new CatalogVersion(
+              version, Stream.concat(current.getRelations().stream(), Stream.of(view)).toList()));
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package io.termflow.frontend.cluster;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.protocol.model.Relation;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The tables and views at one version of the catalog. It is immutable. */
+public final class CatalogVersion {
+  private final long version;
+  private final List<Relation> relations;
+  private final Map<String, Relation> relationsByName = new HashMap<>();
+  private final Map<Long, Relation> relationsById = new HashMap<>();
+
+  CatalogVersion(long version, List<Relation> relations) {
+    this.version = version;
+    this.relations = relations;
+    for (Relation relation : relations) {
+      relationsByName.put(relation.name(), relation);
+      relationsById.put(relation.id(), relation);
+    }
+  }
+
+  public long getVersion() {
+    return version;
+  }
+
+  public List<Relation> getRelations() {
+    return relations;
+  }
+
+  public @Nullable Relation findRelation(String name) {
+    return relationsByName.get(name);
+  }
+
+  public Relation getRelation(long relationId) {
+    Relation relation = relationsById.get(relationId);
+    if (relation == null) {
+      throw new TermflowException(
+          SqlState.UNDEFINED_TABLE, "relation with id " + relationId + " does not exist");
+    }
+    return relation;
+  }
+
+  /** Resolves a function argument: the exact name of a view, or its name as written in SQL. */
+  public Relation.View getView(String name) {
+    String identifier = name.replaceFirst("^public\\.", "");
+    boolean isQuoted = identifier.matches("\".+\"");
+    Relation relation = relationsByName.get(name);
+    if (relation == null) {
+      relation =
+          relationsByName.get(
+              isQuoted
+                  ? identifier.substring(1, identifier.length() - 1).replace("\"\"", "\"")
+                  : identifier.toLowerCase(Locale.ROOT));
+    }
+    if (relation instanceof Relation.View view) {
+      return view;
+    }
+    throw relation == null
+        ? new TermflowException(
+            SqlState.UNDEFINED_TABLE, "materialized view \"" + name + "\" does not exist")
+        : new TermflowException(
+            SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a materialized view");
+  }
+}

@@ -1,0 +1,185 @@
+package io.termflow.frontend.cluster;
+
+import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Batch;
+import io.termflow.frontend.memory.MemoryPool;
+import io.termflow.frontend.read.EpochClient;
+import io.termflow.frontend.read.ViewReader;
+import io.termflow.log.client.LogClient;
+import io.termflow.protocol.client.CoordinatorClient;
+import io.termflow.protocol.client.LeaderClient;
+import io.termflow.protocol.message.CatalogMessage.CatalogChange;
+import io.termflow.protocol.message.CatalogMessage.CatalogChanged;
+import io.termflow.protocol.message.CatalogMessage.ChangeCatalog;
+import io.termflow.protocol.message.CatalogMessage.Epochs;
+import io.termflow.protocol.message.LogMessage.Mutation;
+import io.termflow.protocol.message.LogMessage.PartitionData;
+import io.termflow.protocol.message.LogMessage.PartitionRead;
+import io.termflow.protocol.message.LogMessage.WriteId;
+import io.termflow.protocol.message.LogMessage.WriteResult;
+import io.termflow.protocol.message.Message;
+import io.termflow.protocol.message.ReadMessage.GetRefusals;
+import io.termflow.protocol.message.ReadMessage.RefusalCount;
+import io.termflow.protocol.message.ReadMessage.Refusals;
+import io.termflow.protocol.message.Request;
+import io.termflow.protocol.model.PartitionRange;
+import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.runtime.Connection;
+import io.termflow.protocol.runtime.ConnectionPool;
+import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.protocol.runtime.NodeEnvironment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cluster as seen from the threads of SQL connections. Each method hands a call to an event
+ * loop and blocks until it completes. Log traffic has its own loops, so that encoding a large write
+ * does not delay the reads of views.
+ */
+public final class ClusterGateway {
+  private static final long COORDINATOR_TIMEOUT_MILLIS = 30_000;
+  private static final long REFUSALS_TIMEOUT_MILLIS = 1000;
+  private static final int MAX_LOG_LOOP_COUNT = 2;
+
+  private record LogLoop(EventLoop loop, LogClient client) {}
+
+  private final NodeEnvironment environment;
+  private final EventLoop readLoop;
+  private final CoordinatorClient coordinator;
+  private final EpochClient epochClient;
+  private final ViewReader viewReader;
+  private final ConnectionPool statusConnections;
+  private final List<LogLoop> logLoops = new ArrayList<>();
+  private final AtomicInteger logCallCount = new AtomicInteger();
+
+  public ClusterGateway(
+      NodeEnvironment environment, BiFunction<EventLoop, CoordinatorClient, LogClient> logClients) {
+    this.environment = environment;
+    List<Address> coordinators = environment.getConfig().coordinators();
+    readLoop = environment.createEventLoop("read");
+    coordinator = new LeaderClient(readLoop, coordinators);
+    epochClient = new EpochClient(readLoop, coordinator);
+    viewReader = new ViewReader(readLoop, epochClient);
+    statusConnections = new ConnectionPool(readLoop, Connection.Handler.NONE);
+    for (int index = 0;
+        index < Math.min(MAX_LOG_LOOP_COUNT, environment.getProcessorCount());
+        index++) {
+      EventLoop loop = environment.createEventLoop("log-" + index);
+      logLoops.add(new LogLoop(loop, logClients.apply(loop, new LeaderClient(loop, coordinators))));
+    }
+  }
+
+  public long getWallMicros() {
+    return readLoop.getWallMicros();
+  }
+
+  public long getMonotonicMillis() {
+    return readLoop.getMonotonicMillis();
+  }
+
+  public boolean isFaultInjectionEnabled() {
+    return environment.getConfig().isFaultInjectionEnabled();
+  }
+
+  public <R extends Message> R callCoordinator(Request<R> request, Cancellation cancellation) {
+    return call(
+        readLoop, () -> coordinator.call(request, COORDINATOR_TIMEOUT_MILLIS), cancellation);
+  }
+
+  /** Cannot be canceled, because the change could still take effect. */
+  public CatalogChanged changeCatalog(CatalogChange change) {
+    return callCoordinator(
+        new ChangeCatalog(environment.getSeedSource().nextLong(), change), new Cancellation());
+  }
+
+  public Epochs getEpochs(List<Long> viewIds, Cancellation cancellation) {
+    return call(readLoop, () -> epochClient.getEpochs(viewIds), cancellation);
+  }
+
+  public List<Batch> readView(
+      ViewReader.ViewRead read, MemoryPool.Reservation memory, Cancellation cancellation) {
+    AtomicReference<@Nullable CompletableFuture<?>> startedRead = new AtomicReference<>();
+    try {
+      return call(
+          readLoop,
+          () -> {
+            CompletableFuture<List<Batch>> rows = viewReader.readView(read, memory);
+            startedRead.set(rows);
+            return rows;
+          },
+          cancellation);
+    } catch (TermflowException failure) {
+      readLoop.execute(
+          () -> {
+            CompletableFuture<?> rows = startedRead.get();
+            if (rows != null) {
+              rows.completeExceptionally(failure);
+            }
+          });
+      throw failure;
+    }
+  }
+
+  /** Returns the counts of each worker, in order; none for a worker that does not answer. */
+  public List<List<RefusalCount>> getRefusals(List<Address> workers, Cancellation cancellation) {
+    return call(
+        readLoop,
+        () -> {
+          List<CompletableFuture<List<RefusalCount>>> calls =
+              workers.stream()
+                  .map(
+                      worker ->
+                          statusConnections
+                              .getConnection(worker)
+                              .call(new GetRefusals(), REFUSALS_TIMEOUT_MILLIS)
+                              .thenApply(Refusals::counts)
+                              .exceptionally(_ -> List.of()))
+                  .toList();
+          return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
+              .thenApply(_ -> calls.stream().map(CompletableFuture::join).toList());
+        },
+        cancellation);
+  }
+
+  /** Cannot be canceled, because the write could still take effect. */
+  public WriteResult write(Relation.Table table, Mutation mutation, @Nullable WriteId writeId) {
+    return callLog(log -> log.write(table, mutation, writeId), new Cancellation());
+  }
+
+  public PartitionData fetch(PartitionRead read, Cancellation cancellation) {
+    return callLog(log -> log.fetch(List.of(read)), cancellation).getFirst();
+  }
+
+  public List<PartitionRange> getOffsets(List<Relation.Table> tables, Cancellation cancellation) {
+    return tables.isEmpty() ? List.of() : callLog(log -> log.getOffsets(tables), cancellation);
+  }
+
+  private <T> T callLog(
+      Function<LogClient, CompletableFuture<T>> operation, Cancellation cancellation) {
+    LogLoop log = logLoops.get(Math.floorMod(logCallCount.getAndIncrement(), logLoops.size()));
+    return call(log.loop(), () -> operation.apply(log.client()), cancellation);
+  }
+
+  /** An exception of {@code operation} fails the statement, and not the node. */
+  private static <T> T call(
+      EventLoop loop, Supplier<CompletableFuture<T>> operation, Cancellation cancellation) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          try {
+            loop.observe(operation.get(), result::complete, result::completeExceptionally);
+          } catch (RuntimeException failure) {
+            result.completeExceptionally(failure);
+          }
+        });
+    return cancellation.await(result);
+  }
+}

@@ -1,0 +1,173 @@
+package io.termflow.frontend.copy;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.VectorBuilder;
+import io.termflow.dataflow.value.ValueFormat;
+import io.termflow.frontend.Limits;
+import io.termflow.protocol.model.Relation;
+import io.termflow.sql.binder.CopyOptions;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.time.ZoneId;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes the data of one COPY FROM STDIN into batches of the copied columns. */
+public final class CopyDecoder {
+  private final String tableName;
+  private final List<Relation.ColumnDefinition> columns;
+  private final CopyOptions options;
+  private final ValueFormat[] valueFormats;
+  private final boolean[] isNotNull;
+  private final RowSplitter splitter;
+  private boolean isEnded;
+
+  /** The column being parsed, for error messages; -1 between fields. */
+  private int currentColumn = -1;
+
+  public CopyDecoder(
+      String tableName,
+      List<Relation.ColumnDefinition> columns,
+      CopyOptions options,
+      ZoneId zone,
+      CopyInput input) {
+    this.tableName = tableName;
+    this.columns = columns;
+    this.options = options;
+    valueFormats = new ValueFormat[columns.size()];
+    isNotNull = new boolean[columns.size()];
+    for (int column = 0; column < columns.size(); column++) {
+      valueFormats[column] = ValueFormat.create(columns.get(column).type(), zone);
+      isNotNull[column] = columns.get(column).isNotNull();
+    }
+    Charset encoding = Encodings.findEncoding(options.encoding());
+    splitter =
+        options.format() == CopyOptions.Format.BINARY
+            ? new BinarySplitter(input, columns.size())
+            : new DelimitedSplitter(
+                encoding.equals(StandardCharsets.UTF_8)
+                    ? input
+                    : new TranscodingInput(input, encoding),
+                options,
+                columns.size());
+  }
+
+  /** Returns the next rows, or null after the last. A data error names its line and column. */
+  public @Nullable Batch readBatch() {
+    try {
+      if (splitter.lineNumber == 0 && options.header() != CopyOptions.Header.ABSENT) {
+        readHeader();
+      }
+      return isEnded ? null : decodeRows();
+    } catch (TermflowException failure) {
+      if (failure.getSqlState().isRetryable() || failure.getSqlState() == SqlState.QUERY_CANCELED) {
+        throw failure;
+      }
+      String column = currentColumn < 0 ? "" : ", column " + columns.get(currentColumn).name();
+      throw new TermflowException(
+          failure.getSqlState(),
+          failure.getMessage()
+              + " (COPY "
+              + tableName
+              + ", line "
+              + splitter.lineNumber
+              + column
+              + ")",
+          failure);
+    }
+  }
+
+  private void readHeader() {
+    isEnded = !splitter.readRow();
+    if (isEnded || options.header() != CopyOptions.Header.MATCH) {
+      return;
+    }
+    checkFieldCount();
+    for (int column = 0; column < columns.size(); column++) {
+      int start = splitter.fieldStarts[column];
+      String name =
+          start == RowSplitter.NULL_FIELD
+              ? options.nullText()
+              : new String(
+                  splitter.fieldData,
+                  start,
+                  splitter.fieldEnds[column] - start,
+                  StandardCharsets.UTF_8);
+      if (!name.equals(columns.get(column).name())) {
+        throw RowSplitter.createFormatError(
+            "column name mismatch in header line field "
+                + (column + 1)
+                + ": got \""
+                + name
+                + "\", expected \""
+                + columns.get(column).name()
+                + "\"");
+      }
+    }
+  }
+
+  private @Nullable Batch decodeRows() {
+    if (!splitter.readRow()) {
+      isEnded = true;
+      return null;
+    }
+    VectorBuilder[] builders = new VectorBuilder[columns.size()];
+    Arrays.setAll(
+        builders,
+        column -> VectorBuilder.create(columns.get(column).type(), Batch.TARGET_ROW_COUNT));
+    int rowCount = 0;
+    long endByteCount = splitter.buffer.receivedBytes + Limits.MAX_COPY_ROW_BYTES;
+    do {
+      appendRow(builders);
+      if (++rowCount == Batch.TARGET_ROW_COUNT || splitter.buffer.receivedBytes > endByteCount) {
+        break;
+      }
+      isEnded = !splitter.readRow();
+    } while (!isEnded);
+    return new Batch(rowCount, Arrays.stream(builders).map(VectorBuilder::build).toList(), null);
+  }
+
+  private void appendRow(VectorBuilder[] builders) {
+    checkFieldCount();
+    byte[] data = splitter.fieldData;
+    boolean isBinary = options.format() == CopyOptions.Format.BINARY;
+    for (int column = 0; column < builders.length; column++) {
+      currentColumn = column;
+      int start = splitter.fieldStarts[column];
+      if (start == RowSplitter.NULL_FIELD) {
+        if (isNotNull[column]) {
+          throw createNotNullViolation(tableName, columns.get(column).name());
+        }
+        builders[column].appendNull();
+      } else if (isBinary) {
+        valueFormats[column].parseBinary(data, start, splitter.fieldEnds[column], builders[column]);
+      } else {
+        valueFormats[column].parseText(data, start, splitter.fieldEnds[column], builders[column]);
+      }
+    }
+    currentColumn = -1;
+  }
+
+  private void checkFieldCount() {
+    if (splitter.fieldCount > columns.size()) {
+      throw RowSplitter.createFormatError("extra data after last expected column");
+    }
+    if (splitter.fieldCount < columns.size()) {
+      throw RowSplitter.createFormatError(
+          "missing data for column \"" + columns.get(splitter.fieldCount).name() + "\"");
+    }
+  }
+
+  public static TermflowException createNotNullViolation(String tableName, String columnName) {
+    return new TermflowException(
+        SqlState.NOT_NULL_VIOLATION,
+        "null value in column \""
+            + columnName
+            + "\" of relation \""
+            + tableName
+            + "\" violates not-null constraint");
+  }
+}

@@ -1,0 +1,135 @@
+package io.termflow.frontend.query;
+
+import io.termflow.core.Checks;
+import io.termflow.core.batch.Batch;
+import io.termflow.core.type.DataType;
+import io.termflow.dataflow.expression.CompiledExpression;
+import io.termflow.dataflow.expression.ExpressionCompiler;
+import io.termflow.dataflow.plan.DataflowPlan;
+import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.PlanNode;
+import io.termflow.dataflow.plan.ScanSpec;
+import io.termflow.dataflow.task.TaskProgram;
+import io.termflow.frontend.cluster.Cancellation;
+import io.termflow.frontend.memory.MemoryPool;
+import io.termflow.sql.optimizer.QueryPlan;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Computes the rows of one-off queries on the calling thread. */
+public final class QueryRunner {
+  private static final TaskProgram.ExchangeOutput NO_EXCHANGES =
+      new TaskProgram.ExchangeOutput() {
+        @Override
+        public boolean hasCapacity(int exchangeIndex) {
+          return true;
+        }
+
+        @Override
+        public void sendBatch(int exchangeIndex, int targetTask, Batch batch) {
+          sendBarrier(exchangeIndex);
+        }
+
+        @Override
+        public void sendBarrier(int exchangeIndex) {
+          throw new IllegalStateException("a program with one task used exchange " + exchangeIndex);
+        }
+      };
+
+  private final TaskProgram.Factory programs;
+  private final MemoryPool.Reservation memory;
+  private final Cancellation cancellation;
+  private final long nowMicros;
+
+  public QueryRunner(
+      TaskProgram.Factory programs,
+      MemoryPool.Reservation memory,
+      Cancellation cancellation,
+      long nowMicros) {
+    this.programs = programs;
+    this.memory = memory;
+    this.cancellation = cancellation;
+    this.nowMicros = nowMicros;
+  }
+
+  /** Returns the result in its final order, in batches without weights. */
+  public List<Batch> runQuery(QueryPlan query, List<BatchSource> sources) {
+    List<Expression> projection = query.getScanProjection();
+    BatchSource rows;
+    if (query.isScanOnly()) {
+      rows = sources.getFirst();
+    } else if (projection != null) {
+      rows = projectRows(sources.getFirst(), projection, ZoneId.of(query.plan().timeZone()));
+    } else {
+      rows = runProgram(query.plan(), sources);
+    }
+    return new ResultCollector(query, memory, cancellation).collectRows(rows);
+  }
+
+  /** Returns the sum of {@code changes}, whose weights can be negative. */
+  public BatchSource consolidateChanges(BatchSource changes, List<DataType> types, ScanSpec scan) {
+    DataflowPlan plan =
+        new DataflowPlan(
+            List.of(new DataflowPlan.Source(0, scan)),
+            new PlanNode.Scan(0, types),
+            null,
+            null,
+            scan.timeZone());
+    return runProgram(plan, List.of(changes));
+  }
+
+  private BatchSource projectRows(BatchSource input, List<Expression> projection, ZoneId zone) {
+    List<CompiledExpression> expressions =
+        projection.stream()
+            .map(expression -> ExpressionCompiler.compile(expression, zone))
+            .toList();
+    return () -> {
+      Batch batch = input.readBatch();
+      return batch == null
+          ? null
+          : new Batch(
+              batch.rowCount(),
+              expressions.stream()
+                  .map(expression -> expression.evaluate(batch, nowMicros))
+                  .toList(),
+              batch.weights());
+    };
+  }
+
+  private BatchSource runProgram(DataflowPlan plan, List<BatchSource> sources) {
+    TaskProgram program = programs.createProgram(plan, 0, 1, NO_EXCHANGES);
+    while (!program.finishRestore(0, nowMicros)) {
+      cancellation.throwIfCanceled();
+    }
+    program.beginEpoch(1, nowMicros);
+    boolean[] isFinished = new boolean[sources.size()];
+    long stateBytes = 0;
+    while (!program.isEpochComplete()) {
+      cancellation.throwIfCanceled();
+      boolean hasProgress = program.runStep();
+      for (int input = 0; input < sources.size(); input++) {
+        if (!isFinished[input] && program.canAcceptInput(input)) {
+          hasProgress = true;
+          Batch batch = sources.get(input).readBatch();
+          if (batch == null) {
+            isFinished[input] = true;
+            program.finishInput(input);
+          } else if (batch.rowCount() > 0) {
+            program.addInput(input, batch);
+          }
+        }
+      }
+      Checks.checkState(hasProgress || program.isEpochComplete(), "the query's program stalled");
+      long previousBytes = stateBytes;
+      stateBytes = program.getStateBytes();
+      memory.reserveBytes(stateBytes - previousBytes);
+    }
+    List<Integer> columns =
+        IntStream.range(0, plan.root().getOutputTypes().size()).boxed().toList();
+    return program
+            .getResult()
+            .openCursor(1, new ScanSpec(columns, null, List.of(), -1, plan.timeZone()))
+        ::readBatch;
+  }
+}

@@ -1,0 +1,99 @@
+package io.termflow.frontend.query;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Batch;
+import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.plan.ScanSpec;
+import io.termflow.frontend.cluster.Cancellation;
+import io.termflow.frontend.cluster.ClusterGateway;
+import io.termflow.protocol.message.LogMessage.PartitionData;
+import io.termflow.protocol.message.LogMessage.PartitionRead;
+import io.termflow.protocol.model.PartitionRange;
+import io.termflow.protocol.model.Relation;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Streams the logged rows of a table from the log, one partition after another. */
+public final class TableSource implements BatchSource {
+  private final ClusterGateway cluster;
+  private final Cancellation cancellation;
+  private final ScanSpec scan;
+  private final Deque<PartitionRange> remainingRanges;
+  private final Deque<Batch> fetchedBatches = new ArrayDeque<>();
+
+  private TableSource(
+      ClusterGateway cluster,
+      Cancellation cancellation,
+      ScanSpec scan,
+      List<PartitionRange> ranges) {
+    this.cluster = cluster;
+    this.cancellation = cancellation;
+    this.scan = scan;
+    this.remainingRanges = new ArrayDeque<>(ranges);
+  }
+
+  /** Returns the content of {@code table} at the end of {@code ranges}, through {@code scan}. */
+  public static BatchSource open(
+      ClusterGateway cluster,
+      Cancellation cancellation,
+      QueryRunner runner,
+      Relation.Table table,
+      ScanSpec scan,
+      List<PartitionRange> ranges) {
+    // The log of a mutable table includes deleted rows, on which no expression may raise an error.
+    boolean isMutable = !table.primaryKey().isEmpty();
+    boolean isFilterDeferred =
+        isMutable && scan.filter() != null && Expressions.canFail(scan.filter());
+    List<Integer> columns =
+        isFilterDeferred
+            ? IntStream.range(0, table.columns().size()).boxed().toList()
+            : scan.columns();
+    ScanSpec logScan =
+        new ScanSpec(
+            columns, isFilterDeferred ? null : scan.filter(), List.of(), -1, scan.timeZone());
+    BatchSource rows = new TableSource(cluster, cancellation, logScan, ranges);
+    if (isMutable) {
+      rows =
+          runner.consolidateChanges(
+              rows, columns.stream().map(table.getColumnTypes()::get).toList(), logScan);
+    }
+    return isFilterDeferred ? rows.applyScan(scan) : rows;
+  }
+
+  @Override
+  public @Nullable Batch readBatch() {
+    while (fetchedBatches.isEmpty() && !remainingRanges.isEmpty()) {
+      PartitionRange range = remainingRanges.removeFirst();
+      if (range.startOffset() < range.endOffset()) {
+        PartitionData data = fetchRange(range);
+        fetchedBatches.addAll(data.batches().getFirst());
+        remainingRanges.addFirst(
+            new PartitionRange(
+                range.relationId(), range.partition(), data.nextOffset(), range.endOffset()));
+      }
+    }
+    return fetchedBatches.poll();
+  }
+
+  private PartitionData fetchRange(PartitionRange range) {
+    try {
+      return cluster.fetch(
+          new PartitionRead(
+              range.relationId(),
+              range.partition(),
+              range.startOffset(),
+              range.endOffset(),
+              List.of(scan)),
+          cancellation);
+    } catch (TermflowException failure) {
+      if (failure.getSqlState() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE) {
+        throw new TermflowException(SqlState.SERIALIZATION_FAILURE, failure.getMessage(), failure);
+      }
+      throw failure;
+    }
+  }
+}

@@ -1,0 +1,121 @@
+package io.termflow.frontend.read;
+
+import io.termflow.protocol.client.CoordinatorClient;
+import io.termflow.protocol.message.CatalogMessage.Epochs;
+import io.termflow.protocol.message.CatalogMessage.GetEpochs;
+import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
+import io.termflow.protocol.model.Checkpoint;
+import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.model.WorkerEndpoint;
+import io.termflow.protocol.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Learns committed epochs and the catalog version linearizably, on one event loop.
+ *
+ * <p>One request is in flight at a time, and calls that arrive meanwhile share the next one. A call
+ * never uses a request that was sent before it, whose response could predate a commit that another
+ * client has already seen.
+ */
+public final class EpochClient {
+  private static final long TIMEOUT_MILLIS = 30_000;
+
+  private final EventLoop loop;
+  private final CoordinatorClient coordinator;
+  private final Map<String, WorkerEndpoint> liveWorkers = new HashMap<>();
+  private final Map<Long, CommittedEpoch> latestEpochs = new HashMap<>();
+  private final Set<Long> queuedViewIds = new LinkedHashSet<>();
+  private List<CompletableFuture<Epochs>> queuedCalls = new ArrayList<>();
+  private boolean isRequestInFlight;
+
+  public EpochClient(EventLoop loop, CoordinatorClient coordinator) {
+    this.loop = loop;
+    this.coordinator = coordinator;
+  }
+
+  /** The response can include other views than {@code viewIds}. */
+  public CompletableFuture<Epochs> getEpochs(List<Long> viewIds) {
+    CompletableFuture<Epochs> call = new CompletableFuture<>();
+    queuedViewIds.addAll(viewIds);
+    queuedCalls.add(call);
+    sendQueuedCalls();
+    return call;
+  }
+
+  /** Returns the entry of {@code viewId}, or null if the view was dropped. */
+  public static @Nullable ViewEpoch findView(Epochs epochs, long viewId) {
+    for (ViewEpoch view : epochs.views()) {
+      if (view.viewId() == viewId) {
+        return view;
+      }
+    }
+    return null;
+  }
+
+  /** Returns null if the worker was not alive in the latest response that concerned it. */
+  @Nullable WorkerEndpoint findLiveWorker(String nodeId) {
+    return liveWorkers.get(nodeId);
+  }
+
+  @Nullable CommittedEpoch findLatestEpoch(long viewId) {
+    return latestEpochs.get(viewId);
+  }
+
+  /** Returns the owners of all tasks, followed by the holders of their checkpoints. */
+  static Set<String> getWorkerIds(CommittedEpoch epoch) {
+    Set<String> nodeIds = new LinkedHashSet<>(epoch.owners());
+    for (Checkpoint checkpoint : epoch.checkpoints()) {
+      for (Checkpoint.ChunkRange range : checkpoint.ranges()) {
+        nodeIds.addAll(range.holders());
+      }
+    }
+    return nodeIds;
+  }
+
+  private void sendQueuedCalls() {
+    if (isRequestInFlight || queuedCalls.isEmpty()) {
+      return;
+    }
+    isRequestInFlight = true;
+    List<CompletableFuture<Epochs>> calls = queuedCalls;
+    List<Long> viewIds = List.copyOf(queuedViewIds);
+    queuedCalls = new ArrayList<>();
+    queuedViewIds.clear();
+    loop.observe(
+        coordinator.call(new GetEpochs(viewIds), TIMEOUT_MILLIS),
+        epochs -> {
+          recordResponse(viewIds, epochs);
+          finishRequest();
+          calls.forEach(call -> call.complete(epochs));
+        },
+        failure -> {
+          finishRequest();
+          calls.forEach(call -> call.completeExceptionally(failure));
+        });
+  }
+
+  private void finishRequest() {
+    isRequestInFlight = false;
+    sendQueuedCalls();
+  }
+
+  private void recordResponse(List<Long> viewIds, Epochs epochs) {
+    viewIds.forEach(latestEpochs::remove);
+    for (ViewEpoch view : epochs.views()) {
+      if (view.committed() != null) {
+        latestEpochs.put(view.viewId(), view.committed());
+        getWorkerIds(view.committed()).forEach(liveWorkers::remove);
+      }
+    }
+    for (WorkerEndpoint worker : epochs.workers()) {
+      liveWorkers.put(worker.nodeId(), worker);
+    }
+  }
+}

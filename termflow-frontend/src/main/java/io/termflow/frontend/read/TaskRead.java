@@ -1,0 +1,272 @@
+package io.termflow.frontend.read;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Batch;
+import io.termflow.frontend.memory.MemoryPool;
+import io.termflow.protocol.message.Message;
+import io.termflow.protocol.message.ReadMessage.CloseCursor;
+import io.termflow.protocol.message.ReadMessage.ReadNextPage;
+import io.termflow.protocol.message.ReadMessage.ReadResult;
+import io.termflow.protocol.message.ReadMessage.ResultPage;
+import io.termflow.protocol.message.Request;
+import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.model.WorkerEndpoint;
+import io.termflow.protocol.runtime.Connection;
+import io.termflow.protocol.runtime.ConnectionPool;
+import io.termflow.protocol.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one task's rows at one epoch from whichever worker returns all of them first.
+ *
+ * <p>A round tries the owner, the holders of the newest chunks, and then the view's other workers.
+ * The next worker is tried at once after an error, and in parallel after silence. Between rounds
+ * the list of live workers is refreshed. Pages of different workers are never combined, because
+ * their row orders can differ.
+ */
+final class TaskRead {
+  /** After this much silence the worker is pinged, and has as long again to answer the ping. */
+  private static final long PING_DELAY_MILLIS = 50;
+
+  /** A worker that answers pings gets longer, because the next one must load a checkpoint. */
+  private static final long BUSY_HEDGE_DELAY_MILLIS = 400;
+
+  private static final long PAGE_TIMEOUT_MILLIS = 60_000;
+  private static final long MIN_ROUND_DELAY_MILLIS = 10;
+  private static final long MAX_ROUND_DELAY_MILLIS = 250;
+
+  /** The read from one worker. */
+  private static final class Attempt {
+    final String nodeId;
+    final Connection connection;
+    final List<Batch> batches = new ArrayList<>();
+    long reservedBytes;
+
+    Attempt(String nodeId, Connection connection) {
+      this.nodeId = nodeId;
+      this.connection = connection;
+    }
+  }
+
+  private final EventLoop loop;
+  private final EpochClient epochClient;
+  private final ConnectionPool connections;
+  private final ViewReader.ViewRead read;
+  private final int taskIndex;
+  private final MemoryPool.Reservation memory;
+  private final long deadlineMillis;
+  private final CompletableFuture<List<Batch>> result = new CompletableFuture<>();
+  private final List<Attempt> activeAttempts = new ArrayList<>(2);
+  private final List<String> triedNodeIds = new ArrayList<>(2);
+  private EventLoop.@Nullable Timer hedgeTimer;
+  private long hedgeGeneration;
+  private boolean isBetweenRounds;
+  private long roundDelayMillis = MIN_ROUND_DELAY_MILLIS;
+  private String lastError = "none of its workers is alive";
+
+  TaskRead(
+      EventLoop loop,
+      EpochClient epochClient,
+      ConnectionPool connections,
+      ViewReader.ViewRead read,
+      int taskIndex,
+      MemoryPool.Reservation memory) {
+    this.loop = loop;
+    this.epochClient = epochClient;
+    this.connections = connections;
+    this.read = read;
+    this.taskIndex = taskIndex;
+    this.memory = memory;
+    this.deadlineMillis = loop.getMonotonicMillis() + read.retryMillis();
+  }
+
+  CompletableFuture<List<Batch>> start() {
+    loop.observe(result, _ -> abandonAttempts(), _ -> abandonAttempts());
+    tryNextWorker();
+    return result;
+  }
+
+  private void abandonAttempts() {
+    cancelHedge();
+    List.copyOf(activeAttempts).forEach(this::discardAttempt);
+  }
+
+  private void tryNextWorker() {
+    if (result.isDone() || isBetweenRounds) {
+      return;
+    }
+    cancelHedge();
+    WorkerEndpoint worker = findUntriedWorker();
+    if (worker == null) {
+      finishRound();
+      return;
+    }
+    triedNodeIds.add(worker.nodeId());
+    Attempt attempt = new Attempt(worker.nodeId(), connections.getConnection(worker.address()));
+    activeAttempts.add(attempt);
+    CommittedEpoch epoch = read.epoch();
+    requestPage(
+        attempt,
+        new ReadResult(
+            read.viewId(),
+            epoch.term(),
+            epoch.epoch(),
+            taskIndex,
+            epoch.checkpoints().get(taskIndex),
+            read.scan()));
+  }
+
+  private @Nullable WorkerEndpoint findUntriedWorker() {
+    WorkerEndpoint owner = findIfUntried(read.epoch().owners().get(taskIndex));
+    if (owner != null) {
+      return owner;
+    }
+    Set<String> nodeIds =
+        new LinkedHashSet<>(read.epoch().checkpoints().get(taskIndex).ranges().getLast().holders());
+    nodeIds.addAll(EpochClient.getWorkerIds(read.epoch()));
+    CommittedEpoch latestEpoch = epochClient.findLatestEpoch(read.viewId());
+    if (latestEpoch != null) {
+      nodeIds.addAll(EpochClient.getWorkerIds(latestEpoch));
+    }
+    return nodeIds.stream()
+        .map(this::findIfUntried)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private @Nullable WorkerEndpoint findIfUntried(String nodeId) {
+    return triedNodeIds.contains(nodeId) ? null : epochClient.findLiveWorker(nodeId);
+  }
+
+  private void requestPage(Attempt attempt, Request<ResultPage> request) {
+    scheduleHedge(attempt.connection);
+    loop.observe(
+        attempt.connection.call(request, PAGE_TIMEOUT_MILLIS),
+        page -> handlePage(attempt, page),
+        failure -> handleFailure(attempt, failure));
+  }
+
+  private void handlePage(Attempt attempt, ResultPage page) {
+    if (!result.isDone()) {
+      try {
+        for (Batch batch : page.batches()) {
+          long byteCount = batch.estimateBytes();
+          attempt.batches.add(batch);
+          attempt.reservedBytes += byteCount;
+          memory.reserveBytes(byteCount);
+        }
+      } catch (TermflowException outOfMemory) {
+        result.completeExceptionally(outOfMemory);
+      }
+    }
+    if (page.cursorId() == 0) {
+      activeAttempts.remove(attempt);
+      result.complete(attempt.batches);
+    } else if (result.isDone()) {
+      attempt.connection.send(new CloseCursor(page.cursorId()));
+    } else {
+      requestPage(attempt, new ReadNextPage(page.cursorId()));
+    }
+  }
+
+  private void handleFailure(Attempt attempt, TermflowException failure) {
+    if (result.isDone()) {
+      return;
+    }
+    discardAttempt(attempt);
+    if (isCausedByQuery(failure.getSqlState())) {
+      result.completeExceptionally(failure);
+    } else {
+      lastError = "worker " + attempt.nodeId + ": " + failure.getMessage();
+      tryNextWorker();
+    }
+  }
+
+  /** Returns whether every worker would report the same error. */
+  private static boolean isCausedByQuery(SqlState state) {
+    String code = state.getCode();
+    return code.startsWith("2")
+        || code.startsWith("0A")
+        || code.startsWith("42")
+        || code.startsWith("54");
+  }
+
+  private void discardAttempt(Attempt attempt) {
+    activeAttempts.remove(attempt);
+    memory.reserveBytes(-attempt.reservedBytes);
+  }
+
+  private void scheduleHedge(Connection connection) {
+    cancelHedge();
+    long generation = hedgeGeneration;
+    hedgeTimer =
+        loop.schedule(
+            PING_DELAY_MILLIS,
+            () ->
+                loop.observe(
+                    connection.call(new Message.Ping(), PING_DELAY_MILLIS),
+                    _ -> hedgeAfter(generation, BUSY_HEDGE_DELAY_MILLIS),
+                    _ -> hedgeAfter(generation, 0)));
+  }
+
+  private void hedgeAfter(long generation, long delayMillis) {
+    if (generation == hedgeGeneration) {
+      hedgeTimer = loop.schedule(delayMillis, this::tryNextWorker);
+    }
+  }
+
+  private void cancelHedge() {
+    hedgeGeneration++;
+    if (hedgeTimer != null) {
+      hedgeTimer.cancel();
+      hedgeTimer = null;
+    }
+  }
+
+  private void finishRound() {
+    if (loop.getMonotonicMillis() >= deadlineMillis
+        && activeAttempts.stream()
+            .allMatch(attempt -> epochClient.findLiveWorker(attempt.nodeId) == null)) {
+      result.completeExceptionally(
+          new TermflowException(
+              SqlState.SERIALIZATION_FAILURE,
+              "epoch "
+                  + read.epoch().epoch()
+                  + " of materialized view \""
+                  + read.viewName()
+                  + "\" is not available: "
+                  + lastError));
+      return;
+    }
+    isBetweenRounds = true;
+    loop.schedule(
+        roundDelayMillis,
+        () ->
+            loop.observe(
+                epochClient.getEpochs(List.of(read.viewId())),
+                epochs -> startRound(EpochClient.findView(epochs, read.viewId()) == null),
+                _ -> startRound(false)));
+    roundDelayMillis = Math.min(2 * roundDelayMillis, MAX_ROUND_DELAY_MILLIS);
+  }
+
+  private void startRound(boolean isViewDropped) {
+    if (isViewDropped) {
+      result.completeExceptionally(
+          new TermflowException(
+              SqlState.UNDEFINED_TABLE,
+              "materialized view \"" + read.viewName() + "\" was dropped"));
+    }
+    isBetweenRounds = false;
+    triedNodeIds.clear();
+    activeAttempts.forEach(attempt -> triedNodeIds.add(attempt.nodeId));
+    tryNextWorker();
+  }
+}

@@ -1,0 +1,69 @@
+package io.termflow.frontend.read;
+
+import io.termflow.core.batch.Batch;
+import io.termflow.dataflow.plan.ScanSpec;
+import io.termflow.frontend.memory.MemoryPool;
+import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.runtime.Connection;
+import io.termflow.protocol.runtime.ConnectionPool;
+import io.termflow.protocol.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Reads committed epochs of views from the workers, on one event loop. */
+public final class ViewReader {
+  /**
+   * A read of some tasks of one epoch, which {@link EpochClient#getEpochs} returned earlier.
+   *
+   * @param retryMillis for how long to retry while no worker can serve the epoch; the read then
+   *     fails with {@code SERIALIZATION_FAILURE}
+   */
+  public record ViewRead(
+      long viewId,
+      String viewName,
+      CommittedEpoch epoch,
+      List<Integer> taskIndexes,
+      ScanSpec scan,
+      long retryMillis) {}
+
+  private final EventLoop loop;
+  private final EpochClient epochClient;
+  private final ConnectionPool connections;
+
+  public ViewReader(EventLoop loop, EpochClient epochClient) {
+    this.loop = loop;
+    this.epochClient = epochClient;
+    this.connections = new ConnectionPool(loop, Connection.Handler.NONE);
+  }
+
+  /**
+   * Returns the rows of the tasks, in task order, and charges them to {@code memory}. Failing the
+   * future on the loop abandons the read.
+   */
+  public CompletableFuture<List<Batch>> readView(ViewRead read, MemoryPool.Reservation memory) {
+    CompletableFuture<List<Batch>> result = new CompletableFuture<>();
+    List<CompletableFuture<List<Batch>>> taskResults = new ArrayList<>();
+    for (int taskIndex : read.taskIndexes()) {
+      if (!read.epoch().checkpoints().get(taskIndex).ranges().isEmpty()) {
+        taskResults.add(
+            new TaskRead(loop, epochClient, connections, read, taskIndex, memory).start());
+      }
+    }
+    taskResults.forEach(
+        taskResult -> loop.observe(taskResult, _ -> {}, result::completeExceptionally));
+    loop.observe(
+        CompletableFuture.allOf(taskResults.toArray(CompletableFuture<?>[]::new)),
+        _ -> {
+          List<Batch> batches = new ArrayList<>();
+          taskResults.forEach(taskResult -> batches.addAll(taskResult.join()));
+          result.complete(batches);
+        },
+        _ -> {});
+    loop.observe(
+        result,
+        _ -> {},
+        failure -> taskResults.forEach(taskResult -> taskResult.completeExceptionally(failure)));
+    return result;
+  }
+}

@@ -1,0 +1,229 @@
+package io.termflow.frontend.session;
+
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Value;
+import io.termflow.core.type.DataType;
+import io.termflow.dataflow.function.FunctionResolver;
+import io.termflow.dataflow.plan.DataflowPlan;
+import io.termflow.dataflow.plan.Expression;
+import io.termflow.frontend.cluster.ClusterGateway;
+import io.termflow.frontend.cluster.ViewWaiter;
+import io.termflow.frontend.read.EpochClient;
+import io.termflow.frontend.system.SystemTables;
+import io.termflow.protocol.message.CatalogMessage.CatalogChange;
+import io.termflow.protocol.message.CatalogMessage.CatalogChanged;
+import io.termflow.protocol.message.CatalogMessage.CreateRelation;
+import io.termflow.protocol.message.CatalogMessage.DropRelations;
+import io.termflow.protocol.message.CatalogMessage.HoldChannels;
+import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
+import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.ViewState;
+import io.termflow.sql.ast.QualifiedName;
+import io.termflow.sql.binder.BoundStatement;
+import io.termflow.sql.optimizer.Planner;
+import io.termflow.sql.optimizer.QueryPlan;
+import java.util.List;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the statements that change or explain tables and views, and the fault injection calls. */
+final class CatalogExecutor {
+  static final List<ResultColumn> EXPLAIN_COLUMNS =
+      List.of(new ResultColumn("QUERY PLAN", DataType.TEXT));
+
+  private static final String CREATE_VIEW = "CREATE MATERIALIZED VIEW";
+
+  private final Execution execution;
+  private final Session session;
+  private final ClusterGateway cluster;
+
+  CatalogExecutor(Execution execution) {
+    this.execution = execution;
+    session = execution.session;
+    cluster = execution.cluster;
+  }
+
+  Result applyChange(String command, CatalogChange change) {
+    checkAllowed(command);
+    cluster.changeCatalog(change);
+    return Result.fromTag(command);
+  }
+
+  Result createTable(BoundStatement.CreateTable create) {
+    checkAllowed("CREATE TABLE");
+    createRelation(create.table(), 0, create.isIfNotExists());
+    return Result.fromTag("CREATE TABLE");
+  }
+
+  Result createView(BoundStatement.CreateView create) {
+    checkAllowed(CREATE_VIEW);
+    for (Relation input : create.query().relations()) {
+      if (SystemTables.isSystemTable(input.id())) {
+        throw TermflowException.createUnsupported(
+            "a materialized view on the system table \"" + input.name() + "\"");
+      }
+    }
+    DataflowPlan plan = planView(create.query());
+    LongFunction<Relation.View> createWithId =
+        id -> new Relation.View(id, create.name(), create.getColumns(), create.queryText(), plan);
+    CatalogChanged created =
+        createRelation(createWithId.apply(0), create.parallelism(), create.isIfNotExists());
+    if (created != null) {
+      session
+          .services
+          .catalogCache()
+          .addCreatedView(created.version(), createWithId.apply(created.relationId()));
+      for (String state : Planner.findUnboundedState(plan, this::getRelation)) {
+        session.client.sendNotice(
+            "materialized view \""
+                + create.name()
+                + "\" has state that can grow without bound: "
+                + state);
+      }
+      awaitNewView(create.name(), created);
+    }
+    return Result.fromTag(CREATE_VIEW);
+  }
+
+  Result dropRelations(BoundStatement.DropRelations drop) {
+    String command = drop.isView() ? "DROP MATERIALIZED VIEW" : "DROP TABLE";
+    checkAllowed(command);
+    drop.notices().forEach(session.client::sendNotice);
+    return drop.relations().isEmpty()
+        ? Result.fromTag(command)
+        : applyChange(
+            command,
+            new DropRelations(
+                drop.relations().stream().map(Relation::id).toList(), drop.isCascade()));
+  }
+
+  Result callProcedure(BoundStatement.CallProcedure call) {
+    List<Expression> arguments = call.arguments();
+    boolean isHold =
+        call.name().equals(QualifiedName.of("termflow", "hold_channels")) && arguments.size() == 2;
+    if (!isHold
+        && !(call.name().equals(QualifiedName.of("termflow", "release_channels"))
+            && arguments.size() == 1)) {
+      throw new TermflowException(
+          SqlState.UNDEFINED_FUNCTION,
+          "procedure " + call.name() + " with " + arguments.size() + " arguments does not exist");
+    }
+    if (!cluster.isFaultInjectionEnabled()) {
+      throw new TermflowException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "procedure " + call.name() + " requires a cluster started with --fault-injection");
+    }
+    long viewId = execution.getNamedView(arguments.getFirst()).id();
+    long maxTerm = 0;
+    if (isHold) {
+      Value term =
+          execution.evaluateConstant(
+              new FunctionResolver(session.getZone())
+                  .resolveCast(arguments.get(1), DataType.BIGINT));
+      if (term.isNull() || term.getLong() < 1) {
+        throw new TermflowException(
+            SqlState.INVALID_PARAMETER_VALUE, "the term of " + call.name() + " must be at least 1");
+      }
+      maxTerm = term.getLong();
+    }
+    cluster.callCoordinator(new HoldChannels(viewId, maxTerm), execution.cancellation);
+    return Result.fromTag("CALL");
+  }
+
+  Result explainQuery(BoundStatement.Explain explain) {
+    if (explain.isView()) {
+      return explainView(planView(explain.query()));
+    }
+    QueryPlan plan =
+        requireNonNull(execution.plan.query())
+            .prepared()
+            .bindParameters(execution.parameters, execution.nowMicros);
+    return createExplainResult(Planner.explainPlan(plan.plan(), this::getRelation).stream());
+  }
+
+  Result explainView(DataflowPlan plan) {
+    return createExplainResult(
+        Stream.concat(
+            Planner.explainPlan(plan, this::getRelation).stream(),
+            Planner.findUnboundedState(plan, this::getRelation).stream()
+                .map(state -> "Unbounded state: " + state)));
+  }
+
+  private static Result createExplainResult(Stream<String> lines) {
+    return Result.fromRows(
+        "EXPLAIN", EXPLAIN_COLUMNS, lines.map(line -> List.of(Value.of(line))).toList());
+  }
+
+  private DataflowPlan planView(BoundStatement.Query query) {
+    return Planner.planView(query.plan(), session.getZone().getId());
+  }
+
+  private Relation getRelation(long relationId) {
+    return execution.getRelations().stream()
+        .filter(relation -> relation.id() == relationId)
+        .findFirst()
+        .orElseGet(() -> execution.plan.catalog().getRelation(relationId));
+  }
+
+  private void checkAllowed(String command) {
+    session.checkWritable(command);
+    session.checkOutsideTransaction(command);
+  }
+
+  /** Returns null if the name is in use and {@code isIfNotExists}. */
+  private @Nullable CatalogChanged createRelation(
+      Relation relation, int parallelism, boolean isIfNotExists) {
+    try {
+      return cluster.changeCatalog(new CreateRelation(relation, parallelism));
+    } catch (TermflowException failure) {
+      if (!isIfNotExists || failure.getSqlState() != SqlState.DUPLICATE_TABLE) {
+        throw failure;
+      }
+      session.client.sendNotice("relation \"" + relation.name() + "\" already exists, skipping");
+      return null;
+    }
+  }
+
+  /** As in PostgreSQL, a CREATE that is canceled or fails on its data leaves no view behind. */
+  private void awaitNewView(String name, CatalogChanged created) {
+    List<Long> viewIds = List.of(created.relationId());
+    session.client.flush();
+    try {
+      ViewWaiter.awaitViews(
+          cluster,
+          session.services.catalogCache().getAtLeast(created.version(), execution.cancellation),
+          viewIds,
+          execution.cancellation);
+      ViewEpoch view =
+          EpochClient.findView(
+              cluster.getEpochs(viewIds, execution.cancellation), created.relationId());
+      if (view == null) {
+        throw new TermflowException(
+            SqlState.UNDEFINED_TABLE, "materialized view \"" + name + "\" was dropped");
+      }
+      if (view.state() == ViewState.SUSPENDED) {
+        throw new TermflowException(
+            SqlState.DATA_EXCEPTION,
+            "materialized view \"" + name + "\" failed on its input: " + view.lastError());
+      }
+    } catch (TermflowException failure) {
+      if (failure.getSqlState().isRetryable()) {
+        throw new TermflowException(
+            SqlState.STATEMENT_COMPLETION_UNKNOWN,
+            "materialized view \""
+                + name
+                + "\" was created, but may not have caught up: "
+                + failure.getMessage(),
+            failure);
+      }
+      if (failure.getSqlState() != SqlState.UNDEFINED_TABLE) {
+        cluster.changeCatalog(new DropRelations(viewIds, false));
+      }
+      throw failure;
+    }
+  }
+}

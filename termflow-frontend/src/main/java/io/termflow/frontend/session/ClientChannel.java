@@ -1,0 +1,25 @@
+package io.termflow.frontend.session;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.codec.ByteWriter;
+import io.termflow.frontend.copy.CopyInput;
+import java.util.function.Consumer;
+
+/** What a statement exchanges with its client before it has a result. */
+public interface ClientChannel {
+  void sendNotice(String message);
+
+  void sendWarning(SqlState sqlState, String message);
+
+  CopyInput beginCopyIn(boolean isBinary, int columnCount);
+
+  void beginCopyOut(boolean isBinary, int columnCount);
+
+  /** Sends what {@code encoder} appends as one message, unless that is nothing. */
+  void sendCopyData(Consumer<ByteWriter> encoder);
+
+  void finishCopyOut();
+
+  /** Sends all buffered messages now. */
+  void flush();
+}

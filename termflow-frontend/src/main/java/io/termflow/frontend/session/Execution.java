@@ -1,0 +1,158 @@
+package io.termflow.frontend.session;
+
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Value;
+import io.termflow.dataflow.expression.ExpressionCompiler;
+import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.plan.Expression;
+import io.termflow.frontend.cluster.Cancellation;
+import io.termflow.frontend.cluster.ClusterGateway;
+import io.termflow.frontend.memory.MemoryPool;
+import io.termflow.frontend.read.EpochClient;
+import io.termflow.protocol.message.CatalogMessage.AwaitOffsets;
+import io.termflow.protocol.message.CatalogMessage.Epochs;
+import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
+import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.ViewState;
+import io.termflow.sql.binder.BoundStatement;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a statement: its parameters, its time, and the epochs of the views that it reads. */
+final class Execution {
+  final Session session;
+  final ClusterGateway cluster;
+  final Cancellation cancellation;
+  final List<Value> parameters;
+  final long nowMicros;
+  final MemoryPool.Reservation memory;
+  final StatementPlan plan;
+
+  /** The views that the statement scans or passes to termflow.get_epoch, by the scanned id. */
+  private final Map<Long, Relation.View> views = new HashMap<>();
+
+  private @Nullable Epochs epochs;
+
+  Execution(
+      Session session,
+      StatementPlan plan,
+      List<Value> parameters,
+      long nowMicros,
+      MemoryPool.Reservation memory) {
+    this.session = session;
+    this.cluster = session.services.cluster();
+    this.cancellation = session.getCancellation();
+    this.plan = plan;
+    this.parameters = parameters;
+    this.nowMicros = nowMicros;
+    this.memory = memory;
+    for (Relation relation : getRelations()) {
+      if (relation instanceof Relation.View view) {
+        views.put(view.id(), view);
+      }
+    }
+    plan.epochArguments().forEach((id, argument) -> views.put(id, getNamedView(argument)));
+  }
+
+  /** Returns the relations that the statement's query scans. */
+  List<Relation> getRelations() {
+    return plan.query() == null ? List.of() : plan.query().relations();
+  }
+
+  /** Returns the view behind a scanned relation, or null if it is a table or system table. */
+  Relation.@Nullable View findView(long relationId) {
+    return views.get(relationId);
+  }
+
+  /** Such a statement needs nothing from the coordinator. */
+  boolean readsOnlyPinnedViews() {
+    Transaction transaction = session.transaction;
+    return transaction != null
+        && plan.binding().statement() instanceof BoundStatement.Query
+        && !views.isEmpty()
+        && views.size() == getRelations().size()
+        && views.values().stream().allMatch(view -> transaction.pinnedViews.containsKey(view.id()));
+  }
+
+  /** Learns the latest committed epochs, and returns the current catalog version. */
+  long loadEpochs() {
+    epochs =
+        cluster.getEpochs(views.values().stream().map(Relation.View::id).toList(), cancellation);
+    return epochs.catalogVersion();
+  }
+
+  /** Returns the epoch to read, and pins it in a transaction. */
+  ViewEpoch getEpoch(Relation.View view) {
+    Transaction transaction = session.transaction;
+    Transaction.PinnedView pinned =
+        transaction == null ? null : transaction.pinnedViews.get(view.id());
+    if (pinned != null) {
+      return pinned.view();
+    }
+    ViewEpoch epoch = EpochClient.findView(requireNonNull(epochs), view.id());
+    if (epoch == null) {
+      throw new TermflowException(
+          SqlState.UNDEFINED_TABLE, "materialized view \"" + view.name() + "\" was dropped");
+    }
+    if (transaction != null) {
+      transaction.pinnedViews.put(
+          view.id(), new Transaction.PinnedView(epoch, cluster.getMonotonicMillis()));
+    }
+    return epoch;
+  }
+
+  /** Waits until each view that the statement reads has committed its first epoch. */
+  void awaitFirstCommits() {
+    while (epochs != null) {
+      List<Long> waitingIds = new ArrayList<>();
+      for (Relation.View view : views.values()) {
+        ViewEpoch epoch = EpochClient.findView(epochs, view.id());
+        if (epoch != null && epoch.committed() == null) {
+          if (epoch.state() == ViewState.SUSPENDED) {
+            throw new TermflowException(
+                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "materialized view \""
+                    + view.name()
+                    + "\" was suspended before its first commit: "
+                    + epoch.lastError());
+          }
+          waitingIds.add(view.id());
+        }
+      }
+      if (waitingIds.isEmpty()) {
+        return;
+      }
+      cluster.callCoordinator(new AwaitOffsets(waitingIds, List.of()), cancellation);
+      loadEpochs();
+    }
+  }
+
+  /** Replaces the parameters and now() by their values. */
+  Expression substituteValues(Expression expression) {
+    return Expressions.substituteNow(
+        Expressions.substituteParameters(expression, parameters), nowMicros);
+  }
+
+  Value evaluateConstant(Expression expression) {
+    Expression substituted = substituteValues(expression);
+    return substituted instanceof Expression.Literal literal
+        ? literal.value()
+        : ExpressionCompiler.evaluateConstant(substituted, plan.zone(), nowMicros);
+  }
+
+  /** Resolves a text argument that names a view. */
+  Relation.View getNamedView(Expression argument) {
+    Value name = evaluateConstant(argument);
+    if (name.isNull() || argument.type().isLong()) {
+      throw new TermflowException(
+          SqlState.INVALID_PARAMETER_VALUE, "the view name must be a text value that is not null");
+    }
+    return plan.catalog().getView(name.getString());
+  }
+}

@@ -1,0 +1,56 @@
+package io.termflow.frontend.session;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.frontend.Limits;
+import java.util.HashMap;
+import java.util.Map;
+
+/** The prepared statements of one session. The empty name is the unnamed statement. */
+public final class PreparedStatements {
+  private record Entry(PreparedStatement statement, int sqlLength) {}
+
+  private final Map<String, Entry> entries = new HashMap<>();
+  private long totalSqlLength;
+
+  public PreparedStatement getStatement(String name) {
+    Entry entry = entries.get(name);
+    if (entry == null) {
+      throw new TermflowException(
+          SqlState.INVALID_SQL_STATEMENT_NAME,
+          "prepared statement \"" + name + "\" does not exist");
+    }
+    return entry.statement();
+  }
+
+  public void removeStatement(String name) {
+    Entry entry = entries.remove(name);
+    totalSqlLength -= entry == null ? 0 : entry.sqlLength();
+  }
+
+  void addStatement(String name, PreparedStatement statement, int sqlLength) {
+    if (entries.containsKey(name)) {
+      throw new TermflowException(
+          SqlState.DUPLICATE_PREPARED_STATEMENT,
+          "prepared statement \"" + name + "\" already exists");
+    }
+    int length = name.length() + sqlLength;
+    if (entries.size() >= Limits.MAX_PREPARED_STATEMENTS
+        || totalSqlLength + length > 2L * Limits.MAX_MESSAGE_BYTES) {
+      throw new TermflowException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "connection has reached the limit of "
+              + Limits.MAX_PREPARED_STATEMENTS
+              + " prepared statements or "
+              + 2L * Limits.MAX_MESSAGE_BYTES
+              + " characters in them");
+    }
+    entries.put(name, new Entry(statement, length));
+    totalSqlLength += length;
+  }
+
+  void removeAll() {
+    entries.clear();
+    totalSqlLength = 0;
+  }
+}

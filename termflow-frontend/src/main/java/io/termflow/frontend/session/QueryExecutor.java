@@ -1,0 +1,204 @@
+package io.termflow.frontend.session;
+
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Batch;
+import io.termflow.dataflow.plan.DataflowPlan;
+import io.termflow.dataflow.plan.ScanSpec;
+import io.termflow.frontend.cluster.ClusterGateway;
+import io.termflow.frontend.copy.CopyEncoder;
+import io.termflow.frontend.query.BatchSource;
+import io.termflow.frontend.query.QueryRunner;
+import io.termflow.frontend.query.TableSource;
+import io.termflow.frontend.read.TaskSelector;
+import io.termflow.frontend.read.ViewReader;
+import io.termflow.frontend.system.EpochTable;
+import io.termflow.frontend.system.SystemSnapshot;
+import io.termflow.frontend.system.SystemTables;
+import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
+import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.model.PartitionRange;
+import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.ViewState;
+import io.termflow.sql.binder.CopyOptions;
+import io.termflow.sql.optimizer.QueryPlan;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a statement's query over views, tables and system tables. */
+final class QueryExecutor {
+  /** For how long the workers serve an epoch after it was pinned. */
+  private static final long PIN_MILLIS = 30_000;
+
+  private static final long MIN_PINNED_RETRY_MILLIS = 2000;
+
+  /** Outside a transaction, an unavailable epoch is replaced by the latest one after this long. */
+  private static final long UNPINNED_RETRY_MILLIS = 500;
+
+  private static final long STATEMENT_RETRY_MILLIS = 60_000;
+
+  private final Execution execution;
+  private final Session session;
+  private final ClusterGateway cluster;
+  private final StatementPlan.PlannedQuery query;
+  private final QueryRunner runner;
+  private @Nullable SystemSnapshot systemSnapshot;
+
+  QueryExecutor(Execution execution) {
+    this.execution = execution;
+    session = execution.session;
+    cluster = execution.cluster;
+    query = requireNonNull(execution.plan.query());
+    runner =
+        new QueryRunner(
+            session.services.programs(),
+            execution.memory,
+            execution.cancellation,
+            execution.nowMicros);
+  }
+
+  Result executeSelect() {
+    return new Result(Result.SELECT_TAG, query.columns(), computeRows(), null);
+  }
+
+  Result executeCopyTo(CopyOptions options) {
+    List<ResultColumn> columns = query.columns();
+    CopyEncoder encoder =
+        new CopyEncoder(
+            columns.stream().map(ResultColumn::name).toList(),
+            columns.stream().map(ResultColumn::type).toList(),
+            options,
+            session.getZone());
+    List<Batch> rows = computeRows();
+    session.client.beginCopyOut(options.format() == CopyOptions.Format.BINARY, columns.size());
+    session.client.sendCopyData(encoder::writeHeader);
+    long rowCount = 0;
+    for (Batch batch : rows) {
+      execution.cancellation.throwIfCanceled();
+      IntStream.range(0, batch.rowCount())
+          .forEach(
+              row -> session.client.sendCopyData(output -> encoder.writeRow(batch, row, output)));
+      rowCount += batch.rowCount();
+    }
+    session.client.sendCopyData(encoder::writeTrailer);
+    session.client.finishCopyOut();
+    return Result.fromTag("COPY " + rowCount);
+  }
+
+  /** Returns batches without weights. */
+  List<Batch> computeRows() {
+    QueryPlan plan = query.prepared().bindParameters(execution.parameters, execution.nowMicros);
+    execution.awaitFirstCommits();
+    warnOfSuspendedViews();
+    long deadlineMillis = cluster.getMonotonicMillis() + STATEMENT_RETRY_MILLIS;
+    while (true) {
+      try {
+        return runner.runQuery(plan, openSources(plan.plan().sources()));
+      } catch (TermflowException failure) {
+        if (failure.getSqlState() != SqlState.SERIALIZATION_FAILURE
+            || session.isInTransaction()
+            || cluster.getMonotonicMillis() > deadlineMillis) {
+          throw failure;
+        }
+        execution.memory.releaseAll();
+        execution.loadEpochs();
+      }
+    }
+  }
+
+  /** This also pins views whose scan the planner removed. */
+  private void warnOfSuspendedViews() {
+    for (Relation relation : query.relations()) {
+      Relation.View view = execution.findView(relation.id());
+      ViewEpoch epoch = view == null ? null : execution.getEpoch(view);
+      if (view != null && epoch != null && epoch.state() == ViewState.SUSPENDED) {
+        session.client.sendWarning(
+            SqlState.WARNING,
+            "materialized view \""
+                + view.name()
+                + "\" is suspended at epoch "
+                + requireNonNull(epoch.committed()).epoch()
+                + ": "
+                + epoch.lastError());
+      }
+    }
+  }
+
+  private List<BatchSource> openSources(List<DataflowPlan.Source> sources) {
+    Map<Long, List<PartitionRange>> tableRanges =
+        session.transaction != null ? session.transaction.pinnedTables : new HashMap<>();
+    List<BatchSource> opened = new ArrayList<>(sources.size());
+    for (DataflowPlan.Source source : sources) {
+      long id = source.relationId();
+      Relation.View view = execution.findView(id);
+      if (view == null && !SystemTables.isSystemTable(id)) {
+        opened.add(
+            openTable(
+                (Relation.Table) execution.plan.catalog().getRelation(id),
+                source.scan(),
+                tableRanges));
+      } else if (view != null && view.id() == id) {
+        opened.add(BatchSource.fromBatches(readView(view, source.scan())));
+      } else {
+        Batch rows =
+            view == null
+                ? SystemTables.computeRows(id, getSystemSnapshot())
+                : EpochTable.computeRows(
+                    requireNonNull(execution.getEpoch(view).committed()), execution.plan.catalog());
+        opened.add(BatchSource.fromBatches(List.of(rows)).applyScan(source.scan()));
+      }
+    }
+    return opened;
+  }
+
+  private BatchSource openTable(
+      Relation.Table table, ScanSpec scan, Map<Long, List<PartitionRange>> tableRanges) {
+    List<PartitionRange> ranges =
+        tableRanges.computeIfAbsent(
+            table.id(), _ -> cluster.getOffsets(List.of(table), execution.cancellation));
+    BatchSource rows =
+        TableSource.open(cluster, execution.cancellation, runner, table, scan, ranges);
+    return session.transaction == null
+        ? rows
+        : rows.concatenate(
+            BatchSource.fromBatches(session.transaction.getPendingRows(table.id()))
+                .applyScan(scan));
+  }
+
+  private List<Batch> readView(Relation.View view, ScanSpec scan) {
+    CommittedEpoch epoch = requireNonNull(execution.getEpoch(view).committed());
+    long retryMillis = UNPINNED_RETRY_MILLIS;
+    if (session.transaction != null) {
+      long pinnedMillis =
+          requireNonNull(session.transaction.pinnedViews.get(view.id())).pinnedMillis();
+      retryMillis =
+          Math.max(
+              MIN_PINNED_RETRY_MILLIS, pinnedMillis + PIN_MILLIS - cluster.getMonotonicMillis());
+    }
+    List<Integer> tasks =
+        TaskSelector.selectTasks(
+            view.plan().partitionKeys(), scan.filter(), epoch.checkpoints().size());
+    return cluster.readView(
+        new ViewReader.ViewRead(view.id(), view.name(), epoch, tasks, scan, retryMillis),
+        execution.memory,
+        execution.cancellation);
+  }
+
+  private SystemSnapshot getSystemSnapshot() {
+    if (systemSnapshot == null) {
+      systemSnapshot =
+          new SystemSnapshot(
+              cluster,
+              execution.cancellation,
+              execution.plan.catalog().getRelations(),
+              session.getSettings().getAllValues());
+    }
+    return systemSnapshot;
+  }
+}

@@ -1,0 +1,42 @@
+package io.termflow.frontend.session;
+
+import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.Value;
+import io.termflow.frontend.memory.MemoryPool;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The outcome of a statement. The receiver closes it once the rows are sent.
+ *
+ * @param commandTag empty for an empty statement; {@link #SELECT_TAG} lacks its row count
+ * @param columns null if the statement returns no rows
+ * @param rows batches without weights
+ */
+public record Result(
+    String commandTag,
+    @Nullable List<ResultColumn> columns,
+    List<Batch> rows,
+    MemoryPool.@Nullable Reservation memory)
+    implements AutoCloseable {
+  public static final String SELECT_TAG = "SELECT";
+
+  static Result fromTag(String commandTag) {
+    return new Result(commandTag, null, List.of(), null);
+  }
+
+  static Result fromRows(String commandTag, List<ResultColumn> columns, List<List<Value>> rows) {
+    return new Result(
+        commandTag,
+        columns,
+        List.of(Batch.fromRows(columns.stream().map(ResultColumn::type).toList(), rows)),
+        null);
+  }
+
+  @Override
+  public void close() {
+    if (memory != null) {
+      memory.close();
+    }
+  }
+}

@@ -1,0 +1,25 @@
+package io.termflow.frontend.session;
+
+import io.termflow.dataflow.task.TaskProgram;
+import io.termflow.dataflow.task.TaskPrograms;
+import io.termflow.frontend.cluster.CatalogCache;
+import io.termflow.frontend.cluster.ClusterGateway;
+import io.termflow.frontend.memory.MemoryPool;
+
+/** What all sessions of a frontend share. Every component is thread-safe. */
+public record Services(
+    ClusterGateway cluster,
+    CatalogCache catalogCache,
+    StatementCache statementCache,
+    MemoryPool memoryPool,
+    TaskProgram.Factory programs) {
+  /** {@code memoryBytes} bounds the rows and query state of all running statements. */
+  public static Services create(ClusterGateway cluster, long memoryBytes) {
+    return new Services(
+        cluster,
+        new CatalogCache(cluster),
+        new StatementCache(),
+        new MemoryPool(memoryBytes),
+        new TaskPrograms());
+  }
+}

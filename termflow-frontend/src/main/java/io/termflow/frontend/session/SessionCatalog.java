@@ -1,0 +1,118 @@
+package io.termflow.frontend.session;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Value;
+import io.termflow.core.type.DataType;
+import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.function.CastContext;
+import io.termflow.dataflow.function.FunctionResolver;
+import io.termflow.dataflow.plan.Expression;
+import io.termflow.frontend.cluster.CatalogVersion;
+import io.termflow.frontend.system.EpochTable;
+import io.termflow.frontend.system.SystemTables;
+import io.termflow.protocol.model.Relation;
+import io.termflow.sql.ast.QualifiedName;
+import io.termflow.sql.binder.Catalog;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The names that one statement can use: relations, system tables and session functions. */
+final class SessionCatalog implements Catalog {
+  private static final Expression USER = Expressions.createText(Settings.USER);
+
+  private final CatalogVersion catalog;
+  private final Settings settings;
+  private final Map<Long, Expression> epochArguments = new HashMap<>();
+
+  SessionCatalog(CatalogVersion catalog, Settings settings) {
+    this.catalog = catalog;
+    this.settings = settings;
+  }
+
+  Map<Long, Expression> getEpochArguments() {
+    return epochArguments;
+  }
+
+  @Override
+  public @Nullable Relation findRelation(@Nullable String schema, String name) {
+    if (schema != null && !schema.equals(USER_SCHEMA)) {
+      return SystemTables.findRelation(schema, name);
+    }
+    Relation relation = catalog.findRelation(name);
+    return relation == null && schema == null
+        ? SystemTables.findRelation("pg_catalog", name)
+        : relation;
+  }
+
+  @Override
+  public @Nullable Relation findTableFunction(QualifiedName name, List<Expression> arguments) {
+    if (!name.equals(QualifiedName.of("termflow", "get_epoch")) || arguments.size() != 1) {
+      return null;
+    }
+    Relation relation = EpochTable.createRelation(epochArguments.size());
+    epochArguments.put(
+        relation.id(),
+        new FunctionResolver(settings.getZone())
+            .coerceTo(arguments.getFirst(), DataType.TEXT, CastContext.IMPLICIT));
+    return relation;
+  }
+
+  @Override
+  public @Nullable Expression findFunction(String name, List<Expression> arguments) {
+    return switch (name + "/" + arguments.size()) {
+      case "version/0" ->
+          Expressions.createText(
+              "PostgreSQL " + settings.getValue("server_version") + " (Termflow)");
+      case "current_database/0", "current_catalog/0" -> Expressions.createText(Settings.DATABASE);
+      case "current_schema/0" -> Expressions.createText(USER_SCHEMA);
+      case "current_user/0", "current_role/0", "session_user/0", "user/0", "pg_get_userbyid/1" ->
+          USER;
+      case "pg_is_in_recovery/0" -> Expressions.FALSE;
+      case "obj_description/1", "obj_description/2", "col_description/2", "shobj_description/2" ->
+          Expressions.createNull(DataType.TEXT);
+      case "pg_table_is_visible/1" ->
+          new FunctionResolver(settings.getZone())
+              .resolveCall(
+                  Expressions.GREATER,
+                  arguments.getFirst(),
+                  Expressions.createBigint(SystemTables.getOid(0)));
+      case "current_setting/1" ->
+          Expressions.createText(
+              settings.getValue(getConstant(name, arguments.getFirst()).getString()));
+      case "current_setting/2" ->
+          findSetting(getConstant(name, arguments.getFirst()).getString(), arguments.get(1));
+      case "regclass/1" -> findOid(getConstant(name, arguments.getFirst()));
+      default -> null;
+    };
+  }
+
+  private Expression findSetting(String name, Expression isMissingOk) {
+    return new Expression.Literal(
+        Value.of(
+            isMissingOk.equals(Expressions.TRUE)
+                ? settings.findValue(name)
+                : settings.getValue(name)),
+        DataType.TEXT);
+  }
+
+  private Expression findOid(Value name) {
+    String[] parts = name.getString().replace("\"", "").split("\\.", 2);
+    Relation relation = findRelation(parts.length == 2 ? parts[0] : null, parts[parts.length - 1]);
+    if (relation == null) {
+      throw new TermflowException(
+          SqlState.UNDEFINED_TABLE, "relation \"" + name.getString() + "\" does not exist");
+    }
+    return Expressions.createBigint(SystemTables.getOid(relation.id()));
+  }
+
+  private static Value getConstant(String function, Expression argument) {
+    if (argument instanceof Expression.Literal(Value.BytesValue value, _)) {
+      return value;
+    }
+    throw TermflowException.createUnsupported(
+        function + " with an argument that is not a string literal");
+  }
+}

@@ -1,0 +1,52 @@
+package io.termflow.frontend.session;
+
+import io.termflow.frontend.compatibility.ClientQueries;
+import io.termflow.sql.ast.StatementNode;
+import io.termflow.sql.ast.UtilityStatement;
+import io.termflow.sql.parser.SqlParser;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The syntax trees and latest plans of short query strings, shared by all sessions. */
+final class StatementCache {
+  private static final int MAX_SQL_LENGTH = 2048;
+  private static final int MAX_ENTRY_COUNT = 8192;
+
+  /** One statement of a query string. */
+  static final class ParsedStatement {
+    /** Null for an empty query string. */
+    final @Nullable StatementNode node;
+
+    volatile @Nullable StatementPlan latestPlan;
+
+    private ParsedStatement(@Nullable StatementNode node) {
+      this.node = node;
+    }
+  }
+
+  private final Map<String, List<ParsedStatement>> entries = new ConcurrentHashMap<>();
+
+  /** Returns at least one statement. */
+  List<ParsedStatement> parseStatements(String sql) {
+    List<ParsedStatement> statements = entries.get(sql);
+    if (statements != null) {
+      return statements;
+    }
+    List<StatementNode> nodes = SqlParser.parseStatements(ClientQueries.rewriteQuery(sql));
+    statements =
+        nodes.isEmpty()
+            ? List.of(new ParsedStatement(null))
+            : nodes.stream().map(ParsedStatement::new).toList();
+    // SET termflow.write_id is never repeated, and would evict the statements that are.
+    if (sql.length() <= MAX_SQL_LENGTH
+        && !(statements.getFirst().node instanceof UtilityStatement.SetVariable)) {
+      if (entries.size() >= MAX_ENTRY_COUNT) {
+        entries.clear();
+      }
+      entries.put(sql, statements);
+    }
+    return statements;
+  }
+}

@@ -1,0 +1,204 @@
+package io.termflow.frontend.session;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Value;
+import io.termflow.core.type.DataType;
+import io.termflow.frontend.cluster.CatalogVersion;
+import io.termflow.frontend.cluster.ClusterGateway;
+import io.termflow.frontend.cluster.ViewWaiter;
+import io.termflow.protocol.message.LogMessage.InsertRows;
+import io.termflow.protocol.message.LogMessage.WriteId;
+import io.termflow.protocol.model.Relation;
+import io.termflow.sql.ast.UtilityStatement;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the statements that name no relation: settings, transaction control and FLUSH. */
+final class UtilityExecutor {
+  private static final String WRITE_ID = "termflow.write_id";
+  private static final int MAX_PRODUCER_LENGTH = 200;
+
+  private final Session session;
+  private final Settings settings;
+  private final ClusterGateway cluster;
+
+  UtilityExecutor(Session session) {
+    this.session = session;
+    settings = session.getSettings();
+    cluster = session.services.cluster();
+  }
+
+  static List<ResultColumn> getShowColumns(String name) {
+    return (name.equals("all")
+            ? Stream.of("name", "setting")
+            : Stream.of(Settings.getDisplayName(name)))
+        .map(column -> new ResultColumn(column, DataType.TEXT))
+        .toList();
+  }
+
+  Result executeStatement(UtilityStatement statement) {
+    return switch (statement) {
+      case UtilityStatement.SetVariable set ->
+          setVariable("SET", set.name(), set.value(), set.isLocal());
+      case UtilityStatement.ResetVariable reset ->
+          reset.name().equals("all")
+              ? resetAll("RESET")
+              : setVariable("RESET", reset.name(), null, false);
+      case UtilityStatement.ShowVariable show -> showVariable(show.name());
+      case UtilityStatement.SetTransaction set -> setModes("SET", set.modes(), set.isSession());
+      case UtilityStatement.Begin begin -> beginTransaction(begin);
+      case UtilityStatement.Commit _ -> finishTransaction(!session.isTransactionFailed());
+      case UtilityStatement.Rollback _ -> finishTransaction(false);
+      case UtilityStatement.Deallocate deallocate -> deallocateStatement(deallocate.name());
+      case UtilityStatement.Discard discard -> discardState(discard.target());
+      case UtilityStatement.Flush _ -> flushViews();
+      case UtilityStatement.CreateRole _,
+          UtilityStatement.AlterRole _,
+          UtilityStatement.DropRoles _ ->
+          throw TermflowException.createUnsupported("role management");
+    };
+  }
+
+  private Result setVariable(String tag, String name, @Nullable String value, boolean isLocal) {
+    if (isLocal && !session.isInTransaction()) {
+      session.client.sendWarning(
+          SqlState.NO_ACTIVE_SQL_TRANSACTION, "SET LOCAL can only be used in transaction blocks");
+    } else if (name.equals(WRITE_ID)) {
+      session.nextWriteId = null;
+      session.nextWriteId = value == null || value.isEmpty() ? null : parseWriteId(value);
+    } else {
+      settings.setValue(name, value, isLocal);
+    }
+    return Result.fromTag(tag);
+  }
+
+  private static WriteId parseWriteId(String value) {
+    int separator = value.lastIndexOf(':');
+    if (separator >= 1
+        && separator <= MAX_PRODUCER_LENGTH
+        && value.substring(separator + 1).matches("\\d{1,19}")) {
+      long sequence = Long.parseUnsignedLong(value.substring(separator + 1));
+      if (sequence >= 0) {
+        return new WriteId(value.substring(0, separator), sequence);
+      }
+    }
+    throw new TermflowException(
+        SqlState.INVALID_PARAMETER_VALUE,
+        "invalid value for parameter \""
+            + WRITE_ID
+            + "\": \""
+            + value
+            + "\"; expected PRODUCER:SEQUENCE with a producer of at most "
+            + MAX_PRODUCER_LENGTH
+            + " characters and a non-negative bigint");
+  }
+
+  private Result resetAll(String tag) {
+    settings.resetAll();
+    session.nextWriteId = null;
+    return Result.fromTag(tag);
+  }
+
+  private Result showVariable(String name) {
+    WriteId writeId = session.nextWriteId;
+    List<List<Value>> rows =
+        switch (name) {
+          case "all" ->
+              settings.getAllValues().entrySet().stream()
+                  .map(entry -> List.of(Value.of(entry.getKey()), Value.of(entry.getValue())))
+                  .toList();
+          case WRITE_ID ->
+              List.of(
+                  List.of(
+                      Value.of(
+                          writeId == null ? "" : writeId.producer() + ":" + writeId.sequence())));
+          default -> List.of(List.of(Value.of(settings.getValue(name))));
+        };
+    return Result.fromRows("SHOW", getShowColumns(name), rows);
+  }
+
+  private Result setModes(String tag, UtilityStatement.TransactionModes modes, boolean isSession) {
+    String prefix = isSession ? "default_transaction_" : "transaction_";
+    if (modes.isolationLevel() != null) {
+      setVariable(tag, prefix + "isolation", modes.isolationLevel(), !isSession);
+    }
+    if (modes.isReadOnly() != null) {
+      setVariable(tag, prefix + "read_only", modes.isReadOnly().toString(), !isSession);
+    }
+    return Result.fromTag(tag);
+  }
+
+  private Result beginTransaction(UtilityStatement.Begin begin) {
+    if (session.isInTransaction()) {
+      session.client.sendWarning(
+          SqlState.ACTIVE_SQL_TRANSACTION, "there is already a transaction in progress");
+    } else {
+      session.transaction =
+          new Transaction(
+              cluster.getWallMicros(), session.services.memoryPool().createReservation());
+      settings.beginTransaction();
+    }
+    return setModes(begin.commandTag(), begin.modes(), false);
+  }
+
+  /** The block ends also if its write fails. */
+  private Result finishTransaction(boolean isCommit) {
+    Transaction transaction = session.transaction;
+    if (transaction == null) {
+      session.client.sendWarning(
+          SqlState.NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress");
+    } else {
+      session.transaction = null;
+      boolean isCommitted = false;
+      try (transaction) {
+        Relation.Table table = transaction.getPendingTable();
+        if (isCommit && table != null) {
+          settings.setLastWrite(
+              cluster.write(
+                  table,
+                  new InsertRows(
+                      transaction.getPendingRows(table.id()), null, session.getZone().getId()),
+                  transaction.getWriteId()));
+        }
+        isCommitted = isCommit;
+      } finally {
+        settings.finishTransaction(isCommitted);
+      }
+    }
+    return Result.fromTag(isCommit ? "COMMIT" : "ROLLBACK");
+  }
+
+  private Result deallocateStatement(@Nullable String name) {
+    if (name == null) {
+      session.getPreparedStatements().removeAll();
+      return Result.fromTag("DEALLOCATE ALL");
+    }
+    session.getPreparedStatements().getStatement(name);
+    session.getPreparedStatements().removeStatement(name);
+    return Result.fromTag("DEALLOCATE");
+  }
+
+  private Result discardState(String target) {
+    if (!target.equals("ALL")) {
+      return Result.fromTag("DISCARD " + target);
+    }
+    session.checkOutsideTransaction("DISCARD ALL");
+    session.getPreparedStatements().removeAll();
+    return resetAll("DISCARD ALL");
+  }
+
+  private Result flushViews() {
+    CatalogVersion catalog = session.services.catalogCache().getCurrent(session.getCancellation());
+    ViewWaiter.awaitViews(
+        cluster,
+        catalog,
+        catalog.getRelations().stream()
+            .filter(Relation.View.class::isInstance)
+            .map(Relation::id)
+            .toList(),
+        session.getCancellation());
+    return Result.fromTag("FLUSH");
+  }
+}

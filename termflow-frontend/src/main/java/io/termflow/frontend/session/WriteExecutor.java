@@ -1,0 +1,203 @@
+package io.termflow.frontend.session;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.Vector;
+import io.termflow.dataflow.expression.ExpressionCompiler;
+import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.plan.Expression;
+import io.termflow.frontend.Limits;
+import io.termflow.frontend.copy.CopyDecoder;
+import io.termflow.frontend.copy.CopyInput;
+import io.termflow.protocol.message.LogMessage.ConflictAction;
+import io.termflow.protocol.message.LogMessage.DeleteRows;
+import io.termflow.protocol.message.LogMessage.InsertRows;
+import io.termflow.protocol.message.LogMessage.Mutation;
+import io.termflow.protocol.message.LogMessage.UpdateRows;
+import io.termflow.protocol.message.LogMessage.WriteId;
+import io.termflow.protocol.message.LogMessage.WriteResult;
+import io.termflow.protocol.model.Relation;
+import io.termflow.sql.binder.BoundStatement;
+import io.termflow.sql.binder.CopyOptions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Runs INSERT, UPDATE, DELETE and COPY FROM. Each sends one mutation, after all rows are valid. */
+final class WriteExecutor {
+  private final Execution execution;
+  private final Session session;
+  private final @Nullable WriteId writeId;
+  private final String timeZone;
+  private final List<Batch> rows = new ArrayList<>();
+  private long rowBytes;
+
+  /** Consumes the session's termflow.write_id. */
+  WriteExecutor(Execution execution) {
+    this.execution = execution;
+    session = execution.session;
+    timeZone = session.getZone().getId();
+    writeId = session.nextWriteId;
+    session.nextWriteId = null;
+  }
+
+  Result executeInsert(BoundStatement.Insert insert) {
+    Relation.Table table = insert.table();
+    ConflictAction conflict = insert.onConflict();
+    session.checkWritable("INSERT");
+    if (conflict != null) {
+      session.checkOutsideTransaction("INSERT ... ON CONFLICT");
+    }
+    List<Batch> batches =
+        switch (insert.source()) {
+          case BoundStatement.ConstantRows(Batch constants) -> List.of(constants);
+          case BoundStatement.ExpressionRows(List<List<Expression>> expressions) ->
+              List.of(
+                  Batch.fromRows(
+                      table.getColumnTypes(),
+                      expressions.stream()
+                          .map(row -> row.stream().map(execution::evaluateConstant).toList())
+                          .toList()));
+          case BoundStatement.QueryRows _ -> new QueryExecutor(execution).computeRows();
+        };
+    for (Batch batch : batches) {
+      checkNotNull(table, batch);
+      addRows(table, batch);
+    }
+    long rowCount =
+        conflict == null
+            ? appendRows(table)
+            : write(
+                table,
+                new InsertRows(
+                    rows,
+                    new ConflictAction(
+                        substituteAll(conflict.newValues()), substituteFilter(conflict.filter())),
+                    timeZone));
+    return Result.fromTag("INSERT 0 " + rowCount);
+  }
+
+  Result executeUpdate(BoundStatement.Update update) {
+    session.checkWritable("UPDATE");
+    session.checkOutsideTransaction("UPDATE");
+    return Result.fromTag(
+        "UPDATE "
+            + write(
+                update.table(),
+                new UpdateRows(
+                    substituteFilter(update.filter()),
+                    substituteAll(update.newValues()),
+                    timeZone)));
+  }
+
+  Result executeDelete(BoundStatement.Delete delete) {
+    session.checkWritable("DELETE");
+    session.checkOutsideTransaction("DELETE");
+    return Result.fromTag(
+        "DELETE "
+            + write(delete.table(), new DeleteRows(substituteFilter(delete.filter()), timeZone)));
+  }
+
+  Result executeCopyFrom(BoundStatement.CopyFrom copy) {
+    session.checkWritable("COPY FROM");
+    Relation.Table table = copy.table();
+    CopyInput input =
+        session.client.beginCopyIn(
+            copy.options().format() == CopyOptions.Format.BINARY, copy.columns().size());
+    CopyDecoder decoder =
+        new CopyDecoder(
+            table.name(),
+            copy.columns().stream().map(table.columns()::get).toList(),
+            copy.options(),
+            session.getZone(),
+            input);
+    for (Batch fields = decoder.readBatch(); fields != null; fields = decoder.readBatch()) {
+      Batch batch = addDefaults(table, copy.columns(), fields);
+      checkNotNull(table, batch);
+      addRows(table, batch);
+    }
+    return Result.fromTag("COPY " + appendRows(table));
+  }
+
+  static void checkWriteSize(Relation.Table table, long byteCount) {
+    if (byteCount > Limits.MAX_WRITE_BYTES) {
+      throw new TermflowException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "write to table \""
+              + table.name()
+              + "\" exceeds the limit of "
+              + (Limits.MAX_WRITE_BYTES >> 20)
+              + " MiB of decoded rows; split it into several statements or transactions");
+    }
+  }
+
+  private void addRows(Relation.Table table, Batch batch) {
+    execution.cancellation.throwIfCanceled();
+    rowBytes += batch.estimateBytes();
+    checkWriteSize(table, rowBytes);
+    execution.memory.reserveBytes(batch.estimateBytes());
+    rows.add(batch);
+  }
+
+  /** Writes the rows, or buffers them until COMMIT, and returns their number. */
+  private long appendRows(Relation.Table table) {
+    if (session.transaction == null) {
+      return write(table, new InsertRows(rows, null, timeZone));
+    }
+    session.transaction.appendRows(table, rows, writeId);
+    return rows.stream().mapToLong(Batch::rowCount).sum();
+  }
+
+  private long write(Relation.Table table, Mutation mutation) {
+    execution.cancellation.throwIfCanceled();
+    WriteResult result = execution.cluster.write(table, mutation, writeId);
+    session.getSettings().setLastWrite(result);
+    return result.rowCount();
+  }
+
+  /**
+   * Expands the copied {@code fields}, which belong to the table's {@code columns}, to whole rows.
+   */
+  private Batch addDefaults(Relation.Table table, List<Integer> columns, Batch fields) {
+    List<Vector> vectors = new ArrayList<>();
+    for (int column = 0; column < table.columns().size(); column++) {
+      int field = columns.indexOf(column);
+      Relation.ColumnDefinition definition = table.columns().get(column);
+      if (field >= 0) {
+        vectors.add(fields.getColumn(field));
+      } else {
+        Expression value =
+            Objects.requireNonNullElse(
+                definition.defaultValue(), Expressions.createNull(definition.type()));
+        vectors.add(
+            ExpressionCompiler.compile(value, session.getZone())
+                .evaluate(fields, execution.nowMicros));
+      }
+    }
+    return new Batch(fields.rowCount(), vectors, null);
+  }
+
+  private static void checkNotNull(Relation.Table table, Batch batch) {
+    for (int column = 0; column < table.columns().size(); column++) {
+      boolean[] nulls = batch.getColumn(column).nulls();
+      if (nulls != null && table.columns().get(column).isNotNull()) {
+        for (int row = 0; row < batch.rowCount(); row++) {
+          if (nulls[row]) {
+            throw CopyDecoder.createNotNullViolation(
+                table.name(), table.columns().get(column).name());
+          }
+        }
+      }
+    }
+  }
+
+  private List<Expression> substituteAll(List<Expression> expressions) {
+    return expressions.stream().map(execution::substituteValues).toList();
+  }
+
+  private @Nullable Expression substituteFilter(@Nullable Expression filter) {
+    return filter == null ? null : execution.substituteValues(filter);
+  }
+}

@@ -1,0 +1,279 @@
+package io.termflow.frontend.system;
+
+import static io.termflow.frontend.system.SystemTable.createRow;
+import static io.termflow.frontend.system.SystemTable.define;
+
+import io.termflow.core.type.DataType;
+import io.termflow.core.type.TypeKind;
+import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.plan.Expression;
+import io.termflow.protocol.model.Relation;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tables that describe the catalog: Termflow's own, and the parts of pg_catalog and
+ * information_schema that clients read. An OID is a bigint.
+ */
+final class CatalogTables {
+  private static final String PG_CATALOG = "pg_catalog";
+  private static final String INFORMATION_SCHEMA = "information_schema";
+  private static final String PUBLIC = "public";
+  private static final String DATABASE = "termflow";
+  private static final List<String> SCHEMAS =
+      List.of(PG_CATALOG, INFORMATION_SCHEMA, ClusterTables.SCHEMA, PUBLIC);
+  private static final long FIRST_SCHEMA_OID = 11;
+  private static final long OWNER_OID = 10;
+
+  static final List<SystemTable> TABLES =
+      List.of(
+          define(
+              ClusterTables.SCHEMA,
+              "relations",
+              "oid bigint, schema_name, relation_name, kind, partition_count integer, retention_ms bigint, primary_key, definition",
+              snapshot -> listRelations(snapshot).map(CatalogTables::describeRelation)),
+          define(
+              ClusterTables.SCHEMA,
+              "columns",
+              "relation_oid bigint, schema_name, relation_name, column_name, ordinal_position integer, data_type, type_oid bigint, type_modifier integer, type_length integer, is_not_null boolean, column_default, key_position integer",
+              snapshot -> listColumns(snapshot).map(CatalogTables::describeColumn)),
+          define(
+              PG_CATALOG,
+              "pg_namespace",
+              "oid bigint, nspname, nspowner bigint",
+              _ ->
+                  SCHEMAS.stream()
+                      .map(schema -> createRow(getSchemaOid(schema), schema, OWNER_OID))),
+          define(
+              PG_CATALOG,
+              "pg_class",
+              "oid bigint, relname, relnamespace bigint, relkind, relowner bigint, relam bigint, relpersistence, relhasindex boolean, relispartition boolean",
+              snapshot ->
+                  listRelations(snapshot)
+                      .map(
+                          relation ->
+                              createRow(
+                                  getOid(relation),
+                                  relation.name(),
+                                  getSchemaOid(getSchema(relation)),
+                                  relation instanceof Relation.View ? "m" : "r",
+                                  OWNER_OID,
+                                  0,
+                                  "p",
+                                  !getPrimaryKey(relation).isEmpty(),
+                                  false))),
+          define(
+              PG_CATALOG,
+              "pg_attribute",
+              "attrelid bigint, attname, atttypid bigint, attlen smallint, attnum smallint, atttypmod integer, attnotnull boolean, atthasdef boolean, attisdropped boolean, attidentity, attgenerated",
+              snapshot -> listColumns(snapshot).map(CatalogTables::describeAttribute)),
+          define(
+              PG_CATALOG,
+              "pg_type",
+              "oid bigint, typname, typnamespace bigint, typlen smallint, typtype, typrelid bigint, typbasetype bigint, typelem bigint, typarray bigint",
+              _ ->
+                  Arrays.stream(TypeKind.values())
+                      .map(
+                          kind ->
+                              createRow(
+                                  kind.getOid(),
+                                  PostgresTypes.getInternalName(kind),
+                                  getSchemaOid(PG_CATALOG),
+                                  PostgresTypes.getLength(DataType.of(kind)),
+                                  "b",
+                                  0,
+                                  0,
+                                  0,
+                                  0))),
+          define(
+              PG_CATALOG,
+              "pg_database",
+              "oid bigint, datname, datdba bigint, datcollate, datctype, datallowconn boolean, datistemplate boolean",
+              _ -> Stream.of(createRow(1, DATABASE, OWNER_OID, "C.UTF-8", "C.UTF-8", true, false))),
+          define(
+              PG_CATALOG,
+              "pg_settings",
+              "name, setting",
+              snapshot ->
+                  snapshot.getSettings().entrySet().stream()
+                      .map(setting -> createRow(setting.getKey(), setting.getValue()))),
+          define(
+              PG_CATALOG,
+              "pg_tables",
+              "schemaname, tablename, tableowner",
+              snapshot ->
+                  listRelations(snapshot)
+                      .filter(Relation.Table.class::isInstance)
+                      .map(table -> createRow(getSchema(table), table.name(), DATABASE))),
+          define(
+              PG_CATALOG,
+              "pg_matviews",
+              "schemaname, matviewname, matviewowner, definition",
+              snapshot ->
+                  listRelations(snapshot)
+                      .filter(Relation.View.class::isInstance)
+                      .map(
+                          view ->
+                              createRow(
+                                  PUBLIC, view.name(), DATABASE, ((Relation.View) view).query()))),
+          define(PG_CATALOG, "pg_am", "oid bigint, amname", _ -> Stream.of()),
+          define(
+              PG_CATALOG,
+              "pg_description",
+              "objoid bigint, classoid bigint, objsubid integer, description",
+              _ -> Stream.of()),
+          define(PG_CATALOG, "pg_extension", "oid bigint, extname, extversion", _ -> Stream.of()),
+          define(
+              INFORMATION_SCHEMA,
+              "schemata",
+              "catalog_name, schema_name, schema_owner",
+              _ -> SCHEMAS.stream().map(schema -> createRow(DATABASE, schema, DATABASE))),
+          define(
+              INFORMATION_SCHEMA,
+              "tables",
+              "table_catalog, table_schema, table_name, table_type",
+              snapshot ->
+                  listRelations(snapshot)
+                      .map(
+                          relation ->
+                              createRow(
+                                  DATABASE,
+                                  getSchema(relation),
+                                  relation.name(),
+                                  relation instanceof Relation.View ? "VIEW" : "BASE TABLE"))),
+          define(
+              INFORMATION_SCHEMA,
+              "columns",
+              "table_catalog, table_schema, table_name, column_name, ordinal_position integer, column_default, is_nullable, data_type, udt_name, character_maximum_length integer, numeric_precision integer, numeric_scale integer",
+              snapshot -> listColumns(snapshot).map(CatalogTables::describeStandardColumn)));
+
+  private record RelationColumn(
+      Relation relation, int index, Relation.ColumnDefinition definition) {}
+
+  private CatalogTables() {}
+
+  private static Stream<Relation> listRelations(SystemSnapshot snapshot) {
+    return Stream.concat(snapshot.getRelations().stream(), SystemTables.getRelations().stream());
+  }
+
+  private static Stream<RelationColumn> listColumns(SystemSnapshot snapshot) {
+    return listRelations(snapshot)
+        .flatMap(
+            relation ->
+                IntStream.range(0, relation.columns().size())
+                    .mapToObj(
+                        index ->
+                            new RelationColumn(relation, index, relation.columns().get(index))));
+  }
+
+  private static List<?> describeRelation(Relation relation) {
+    String key =
+        getPrimaryKey(relation).stream()
+            .map(column -> relation.columns().get(column).name())
+            .collect(Collectors.joining(", "));
+    return switch (relation) {
+      case Relation.View view ->
+          createRow(
+              getOid(view),
+              PUBLIC,
+              view.name(),
+              "materialized view",
+              null,
+              null,
+              null,
+              view.query());
+      case Relation.Table table ->
+          createRow(
+              getOid(table),
+              getSchema(table),
+              table.name(),
+              "table",
+              table.partitionCount(),
+              table.retentionMillis() < 0 ? null : table.retentionMillis(),
+              key.isEmpty() ? null : key,
+              null);
+    };
+  }
+
+  private static List<?> describeColumn(RelationColumn column) {
+    Relation relation = column.relation();
+    DataType type = column.definition().type();
+    int keyIndex = getPrimaryKey(relation).indexOf(column.index());
+    return createRow(
+        getOid(relation),
+        getSchema(relation),
+        relation.name(),
+        column.definition().name(),
+        column.index() + 1,
+        PostgresTypes.getModifier(type) < 0 ? type.kind().getSqlName() : type,
+        PostgresTypes.getOid(type),
+        PostgresTypes.getModifier(type),
+        PostgresTypes.getLength(type),
+        column.definition().isNotNull(),
+        formatDefault(column),
+        keyIndex < 0 ? null : keyIndex + 1);
+  }
+
+  private static List<?> describeAttribute(RelationColumn column) {
+    Relation.ColumnDefinition definition = column.definition();
+    DataType type = definition.type();
+    return createRow(
+        getOid(column.relation()),
+        definition.name(),
+        PostgresTypes.getOid(type),
+        PostgresTypes.getLength(type),
+        column.index() + 1,
+        PostgresTypes.getModifier(type),
+        definition.isNotNull(),
+        definition.defaultValue() != null,
+        false,
+        "",
+        "");
+  }
+
+  private static List<?> describeStandardColumn(RelationColumn column) {
+    DataType type = column.definition().type();
+    boolean hasModifier = PostgresTypes.getModifier(type) >= 0;
+    boolean isNumeric = hasModifier && type.kind() == TypeKind.NUMERIC;
+    return createRow(
+        DATABASE,
+        getSchema(column.relation()),
+        column.relation().name(),
+        column.definition().name(),
+        column.index() + 1,
+        formatDefault(column),
+        column.definition().isNotNull() ? "NO" : "YES",
+        type.kind().getSqlName(),
+        PostgresTypes.getInternalName(type.kind()),
+        hasModifier && type.kind() == TypeKind.VARCHAR ? type.precision() : null,
+        isNumeric ? type.precision() : null,
+        isNumeric ? type.scale() : null);
+  }
+
+  private static @Nullable String formatDefault(RelationColumn column) {
+    Expression value = column.definition().defaultValue();
+    return value == null ? null : Expressions.formatExpression(value, String::valueOf);
+  }
+
+  private static List<Integer> getPrimaryKey(Relation relation) {
+    return relation instanceof Relation.Table table ? table.primaryKey() : List.of();
+  }
+
+  private static long getOid(Relation relation) {
+    return SystemTables.getOid(relation.id());
+  }
+
+  private static String getSchema(Relation relation) {
+    return SystemTables.isSystemTable(relation.id())
+        ? SystemTables.getTable(relation.id()).schema()
+        : PUBLIC;
+  }
+
+  private static long getSchemaOid(String schema) {
+    return FIRST_SCHEMA_OID + SCHEMAS.indexOf(schema);
+  }
+}

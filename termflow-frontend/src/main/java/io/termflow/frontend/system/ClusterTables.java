@@ -1,0 +1,119 @@
+package io.termflow.frontend.system;
+
+import static io.termflow.frontend.system.SystemTable.createRow;
+import static io.termflow.frontend.system.SystemTable.define;
+
+import io.termflow.protocol.message.MembershipMessage.NodeInfo;
+import io.termflow.protocol.message.MembershipMessage.NodeState;
+import io.termflow.protocol.message.MembershipMessage.NodeStatus;
+import io.termflow.protocol.message.MembershipMessage.ViewStatus;
+import io.termflow.protocol.message.ReadMessage.RefusalCount;
+import io.termflow.protocol.runtime.NodeConfig;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The tables of the schema termflow that describe the running cluster. */
+final class ClusterTables {
+  static final String SCHEMA = "termflow";
+
+  static final List<SystemTable> TABLES =
+      List.of(
+          define(
+              SCHEMA,
+              "nodes",
+              "node_id, role, host_id, pid bigint, state, is_leader boolean, data_directory, address",
+              snapshot -> snapshot.getStatus().nodes().stream().map(ClusterTables::describeNode)),
+          define(
+              SCHEMA,
+              "views",
+              "view_name, state, term bigint, committed_epoch bigint, staleness_ms bigint, state_bytes bigint, last_error",
+              snapshot ->
+                  snapshot.getStatus().views().stream()
+                      .map(
+                          view ->
+                              createRow(
+                                  view.name(),
+                                  view.state(),
+                                  view.term(),
+                                  view.committedEpoch(),
+                                  view.stalenessMillis(),
+                                  view.stateBytes(),
+                                  view.lastError()))),
+          define(
+              SCHEMA,
+              "tasks",
+              "view_name, term bigint, task_id integer, node_id",
+              snapshot -> snapshot.getStatus().views().stream().flatMap(ClusterTables::listTasks)),
+          define(
+              SCHEMA,
+              "resets",
+              "view_name, term bigint, cause, started_at timestamptz, finished_at timestamptz, outcome",
+              snapshot ->
+                  snapshot.getStatus().resets().stream()
+                      .map(
+                          reset ->
+                              createRow(
+                                  reset.viewName(),
+                                  reset.term(),
+                                  reset.cause(),
+                                  reset.startedMicros(),
+                                  reset.finishedMicros(),
+                                  reset.outcome()))),
+          define(
+              SCHEMA,
+              "refusals",
+              "node_id, view_name, reason, refusal_count bigint",
+              ClusterTables::listRefusals));
+
+  private ClusterTables() {}
+
+  private static List<?> describeNode(NodeStatus status) {
+    NodeInfo node = status.node();
+    return createRow(
+        node.nodeId(),
+        node.role().name().toLowerCase(Locale.ROOT),
+        node.hostId(),
+        node.pid(),
+        status.state(),
+        status.isLeader(),
+        node.dataDirectory(),
+        node.address());
+  }
+
+  private static Stream<List<?>> listTasks(ViewStatus view) {
+    return IntStream.range(0, view.taskNodeIds().size())
+        .mapToObj(task -> createRow(view.name(), view.term(), task, view.taskNodeIds().get(task)));
+  }
+
+  private static Stream<List<?>> listRefusals(SystemSnapshot snapshot) {
+    Map<Long, String> viewNames =
+        snapshot.getStatus().views().stream()
+            .collect(Collectors.toMap(ViewStatus::viewId, ViewStatus::name));
+    List<NodeInfo> workers =
+        snapshot.getStatus().nodes().stream()
+            .filter(
+                status ->
+                    status.node().role() == NodeConfig.Role.WORKER
+                        && status.state() != NodeState.DEAD)
+            .map(NodeStatus::node)
+            .toList();
+    List<List<RefusalCount>> counts = snapshot.getRefusals(workers);
+    return IntStream.range(0, workers.size())
+        .boxed()
+        .flatMap(
+            index ->
+                counts.get(index).stream()
+                    .filter(count -> viewNames.containsKey(count.viewId()))
+                    .map(
+                        count ->
+                            createRow(
+                                workers.get(index).nodeId(),
+                                viewNames.get(count.viewId()),
+                                count.reason(),
+                                count.count())));
+  }
+}

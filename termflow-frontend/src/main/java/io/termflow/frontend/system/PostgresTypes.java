@@ -1,0 +1,73 @@
+package io.termflow.frontend.system;
+
+import io.termflow.core.TermflowException;
+import io.termflow.core.type.DataType;
+import io.termflow.core.type.TypeKind;
+import java.util.Locale;
+import java.util.UUID;
+
+/** How PostgreSQL's protocol and catalog describe types. */
+public final class PostgresTypes {
+  private static final int NAME_OID = 19;
+  private static final int BPCHAR_OID = 1042;
+  private static final int MODIFIER_OFFSET = 4;
+
+  private PostgresTypes() {}
+
+  /** Returns the type of a parameter that a client declared; UNKNOWN for the OID 0. */
+  public static DataType findType(int oid) {
+    for (TypeKind kind : TypeKind.values()) {
+      if (kind.getOid() == oid) {
+        return DataType.of(kind);
+      }
+    }
+    return switch (oid) {
+      case 0 -> DataType.UNKNOWN;
+      case NAME_OID, BPCHAR_OID -> DataType.TEXT;
+      default ->
+          throw TermflowException.createUnsupported("a parameter of the type with OID " + oid);
+    };
+  }
+
+  public static int getOid(DataType type) {
+    return (type.kind() == TypeKind.UNKNOWN ? TypeKind.TEXT : type.kind()).getOid();
+  }
+
+  /** Returns pg_type.typname. */
+  public static String getInternalName(TypeKind kind) {
+    return switch (kind) {
+      case BOOLEAN -> "bool";
+      case SMALLINT -> "int2";
+      case INTEGER -> "int4";
+      case BIGINT -> "int8";
+      case REAL -> "float4";
+      case DOUBLE -> "float8";
+      case NUMERIC, TEXT, VARCHAR, DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL, UUID, JSONB, UNKNOWN ->
+          kind.name().toLowerCase(Locale.ROOT);
+    };
+  }
+
+  /** Returns pg_type.typlen: the size in bytes, or -1 if it varies. */
+  public static int getLength(DataType type) {
+    return switch (type.kind()) {
+      case BOOLEAN -> 1;
+      case SMALLINT -> 2;
+      case INTEGER, REAL, DATE -> 4;
+      case BIGINT, DOUBLE, TIMESTAMP, TIMESTAMPTZ -> 8;
+      case INTERVAL, UUID -> 16;
+      case NUMERIC, TEXT, VARCHAR, JSONB, UNKNOWN -> -1;
+    };
+  }
+
+  /** Returns pg_attribute.atttypmod. */
+  public static int getModifier(DataType type) {
+    if (type.precision() < 0 || (type.kind() == TypeKind.NUMERIC && type.scale() < 0)) {
+      return -1;
+    }
+    return switch (type.kind()) {
+      case NUMERIC -> (type.precision() << 16 | type.scale()) + MODIFIER_OFFSET;
+      case VARCHAR -> type.precision() + MODIFIER_OFFSET;
+      default -> type.precision();
+    };
+  }
+}

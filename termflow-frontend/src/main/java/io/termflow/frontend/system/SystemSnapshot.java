@@ -1,0 +1,52 @@
+package io.termflow.frontend.system;
+
+import io.termflow.frontend.cluster.Cancellation;
+import io.termflow.frontend.cluster.ClusterGateway;
+import io.termflow.protocol.message.MembershipMessage.ClusterStatus;
+import io.termflow.protocol.message.MembershipMessage.GetClusterStatus;
+import io.termflow.protocol.message.MembershipMessage.NodeInfo;
+import io.termflow.protocol.message.ReadMessage.RefusalCount;
+import io.termflow.protocol.model.Relation;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What the system tables of one statement are computed from. */
+public final class SystemSnapshot {
+  private final ClusterGateway cluster;
+  private final Cancellation cancellation;
+  private final List<Relation> relations;
+  private final Map<String, String> settings;
+  private @Nullable ClusterStatus status;
+
+  /** {@code relations} are the user's tables and views. */
+  public SystemSnapshot(
+      ClusterGateway cluster,
+      Cancellation cancellation,
+      List<Relation> relations,
+      Map<String, String> settings) {
+    this.cluster = cluster;
+    this.cancellation = cancellation;
+    this.relations = relations;
+    this.settings = settings;
+  }
+
+  List<Relation> getRelations() {
+    return relations;
+  }
+
+  Map<String, String> getSettings() {
+    return settings;
+  }
+
+  ClusterStatus getStatus() {
+    if (status == null) {
+      status = cluster.callCoordinator(new GetClusterStatus(), cancellation);
+    }
+    return status;
+  }
+
+  List<List<RefusalCount>> getRefusals(List<NodeInfo> workers) {
+    return cluster.getRefusals(workers.stream().map(NodeInfo::address).toList(), cancellation);
+  }
+}

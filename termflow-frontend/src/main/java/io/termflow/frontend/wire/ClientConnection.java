@@ -1,0 +1,144 @@
+package io.termflow.frontend.wire;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.frontend.Limits;
+import io.termflow.frontend.cluster.Cancellation;
+import io.termflow.frontend.session.Session;
+import io.termflow.frontend.session.Settings;
+import java.io.IOException;
+import java.net.Socket;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One client's socket, from the startup handshake to its end. It runs on its own thread. */
+final class ClientConnection implements Runnable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClientConnection.class);
+  private static final int PROTOCOL_MAJOR_VERSION = 3;
+  private static final int CANCEL_REQUEST = 80877102;
+  private static final int TLS_REQUEST = 80877103;
+  private static final int GSS_REQUEST = 80877104;
+
+  private final SqlServer server;
+  private final Socket socket;
+  private final long cancelKey;
+  private final MessageReader reader;
+  private final MessageWriter writer;
+  private final Cancellation cancellation = new Cancellation();
+  private final long startNanos = System.nanoTime();
+  private volatile boolean isStarted;
+
+  ClientConnection(SqlServer server, Socket socket, long cancelKey) throws IOException {
+    this.server = server;
+    this.socket = socket;
+    this.cancelKey = cancelKey;
+    socket.setTcpNoDelay(true);
+    socket.setKeepAlive(true);
+    reader = new MessageReader(socket.getInputStream());
+    writer = new MessageWriter(socket.getOutputStream());
+  }
+
+  @Override
+  public void run() {
+    try {
+      Map<String, String> parameters = readStartup();
+      if (parameters != null) {
+        serveSession(parameters);
+      }
+    } catch (RuntimeException failure) {
+      reportFatal(TermflowException.from(failure));
+    } finally {
+      server.removeConnection(cancelKey);
+      close();
+    }
+  }
+
+  void cancelStatement() {
+    cancellation.requestCancel();
+  }
+
+  /** Returns whether the client is too slow to finish its startup or to accept more output. */
+  boolean isStalled() {
+    return writer.getBlockedMillis() > Limits.SEND_TIMEOUT_MILLIS
+        || (!isStarted
+            && (System.nanoTime() - startNanos) / 1_000_000 > Limits.STARTUP_TIMEOUT_MILLIS);
+  }
+
+  void close() {
+    cancelStatement();
+    try {
+      socket.close();
+    } catch (IOException failure) {
+      LOGGER.debug("could not close a client socket", failure);
+    }
+  }
+
+  /** Returns the startup parameters, or null for a cancel request. */
+  private @Nullable Map<String, String> readStartup() {
+    MessageBody body = reader.readStartupMessage();
+    int version = body.readInt();
+    while (version == TLS_REQUEST || version == GSS_REQUEST) {
+      writer.sendEncryptionRefusal();
+      body = reader.readStartupMessage();
+      version = body.readInt();
+    }
+    if (version == CANCEL_REQUEST) {
+      server.cancelStatement((long) body.readInt() << 32 | Integer.toUnsignedLong(body.readInt()));
+      return null;
+    }
+    if (version >>> 16 != PROTOCOL_MAJOR_VERSION) {
+      throw TermflowException.createUnsupported(
+          "frontend protocol " + (version >>> 16) + "." + (version & 0xFFFF));
+    }
+    Map<String, String> parameters = new LinkedHashMap<>();
+    for (String name = body.readString(); !name.isEmpty(); name = body.readString()) {
+      parameters.put(name, body.readString());
+    }
+    List<String> extensions =
+        parameters.keySet().stream().filter(name -> name.startsWith("_pq_.")).toList();
+    if ((version & 0xFFFF) != 0 || !extensions.isEmpty()) {
+      writer.beginMessage('v').writeInt(PROTOCOL_MAJOR_VERSION << 16).writeInt(extensions.size());
+      extensions.forEach(writer::writeString);
+      writer.finishMessage();
+      extensions.forEach(parameters::remove);
+    }
+    return parameters;
+  }
+
+  private void serveSession(Map<String, String> parameters) {
+    server.acquireSessionSlot();
+    try (Session session =
+            new Session(
+                server.getServices(),
+                Settings.fromStartup(parameters),
+                new WireChannel(reader, writer),
+                cancellation);
+        QueryProtocol protocol = new QueryProtocol(reader, writer, session)) {
+      isStarted = true;
+      writer.beginMessage('R').writeInt(0).finishMessage();
+      writer
+          .beginMessage('K')
+          .writeInt((int) (cancelKey >>> 32))
+          .writeInt((int) cancelKey)
+          .finishMessage();
+      protocol.serveMessages();
+    } finally {
+      server.releaseSessionSlot();
+    }
+  }
+
+  private void reportFatal(TermflowException failure) {
+    if (failure.getSqlState() == SqlState.INTERNAL_ERROR) {
+      LOGGER.error("connection failed with an internal error", failure);
+    }
+    try {
+      writer.sendError("FATAL", failure);
+    } catch (FatalException disconnected) {
+      LOGGER.debug("could not report a fatal error to the client", disconnected);
+    }
+  }
+}

@@ -1,0 +1,172 @@
+package io.termflow.frontend.wire;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Batch;
+import io.termflow.core.codec.ByteWriter;
+import io.termflow.core.type.DataType;
+import io.termflow.dataflow.value.ValueFormat;
+import io.termflow.frontend.copy.RowEncoder;
+import io.termflow.frontend.session.ResultColumn;
+import io.termflow.frontend.system.PostgresTypes;
+import io.termflow.sql.parser.SyntaxException;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Buffers and sends the messages of a PostgreSQL server. */
+final class MessageWriter {
+  private static final int FLUSH_BYTES = 64 << 10;
+  private static final int INITIAL_BYTES = 4 << 10;
+  private static final int MAX_ERROR_LENGTH = 4096;
+
+  private final OutputStream output;
+  private ByteWriter buffer = new ByteWriter(INITIAL_BYTES);
+
+  /** The end of the last finished message; an exception can leave a partial one after it. */
+  private int finishedLength;
+
+  private volatile boolean isWriting;
+  private volatile long writeStartNanos;
+
+  MessageWriter(OutputStream output) {
+    this.output = output;
+  }
+
+  /** Returns for how long a write to the socket has been blocked. Callable from any thread. */
+  long getBlockedMillis() {
+    return isWriting ? (System.nanoTime() - writeStartNanos) / 1_000_000 : 0;
+  }
+
+  MessageWriter beginMessage(char type) {
+    buffer.truncate(finishedLength);
+    buffer.writeByte(type);
+    buffer.reserveBytes(Integer.BYTES);
+    return this;
+  }
+
+  MessageWriter writeByte(int value) {
+    buffer.writeByte(value);
+    return this;
+  }
+
+  MessageWriter writeShort(int value) {
+    RowEncoder.writeShort(value, buffer);
+    return this;
+  }
+
+  MessageWriter writeInt(int value) {
+    buffer.writeInt(Integer.reverseBytes(value));
+    return this;
+  }
+
+  MessageWriter writeString(String value) {
+    byte[] bytes = value.replace('\0', ' ').getBytes(StandardCharsets.UTF_8);
+    buffer.writeRaw(bytes, 0, bytes.length);
+    return writeByte(0);
+  }
+
+  void finishMessage() {
+    buffer.setInt(
+        finishedLength + 1, Integer.reverseBytes(buffer.getLength() - finishedLength - 1));
+    finishedLength = buffer.getLength();
+    if (finishedLength >= FLUSH_BYTES) {
+      flush();
+    }
+  }
+
+  void sendEmptyMessage(char type) {
+    beginMessage(type).finishMessage();
+  }
+
+  /** Sends the single byte that declines TLS or GSS encryption. */
+  void sendEncryptionRefusal() {
+    buffer.writeByte('N');
+    finishedLength = buffer.getLength();
+    flush();
+  }
+
+  void sendNotice(String severity, String code, String message) {
+    writeReport('N', severity, code, message).writeByte(0).finishMessage();
+  }
+
+  void sendError(String severity, TermflowException error) {
+    writeReport('E', severity, error.getSqlState().getCode(), error.getMessage());
+    if (error instanceof SyntaxException syntax) {
+      writeByte('P').writeString(String.valueOf(syntax.getPosition()));
+    }
+    writeByte(0).finishMessage();
+    flush();
+  }
+
+  private MessageWriter writeReport(char type, String severity, String code, String message) {
+    String text =
+        message.length() <= MAX_ERROR_LENGTH
+            ? message
+            : message.substring(0, MAX_ERROR_LENGTH / 2)
+                + "..."
+                + message.substring(message.length() - MAX_ERROR_LENGTH / 2);
+    beginMessage(type).writeByte('S').writeString(severity).writeByte('V').writeString(severity);
+    return writeByte('C').writeString(code).writeByte('M').writeString(text);
+  }
+
+  /** Sends NoData if {@code columns} is null. */
+  void sendRowDescription(@Nullable List<ResultColumn> columns, FormatCodes formats) {
+    if (columns == null) {
+      sendEmptyMessage('n');
+      return;
+    }
+    formats.checkCount(columns.size(), "result columns");
+    beginMessage('T').writeShort(columns.size());
+    for (int index = 0; index < columns.size(); index++) {
+      DataType type = columns.get(index).type();
+      writeString(columns.get(index).name()).writeInt(0).writeShort(0);
+      writeInt(PostgresTypes.getOid(type))
+          .writeShort(PostgresTypes.getLength(type))
+          .writeInt(PostgresTypes.getModifier(type));
+      writeShort(formats.test(index) ? 1 : 0);
+    }
+    finishMessage();
+  }
+
+  void sendDataRow(Batch batch, int row, List<ValueFormat> valueFormats, FormatCodes formats) {
+    beginMessage('D');
+    RowEncoder.writeFields(batch, row, valueFormats, formats, buffer);
+    finishMessage();
+  }
+
+  void sendCopyData(Consumer<ByteWriter> encoder) {
+    beginMessage('d');
+    int start = buffer.getLength();
+    encoder.accept(buffer);
+    if (buffer.getLength() > start) {
+      finishMessage();
+    }
+  }
+
+  void flush() {
+    if (finishedLength == 0) {
+      return;
+    }
+    try {
+      for (int start = 0; start < finishedLength; start += 2 * FLUSH_BYTES) {
+        writeStartNanos = System.nanoTime();
+        isWriting = true;
+        output.write(buffer.getBuffer(), start, Math.min(2 * FLUSH_BYTES, finishedLength - start));
+      }
+    } catch (IOException failure) {
+      throw new FatalException(
+          SqlState.CONNECTION_FAILURE, "could not send data to client: " + failure.getMessage());
+    } finally {
+      isWriting = false;
+      finishedLength = 0;
+      buffer.truncate(0);
+    }
+    if (buffer.getBuffer().length > 4 * FLUSH_BYTES) {
+      buffer = new ByteWriter(INITIAL_BYTES);
+    }
+  }
+}

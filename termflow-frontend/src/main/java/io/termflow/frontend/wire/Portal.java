@@ -1,0 +1,115 @@
+package io.termflow.frontend.wire;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Batch;
+import io.termflow.dataflow.value.ValueFormat;
+import io.termflow.frontend.session.PreparedStatement;
+import io.termflow.frontend.session.RawParameter;
+import io.termflow.frontend.session.Result;
+import io.termflow.frontend.session.ResultColumn;
+import io.termflow.frontend.session.Session;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A statement with its parameters. It runs once, and its rows can be fetched in parts. */
+final class Portal implements AutoCloseable {
+  private final Session session;
+  private final PreparedStatement statement;
+  private final List<RawParameter> parameters;
+  private final FormatCodes resultFormats;
+  private @Nullable Result result;
+  private int nextBatch;
+  private int nextRow;
+
+  Portal(
+      Session session,
+      PreparedStatement statement,
+      List<RawParameter> parameters,
+      FormatCodes resultFormats) {
+    this.session = session;
+    this.statement = statement;
+    this.parameters = parameters;
+    this.resultFormats = resultFormats;
+  }
+
+  boolean returnsRows() {
+    return statement.returnsRows();
+  }
+
+  /**
+   * A query runs now, so that one check of the catalog version covers its description and its rows.
+   */
+  void sendDescription(MessageWriter writer) {
+    writer.sendRowDescription(returnsRows() ? computeResult(true).columns() : null, resultFormats);
+  }
+
+  /** Sends up to {@code maxRowCount} rows, or all if that is not positive. */
+  void execute(MessageWriter writer, int maxRowCount) {
+    if (result != null && result.columns() == null) {
+      throw new TermflowException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "portal has already run");
+    }
+    Result current = computeResult(false);
+    String tag = current.commandTag();
+    if (current.columns() != null) {
+      long rowCount =
+          sendRows(
+              writer,
+              current.columns(),
+              current.rows(),
+              maxRowCount > 0 ? maxRowCount : Long.MAX_VALUE);
+      if (nextBatch < current.rows().size()) {
+        writer.sendEmptyMessage('s');
+        return;
+      }
+      tag = tag.equals(Result.SELECT_TAG) ? tag + " " + rowCount : tag;
+      result = new Result(current.commandTag(), current.columns(), List.of(), null);
+      current.close();
+    }
+    if (tag.isEmpty()) {
+      writer.sendEmptyMessage('I');
+    } else {
+      writer.beginMessage('C').writeString(tag).finishMessage();
+    }
+  }
+
+  private Result computeResult(boolean isDescribing) {
+    if (result == null) {
+      result = session.executeStatement(statement, parameters, isDescribing);
+    } else {
+      session.resumeStatement();
+    }
+    return result;
+  }
+
+  private long sendRows(
+      MessageWriter writer, List<ResultColumn> columns, List<Batch> rows, long maxRowCount) {
+    resultFormats.checkCount(columns.size(), "result columns");
+    List<ValueFormat> valueFormats =
+        columns.stream()
+            .map(column -> ValueFormat.create(column.type(), session.getZone()))
+            .toList();
+    long rowCount = 0;
+    for (; nextBatch < rows.size(); nextBatch++) {
+      Batch batch = rows.get(nextBatch);
+      session.getCancellation().throwIfCanceled();
+      for (; nextRow < batch.rowCount(); nextRow++) {
+        if (rowCount == maxRowCount) {
+          return rowCount;
+        }
+        writer.sendDataRow(batch, nextRow, valueFormats, resultFormats);
+        rowCount++;
+      }
+      nextRow = 0;
+    }
+    return rowCount;
+  }
+
+  @Override
+  public void close() {
+    if (result != null) {
+      result.close();
+    }
+  }
+}

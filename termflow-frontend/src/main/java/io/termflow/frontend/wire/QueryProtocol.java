@@ -1,0 +1,230 @@
+package io.termflow.frontend.wire;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.frontend.Limits;
+import io.termflow.frontend.session.PreparedStatement;
+import io.termflow.frontend.session.RawParameter;
+import io.termflow.frontend.session.ResultColumn;
+import io.termflow.frontend.session.Session;
+import io.termflow.frontend.system.PostgresTypes;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The simple and extended query protocols of one connection, after its startup. */
+final class QueryProtocol implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(QueryProtocol.class);
+
+  private final MessageReader reader;
+  private final MessageWriter writer;
+  private final Session session;
+  private final Map<String, Portal> portals = new HashMap<>();
+
+  /** After an error in the extended protocol, messages are ignored up to the next Sync. */
+  private boolean isSkippingToSync;
+
+  QueryProtocol(MessageReader reader, MessageWriter writer, Session session) {
+    this.reader = reader;
+    this.writer = writer;
+    this.session = session;
+  }
+
+  /** Returns when the client terminates the connection. */
+  void serveMessages() {
+    sendReadyForQuery();
+    for (char type = reader.readMessageType(); type != 'X'; type = reader.readMessageType()) {
+      if (type == 'S') {
+        isSkippingToSync = false;
+        sendReadyForQuery();
+      } else if (!isSkippingToSync) {
+        boolean isSimple = type == 'Q' || type == 'F';
+        try {
+          handleMessage(type);
+        } catch (FatalException fatal) {
+          throw fatal;
+        } catch (RuntimeException | StackOverflowError failure) {
+          reportError(failure);
+          isSkippingToSync = !isSimple;
+        }
+        if (isSimple) {
+          sendReadyForQuery();
+        }
+      }
+    }
+  }
+
+  private void handleMessage(char type) {
+    switch (type) {
+      case 'Q' -> handleQuery(reader.readBody().readString());
+      case 'P' -> handleParse(reader.readBody());
+      case 'B' -> handleBind(reader.readBody());
+      case 'D' -> handleDescribe(reader.readBody());
+      case 'E' -> handleExecute(reader.readBody());
+      case 'C' -> handleClose(reader.readBody());
+      case 'H' -> writer.flush();
+      case 'F' -> throw TermflowException.createUnsupported("the function call protocol");
+      case 'd', 'c', 'f' -> {} // The rest of a COPY that has failed.
+      default ->
+          throw new FatalException(
+              SqlState.PROTOCOL_VIOLATION, "invalid frontend message type " + (int) type);
+    }
+  }
+
+  private void handleQuery(String sql) {
+    for (PreparedStatement statement : session.parseScript(sql)) {
+      try (Portal portal = new Portal(session, statement, List.of(), FormatCodes.TEXT)) {
+        if (portal.returnsRows()) {
+          portal.sendDescription(writer);
+        }
+        executePortal(portal, 0);
+      }
+    }
+  }
+
+  private void handleParse(MessageBody body) {
+    String name = body.readString();
+    String sql = body.readString();
+    List<Integer> oids = new ArrayList<>();
+    for (int count = body.readUnsignedShort(); count > 0; count--) {
+      oids.add(body.readInt());
+    }
+    session.prepareStatement(name, sql, oids.stream().map(PostgresTypes::findType).toList());
+    writer.sendEmptyMessage('1');
+  }
+
+  private void handleBind(MessageBody body) {
+    String portalName = body.readString();
+    String statementName = body.readString();
+    PreparedStatement statement = session.getPreparedStatements().getStatement(statementName);
+    FormatCodes formats = FormatCodes.readFrom(body);
+    int count = body.readUnsignedShort();
+    formats.checkCount(count, "parameters");
+    if (count != statement.getParameterTypes().size()) {
+      throw new TermflowException(
+          SqlState.PROTOCOL_VIOLATION,
+          "bind message supplies "
+              + count
+              + " parameters, but prepared statement \""
+              + statementName
+              + "\" requires "
+              + statement.getParameterTypes().size());
+    }
+    List<RawParameter> parameters = new ArrayList<>(count);
+    for (int index = 0; index < count; index++) {
+      parameters.add(new RawParameter(body.readValue(), formats.test(index)));
+    }
+    if (!portalName.isEmpty() && portals.containsKey(portalName)) {
+      throw new TermflowException(
+          SqlState.DUPLICATE_CURSOR, "portal \"" + portalName + "\" already exists");
+    }
+    closePortal(portalName);
+    if (portals.size() >= Limits.MAX_PORTALS) {
+      throw new TermflowException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "connection has reached the limit of " + Limits.MAX_PORTALS + " open portals");
+    }
+    portals.put(portalName, new Portal(session, statement, parameters, FormatCodes.readFrom(body)));
+    writer.sendEmptyMessage('2');
+  }
+
+  private void handleDescribe(MessageBody body) {
+    if (readIsPortal(body)) {
+      getPortal(body.readString()).sendDescription(writer);
+      return;
+    }
+    PreparedStatement statement = session.getPreparedStatements().getStatement(body.readString());
+    List<ResultColumn> columns = session.describeStatement(statement);
+    writer.beginMessage('t').writeShort(statement.getParameterTypes().size());
+    statement.getParameterTypes().forEach(type -> writer.writeInt(PostgresTypes.getOid(type)));
+    writer.finishMessage();
+    writer.sendRowDescription(columns, FormatCodes.TEXT);
+  }
+
+  private void handleExecute(MessageBody body) {
+    executePortal(getPortal(body.readString()), body.readInt());
+  }
+
+  private void executePortal(Portal portal, int maxRowCount) {
+    boolean wasInTransaction = session.isInTransaction();
+    portal.execute(writer, maxRowCount);
+    if (wasInTransaction && !session.isInTransaction()) {
+      closePortals();
+    }
+  }
+
+  private void handleClose(MessageBody body) {
+    if (readIsPortal(body)) {
+      closePortal(body.readString());
+    } else {
+      session.getPreparedStatements().removeStatement(body.readString());
+    }
+    writer.sendEmptyMessage('3');
+  }
+
+  private static boolean readIsPortal(MessageBody body) {
+    int kind = body.readByte();
+    if (kind != 'P' && kind != 'S') {
+      throw new TermflowException(SqlState.PROTOCOL_VIOLATION, "invalid message subtype " + kind);
+    }
+    return kind == 'P';
+  }
+
+  private Portal getPortal(String name) {
+    Portal portal = portals.get(name);
+    if (portal == null) {
+      throw new TermflowException(
+          SqlState.INVALID_CURSOR_NAME, "portal \"" + name + "\" does not exist");
+    }
+    return portal;
+  }
+
+  private void closePortal(String name) {
+    Portal portal = portals.remove(name);
+    if (portal != null) {
+      portal.close();
+    }
+  }
+
+  private void closePortals() {
+    portals.values().forEach(Portal::close);
+    portals.clear();
+  }
+
+  private void reportError(Throwable failure) {
+    TermflowException error =
+        failure instanceof StackOverflowError
+            ? new TermflowException(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded")
+            : TermflowException.from(failure);
+    if (error.getSqlState() == SqlState.INTERNAL_ERROR) {
+      LOGGER.error("statement failed with an internal error", error);
+    }
+    session.abortTransaction();
+    closePortals();
+    writer.sendError("ERROR", error);
+  }
+
+  private void sendReadyForQuery() {
+    if (!session.isInTransaction()) {
+      closePortals();
+    }
+    session
+        .getSettings()
+        .reportChanges(
+            (name, value) ->
+                writer.beginMessage('S').writeString(name).writeString(value).finishMessage());
+    writer
+        .beginMessage('Z')
+        .writeByte(session.isTransactionFailed() ? 'E' : session.isInTransaction() ? 'T' : 'I')
+        .finishMessage();
+    writer.flush();
+  }
+
+  @Override
+  public void close() {
+    closePortals();
+  }
+}

@@ -1,0 +1,145 @@
+package io.termflow.frontend.wire;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.frontend.Limits;
+import io.termflow.frontend.session.Services;
+import io.termflow.protocol.runtime.Address;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.security.SecureRandom;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Accepts PostgreSQL clients, gives each a thread, and disconnects those that stall. */
+public final class SqlServer implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SqlServer.class);
+  private static final int STALL_CHECK_MILLIS = 2000;
+  private static final long ACCEPT_RETRY_NANOS = 100_000_000;
+  private static final long STACK_BYTES = 8 << 20;
+
+  /** Sockets beyond the sessions, for cancel requests and for telling clients about the limit. */
+  private static final int MAX_SOCKETS = 2 * Limits.MAX_CONNECTIONS;
+
+  private final Services services;
+  private final ServerSocket listener;
+  private final SecureRandom random = new SecureRandom();
+  private final Map<Long, ClientConnection> connections = new ConcurrentHashMap<>();
+  private final Semaphore sessionSlots = new Semaphore(Limits.MAX_CONNECTIONS);
+
+  private SqlServer(Services services, ServerSocket listener) {
+    this.services = services;
+    this.listener = listener;
+  }
+
+  /** Resolves {@code address}, and refuses it unless it is a loopback address. */
+  public static InetSocketAddress resolveAddress(Address address) {
+    InetSocketAddress resolved = new InetSocketAddress(address.host(), address.port());
+    if (resolved.isUnresolved() || !resolved.getAddress().isLoopbackAddress()) {
+      throw new TermflowException(
+          SqlState.CONFIG_FILE_ERROR,
+          "SQL address "
+              + address
+              + " is not a loopback address, and no authentication is configured");
+    }
+    return resolved;
+  }
+
+  public static SqlServer start(InetSocketAddress address, Services services) {
+    try {
+      ServerSocket listener =
+          new ServerSocket(address.getPort(), Limits.MAX_CONNECTIONS, address.getAddress());
+      listener.setSoTimeout(STALL_CHECK_MILLIS);
+      SqlServer server = new SqlServer(services, listener);
+      Thread.ofPlatform().daemon().name("sql-accept").start(server::acceptConnections);
+      return server;
+    } catch (IOException failure) {
+      throw new TermflowException(
+          SqlState.IO_ERROR,
+          "could not listen on SQL address " + address + ": " + failure.getMessage(),
+          failure);
+    }
+  }
+
+  public int getPort() {
+    return listener.getLocalPort();
+  }
+
+  @Override
+  public void close() throws IOException {
+    listener.close();
+    connections.values().forEach(ClientConnection::close);
+  }
+
+  Services getServices() {
+    return services;
+  }
+
+  void acquireSessionSlot() {
+    if (!sessionSlots.tryAcquire()) {
+      throw new TermflowException(
+          SqlState.TOO_MANY_CONNECTIONS,
+          "too many clients: the limit is " + Limits.MAX_CONNECTIONS + " connections per frontend");
+    }
+  }
+
+  void releaseSessionSlot() {
+    sessionSlots.release();
+  }
+
+  void removeConnection(long cancelKey) {
+    connections.remove(cancelKey);
+  }
+
+  void cancelStatement(long cancelKey) {
+    ClientConnection connection = connections.get(cancelKey);
+    if (connection != null) {
+      connection.cancelStatement();
+    }
+  }
+
+  private void acceptConnections() {
+    long lastCheckNanos = System.nanoTime();
+    while (!listener.isClosed()) {
+      try {
+        startConnection(listener.accept());
+      } catch (SocketTimeoutException timeout) {
+        LOGGER.trace("no new client in {} ms", STALL_CHECK_MILLIS);
+      } catch (IOException failure) {
+        if (!listener.isClosed()) {
+          LOGGER.warn("could not accept a client: {}", failure.toString());
+          LockSupport.parkNanos(ACCEPT_RETRY_NANOS);
+        }
+      }
+      if ((System.nanoTime() - lastCheckNanos) / 1_000_000 >= STALL_CHECK_MILLIS / 2) {
+        lastCheckNanos = System.nanoTime();
+        connections.values().stream()
+            .filter(ClientConnection::isStalled)
+            .forEach(ClientConnection::close);
+      }
+    }
+  }
+
+  private void startConnection(Socket socket) throws IOException {
+    if (connections.size() >= MAX_SOCKETS) {
+      socket.close();
+      return;
+    }
+    long cancelKey = random.nextLong() >>> 1;
+    try {
+      ClientConnection connection = new ClientConnection(this, socket, cancelKey);
+      connections.put(cancelKey, connection);
+      Thread.ofPlatform().daemon().name("sql-client").stackSize(STACK_BYTES).start(connection);
+    } catch (IOException failure) {
+      socket.close();
+      throw failure;
+    }
+  }
+}
