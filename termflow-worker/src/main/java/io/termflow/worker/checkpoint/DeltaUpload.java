@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Stores one epoch's chunks on this worker and on enough holders in other failure domains. */
 final class DeltaUpload {
   private static final long MAX_REQUEST_BYTES = 4 << 20;
-  private static final long RETRY_MILLIS = 200;
+  private static final long SILENT_DOMAIN_MILLIS = 750;
 
   private final EventLoop loop;
   private final HolderSet holders;
@@ -34,6 +34,7 @@ final class DeltaUpload {
   private final Set<WorkerEndpoint> failedWorkers = new HashSet<>();
   private EventLoop.@Nullable Timer timer;
   private long bypassMillis = HolderSet.BYPASS_MILLIS;
+  private long waitedMillis;
   private boolean isCancelled;
 
   DeltaUpload(
@@ -79,7 +80,19 @@ final class DeltaUpload {
   boolean isStored() {
     return requests.isEmpty()
         || (storedWorkers.contains(self)
-            && countOtherDomains(storedWorkers.stream()) >= holders.getRemoteCopyCount());
+            && countOtherDomains(storedWorkers.stream()) >= getRequiredRemoteCount());
+  }
+
+  /**
+   * In a cluster of three domains a holder has no substitute. A domain that stays silent then
+   * counts as down, so that it cannot stop the view; the repair adds the third copy when it
+   * returns.
+   */
+  private int getRequiredRemoteCount() {
+    boolean hasSubstitute = holders.getCandidates().size() > holders.getRemoteCopyCount();
+    return !hasSubstitute && waitedMillis >= SILENT_DOMAIN_MILLIS
+        ? Math.min(1, holders.getRemoteCopyCount())
+        : holders.getRemoteCopyCount();
   }
 
   Set<WorkerEndpoint> getStoredWorkers() {
@@ -121,10 +134,7 @@ final class DeltaUpload {
           });
     }
     if (timer == null && storedWorkers.contains(self)) {
-      timer =
-          loop.schedule(
-              failedWorkers.isEmpty() ? bypassMillis : Math.max(bypassMillis, RETRY_MILLIS),
-              this::bypassSlowHolders);
+      timer = loop.schedule(bypassMillis, this::bypassSlowHolders);
     }
   }
 
@@ -148,12 +158,17 @@ final class DeltaUpload {
     pendingWorkers.forEach(holders::markSlow);
     bypassedWorkers.addAll(pendingWorkers);
     failedWorkers.clear();
-    sendCopies();
+    waitedMillis += bypassMillis;
+    continueUpload();
   }
 
   private void handleStored(WorkerEndpoint worker) {
     pendingWorkers.remove(worker);
     storedWorkers.add(worker);
+    continueUpload();
+  }
+
+  private void continueUpload() {
     sendCopies();
     if (!isCancelled && isStored()) {
       onStored.run();
