@@ -5,7 +5,7 @@ package io.termflow.log;
  *
  * @param segmentBytes a segment file is closed when it reaches this size
  * @param snapshotIntervalBytes how much a single server journals between two snapshots
- * @param cacheBytes the memory for recent blocks
+ * @param cacheBytes the memory for recent blocks; half as much again holds blocks read from disk
  * @param pieceBytes a larger statement is journaled in several entries
  * @param minCompactionRowCount a table with a primary key is compacted after at least this many
  *     changes
@@ -28,7 +28,7 @@ public record LogLimits(
     return new LogLimits(
         32 << 20,
         64 << 20,
-        Math.min(memoryBytes / 4, 512 << 20),
+        Math.min(memoryBytes / 6, 384 << 20),
         1 << 20,
         1 << 16,
         Math.min(memoryBytes / 4, 1 << 30),

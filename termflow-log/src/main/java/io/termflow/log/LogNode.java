@@ -3,7 +3,9 @@ package io.termflow.log;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.log.client.RemoteLogClient;
+import io.termflow.log.scan.FetchService;
 import io.termflow.log.scan.FilterRegistry;
+import io.termflow.log.state.BacklogCache;
 import io.termflow.log.storage.LocalJournal;
 import io.termflow.log.storage.SegmentStores;
 import io.termflow.protocol.client.CoordinatorClient;
@@ -56,6 +58,7 @@ public final class LogNode {
     checkServerCount(environment);
     LogReplica replica = new LogReplica(environment, loop, coordinator, limits);
     FilterRegistry filters = new FilterRegistry();
+    BacklogCache backlog = new BacklogCache(limits.cacheBytes() / 2);
     UploadBuffer.Budget uploadBudget =
         new UploadBuffer.Budget(
             Math.max(RemoteLogClient.MAX_STATEMENT_BYTES, environment.getMemoryBytes() / 8),
@@ -66,7 +69,12 @@ public final class LogNode {
       EventLoop requestLoop = environment.createEventLoop("log-request-" + index);
       acceptors.add(
           new NodeEnvironment.Acceptor(
-              requestLoop, new RequestHandler(requestLoop, replica, filters, uploadBudget)));
+              requestLoop,
+              new RequestHandler(
+                  requestLoop,
+                  replica,
+                  new FetchService(requestLoop, replica.getState(), filters, backlog),
+                  uploadBudget)));
     }
     Address address = environment.listen(acceptors);
     loop.execute(() -> replica.joinGroup(consensus, address));

@@ -92,14 +92,22 @@ final class LogReplica implements ConsensusGroup.StateMachine {
   }
 
   /**
-   * Runs {@code action} on the main loop if this server leads, and completes on {@code callerLoop}.
-   * May be called from any thread.
+   * Runs {@code action} on the main loop if this server leads, and completes on {@code callerLoop},
+   * from which it is called.
    */
   <T> CompletableFuture<T> callLeader(
       EventLoop callerLoop, Function<LogLeader, CompletableFuture<T>> action) {
-    return CompletableFuture.supplyAsync(this::getLeader, loop)
-        .thenCompose(action)
-        .whenCompleteAsync((_, _) -> {}, callerLoop);
+    // Each future is used on one loop only: a stage added to a completed future runs on the adding
+    // thread.
+    CompletableFuture<T> result = new CompletableFuture<>();
+    loop.execute(
+        () ->
+            loop.observe(
+                CompletableFuture.completedFuture(action)
+                    .thenCompose(_ -> action.apply(getLeader())),
+                value -> callerLoop.execute(() -> result.complete(value)),
+                failure -> callerLoop.execute(() -> result.completeExceptionally(failure))));
+    return result;
   }
 
   @Override

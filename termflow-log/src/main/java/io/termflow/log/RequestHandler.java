@@ -5,7 +5,6 @@ import io.termflow.core.TermflowException;
 import io.termflow.log.leader.LogLeader;
 import io.termflow.log.leader.Statement;
 import io.termflow.log.scan.FetchService;
-import io.termflow.log.scan.FilterRegistry;
 import io.termflow.log.state.LogState;
 import io.termflow.log.state.ReadPlan;
 import io.termflow.protocol.message.LogMessage.CopyBlocks;
@@ -32,13 +31,10 @@ final class RequestHandler implements Connection.Handler {
   private final UploadBuffer uploads;
 
   RequestHandler(
-      EventLoop loop,
-      LogReplica replica,
-      FilterRegistry filters,
-      UploadBuffer.Budget uploadBudget) {
+      EventLoop loop, LogReplica replica, FetchService fetches, UploadBuffer.Budget uploadBudget) {
     this.loop = loop;
     this.replica = replica;
-    fetches = new FetchService(loop, replica.getState(), filters);
+    this.fetches = fetches;
     uploads = new UploadBuffer(uploadBudget);
   }
 

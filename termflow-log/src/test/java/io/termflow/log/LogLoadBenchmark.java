@@ -1,6 +1,7 @@
 package io.termflow.log;
 
 import io.termflow.consensus.RatisConsensus;
+import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.LongVector;
 import io.termflow.core.batch.Vector;
@@ -11,16 +12,12 @@ import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.log.client.LogClient;
 import io.termflow.log.client.RemoteLogClient;
 import io.termflow.protocol.client.CoordinatorClient;
-import io.termflow.protocol.message.CatalogMessage.GetRetention;
 import io.termflow.protocol.message.CatalogMessage.Retention;
 import io.termflow.protocol.message.CatalogMessage.TableRetention;
 import io.termflow.protocol.message.LogMessage.InsertRows;
 import io.termflow.protocol.message.LogMessage.Mutation;
 import io.termflow.protocol.message.LogMessage.PartitionData;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
-import io.termflow.protocol.message.MembershipMessage.LogServers;
-import io.termflow.protocol.message.Message;
-import io.termflow.protocol.message.Request;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.EventLoop;
@@ -35,7 +32,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -56,7 +52,7 @@ final class LogLoadBenchmark {
   private static final int STATEMENT_ROWS = Integer.getInteger("statementRows", 4_000);
   private static final int VIEW_COUNT = Integer.getInteger("views", 145);
   private static final int SECONDS = Integer.getInteger("seconds", 10);
-  private static final int WARM_UP_SECONDS = 8;
+  private static final int WARM_UP_SECONDS = 20;
   private static final int REGION_COUNT = 12;
   private static final List<Address> SERVERS =
       IntStream.range(0, SERVER_COUNT)
@@ -73,7 +69,7 @@ final class LogLoadBenchmark {
               .toList(),
           List.of(),
           4,
-          5_000);
+          10_000);
 
   private final Queue<Long> writeMicros = new java.util.concurrent.ConcurrentLinkedQueue<>();
   private final Queue<Long> fetchMicros = new java.util.concurrent.ConcurrentLinkedQueue<>();
@@ -90,7 +86,7 @@ final class LogLoadBenchmark {
           environment,
           environment.createEventLoop("log"),
           new RatisConsensus(),
-          new FixedCoordinator(),
+          createCoordinator(),
           LogLimits.createDefault(environment.getMemoryBytes()));
       return;
     }
@@ -152,7 +148,7 @@ final class LogLoadBenchmark {
           () ->
               writeStatements(
                   loop,
-                  new RemoteLogClient(loop, new FixedCoordinator()),
+                  new RemoteLogClient(loop, createCoordinator()),
                   createStatements(),
                   System.nanoTime(),
                   0));
@@ -165,7 +161,7 @@ final class LogLoadBenchmark {
       loop.schedule(
           view * 250L / VIEW_COUNT,
           () -> {
-            LogClient client = new RemoteLogClient(loop, new FixedCoordinator());
+            LogClient client = new RemoteLogClient(loop, createCoordinator());
             for (int partition = 0; partition < TABLE.partitionCount(); partition++) {
               fetchRows(loop, client, new PartitionRead(TABLE.id(), partition, -1, -1, scans));
             }
@@ -212,7 +208,7 @@ final class LogLoadBenchmark {
       loop.observe(
           client.write(TABLE, statements.get((int) (count % statements.size())), null),
           _ -> writeMicros.add((System.nanoTime() - dueNanos) / 1000),
-          _ -> failureCount.incrementAndGet());
+          this::countFailure);
     }
     long nextCount = count;
     loop.schedule(1, () -> writeStatements(loop, client, statements, startNanos, nextCount));
@@ -238,7 +234,7 @@ final class LogLoadBenchmark {
                       new PartitionRead(
                           read.tableId(), read.partition(), data.nextOffset(), -1, read.scans())));
         },
-        _ -> failureCount.incrementAndGet());
+        this::countFailure);
   }
 
   /** Columns: id, vehicle, carrier, region, latitude, longitude, speed, fuel, temperature, time. */
@@ -296,6 +292,12 @@ final class LogLoadBenchmark {
         columns.get(shape), conjuncts.isEmpty() ? null : Expressions.joinConjuncts(conjuncts));
   }
 
+  private void countFailure(TermflowException failure) {
+    if (failureCount.incrementAndGet() == 1) {
+      System.out.println("first failure: " + failure.getMessage());
+    }
+  }
+
   private static double getCpuSeconds(List<Process> servers) {
     return servers.stream()
         .mapToDouble(
@@ -315,19 +317,12 @@ final class LogLoadBenchmark {
                 sorted[sorted.length - 1]);
   }
 
-  private static final class FixedCoordinator implements CoordinatorClient {
-    @Override
-    @SuppressWarnings("unchecked")
-    public <R extends Message> CompletableFuture<R> call(Request<R> request, long timeoutMillis) {
-      long[] consumedOffsets =
-          LongStream.generate(() -> Long.MAX_VALUE).limit(TABLE.partitionCount()).toArray();
-      return CompletableFuture.completedFuture(
-          (R)
-              (request instanceof GetRetention
-                  ? new Retention(
-                      TABLE.id(),
-                      List.of(new TableRetention(TABLE, consumedOffsets, consumedOffsets)))
-                  : new LogServers(SERVERS)));
-    }
+  private static CoordinatorClient createCoordinator() {
+    long[] consumedOffsets =
+        LongStream.generate(() -> Long.MAX_VALUE).limit(TABLE.partitionCount()).toArray();
+    return new FixedCoordinator(
+        SERVERS,
+        new Retention(
+            TABLE.id(), List.of(new TableRetention(TABLE, consumedOffsets, consumedOffsets))));
   }
 }

@@ -14,8 +14,8 @@ import java.util.List;
  * stored as its minimum and a difference per row, in the fewest whole bytes (0 to 8) that fit.
  */
 public final class BatchCodec {
-  private static final int HAS_NULLS = 1;
-  private static final int IS_BYTES = 2;
+  static final int HAS_NULLS = 1;
+  static final int IS_BYTES = 2;
 
   private BatchCodec() {}
 
@@ -62,6 +62,16 @@ public final class BatchCodec {
     if ((flags & IS_BYTES) == 0) {
       return new LongVector(readLongs(input, rowCount), nulls);
     }
+    BytesDictionary dictionary = readDictionary(input);
+    long[] wideCodes = readLongs(input, rowCount);
+    int[] codes = new int[rowCount];
+    for (int row = 0; row < rowCount; row++) {
+      codes[row] = (int) wideCodes[row];
+    }
+    return new BytesVector(codes, dictionary, nulls);
+  }
+
+  static BytesDictionary readDictionary(ByteReader input) {
     int entryCount = input.readVarInt();
     long[] lengths = readLongs(input, entryCount);
     int[] offsets = new int[entryCount + 1];
@@ -70,12 +80,7 @@ public final class BatchCodec {
     }
     int dataStart = input.skipBytes(offsets[entryCount]);
     byte[] data = Arrays.copyOfRange(input.getBuffer(), dataStart, input.getPosition());
-    long[] wideCodes = readLongs(input, rowCount);
-    int[] codes = new int[rowCount];
-    for (int row = 0; row < rowCount; row++) {
-      codes[row] = (int) wideCodes[row];
-    }
-    return new BytesVector(codes, new BytesDictionary(data, offsets, entryCount), nulls);
+    return new BytesDictionary(data, offsets, entryCount);
   }
 
   public static void writeLongs(ByteWriter output, long[] values, int count) {

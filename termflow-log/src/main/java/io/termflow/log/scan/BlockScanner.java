@@ -18,7 +18,7 @@ final class BlockScanner {
   private record FilterKey(@Nullable Expression filter, String timeZone) {}
 
   private final FilterRegistry registry;
-  private final ScanOutput.Scratch scratch = new ScanOutput.Scratch();
+  private final ScanBuffers buffers = new ScanBuffers();
   private final LinkedHashMap<FilterKey, CompiledFilter> filters =
       new LinkedHashMap<>(16, 0.75f, true);
 
@@ -36,7 +36,7 @@ final class BlockScanner {
     List<ScanOutput> outputs = new ArrayList<>(scans.size());
     for (ScanSpec scan : scans) {
       scanFilters.add(getFilter(scan));
-      outputs.add(new ScanOutput(scan.columns(), scratch));
+      outputs.add(new ScanOutput(scan.columns(), buffers));
     }
     long offset = plan.startOffset();
     boolean isStatementEnd = false;
@@ -49,8 +49,7 @@ final class BlockScanner {
       for (int scan = 0; scan < scans.size(); scan++) {
         outputs
             .get(scan)
-            .addRows(
-                block, scanFilters.get(scan).selectRows(block, startRow, endRow, scratch.rows));
+            .addRows(block, scanFilters.get(scan).selectRows(block, startRow, endRow, buffers));
         byteCount += outputs.get(scan).getByteCount();
       }
       if (byteCount >= maxBytes || offset - plan.startOffset() >= maxRowCount) {

@@ -50,35 +50,36 @@ final class CompiledFilter {
    * Returns the ascending rows in {@code [startRow, endRow)} that pass. Rows outside that range are
    * not evaluated, because they could raise an error that is not the reader's.
    */
-  int[] selectRows(Block block, int startRow, int endRow, int[] scratch) {
+  int[] selectRows(Block block, int startRow, int endRow, ScanBuffers buffers) {
     if (endRow - startRow == block.getRowCount()) {
-      return selectShared(block, conjuncts.size() - 1, scratch);
+      return selectShared(block, conjuncts.size() - 1, buffers);
     }
     int[] rows = new int[endRow - startRow];
     for (int index = 0; index < rows.length; index++) {
       rows[index] = startRow + index;
     }
     for (Conjunct conjunct : conjuncts) {
-      rows = narrowRows(block, rows, conjunct, scratch);
+      rows = narrowRows(block, rows, conjunct, buffers);
     }
     return rows;
   }
 
-  private int[] selectShared(Block block, int lastConjunct, int[] scratch) {
+  private int[] selectShared(Block block, int lastConjunct, ScanBuffers buffers) {
     if (lastConjunct < 0) {
       return ALL_ROWS;
     }
     Conjunct conjunct = conjuncts.get(lastConjunct);
     int[] rows = block.getSelection(conjunct.filterId());
     if (rows == null) {
-      int[] candidates = selectShared(block, lastConjunct - 1, scratch);
-      rows = narrowRows(block, candidates, conjunct, scratch);
+      int[] candidates = selectShared(block, lastConjunct - 1, buffers);
+      rows = narrowRows(block, candidates, conjunct, buffers);
       block.putSelection(conjunct.filterId(), rows, rows == candidates ? 0 : rows.length);
     }
     return rows;
   }
 
-  private static int[] narrowRows(Block block, int[] candidates, Conjunct conjunct, int[] scratch) {
+  private static int[] narrowRows(
+      Block block, int[] candidates, Conjunct conjunct, ScanBuffers buffers) {
     boolean isWholeBlock = candidates == ALL_ROWS;
     int candidateCount = isWholeBlock ? block.getRowCount() : candidates.length;
     if (candidateCount == 0) {
@@ -87,16 +88,21 @@ final class CompiledFilter {
     List<Vector> columns = new ArrayList<>(conjunct.columns().length);
     for (int column : conjunct.columns()) {
       columns.add(
-          isWholeBlock
-              ? block.getColumn(column)
-              : block.getColumn(column).gather(candidates, candidateCount));
+          block
+              .getColumn(column)
+              .gatherRows(
+                  isWholeBlock ? ScanBuffers.ASCENDING_ROWS : candidates,
+                  candidateCount,
+                  buffers.getInputValues(columns.size())));
     }
     int count =
-        conjunct.predicate().selectRows(new Batch(candidateCount, columns, null), 0, scratch);
+        conjunct
+            .predicate()
+            .selectRows(new Batch(candidateCount, columns, null), 0, buffers.selectedRows);
     if (count == candidateCount) {
       return candidates;
     }
-    int[] rows = Arrays.copyOf(scratch, count);
+    int[] rows = Arrays.copyOf(buffers.selectedRows, count);
     for (int index = 0; !isWholeBlock && index < count; index++) {
       rows[index] = candidates[rows[index]];
     }

@@ -1,6 +1,7 @@
 package io.termflow.log.scan;
 
 import io.termflow.core.batch.Batch;
+import io.termflow.log.state.BacklogCache;
 import io.termflow.log.state.LogState;
 import io.termflow.log.state.ReadPlan;
 import io.termflow.log.storage.PartitionId;
@@ -27,12 +28,15 @@ public final class FetchService {
 
   private final EventLoop loop;
   private final LogState state;
+  private final BacklogCache backlog;
   private final BlockScanner cacheScanner;
   private final Deque<BlockScanner> idleDiskScanners = new ArrayDeque<>();
   private final Deque<CompletableFuture<BlockScanner>> waitingFetches = new ArrayDeque<>();
 
-  public FetchService(EventLoop loop, LogState state, FilterRegistry registry) {
+  public FetchService(
+      EventLoop loop, LogState state, FilterRegistry registry, BacklogCache backlog) {
     this.loop = loop;
+    this.backlog = backlog;
     this.state = state;
     cacheScanner = new BlockScanner(registry);
     for (int index = 0; index < DISK_SCANNER_COUNT; index++) {
@@ -56,11 +60,7 @@ public final class FetchService {
   private List<ReadPlan> planReads(List<PartitionRead> reads) {
     List<ReadPlan> plans = new ArrayList<>(reads.size());
     for (PartitionRead read : reads) {
-      plans.add(
-          state.planRead(
-              new PartitionId(read.tableId(), read.partition()),
-              read.fromOffset(),
-              read.toOffset()));
+      plans.add(state.planRead(getPartitionId(read), read.fromOffset(), read.toOffset()));
     }
     return plans;
   }
@@ -80,6 +80,10 @@ public final class FetchService {
                     }));
   }
 
+  private static PartitionId getPartitionId(PartitionRead read) {
+    return new PartitionId(read.tableId(), read.partition());
+  }
+
   private void assignScanner() {
     if (!waitingFetches.isEmpty() && !idleDiskScanners.isEmpty()) {
       waitingFetches.remove().complete(idleDiskScanners.pop());
@@ -89,7 +93,7 @@ public final class FetchService {
   /**
    * Divides the limits in proportion to the rows that each read has left, so all catch up together.
    */
-  private static FetchedPartitions scanPlans(
+  private FetchedPartitions scanPlans(
       List<PartitionRead> reads, List<ReadPlan> plans, BlockScanner scanner) {
     double totalRowCount = 1;
     for (ReadPlan plan : plans) {
@@ -106,7 +110,8 @@ public final class FetchService {
       partitions.add(
           scanner.scanBlocks(
               plan,
-              plan.loadBlocks((long) (share * MAX_DISK_BYTES)),
+              backlog.loadBlocks(
+                  getPartitionId(reads.get(index)), plan, (long) (share * MAX_DISK_BYTES)),
               reads.get(index).scans(),
               Math.max(Batch.TARGET_ROW_COUNT, (long) (share * MAX_SCANNED_ROW_COUNT)),
               maxBytes));

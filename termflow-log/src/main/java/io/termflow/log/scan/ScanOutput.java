@@ -4,14 +4,13 @@ import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.BytesVectorBuilder;
 import io.termflow.core.batch.LongVector;
 import io.termflow.core.batch.Vector;
-import io.termflow.core.codec.ByteWriter;
+import io.termflow.core.codec.EncodedVector;
 import io.termflow.log.client.EncodedBatches;
 import io.termflow.log.state.Block;
 import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,13 +18,6 @@ import org.jspecify.annotations.Nullable;
  * entirely is passed on in its stored encoding; other rows are gathered across blocks.
  */
 final class ScanOutput {
-  /** The working memory of one thread. */
-  static final class Scratch {
-    final int[] rows = new int[2 * EncodedBatches.MAX_ROW_COUNT];
-    final long[] values = new long[Batch.TARGET_ROW_COUNT + rows.length];
-    final ByteWriter bytes = new ByteWriter(1 << 16);
-    final int[] ascendingRows = IntStream.range(0, rows.length).toArray();
-  }
 
   private static final int MIN_PASSED_ROW_COUNT = Batch.TARGET_ROW_COUNT / 4;
   private static final int MAX_PENDING_BYTES = 1 << 20;
@@ -33,16 +25,16 @@ final class ScanOutput {
   private record Selection(Block block, int[] rows, int rowCount) {}
 
   private final List<Integer> columns;
-  private final Scratch scratch;
+  private final ScanBuffers buffers;
   private final List<EncodedBatch> batches = new ArrayList<>();
   private final List<Selection> pending = new ArrayList<>();
   private int pendingRowCount;
   private long pendingBytes;
   private long byteCount;
 
-  ScanOutput(List<Integer> columns, Scratch scratch) {
+  ScanOutput(List<Integer> columns, ScanBuffers buffers) {
     this.columns = columns;
-    this.scratch = scratch;
+    this.buffers = buffers;
   }
 
   long getByteCount() {
@@ -66,7 +58,7 @@ final class ScanOutput {
       addBatch(projected);
       return;
     }
-    pending.add(new Selection(block, isWholeBlock ? scratch.ascendingRows : rows, rowCount));
+    pending.add(new Selection(block, isWholeBlock ? ScanBuffers.ASCENDING_ROWS : rows, rowCount));
     pendingRowCount += rowCount;
     pendingBytes += (long) EncodedBatches.countBytes(projected) * rowCount / stored.rowCount();
     if (pendingRowCount >= Batch.TARGET_ROW_COUNT || pendingBytes >= MAX_PENDING_BYTES) {
@@ -91,10 +83,10 @@ final class ScanOutput {
     List<byte[]> encoded = new ArrayList<>(columns.size());
     for (int column : columns) {
       Vector vector =
-          pending.getFirst().block().getColumn(column) instanceof LongVector
+          pending.getFirst().block().getColumn(column).isLong()
               ? gatherLongs(column)
               : gatherBytes(column);
-      encoded.add(EncodedBatches.encodeVector(vector, pendingRowCount, scratch.bytes));
+      encoded.add(EncodedBatches.encodeVector(vector, pendingRowCount, buffers.outputBytes));
     }
     addBatch(new EncodedBatch(pendingRowCount, encoded, encodeWeights()));
     pending.clear();
@@ -106,35 +98,25 @@ final class ScanOutput {
     boolean[] nulls = null;
     int position = 0;
     for (Selection selection : pending) {
-      LongVector source = (LongVector) selection.block().getColumn(column);
-      copyValues(source.values(), selection, position);
-      boolean[] sourceNulls = source.nulls();
-      if (sourceNulls != null) {
+      EncodedVector source = selection.block().getColumn(column);
+      source.gatherValues(selection.rows(), selection.rowCount(), buffers.outputValues, position);
+      if (source.hasNulls()) {
         nulls = nulls == null ? new boolean[pendingRowCount] : nulls;
-        int[] rows = selection.rows();
-        for (int index = 0; index < selection.rowCount(); index++) {
-          nulls[position + index] = sourceNulls[rows[index]];
-        }
+        source.gatherNulls(selection.rows(), selection.rowCount(), nulls, position);
       }
       position += selection.rowCount();
     }
-    return new LongVector(scratch.values, nulls);
-  }
-
-  private void copyValues(long[] source, Selection selection, int position) {
-    long[] values = scratch.values;
-    int[] rows = selection.rows();
-    int rowCount = selection.rowCount();
-    for (int index = 0; index < rowCount; index++) {
-      values[position + index] = source[rows[index]];
-    }
+    return new LongVector(buffers.outputValues, nulls);
   }
 
   private Vector gatherBytes(int column) {
     BytesVectorBuilder builder = new BytesVectorBuilder(pendingRowCount);
     for (Selection selection : pending) {
       builder.appendRange(
-          selection.block().getColumn(column).gather(selection.rows(), selection.rowCount()),
+          selection
+              .block()
+              .getColumn(column)
+              .gatherRows(selection.rows(), selection.rowCount(), buffers.outputValues),
           0,
           selection.rowCount());
     }
@@ -151,15 +133,16 @@ final class ScanOutput {
     }
     int position = 0;
     for (Selection selection : pending) {
-      long[] weights = selection.block().getWeights();
+      EncodedVector weights = selection.block().getWeights();
       if (weights == null) {
-        Arrays.fill(scratch.values, position, position + selection.rowCount(), 1);
+        Arrays.fill(buffers.outputValues, position, position + selection.rowCount(), 1);
       } else {
-        copyValues(weights, selection, position);
+        weights.gatherValues(
+            selection.rows(), selection.rowCount(), buffers.outputValues, position);
       }
       position += selection.rowCount();
     }
     return EncodedBatches.encodeVector(
-        new LongVector(scratch.values, null), pendingRowCount, scratch.bytes);
+        new LongVector(buffers.outputValues, null), pendingRowCount, buffers.outputBytes);
   }
 }

@@ -1,7 +1,6 @@
 package io.termflow.log.state;
 
-import io.termflow.core.batch.LongVector;
-import io.termflow.core.batch.Vector;
+import io.termflow.core.codec.EncodedVector;
 import io.termflow.log.client.EncodedBatches;
 import io.termflow.protocol.message.LogMessage.StoredBlock;
 import java.util.Map;
@@ -11,23 +10,24 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A block in memory, shared by readers on all threads. It decodes a column on first use, and
- * remembers which rows satisfy the filters that readers have evaluated.
+ * A block in memory, shared by readers on all threads. Its columns stay encoded, which takes a
+ * third of the memory and still allows random access. It remembers which rows satisfy the filters
+ * that readers have evaluated.
  */
 public final class Block {
-  /** Remembered selections hold at most this many row indexes per row of the block. */
-  private static final int SELECTION_INDEXES_PER_ROW = 8;
+  /** Remembered selections hold about this many row indexes per row of the block at most. */
+  private static final int SELECTION_INDEXES_PER_ROW = 4;
 
   private static final int SELECTION_OVERHEAD_INDEXES = 16;
 
   private final StoredBlock stored;
-  private final AtomicReferenceArray<@Nullable Vector> columns;
+  private final AtomicReferenceArray<@Nullable EncodedVector> columns;
   private final Map<Long, int[]> selections = new ConcurrentHashMap<>();
   private final AtomicInteger selectionCapacity;
 
   public Block(StoredBlock stored) {
     this.stored = stored;
-    columns = new AtomicReferenceArray<>(stored.rows().columns().size() + 1);
+    columns = new AtomicReferenceArray<>(stored.rows().columns().size());
     selectionCapacity = new AtomicInteger(SELECTION_INDEXES_PER_ROW * getRowCount());
   }
 
@@ -47,14 +47,19 @@ public final class Block {
     return stored.rows().rowCount();
   }
 
-  public Vector getColumn(int column) {
-    return decodeColumn(column + 1, stored.rows().columns().get(column));
+  public EncodedVector getColumn(int column) {
+    EncodedVector vector = columns.get(column);
+    if (vector == null) {
+      vector = new EncodedVector(stored.rows().columns().get(column), getRowCount());
+      columns.set(column, vector);
+    }
+    return vector;
   }
 
   /** Returns null if every weight is 1. */
-  public long @Nullable [] getWeights() {
+  public @Nullable EncodedVector getWeights() {
     byte[] weights = stored.rows().weights();
-    return weights == null ? null : ((LongVector) decodeColumn(0, weights)).values();
+    return weights == null ? null : new EncodedVector(weights, getRowCount());
   }
 
   public int @Nullable [] getSelection(Long filterId) {
@@ -63,30 +68,22 @@ public final class Block {
 
   /**
    * Remembers {@code rows}, of which {@code newIndexCount} occupy memory of their own, if there is
-   * room.
+   * room. Small selections save the most work per byte, so a large one may not take the last of it.
    */
   public void putSelection(Long filterId, int[] rows, int newIndexCount) {
-    if (selectionCapacity.get() > 0) {
+    if (selectionCapacity.get() > 3 * newIndexCount) {
       selectionCapacity.addAndGet(-newIndexCount - SELECTION_OVERHEAD_INDEXES);
       selections.put(filterId, rows);
     }
   }
 
-  /** Returns the memory use with every column decoded and all selections remembered. */
+  /**
+   * Returns the memory use with as many selections as there is room for; dictionaries count once.
+   */
   long estimateBytes() {
-    long bytesPerRow =
-        (long) Long.BYTES * columns.length() + Integer.BYTES * SELECTION_INDEXES_PER_ROW;
-    return 128L * columns.length()
-        + EncodedBatches.countBytes(stored.rows()) * 3L / 2
-        + bytesPerRow * getRowCount();
-  }
-
-  private Vector decodeColumn(int slot, byte[] encoded) {
-    Vector vector = columns.get(slot);
-    if (vector == null) {
-      vector = EncodedBatches.decodeVector(encoded, getRowCount());
-      columns.set(slot, vector);
-    }
-    return vector;
+    return 256
+        + 64L * columns.length()
+        + EncodedBatches.countBytes(stored.rows())
+        + (long) Integer.BYTES * SELECTION_INDEXES_PER_ROW * getRowCount();
   }
 }

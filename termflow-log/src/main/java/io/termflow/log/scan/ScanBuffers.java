@@ -1,0 +1,30 @@
+package io.termflow.log.scan;
+
+import io.termflow.core.batch.Batch;
+import io.termflow.core.codec.ByteWriter;
+import io.termflow.log.client.EncodedBatches;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The working memory of one scanning thread. */
+final class ScanBuffers {
+  /** A merged block is smaller than the largest batch of a statement. */
+  private static final int MAX_BLOCK_ROW_COUNT = EncodedBatches.MAX_ROW_COUNT;
+
+  /** The numbers 0, 1, 2 and so on, which select a whole block. */
+  static final int[] ASCENDING_ROWS = IntStream.range(0, MAX_BLOCK_ROW_COUNT).toArray();
+
+  final int[] selectedRows = new int[MAX_BLOCK_ROW_COUNT];
+  final long[] outputValues = new long[Batch.TARGET_ROW_COUNT + MAX_BLOCK_ROW_COUNT];
+  final ByteWriter outputBytes = new ByteWriter(1 << 16);
+  private final List<long[]> inputValues = new ArrayList<>();
+
+  /** Returns the array for column {@code index} of a predicate's input. */
+  long[] getInputValues(int index) {
+    while (inputValues.size() <= index) {
+      inputValues.add(new long[MAX_BLOCK_ROW_COUNT]);
+    }
+    return inputValues.get(index);
+  }
+}

@@ -1,0 +1,22 @@
+package io.termflow.log;
+
+import io.termflow.protocol.client.CoordinatorClient;
+import io.termflow.protocol.message.CatalogMessage.GetRetention;
+import io.termflow.protocol.message.CatalogMessage.Retention;
+import io.termflow.protocol.message.MembershipMessage.LogServers;
+import io.termflow.protocol.message.Message;
+import io.termflow.protocol.message.Request;
+import io.termflow.protocol.runtime.Address;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** A coordinator with constant answers to the two requests that the log makes. */
+record FixedCoordinator(List<Address> logServers, Retention retention)
+    implements CoordinatorClient {
+  @Override
+  @SuppressWarnings("unchecked")
+  public <R extends Message> CompletableFuture<R> call(Request<R> request, long timeoutMillis) {
+    return CompletableFuture.completedFuture(
+        (R) (request instanceof GetRetention ? retention : new LogServers(logServers)));
+  }
+}
