@@ -1,0 +1,169 @@
+package io.termflow.testkit.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.Value;
+import io.termflow.protocol.message.LogMessage.WriteResult;
+import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.model.PartitionRange;
+import io.termflow.protocol.model.Relation;
+import io.termflow.testkit.simulation.Workload.Event;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** What the clients sent and received, checked against promises P1, P3 and P6. */
+final class History {
+  record View(long id, Relation.View definition, Workload.Shape shape) {}
+
+  /** An acknowledged statement: new events, or the new label of a key (null after a delete). */
+  record Write(long tableId, WriteResult result, List<Event> events, long key, Long label) {}
+
+  private record Read(View view, CommittedEpoch epoch, List<List<Long>> rows) {}
+
+  private final List<Write> writes = new ArrayList<>();
+  private final List<Read> reads = new ArrayList<>();
+  private final Map<Long, NavigableMap<Long, CommittedEpoch>> epochsByView = new HashMap<>();
+
+  void addWrite(Write write) {
+    writes.add(write);
+  }
+
+  /** Returns the highest epoch of the view that any client has received. */
+  long getLatestEpoch(long viewId) {
+    NavigableMap<Long, CommittedEpoch> epochs = epochsByView.get(viewId);
+    return epochs == null ? 0 : epochs.lastKey();
+  }
+
+  /** {@code earlierEpoch} is what {@link #getLatestEpoch} returned before the request. */
+  void addEpoch(long viewId, long earlierEpoch, CommittedEpoch epoch) {
+    assertTrue(
+        epoch.epoch() >= earlierEpoch,
+        () ->
+            "P3: view "
+                + viewId
+                + " went from epoch "
+                + earlierEpoch
+                + " back to "
+                + epoch.epoch());
+    CommittedEpoch known =
+        epochsByView
+            .computeIfAbsent(viewId, _ -> new TreeMap<>())
+            .putIfAbsent(epoch.epoch(), epoch);
+    assertTrue(
+        known == null || known.equals(epoch),
+        () -> "P3: view " + viewId + " has two versions of one epoch: " + known + " and " + epoch);
+  }
+
+  void addRead(View view, CommittedEpoch epoch, List<Batch> batches) {
+    List<List<Long>> rows = new ArrayList<>();
+    for (Batch batch : batches) {
+      for (int row = 0; row < batch.rowCount(); row++) {
+        rows.addAll(
+            Collections.nCopies(
+                Math.toIntExact(batch.getWeight(row)),
+                batch.getRow(row).stream().map(Value::getLong).toList()));
+      }
+    }
+    reads.add(new Read(view, epoch, rows));
+  }
+
+  boolean containsAllWrites(CommittedEpoch epoch) {
+    return epoch.offsets().stream()
+        .allMatch(
+            range ->
+                listWrites(range)
+                    .allMatch(write -> write.result().endOffset() <= range.endOffset()));
+  }
+
+  int getReadCount() {
+    return reads.size();
+  }
+
+  /** Returns a digest of the run, to show that a seed is deterministic. */
+  int computeDigest() {
+    return reads.stream().map(read -> List.of(read.epoch(), read.rows())).toList().hashCode();
+  }
+
+  /** Requires that every write that was sent is acknowledged. */
+  void checkHistory() {
+    for (int partition = 0; partition < Workload.EVENTS.partitionCount(); partition++) {
+      long offset = 0;
+      for (Write write :
+          listWrites(new PartitionRange(Workload.EVENTS.id(), partition, 0, 0))
+              .sorted(Comparator.comparingLong(write -> write.result().endOffset()))
+              .toList()) {
+        offset += write.events().size();
+        assertEquals(offset, write.result().endOffset(), "P6: a write was lost or repeated");
+      }
+    }
+    epochsByView.values().forEach(this::checkPositions);
+    for (Read read : reads) {
+      assertEquals(
+          countRows(read.view().shape().model().apply(getInput(read.epoch()))),
+          countRows(read.rows().stream()),
+          () -> "P1: " + read.view().definition().query() + " at " + read.epoch());
+    }
+  }
+
+  private void checkPositions(NavigableMap<Long, CommittedEpoch> epochs) {
+    CommittedEpoch previous = epochs.firstEntry().getValue();
+    for (CommittedEpoch epoch : epochs.values()) {
+      assertTrue(
+          epoch.timeMicros() >= previous.timeMicros()
+              && epoch.timeMicros() % 1_000_000 == 0
+              && epoch.term() >= previous.term(),
+          "P3: time or term went backwards");
+      for (int index = 0; index < epoch.offsets().size(); index++) {
+        PartitionRange range = epoch.offsets().get(index);
+        assertTrue(
+            range.endOffset() >= previous.offsets().get(index).endOffset(),
+            "P3: an offset went backwards");
+        assertTrue(
+            range.endOffset() == 0
+                || listWrites(range)
+                    .anyMatch(write -> write.result().endOffset() == range.endOffset()),
+            () -> "P6: an epoch ends inside a statement at " + range);
+      }
+      previous = epoch;
+    }
+  }
+
+  private Stream<Write> listWrites(PartitionRange range) {
+    return writes.stream()
+        .filter(
+            write ->
+                write.tableId() == range.relationId()
+                    && write.result().partition() == range.partition());
+  }
+
+  private Workload.Input getInput(CommittedEpoch epoch) {
+    List<Event> events = new ArrayList<>();
+    Map<Long, Long> labels = new HashMap<>();
+    for (PartitionRange range : epoch.offsets()) {
+      listWrites(range)
+          .filter(write -> write.result().endOffset() <= range.endOffset())
+          .forEach(
+              write -> {
+                events.addAll(write.events());
+                if (write.tableId() == Workload.LABELS.id()) {
+                  labels.compute(write.key(), (_, _) -> write.label());
+                }
+              });
+    }
+    return new Workload.Input(events, labels, epoch.timeMicros());
+  }
+
+  private static Map<List<Long>, Long> countRows(Stream<List<Long>> rows) {
+    return rows.collect(Collectors.groupingBy(row -> row, Collectors.counting()));
+  }
+}

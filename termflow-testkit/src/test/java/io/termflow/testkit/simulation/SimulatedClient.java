@@ -1,0 +1,218 @@
+package io.termflow.testkit.simulation;
+
+import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.Value;
+import io.termflow.core.type.DataType;
+import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.ScanSpec;
+import io.termflow.frontend.memory.MemoryPool;
+import io.termflow.frontend.read.EpochClient;
+import io.termflow.frontend.read.ViewReader;
+import io.termflow.log.client.LogClient;
+import io.termflow.log.client.RemoteLogClient;
+import io.termflow.protocol.client.CoordinatorClient;
+import io.termflow.protocol.client.LeaderClient;
+import io.termflow.protocol.message.CatalogMessage.CatalogChange;
+import io.termflow.protocol.message.CatalogMessage.CatalogChanged;
+import io.termflow.protocol.message.CatalogMessage.ChangeCatalog;
+import io.termflow.protocol.message.LogMessage.ConflictAction;
+import io.termflow.protocol.message.LogMessage.DeleteRows;
+import io.termflow.protocol.message.LogMessage.InsertRows;
+import io.termflow.protocol.message.LogMessage.Mutation;
+import io.termflow.protocol.message.LogMessage.WriteId;
+import io.termflow.protocol.message.Message;
+import io.termflow.protocol.message.Request;
+import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.simulation.SimulatedProcess;
+import io.termflow.testkit.simulation.Workload.Event;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Writes and reads through the classes that a frontend uses, and records the outcomes. */
+final class SimulatedClient {
+  private static final long TIMEOUT_MILLIS = 600_000;
+
+  private final EventLoop loop;
+  private final History history;
+  private final CoordinatorClient coordinator;
+  private final LogClient log;
+  private final EpochClient epochs;
+  private final ViewReader reader;
+  private final MemoryPool memory = new MemoryPool(1L << 30);
+  private int pendingCount;
+  private boolean isStopping;
+
+  SimulatedClient(SimulatedProcess process, History history) {
+    this.history = history;
+    loop = process;
+    coordinator = new LeaderClient(loop, process.getConfig().coordinators());
+    log = new RemoteLogClient(loop, coordinator);
+    epochs = new EpochClient(loop, coordinator);
+    reader = new ViewReader(loop, epochs);
+  }
+
+  <R extends Message> CompletableFuture<R> callCoordinator(Request<R> request) {
+    return coordinator.call(request, TIMEOUT_MILLIS);
+  }
+
+  CompletableFuture<CatalogChanged> changeCatalog(CatalogChange change) {
+    return callCoordinator(new ChangeCatalog(loop.getRandom().nextLong(), change));
+  }
+
+  void stop() {
+    isStopping = true;
+  }
+
+  boolean isIdle() {
+    return pendingCount == 0;
+  }
+
+  /** Runs an operation in the background, and repeats it after a retryable error. */
+  <T> void runOperation(Supplier<CompletableFuture<T>> operation, Consumer<T> onSuccess) {
+    pendingCount++;
+    loop.observe(
+        operation.get(),
+        result -> {
+          onSuccess.accept(result);
+          pendingCount--;
+        },
+        failure -> {
+          if (!failure.getSqlState().isRetryable()) {
+            throw new AssertionError("a client operation failed", failure);
+          }
+          loop.schedule(
+              50,
+              () -> {
+                runOperation(operation, onSuccess);
+                pendingCount--;
+              });
+        });
+  }
+
+  void writeEvents(String producer, long sequence, int keyCount, boolean mayPoison) {
+    RandomGenerator random = loop.getRandom();
+    List<Event> events =
+        Stream.generate(
+                () ->
+                    new Event(
+                        random.nextInt(1 + random.nextInt(keyCount)),
+                        mayPoison && random.nextInt(200) == 0
+                            ? Workload.POISON_VALUE
+                            : random.nextInt(100),
+                        loop.getWallMicros() - random.nextLong(4_000_000)))
+            .limit(1 + random.nextInt(8))
+            .toList();
+    Batch rows =
+        Batch.fromRows(
+            Workload.EVENTS.getColumnTypes(),
+            events.stream()
+                .map(
+                    event ->
+                        List.of(
+                            Value.of(event.key()),
+                            Value.of(event.value()),
+                            Value.of(event.timeMicros())))
+                .toList());
+    runOperation(
+        () ->
+            log.write(
+                Workload.EVENTS,
+                new InsertRows(List.of(rows), null, "UTC"),
+                new WriteId(producer, sequence)),
+        result -> {
+          history.addWrite(new History.Write(Workload.EVENTS.id(), result, events, 0, null));
+          scheduleNext(400, () -> writeEvents(producer, sequence + 1, keyCount, mayPoison));
+        });
+  }
+
+  void writeLabels(long sequence, int keyCount) {
+    long key = loop.getRandom().nextInt(Math.min(keyCount, 12));
+    Long label = loop.getRandom().nextInt(4) == 0 ? null : (Long) loop.getRandom().nextLong(4);
+    Expression.Column keyColumn = new Expression.Column(0, DataType.BIGINT);
+    Mutation mutation =
+        label == null
+            ? new DeleteRows(
+                new Expression.Call(
+                    Expressions.EQUAL,
+                    List.of(keyColumn, new Expression.Literal(Value.of(key), DataType.BIGINT)),
+                    DataType.BOOLEAN),
+                "UTC")
+            : new InsertRows(
+                List.of(
+                    Batch.fromRows(
+                        Workload.LABELS.getColumnTypes(),
+                        List.of(List.of(Value.of(key), Value.of((long) label))))),
+                new ConflictAction(
+                    List.of(keyColumn, new Expression.Column(3, DataType.BIGINT)), null),
+                "UTC");
+    runOperation(
+        () -> log.write(Workload.LABELS, mutation, new WriteId("labels", sequence)),
+        result -> {
+          history.addWrite(new History.Write(Workload.LABELS.id(), result, List.of(), key, label));
+          scheduleNext(600, () -> writeLabels(sequence + 1, keyCount));
+        });
+  }
+
+  /** Reads random views; some reads keep their epoch pinned for seconds first. */
+  void readViews(List<History.View> views) {
+    readView(
+        views.get(loop.getRandom().nextInt(views.size())),
+        loop.getRandom().nextInt(12) == 0 ? loop.getRandom().nextLong(8000) : 0);
+    scheduleNext(400, () -> readViews(views));
+  }
+
+  void readView(History.View view, long pinMillis) {
+    long earlierEpoch = history.getLatestEpoch(view.id());
+    runOperation(
+        () -> epochs.getEpochs(List.of(view.id())),
+        response -> {
+          CommittedEpoch epoch = EpochClient.findView(response, view.id()).committed();
+          history.addEpoch(view.id(), earlierEpoch, epoch);
+          pendingCount++;
+          ScanSpec scan =
+              new ScanSpec(
+                  IntStream.range(0, view.definition().columns().size()).boxed().toList(),
+                  null,
+                  List.of(),
+                  -1,
+                  "UTC");
+          ViewReader.ViewRead read =
+              new ViewReader.ViewRead(
+                  view.id(),
+                  view.definition().name(),
+                  epoch,
+                  IntStream.range(0, epoch.owners().size()).boxed().toList(),
+                  scan,
+                  60_000);
+          loop.schedule(
+              pinMillis,
+              () ->
+                  loop.observe(
+                      reader.readView(read, memory.createReservation()),
+                      batches -> {
+                        history.addRead(view, epoch, batches);
+                        pendingCount--;
+                      },
+                      failure -> {
+                        throw new AssertionError("P3: a read failed", failure);
+                      }));
+        });
+  }
+
+  private void scheduleNext(long maxDelayMillis, Runnable action) {
+    loop.schedule(
+        loop.getRandom().nextLong(maxDelayMillis),
+        () -> {
+          if (!isStopping) {
+            action.run();
+          }
+        });
+  }
+}

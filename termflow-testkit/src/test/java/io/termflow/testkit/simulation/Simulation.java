@@ -1,0 +1,242 @@
+package io.termflow.testkit.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.termflow.coordinator.CoordinatorNode;
+import io.termflow.log.LogNode;
+import io.termflow.protocol.message.CatalogMessage.CreateRelation;
+import io.termflow.protocol.message.CatalogMessage.GetEpochs;
+import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
+import io.termflow.protocol.message.MembershipMessage.ClusterStatus;
+import io.termflow.protocol.message.MembershipMessage.GetClusterStatus;
+import io.termflow.protocol.message.MembershipMessage.ResetOutcome;
+import io.termflow.protocol.message.MembershipMessage.ViewStatus;
+import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.ViewState;
+import io.termflow.protocol.runtime.NodeConfig.Role;
+import io.termflow.simulation.SimulatedCluster;
+import io.termflow.simulation.SimulatedMachine;
+import io.termflow.simulation.SimulatedProcess;
+import io.termflow.worker.WorkerNode;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/**
+ * One seeded run of the production coordinator, log server, worker and operators, under faults.
+ *
+ * <p>A third of the seeds fail one node at a time and check isolation (P4). The others overlap all
+ * kinds of faults. Every run checks its {@link History}, and that every view commits all writes
+ * once the faults end (P5). Every thousandth seed has 400 workers and 300 views.
+ */
+final class Simulation {
+  private static final long MAX_COMMIT_GAP_MILLIS = 250 + 2000;
+  private static final long RECOVERY_TIMEOUT_MILLIS = 90_000;
+
+  private final SimulatedCluster cluster;
+  private final RandomGenerator random;
+  private final boolean isLarge;
+  private final boolean isContained;
+  private final Consumer<String> trace;
+  private final History history = new History();
+  private final List<SimulatedMachine> machines = new ArrayList<>();
+  private final List<SimulatedClient> clients = new ArrayList<>();
+  private final List<History.View> views = new ArrayList<>();
+  private final SimulatedClient administrator;
+
+  private Simulation(long seed, Consumer<String> output) {
+    RandomGenerator layout = new SplittableRandom(~seed);
+    isLarge = seed % 1000 == 0;
+    isContained = seed % 3 == 0;
+    int coordinatorCount = layout.nextInt(4) == 0 ? 1 : 3;
+    int logServerCount = layout.nextInt(3) == 0 ? 1 : 3;
+    int workerCount = isLarge ? 400 : 3 + layout.nextInt(6);
+    int hostCount = isLarge ? 25 : Math.min(workerCount, 3 + layout.nextInt(6));
+    SimulatedCluster world = new SimulatedCluster(seed, coordinatorCount, logServerCount);
+    cluster = world;
+    random = cluster.getRandom();
+    trace = line -> output.accept(world.getTimeMicros() / 1000 + " ms: " + line);
+    cluster.getNetwork().setMaxDelayMicros(layout.nextBoolean() ? 500 : 20_000);
+    addMachines("coordinator-", Role.COORDINATOR, coordinatorCount, hostCount);
+    addMachines("log-", Role.LOG, logServerCount, hostCount);
+    addMachines("worker-", Role.WORKER, workerCount, hostCount);
+    for (int index = 0; index < 2; index++) {
+      clients.add(
+          new SimulatedClient(
+              cluster.addMachine("client-" + index, Role.FRONTEND, "clients").startProcess(),
+              history));
+    }
+    administrator = clients.getFirst();
+  }
+
+  /** Throws an AssertionError if a promise is broken. {@code output} receives the faults. */
+  static History runSeed(long seed, Consumer<String> output) {
+    Simulation simulation = new Simulation(seed, output);
+    simulation.createRelations();
+    simulation.runFaults();
+    simulation.checkRecovery();
+    simulation.history.checkHistory();
+    return simulation.history;
+  }
+
+  private void addMachines(String prefix, Role role, int count, int hostCount) {
+    for (int index = 0; index < count; index++) {
+      machines.add(cluster.addMachine(prefix + index, role, "host-" + index % hostCount));
+      startNode(machines.getLast());
+    }
+  }
+
+  private void startNode(SimulatedMachine machine) {
+    SimulatedProcess process = machine.startProcess();
+    switch (machine.getConfig().role()) {
+      case COORDINATOR -> CoordinatorNode.start(process, cluster.getConsensus());
+      case LOG -> LogNode.start(process, cluster.getConsensus());
+      case WORKER -> WorkerNode.start(process);
+      case FRONTEND -> throw new AssertionError("clients are not restarted");
+    }
+  }
+
+  private ClusterStatus getStatus() {
+    return cluster.await(
+        administrator.callCoordinator(new GetClusterStatus()), RECOVERY_TIMEOUT_MILLIS);
+  }
+
+  private void waitUntil(String description, Predicate<ClusterStatus> condition) {
+    long deadlineMicros = cluster.getTimeMicros() + RECOVERY_TIMEOUT_MILLIS * 1000;
+    for (ClusterStatus status = getStatus(); !condition.test(status); status = getStatus()) {
+      if (cluster.getTimeMicros() > deadlineMicros) {
+        throw new AssertionError(description + ": " + status.views());
+      }
+      cluster.runFor(300);
+    }
+  }
+
+  private long createRelation(Relation relation, int parallelism) {
+    return cluster
+        .await(administrator.changeCatalog(new CreateRelation(relation, parallelism)), 10_000)
+        .relationId();
+  }
+
+  private void createRelations() {
+    waitUntil("nodes do not register", status -> status.nodes().size() == machines.size());
+    assertEquals(Workload.EVENTS.id(), createRelation(Workload.EVENTS, 0));
+    assertEquals(Workload.LABELS.id(), createRelation(Workload.LABELS, 0));
+    for (int index = isLarge ? 300 : 2 + random.nextInt(3); index > 0; index--) {
+      Workload.Shape shape = Workload.SHAPES.get(random.nextInt(Workload.SHAPES.size()));
+      Relation.View view =
+          new Relation.View(
+              0,
+              "view_" + index,
+              shape.view().columns(),
+              shape.view().query(),
+              shape.view().plan());
+      views.add(new History.View(createRelation(view, random.nextInt(4)), view, shape));
+    }
+    waitUntil(
+        "views do not start",
+        status -> status.views().stream().allMatch(view -> view.state() == ViewState.RUNNING));
+  }
+
+  private void runFaults() {
+    int keyCount = random.nextBoolean() ? 10 : 200;
+    for (int index = 0; index < 3; index++) {
+      clients.get(index % 2).writeEvents("producer-" + index, 1, keyCount, !isContained);
+    }
+    clients.getLast().writeLabels(1, keyCount);
+    clients.forEach(client -> client.readViews(views));
+    cluster.runFor(random.nextLong(1500));
+    FaultInjector faults =
+        new FaultInjector(cluster, machines, this::startNode, administrator, views, trace);
+    cluster.runFor(random.nextLong(1500));
+    if (isContained) {
+      checkIsolation(faults);
+    } else {
+      long maxGapMillis = random.nextBoolean() ? 300 : 2000;
+      for (int count = 2 + random.nextInt(isLarge ? 30 : 8); count > 0; count--) {
+        faults.injectAnyFault();
+        cluster.runFor(random.nextLong(isLarge ? 500 : maxGapMillis));
+      }
+      cluster.runFor(random.nextLong(4000));
+    }
+    faults.repairAllFaults();
+    cluster.runFor(500);
+    clients.forEach(SimulatedClient::stop);
+    cluster.runUntil(
+        () -> clients.stream().allMatch(SimulatedClient::isIdle), RECOVERY_TIMEOUT_MILLIS);
+  }
+
+  private void checkIsolation(FaultInjector faults) {
+    List<ViewStatus> before = getStatus().views();
+    faults.injectContainedFault();
+    long[] epochs = new long[before.size()];
+    long[] commitTimesMillis = new long[before.size()];
+    Arrays.fill(commitTimesMillis, cluster.getTimeMicros() / 1000);
+    for (long endMicros = cluster.getTimeMicros() + 8_000_000;
+        cluster.getTimeMicros() < endMicros;
+        cluster.runFor(50)) {
+      List<ViewStatus> current = getStatus().views();
+      long nowMillis = cluster.getTimeMicros() / 1000;
+      for (int index = 0; index < before.size(); index++) {
+        ViewStatus view = current.get(index);
+        if (Collections.disjoint(before.get(index).taskNodeIds(), faults.getFailedNodeIds())) {
+          assertEquals(
+              before.get(index).term(),
+              view.term(),
+              "P4: a view without a failed member was reset");
+          assertTrue(
+              nowMillis - commitTimesMillis[index] <= MAX_COMMIT_GAP_MILLIS,
+              () ->
+                  "P4: a view without a failed member stopped committing at "
+                      + nowMillis
+                      + " ms: "
+                      + view);
+        }
+        if (view.committedEpoch() > Math.max(epochs[index], before.get(index).committedEpoch())) {
+          epochs[index] = view.committedEpoch();
+          commitTimesMillis[index] = nowMillis;
+        }
+      }
+    }
+  }
+
+  private void checkRecovery() {
+    GetEpochs request = new GetEpochs(views.stream().map(History.View::id).toList());
+    List<ViewEpoch> before =
+        cluster.await(administrator.callCoordinator(request), RECOVERY_TIMEOUT_MILLIS).views();
+    waitUntil(
+        "P5: views do not recover",
+        status -> {
+          List<ViewEpoch> current =
+              cluster
+                  .await(administrator.callCoordinator(request), RECOVERY_TIMEOUT_MILLIS)
+                  .views();
+          return status.resets().stream()
+                  .noneMatch(reset -> reset.outcome() == ResetOutcome.IN_PROGRESS)
+              && IntStream.range(0, views.size())
+                  .allMatch(
+                      index ->
+                          hasRecovered(views.get(index), before.get(index), current.get(index)));
+        });
+    views.forEach(view -> administrator.readView(view, 0));
+    cluster.runUntil(administrator::isIdle, RECOVERY_TIMEOUT_MILLIS);
+  }
+
+  private boolean hasRecovered(History.View view, ViewEpoch before, ViewEpoch current) {
+    if (current.state() == ViewState.SUSPENDED) {
+      assertTrue(
+          view.shape().canFail() && current.lastError().contains("division by zero"),
+          () -> "view " + view.id() + " was suspended: " + current.lastError());
+      return true;
+    }
+    return current.state() == ViewState.RUNNING
+        && current.committed().epoch() >= before.committed().epoch() + 3
+        && history.containsAllWrites(current.committed());
+  }
+}

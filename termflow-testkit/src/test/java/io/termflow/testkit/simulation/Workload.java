@@ -1,0 +1,155 @@
+package io.termflow.testkit.simulation;
+
+import io.termflow.protocol.model.Relation;
+import io.termflow.sql.binder.Binder;
+import io.termflow.sql.binder.BoundStatement;
+import io.termflow.sql.binder.Catalog;
+import io.termflow.sql.optimizer.Planner;
+import io.termflow.sql.parser.SqlParser;
+import java.time.ZoneOffset;
+import java.util.Comparator;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The simulated tables and views, each view with an independent model of its result. */
+final class Workload {
+  static final long WINDOW_MICROS = 3_000_000;
+  static final long POISON_VALUE = 1000;
+
+  /** Columns: key, value, time. */
+  static final Relation.Table EVENTS =
+      createTable(
+          1,
+          "CREATE TABLE events (k bigint NOT NULL, v bigint NOT NULL, t timestamptz NOT NULL) WITH (partitions = 3)");
+
+  static final Relation.Table LABELS =
+      createTable(2, "CREATE TABLE labels (k bigint PRIMARY KEY, label bigint NOT NULL)");
+
+  record Event(long key, long value, long timeMicros) {}
+
+  /** The tables' content at one epoch. */
+  record Input(List<Event> events, Map<Long, Long> labels, long nowMicros) {
+    Stream<Event> getRecentEvents() {
+      return events.stream().filter(event -> event.timeMicros() > nowMicros - WINDOW_MICROS);
+    }
+  }
+
+  record Shape(Relation.View view, boolean canFail, Function<Input, Stream<List<Long>>> model) {}
+
+  static final List<Shape> SHAPES =
+      List.of(
+          createShape(
+              "SELECT k, count(*), sum(v)::bigint FROM events GROUP BY k",
+              false,
+              input ->
+                  summarize(input.events().stream(), Event::key)
+                      .map(
+                          group ->
+                              List.of(
+                                  group.getKey(),
+                                  group.getValue().getCount(),
+                                  group.getValue().getSum()))),
+          createShape(
+              "SELECT k, count(*), max(v) FROM events WHERE t > now() - INTERVAL '3 seconds' GROUP BY k",
+              false,
+              input ->
+                  summarize(input.getRecentEvents(), Event::key)
+                      .map(
+                          group ->
+                              List.of(
+                                  group.getKey(),
+                                  group.getValue().getCount(),
+                                  group.getValue().getMax()))),
+          createShape(
+              "SELECT label, sum(v)::bigint FROM events JOIN labels ON events.k = labels.k GROUP BY label",
+              false,
+              input ->
+                  summarize(
+                          input.events().stream()
+                              .filter(event -> input.labels().containsKey(event.key())),
+                          event -> input.labels().get(event.key()))
+                      .map(group -> List.of(group.getKey(), group.getValue().getSum()))),
+          createShape(
+              "SELECT DISTINCT ON (k) k, v FROM events ORDER BY k, v DESC",
+              false,
+              input ->
+                  summarize(input.events().stream(), Event::key)
+                      .map(group -> List.of(group.getKey(), group.getValue().getMax()))),
+          createShape(
+              "SELECT k, count(*) AS n FROM events GROUP BY k ORDER BY n DESC, k LIMIT 3",
+              false,
+              input ->
+                  summarize(input.events().stream(), Event::key)
+                      .map(group -> List.of(group.getKey(), group.getValue().getCount()))
+                      .sorted(
+                          Comparator.<List<Long>>comparingLong(row -> -row.get(1))
+                              .thenComparing(List::getFirst))
+                      .limit(3)),
+          createShape(
+              "SELECT k, v FROM events a WHERE t > now() - INTERVAL '3 seconds' AND NOT EXISTS (SELECT 1 FROM events b WHERE b.k = a.v AND b.t > now() - INTERVAL '3 seconds')",
+              false,
+              input -> {
+                Set<Long> keys =
+                    input.getRecentEvents().map(Event::key).collect(Collectors.toSet());
+                return input
+                    .getRecentEvents()
+                    .filter(event -> !keys.contains(event.value()))
+                    .map(event -> List.of(event.key(), event.value()));
+              }),
+          createShape(
+              "SELECT k, sum(5000 / (1000 - v))::bigint FROM events GROUP BY k",
+              true,
+              input ->
+                  summarize(
+                          input.events().stream()
+                              .map(
+                                  event ->
+                                      new Event(
+                                          event.key(), 5000 / (POISON_VALUE - event.value()), 0)),
+                          Event::key)
+                      .map(group -> List.of(group.getKey(), group.getValue().getSum()))));
+
+  private Workload() {}
+
+  private static Stream<Map.Entry<Long, LongSummaryStatistics>> summarize(
+      Stream<Event> events, Function<Event, Long> key) {
+    return events
+        .collect(Collectors.groupingBy(key, Collectors.summarizingLong(Event::value)))
+        .entrySet()
+        .stream();
+  }
+
+  private static BoundStatement bindStatement(String sql) {
+    Catalog catalog =
+        (_, name) ->
+            Stream.of(EVENTS, LABELS)
+                .filter(table -> table != null && table.name().equals(name))
+                .findFirst()
+                .orElse(null);
+    return Binder.bindStatement(
+            SqlParser.parseStatements(sql).getFirst(), List.of(), catalog, ZoneOffset.UTC)
+        .statement();
+  }
+
+  private static Relation.Table createTable(long id, String sql) {
+    Relation.Table table = ((BoundStatement.CreateTable) bindStatement(sql)).table();
+    return new Relation.Table(
+        id, table.name(), table.columns(), table.primaryKey(), table.partitionCount(), -1);
+  }
+
+  private static Shape createShape(
+      String query, boolean canFail, Function<Input, Stream<List<Long>>> model) {
+    BoundStatement.CreateView view =
+        (BoundStatement.CreateView) bindStatement("CREATE MATERIALIZED VIEW v AS " + query);
+    return new Shape(
+        new Relation.View(
+            0, "v", view.getColumns(), query, Planner.planView(view.query().plan(), "UTC")),
+        canFail,
+        model);
+  }
+}
