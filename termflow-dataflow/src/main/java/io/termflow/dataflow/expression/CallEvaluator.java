@@ -5,6 +5,8 @@ import io.termflow.core.batch.BytesDictionary;
 import io.termflow.core.batch.BytesVector;
 import io.termflow.core.batch.LongVector;
 import io.termflow.core.batch.Vector;
+import io.termflow.core.type.DataType;
+import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.function.Arguments;
 import io.termflow.dataflow.function.Kernel;
 import io.termflow.dataflow.function.LongRange;
@@ -78,7 +80,7 @@ final class CallEvaluator implements Evaluator {
         isStrict
             && !canFail
             && varyingIndex >= 0
-            && ValueOrder.of(call.arguments().get(varyingIndex).type()) == ValueOrder.BYTES;
+            && isText(call.arguments().get(varyingIndex).type());
   }
 
   @Override
@@ -228,6 +230,11 @@ final class CallEvaluator implements Evaluator {
 
   private Vector applyKernel(Vector[] vectors, int rowCount) {
     return kernel.apply(new Arguments(call, zone, vectors, isConstant, rowCount));
+  }
+
+  /** An entry that only NULL rows refer to may be empty, which is a valid value only of text. */
+  private static boolean isText(DataType type) {
+    return type.kind() == TypeKind.TEXT || type.kind() == TypeKind.VARCHAR;
   }
 
   private static Vector addNulls(Vector vector, boolean @Nullable [] nulls, int rowCount) {

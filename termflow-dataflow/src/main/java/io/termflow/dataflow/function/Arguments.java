@@ -10,12 +10,14 @@ import io.termflow.core.batch.Value;
 import io.termflow.core.batch.Vector;
 import io.termflow.core.batch.VectorBuilder;
 import io.termflow.core.type.DataType;
+import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.plan.Expression.Call;
 import io.termflow.dataflow.value.Interval;
 import io.termflow.dataflow.value.Intervals;
 import io.termflow.dataflow.value.Json;
 import io.termflow.dataflow.value.Numerics;
 import io.termflow.dataflow.value.Utf8;
+import io.termflow.dataflow.value.ValueFormat;
 import io.termflow.dataflow.value.ValueOrder;
 import java.math.BigDecimal;
 import java.time.ZoneId;
@@ -150,6 +152,13 @@ public final class Arguments {
     return resultClass.isInstance(cached)
         ? resultClass.cast(requireNonNull(cached))
         : cacheConstant(index, parser.apply(getString(index)));
+  }
+
+  /** Returns the text output of an argument of any type. */
+  String formatArgument(int index) {
+    return TypeRules.getBaseKind(getType(index)) == TypeKind.TEXT
+        ? getString(index)
+        : ValueFormat.create(getType(index), zone).formatValue(getValue(index));
   }
 
   int compareArguments(ValueOrder order, int left, int right) {

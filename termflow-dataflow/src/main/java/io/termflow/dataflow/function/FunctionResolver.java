@@ -47,6 +47,10 @@ public final class FunctionResolver {
           "lastval",
           "pg_sleep");
 
+  /** PostgreSQL's functions that need a missing type or are not implemented. */
+  private static final String UNSUPPORTED_FUNCTIONS =
+      "(array|json|jsonb|regexp|ts|xml)_\\w+|string_to_array|cardinality|unnest|to_json|row_to_json|to_number|to_tsvector|to_tsquery|encode|decode|convert_(from|to)|sha\\d+|make_time|current_time|localtime|overlaps|factorial|a?(sin|cos|tan|cot)d|a(sin|cos|tan)h|quote_nullable";
+
   private final ZoneId zone;
 
   /** Creates a resolver that reads timestamptz literals in {@code zone}. */
@@ -169,6 +173,9 @@ public final class FunctionResolver {
         || name.equals(CoreFunctions.ASSIGN_VARCHAR)) {
       throw OverloadSelector.createError(SqlState.UNDEFINED_FUNCTION, name, arguments);
     }
+    if (Functions.listOverloads(name).isEmpty() && name.matches(UNSUPPORTED_FUNCTIONS)) {
+      throw TermflowException.createUnsupported("function " + name + "()");
+    }
     Overload overload = OverloadSelector.selectOverload(name, arguments);
     List<Expression> coerced = new ArrayList<>();
     for (Expression argument : arguments) {
@@ -238,7 +245,8 @@ public final class FunctionResolver {
       // The result keeps the display scale of the first argument.
       return new Call(Expressions.NULLIF, coerceAll(arguments, DataType.NUMERIC), DataType.NUMERIC);
     }
-    Call call = new Call(Expressions.NULLIF, aligned, type);
+    Call call =
+        new Call(Expressions.NULLIF, aligned, type.kind() == VARCHAR ? DataType.TEXT : type);
     return TypeRules.getPreferredKind(original.kind()) == TIMESTAMPTZ
         ? Expressions.createCast(call, original)
         : call;

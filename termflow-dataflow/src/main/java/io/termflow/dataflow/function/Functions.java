@@ -57,6 +57,12 @@ public final class Functions {
     MathFunctions.defineOverloads(name, functions);
     TimeOperators.defineOverloads(name, functions);
     TimeTruncation.defineOverloads(name, functions);
+    TimeExtraction.defineOverloads(name, functions);
+    TimeFunctions.defineOverloads(name, functions);
+    TranscendentalFunctions.defineOverloads(name, functions);
+    StringFunctions.defineOverloads(name, functions);
+    PatternFunctions.defineOverloads(name, functions);
+    JsonFunctions.defineOverloads(name, functions);
     if (!functions.overloads.isEmpty()) {
       OVERLOADS.put(name, functions.overloads);
     }

@@ -202,14 +202,12 @@ final class MathFunctions {
   private static long findNumericBucket(Arguments row) {
     BigDecimal width = row.getDecimal(2).subtract(row.getDecimal(1));
     BigDecimal count = BigDecimal.valueOf(checkBuckets(row, width.signum() != 0));
-    BigDecimal bucket =
-        row.getDecimal(0)
-            .subtract(row.getDecimal(1))
-            .multiply(count)
-            .divide(width, 0, RoundingMode.FLOOR);
-    return LongKernels.checkWidth(
-        Math.max(0, bucket.max(BigDecimal.ONE.negate()).min(count).longValue() + 1),
-        DataType.INTEGER);
+    BigDecimal distance = row.getDecimal(0).subtract(row.getDecimal(1));
+    if (distance.signum() == -width.signum()) {
+      return 0;
+    }
+    BigDecimal bucket = DecimalMath.divide(distance.multiply(count), width);
+    return LongKernels.checkWidth(bucket.min(count).longValue() + 1, DataType.INTEGER);
   }
 
   private static int checkBuckets(Arguments row, boolean hasValidBounds) {

@@ -25,7 +25,7 @@ public final class DateTimes {
   public static final long MAX_MICROS = (MAX_DAY + 1) * MICROS_PER_DAY - 1;
 
   /** 2000-01-01, the origin of PostgreSQL's binary formats and of its rounding. */
-  static final long POSTGRES_EPOCH_DAY = 10_957;
+  public static final long POSTGRES_EPOCH_DAY = 10_957;
 
   private DateTimes() {}
 

@@ -1,0 +1,173 @@
+package io.termflow.dataflow.function;
+
+import static io.termflow.core.type.TypeKind.BOOLEAN;
+import static io.termflow.core.type.TypeKind.INTEGER;
+import static io.termflow.core.type.TypeKind.TEXT;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Value;
+import io.termflow.core.type.DataType;
+import io.termflow.dataflow.plan.Expression.Call;
+import io.termflow.dataflow.plan.Expression.Literal;
+import io.termflow.dataflow.value.Utf8;
+import java.util.function.Consumer;
+
+/** LIKE, SIMILAR TO and regular expressions. */
+final class PatternFunctions {
+  private PatternFunctions() {}
+
+  static void defineOverloads(String name, Functions functions) {
+    boolean isNegated = name.startsWith("!");
+    switch (name) {
+      case "~~", "!~~" ->
+          defineMatch(functions, LikePattern::new)
+              .computeBoolean(
+                  row ->
+                      isNegated
+                          != row.parseString(1, LikePattern.class, LikePattern::new)
+                              .matchesText(row.getData(0), row.getStart(0), row.getEnd(0)));
+      case "~~*", "!~~*" ->
+          defineMatch(functions, LikePattern::new)
+              .computeBoolean(
+                  row -> {
+                    byte[] text = Utf8.encode(StringFunctions.toLowerCase(row.getString(0)));
+                    return isNegated
+                        != row.parseString(
+                                1,
+                                LikePattern.class,
+                                pattern -> new LikePattern(StringFunctions.toLowerCase(pattern)))
+                            .matchesText(text, 0, text.length);
+                  });
+      case "~", "!~", "~*", "!~*" ->
+          defineMatch(functions, pattern -> new Regex(pattern, ""))
+              .computeBoolean(
+                  row ->
+                      isNegated
+                          != getRegex(row, name.endsWith("*") ? "i" : "")
+                              .matchesText(row.getString(0)));
+      case "like_escape" ->
+          functions
+              .define(TEXT, TEXT, TEXT)
+              .computeObject(row -> convertLikeEscape(row.getString(0), getEscape(row)));
+      case "similar_to_escape" -> {
+        functions.define(TEXT, TEXT).computeObject(row -> convertSimilar(row.getString(0), '\\'));
+        functions
+            .define(TEXT, TEXT, TEXT)
+            .computeObject(row -> convertSimilar(row.getString(0), getEscape(row)));
+      }
+      case "substring", "regexp_substr" ->
+          functions
+              .define(TEXT, TEXT, TEXT)
+              .computeObject(
+                  row -> getRegex(row, "").findMatch(row.getString(0), name.equals("substring")));
+      case "regexp_count" ->
+          functions
+              .define(INTEGER, TEXT, TEXT)
+              .computeLong(row -> getRegex(row, "").countMatches(row.getString(0)));
+      case "regexp_like" -> {
+        functions
+            .define(BOOLEAN, TEXT, TEXT)
+            .expandTo(operands -> new Call("~", operands, DataType.BOOLEAN));
+        functions
+            .define(BOOLEAN, TEXT, TEXT, TEXT)
+            .computeBoolean(row -> getRegexWithFlags(row, 2).matchesText(row.getString(0)));
+      }
+      case "regexp_replace" -> {
+        functions
+            .define(TEXT, TEXT, TEXT, TEXT)
+            .computeObject(
+                row -> getRegex(row, "").replaceMatches(row.getString(0), row.getString(2), false));
+        functions
+            .define(TEXT, TEXT, TEXT, TEXT, TEXT)
+            .computeObject(
+                row ->
+                    getRegexWithFlags(row, 3)
+                        .replaceMatches(
+                            row.getString(0), row.getString(2), row.getString(3).contains("g")));
+      }
+      default -> {}
+    }
+  }
+
+  /** Defines an operator that cannot fail if its pattern is a literal that compiles. */
+  private static Overload defineMatch(Functions functions, Consumer<String> compiler) {
+    return functions
+        .define(BOOLEAN, TEXT, TEXT)
+        .markInfallibleIf(
+            call -> {
+              if (!(call.arguments().get(1) instanceof Literal(Value.BytesValue pattern, _))) {
+                return false;
+              }
+              try {
+                compiler.accept(pattern.getString());
+                return true;
+              } catch (TermflowException _) {
+                return false;
+              }
+            });
+  }
+
+  private static Regex getRegex(Arguments row, String flags) {
+    return row.parseString(1, Regex.class, pattern -> new Regex(pattern, flags));
+  }
+
+  private static Regex getRegexWithFlags(Arguments row, int flagsIndex) {
+    String flags = row.getString(flagsIndex);
+    return row.isConstant(flagsIndex) ? getRegex(row, flags) : new Regex(row.getString(1), flags);
+  }
+
+  /** Returns the escape character, or -1 for none. */
+  private static int getEscape(Arguments row) {
+    String escape = row.getString(1);
+    if (escape.codePointCount(0, escape.length()) > 1) {
+      throw new TermflowException(
+          SqlState.INVALID_ESCAPE_SEQUENCE,
+          "invalid escape string \"" + escape + "\": it must be empty or one character");
+    }
+    return escape.isEmpty() ? -1 : escape.codePointAt(0);
+  }
+
+  /** Rewrites {@code pattern} to use a backslash as its escape character. */
+  private static String convertLikeEscape(String pattern, int escape) {
+    StringBuilder result = new StringBuilder();
+    boolean isEscaped = false;
+    for (int codePoint : pattern.codePoints().toArray()) {
+      boolean startsEscape = !isEscaped && codePoint == escape;
+      result.append(
+          startsEscape
+              ? "\\"
+              : codePoint == '\\' && !isEscaped ? "\\\\" : Character.toString(codePoint));
+      isEscaped = startsEscape;
+    }
+    return result.toString();
+  }
+
+  private static String convertSimilar(String pattern, int escape) {
+    StringBuilder result = new StringBuilder("^(?:");
+    boolean isEscaped = false;
+    int bracketDepth = 0;
+    for (int codePoint : pattern.codePoints().toArray()) {
+      if (isEscaped) {
+        if (codePoint == '"' && bracketDepth == 0) {
+          throw TermflowException.createUnsupported(
+              "an escaped double quote in a SIMILAR TO pattern");
+        }
+        result.append('\\').appendCodePoint(codePoint);
+      } else if (codePoint != escape) {
+        result.append(
+            switch (bracketDepth > 0 && codePoint != '\\' ? 0 : codePoint) {
+              case '%' -> ".*";
+              case '_' -> ".";
+              case '(' -> "(?:";
+              case '\\', '.', '^', '$' -> "\\" + Character.toString(codePoint);
+              default -> Character.toString(codePoint);
+            });
+        bracketDepth =
+            Math.max(0, bracketDepth + (codePoint == '[' ? 1 : codePoint == ']' ? -1 : 0));
+      }
+      isEscaped = !isEscaped && codePoint == escape;
+    }
+    return result.append(")$").toString();
+  }
+}

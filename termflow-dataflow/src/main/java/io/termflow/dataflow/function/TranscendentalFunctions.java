@@ -1,0 +1,149 @@
+package io.termflow.dataflow.function;
+
+import static io.termflow.core.type.TypeKind.DOUBLE;
+import static io.termflow.core.type.TypeKind.NUMERIC;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import java.math.BigDecimal;
+import java.util.function.DoubleUnaryOperator;
+
+/** Roots, powers, logarithms and trigonometry. StrictMath gives every node the same bits. */
+final class TranscendentalFunctions {
+  private static final double RADIANS_PER_DEGREE = Math.PI / 180;
+
+  private TranscendentalFunctions() {}
+
+  static void defineOverloads(String name, Functions functions) {
+    switch (name) {
+      case "sqrt", "|/" -> {
+        defineUnary(
+            functions,
+            value -> {
+              checkPower(!(value < 0), "cannot take square root of a negative number");
+              return Math.sqrt(value);
+            });
+        if (name.equals("sqrt")) {
+          functions
+              .define(NUMERIC, NUMERIC)
+              .computeObject(row -> DecimalMath.computeSquareRoot(row.getDecimal(0)));
+        }
+      }
+      case "exp" -> {
+        defineUnary(
+            functions,
+            value ->
+                DoubleKernels.checkResult(
+                    StrictMath.exp(value), Double.isInfinite(value), Double.isInfinite(value)));
+        functions
+            .define(NUMERIC, NUMERIC)
+            .computeObject(row -> DecimalMath.computeExponential(row.getDecimal(0)));
+      }
+      case "ln" -> {
+        defineUnary(functions, value -> StrictMath.log(checkLogarithm(value)));
+        functions
+            .define(NUMERIC, NUMERIC)
+            .computeObject(row -> DecimalMath.computeLogarithm(row.getDecimal(0)));
+      }
+      case "log", "log10" -> {
+        defineUnary(functions, value -> StrictMath.log10(checkLogarithm(value)));
+        functions
+            .define(NUMERIC, NUMERIC)
+            .computeObject(row -> DecimalMath.computeLogarithm(BigDecimal.TEN, row.getDecimal(0)));
+        if (name.equals("log")) {
+          functions
+              .define(NUMERIC, NUMERIC, NUMERIC)
+              .computeObject(
+                  row -> DecimalMath.computeLogarithm(row.getDecimal(0), row.getDecimal(1)));
+        }
+      }
+      case "power", "pow", "^" -> {
+        functions
+            .define(DOUBLE, DOUBLE, DOUBLE)
+            .computeDouble(row -> computePower(row.getDouble(0), row.getDouble(1)));
+        functions
+            .define(NUMERIC, NUMERIC, NUMERIC)
+            .computeObject(row -> DecimalMath.computePower(row.getDecimal(0), row.getDecimal(1)));
+      }
+      case "pi" -> functions.define(DOUBLE).markInfallible().computeDouble(_ -> Math.PI);
+      case "cbrt", "||/" -> defineUnary(functions, StrictMath::cbrt);
+      case "degrees" ->
+          defineUnary(
+              functions, value -> DoubleKernels.computeRow('/', value, RADIANS_PER_DEGREE, false));
+      case "radians" ->
+          defineUnary(
+              functions, value -> DoubleKernels.computeRow('*', value, RADIANS_PER_DEGREE, false));
+      case "sin" -> defineBounded(name, functions, StrictMath::sin);
+      case "cos" -> defineBounded(name, functions, StrictMath::cos);
+      case "tan" -> defineBounded(name, functions, StrictMath::tan);
+      case "cot" -> defineBounded(name, functions, value -> 1 / StrictMath.tan(value));
+      case "asin" -> defineBounded(name, functions, StrictMath::asin);
+      case "acos" -> defineBounded(name, functions, StrictMath::acos);
+      case "atan" -> defineUnary(functions, StrictMath::atan);
+      case "atan2" ->
+          functions
+              .define(DOUBLE, DOUBLE, DOUBLE)
+              .markInfallible()
+              .computeDouble(row -> StrictMath.atan2(row.getDouble(0), row.getDouble(1)));
+      case "sinh" -> defineUnary(functions, StrictMath::sinh);
+      case "cosh" -> defineUnary(functions, StrictMath::cosh);
+      case "tanh" -> defineUnary(functions, StrictMath::tanh);
+      default -> {}
+    }
+  }
+
+  static double checkLogarithm(double value) {
+    if (value <= 0) {
+      throw new TermflowException(
+          SqlState.INVALID_ARGUMENT_FOR_LOGARITHM,
+          "cannot take logarithm of " + (value == 0 ? "zero" : "a negative number"));
+    }
+    return value;
+  }
+
+  static void checkPower(boolean isValid, String message) {
+    if (!isValid) {
+      throw new TermflowException(SqlState.INVALID_ARGUMENT_FOR_POWER_FUNCTION, message);
+    }
+  }
+
+  static void checkPowerOperands(double base, double exponent, boolean isIntegerExponent) {
+    checkPower(base != 0 || exponent >= 0, "zero raised to a negative power is undefined");
+    checkPower(
+        base >= 0 || isIntegerExponent,
+        "a negative number raised to a non-integer power yields a complex result");
+  }
+
+  private static void defineUnary(Functions functions, DoubleUnaryOperator function) {
+    functions.define(DOUBLE, DOUBLE).computeDouble(row -> function.applyAsDouble(row.getDouble(0)));
+  }
+
+  /** Defines a function that returns NaN outside its domain, which is an error in SQL. */
+  private static void defineBounded(
+      String name, Functions functions, DoubleUnaryOperator function) {
+    defineUnary(
+        functions,
+        value -> {
+          double result = function.applyAsDouble(value);
+          if (Double.isNaN(result) && !Double.isNaN(value)) {
+            throw new TermflowException(
+                SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+                "input is out of range: " + name + "(" + value + ")");
+          }
+          return result;
+        });
+  }
+
+  private static double computePower(double base, double exponent) {
+    if (base == 1 || exponent == 0 || (base == -1 && Double.isInfinite(exponent))) {
+      return 1;
+    }
+    if (Double.isNaN(base) || Double.isNaN(exponent)) {
+      return Double.NaN;
+    }
+    checkPowerOperands(base, exponent, Math.floor(exponent) == exponent);
+    boolean hasInfinity = Double.isInfinite(base) || Double.isInfinite(exponent);
+    return DoubleKernels.checkResult(
+        StrictMath.pow(base, exponent), hasInfinity, hasInfinity || base == 0);
+  }
+}
