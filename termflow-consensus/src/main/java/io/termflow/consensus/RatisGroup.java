@@ -112,6 +112,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
     RaftServer.Division member = server.getDivision(group.getGroupId());
     division = member;
     server.start();
+    guard.startRecovery();
     transport.startServing(member);
     for (int peerIndex : layout.getPeerIndexes()) {
       Thread.ofPlatform()

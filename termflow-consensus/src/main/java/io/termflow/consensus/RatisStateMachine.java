@@ -58,6 +58,7 @@ final class RatisStateMachine extends BaseStateMachine {
   private final Semaphore queueCapacity = new Semaphore(MAX_QUEUED_BYTES);
   private volatile LogPosition appliedEntry = LogPosition.EMPTY;
   private volatile boolean isClosed;
+  private volatile boolean mayHaveSnapshot = true;
 
   // Confined to the loop.
   private final Queue<Runnable> orderedActions = new ArrayDeque<>();
@@ -94,11 +95,24 @@ final class RatisStateMachine extends BaseStateMachine {
       throws IOException {
     super.initialize(server, groupId, raftStorage);
     storage.init(raftStorage);
-    loadSnapshot(storage.getLatestSnapshot());
+    SingleFileSnapshotInfo snapshot = storage.getLatestSnapshot();
+    mayHaveSnapshot = snapshot != null;
+    loadSnapshot(snapshot);
   }
 
+  /**
+   * Ratis calls this for every append, and the storage lists its directory while it has no
+   * snapshot.
+   */
+  @Override
+  public @Nullable SingleFileSnapshotInfo getLatestSnapshot() {
+    return mayHaveSnapshot ? storage.getLatestSnapshot() : null;
+  }
+
+  /** Precedes the installation of the leader's snapshot. */
   @Override
   public void pause() {
+    mayHaveSnapshot = true;
     getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING);
     getLifeCycle().compareAndTransition(LifeCycle.State.PAUSING, LifeCycle.State.PAUSED);
   }
@@ -229,6 +243,7 @@ final class RatisStateMachine extends BaseStateMachine {
 
   private int saveSnapshot(LogPosition position, byte[] state, long purgeIndex) throws IOException {
     SnapshotFiles.writeSnapshot(storage, position, state);
+    mayHaveSnapshot = true;
     if (purgeIndex >= 0) {
       getServer().join().getDivision(getGroupId()).getRaftLog().purge(purgeIndex);
     }

@@ -43,6 +43,11 @@ final class VoteGuard {
     voteDelayEndMillis = lastLeaderContactMillis + VOTE_DELAY_MILLIS;
   }
 
+  /** Restarts the recovery timeout, which must not include the time to load the log. */
+  synchronized void startRecovery() {
+    lastLeaderContactMillis = clock.getAsLong();
+  }
+
   synchronized boolean isRecovered() {
     return isRecovered;
   }

@@ -24,7 +24,9 @@ import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -46,6 +48,7 @@ final class CoordinatorBenchmark {
   private final AtomicLong entryBytes = new AtomicLong();
   private final AtomicLong taskMessageCount = new AtomicLong();
   private final AtomicLong readCount = new AtomicLong();
+  private final Queue<Long> readMillis = new ConcurrentLinkedQueue<>();
   private final SystemEnvironment loadEnvironment;
   private final EventLoop clientLoop;
   private final LeaderClient client;
@@ -157,11 +160,14 @@ final class CoordinatorBenchmark {
               () -> {
                 while (readCount.get()
                     < (clientLoop.getMonotonicMillis() - startMillis) * readsPerSecond / 1000) {
-                  client.call(
-                      new GetEpochs(
-                          List.of(
-                              viewIds.get((int) (readCount.getAndIncrement() % viewIds.size())))),
-                      TIMEOUT_MILLIS);
+                  long readIndex = readCount.getAndIncrement();
+                  long scheduledMillis = startMillis + readIndex * 1000 / readsPerSecond;
+                  client
+                      .call(
+                          new GetEpochs(List.of(viewIds.get((int) (readIndex % viewIds.size())))),
+                          TIMEOUT_MILLIS)
+                      .thenRun(
+                          () -> readMillis.add(clientLoop.getMonotonicMillis() - scheduledMillis));
                 }
               });
         });
@@ -169,7 +175,9 @@ final class CoordinatorBenchmark {
 
   private void measureRound() throws InterruptedException {
     long[] before = readCounters();
+    readMillis.clear();
     Thread.sleep(ROUND_SECONDS * 1000L);
+    long[] latencies = readMillis.stream().mapToLong(Long::longValue).sorted().toArray();
     long[] after = readCounters();
     double[] rates =
         IntStream.range(0, after.length)
@@ -177,7 +185,7 @@ final class CoordinatorBenchmark {
             .toArray();
     ClusterStatus status = startCall(new GetClusterStatus()).join();
     System.out.printf(
-        "%.0f commits/s, leader loop %.2f cores (%.0f us/commit), Ratis of all members %.2f cores, %.0f entries/s, %.0f Raft bytes/commit, %.2f task messages/commit, %d resets, max staleness %d ms%n",
+        "%.0f commits/s, leader loop %.2f cores (%.0f us/commit), Ratis of all members %.2f cores, %.0f entries/s, %.0f Raft bytes/commit, %.2f task messages/commit, %d resets, max staleness %d ms, read p50 %d ms, p99 %d ms%n",
         rates[0],
         rates[1] / 1e9,
         rates[1] / 1e3 / rates[0],
@@ -186,7 +194,9 @@ final class CoordinatorBenchmark {
         rates[4] / rates[0],
         rates[5] / rates[0],
         status.resets().size(),
-        status.views().stream().mapToLong(ViewStatus::stalenessMillis).max().orElseThrow());
+        status.views().stream().mapToLong(ViewStatus::stalenessMillis).max().orElseThrow(),
+        latencies[latencies.length / 2],
+        latencies[latencies.length * 99 / 100]);
   }
 
   private long[] readCounters() {

@@ -17,8 +17,10 @@ public final class Proposer {
   private static final int MAX_CHANGE_BYTES = ConsensusGroup.MAX_ENTRY_BYTES - 64;
   private static final int MAX_ENTRIES_IN_FLIGHT = 2;
 
-  /** Bounds the rate of entries that hold only commits, because each entry costs a sync. */
-  private static final long MIN_COMMIT_INTERVAL_MILLIS = 5;
+  /**
+   * Bounds the rate of entries without an urgent change, because each costs milliseconds of CPU.
+   */
+  private static final long MIN_INTERVAL_MILLIS = 20;
 
   private record Proposal(byte[] encodedChange, Consumer<ClusterState.Outcome> callback) {}
 
@@ -42,6 +44,12 @@ public final class Proposer {
    * {@code callback} runs right after the change is applied; never, if the leadership ends first.
    */
   public void proposeChange(Change change, Consumer<ClusterState.Outcome> callback) {
+    proposeChange(change, true, callback);
+  }
+
+  /** A change that is not urgent may wait a few milliseconds for the next entry. */
+  public void proposeChange(
+      Change change, boolean isUrgent, Consumer<ClusterState.Outcome> callback) {
     byte[] encoded = RecordCodec.encode(Change.class, change);
     if (encoded.length > MAX_CHANGE_BYTES) {
       callback.accept(
@@ -56,7 +64,7 @@ public final class Proposer {
       return;
     }
     queued.add(new Proposal(encoded, callback));
-    if (!hasUrgentChange && !(change instanceof Change.CommitEpoch)) {
+    if (isUrgent && !hasUrgentChange) {
       hasUrgentChange = true;
       if (flushTimer != null) {
         flushTimer.cancel();
@@ -79,9 +87,7 @@ public final class Proposer {
   private void scheduleFlush() {
     if (flushTimer == null && !queued.isEmpty() && entriesInFlight < MAX_ENTRIES_IN_FLIGHT) {
       long delayMillis =
-          hasUrgentChange
-              ? 0
-              : lastFlushMillis + MIN_COMMIT_INTERVAL_MILLIS - loop.getMonotonicMillis();
+          hasUrgentChange ? 0 : lastFlushMillis + MIN_INTERVAL_MILLIS - loop.getMonotonicMillis();
       flushTimer = loop.schedule(Math.max(0, delayMillis), this::flushEntry);
     }
   }

@@ -26,6 +26,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Connects the {@link TermController} of one term to the members' sessions and to the log. */
 final class TermDriver {
+  /**
+   * For how long commits skip the batching delay after a term starts or a client begins to wait.
+   */
+  private static final long URGENCY_MILLIS = 500;
+
   private final LeaderContext context;
   private final ViewRecord initialView;
   private final TermController controller;
@@ -34,6 +39,7 @@ final class TermDriver {
   private final Consumer<TermAction.EndTerm> endHandler;
   private final Map<Integer, HolderPolicy> sentPolicies = new HashMap<>();
   private boolean isStopped;
+  private long urgencyEndMillis;
 
   TermDriver(
       LeaderContext context,
@@ -47,6 +53,7 @@ final class TermDriver {
     this.services = services;
     this.endHandler = endHandler;
     initialView = view;
+    urgencyEndMillis = context.clock().getMillis() + URGENCY_MILLIS;
     controller = new TermController(view, progressTimeoutMillis);
   }
 
@@ -74,6 +81,12 @@ final class TermDriver {
     if (task != null) {
       updateHolders(taskIndex);
     }
+  }
+
+  /** Starts an epoch for a waiting client. */
+  void requestEpoch() {
+    urgencyEndMillis = context.clock().getMillis() + URGENCY_MILLIS;
+    handleEvent(new TermEvent.EpochDue());
   }
 
   void handleEvent(TermEvent event) {
@@ -116,6 +129,7 @@ final class TermDriver {
               .proposer()
               .proposeChange(
                   proposal.commit(),
+                  context.clock().getMillis() < urgencyEndMillis,
                   outcome -> {
                     if (outcome.isApplied()) {
                       meter.recordEpoch(proposal, context.clock().getMillis());

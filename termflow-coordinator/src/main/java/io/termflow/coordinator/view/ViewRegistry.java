@@ -147,7 +147,10 @@ public final class ViewRegistry implements Membership.Listener {
 
   /** Starts an epoch of the view as soon as it has fewer than two uncommitted ones. */
   public void requestEpoch(long viewId) {
-    requireNonNull(supervisors.get(viewId)).handleEvent(new TermEvent.EpochDue());
+    TermDriver driver = requireNonNull(supervisors.get(viewId)).findActiveDriver();
+    if (driver != null) {
+      driver.requestEpoch();
+    }
   }
 
   /** Returns the wall time up to which the view's committed epoch contains all input. */

@@ -1,0 +1,81 @@
+# Raft on Ratis, with our own transport and lease
+
+## Problem
+
+Coordinators and log servers need a replicated log with failover under 1 s, 5,000 linearizable reads
+per second, and safety when a member returns with an empty disk or an older copy of it. Ratis 3.3.1
+formats a missing directory silently and lets a partly caught-up member vote.
+
+## Options for a member that lost data
+
+| Option | Verdict |
+|---|---|
+| Replace it under a new peer id with `setConfiguration` | Not built. It needs a leader, and it does not cover an older copy, which has the old id and looks intact. |
+| Wrap Ratis's Netty transport | Not built. It has no hook for votes, and it decodes peers' exceptions with Java deserialization. |
+| Implement `RaftServerRpc` on blocking sockets, and gate votes there | Chosen. Ratis calls that interface from blocking threads anyway. |
+
+A member cannot know that its disk is old, so every start is treated as a possible loss
+(`VoteGuard`). The member asks its peers for their terms and last entries. It then follows only
+leaders of at least that term, and votes only in later terms, for logs that reach that entry. The
+same rule serves the first start and the restart of a whole cluster, because it needs no leader.
+
+That rule alone would stop two intact members of three from resuming while the third is gone. So a
+member whose directory shows no sign of replacement (`StorageMarker`: inode and change time) stops
+waiting after 5 s without a leader. One case remains unsafe, and it takes two faults: a block-level
+image is restored while the only other member with the latest entries is unreachable.
+
+Peer ids are indexes in the member list, so a machine is replaced by changing its address.
+
+## Reads
+
+Ratis's ReadIndex costs a heartbeat round on the connection that also carries 3 MB entries. Its lease
+depends on the same appends, and a restarted follower forgets it. We probe each follower every 60 ms
+on a separate connection. A follower that answers refuses votes for 300 ms, also after a restart, and
+the leader trusts that for 270 ms from sending. `confirmLeadership` is then a comparison.
+
+## Defaults that we changed
+
+| Setting | Default | Ours | Reason |
+|---|---|---|---|
+| Election timeout | 150-300 ms | 300-420 ms | Detection takes up to two timeouts; a loaded host pauses for 150 ms |
+| Startup option | `FORMAT` | `RECOVER` | The default fails on an existing directory |
+| Close after a JVM pause | 60 s | never | A frozen node must be able to return |
+| Wait after losing the majority | 10 s | 1 s | The member with the longest log may be the only electable one |
+| Metadata entries | on | off | They add an entry after each commit |
+| Snapshots | off, never deleted | every 64 MB, two kept | Written in the background; Ratis's own trigger blocks applying |
+| Purge | gap of 1,024 entries, waits for all members | up to the previous snapshot | A dead member must not fill the disk |
+| Entry cache, retry cache | 200 MB, 60 s | 48 MB, 1 s | We use no Ratis client |
+| Pending writes | 64 MB | 8 GB | A refusal would break the order of appends; callers bound them |
+| Entry size | 4 MB | unchanged | `MAX_ENTRY_BYTES` is 3 MB, and is tested |
+
+The gRPC retry backoff does not apply: the default appender retries every 25 ms.
+
+## Measurements
+
+Three members in one JVM behind TCP relays, on a shared 32-core VM. Time from isolating the leader to
+the next committed entry, 20 times per run:
+
+| Load average | Minimum | Median | Maximum |
+|---|---|---|---|
+| 13 | 425 ms | 483 ms | 748 ms |
+| 26 | 317 ms | 544 ms | 1,005 ms |
+
+A single member in a cold JVM commits its first entry after 2.2 s (load 26) to 4.1 s (beside another
+benchmark), including the start of Netty.
+
+## What went wrong
+
+- A granted lease first refreshed Ratis's `lastRpcResponseTime` always, so that a slow sync on the
+  followers would not depose the leader. Ratis schedules heartbeats from that time, so an idle leader
+  sent none, and restarted followers never learned the commit index. It is now refreshed only while
+  an append is in flight.
+- An idle leader never refills a wiped follower, because it does not go below the match index that it
+  remembers. The transport resets that index. Without this, `emptyMemberCatchesUpWhileTheGroupIsIdle`
+  fails; without the marker, `memberWithOlderCopyOfItsDiskDoesNotElectALaggingMember` does.
+- Until the first snapshot, Ratis listed the snapshot directory for every append: at least 6% of its
+  CPU samples. We cache the absence.
+
+## Not handled
+
+A leader whose disk hangs while its network works stays leader. A full disk stops the node, which has
+to be started again. The Raft port checks the cluster id but has no authentication or TLS.
