@@ -132,7 +132,7 @@ final class NodeCommand implements Callable<Integer> {
       throw new CommandException(
           "system property termflow.command.file is not set; start the node with bin/termflow");
     }
-    List<String> command = NodeJvm.buildCommand(config, NodeJvm.getOwnClassPath(), 1);
+    List<String> command = NodeJvm.buildCommand(config, NodeJvm.getOwnClassPath(), 1, null);
     Files.writeString(Path.of(commandFile), String.join("\0", command) + "\0");
     return 0;
   }

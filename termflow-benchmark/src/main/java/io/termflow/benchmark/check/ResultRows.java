@@ -19,6 +19,8 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.core.Oid;
+import org.postgresql.jdbc.PgResultSet;
 import org.postgresql.util.PGInterval;
 
 /** Reads the results of both engines into common types, and compares them as multisets. */
@@ -39,13 +41,13 @@ public final class ResultRows {
     ResultSetMetaData columns = result.getMetaData();
     String[] types = new String[columns.getColumnCount()];
     for (int column = 0; column < types.length; column++) {
-      types[column] = columns.getColumnTypeName(column + 1).toLowerCase(Locale.ROOT);
+      types[column] = getTypeName(result, column + 1);
     }
     List<Object[]> rows = new ArrayList<>();
     while (result.next()) {
       Object[] row = new Object[types.length];
       for (int column = 0; column < types.length; column++) {
-        Object value = result.getObject(column + 1);
+        Object value = types[column].equals("interval") ? result.getString(column + 1) : result.getObject(column + 1);
         if (value != null) {
           row[column] = normalizeValue(value, types[column], result, column + 1);
         }
@@ -53,6 +55,20 @@ public final class ResultRows {
       rows.add(row);
     }
     return rows;
+  }
+
+  /** Returns the column's type if it is temporal. Unlike pgJDBC's metadata, this sends no catalog query. */
+  public static String getTypeName(ResultSet result, int column) throws SQLException {
+    if (!(result instanceof PgResultSet postgres)) {
+      return result.getMetaData().getColumnTypeName(column).toLowerCase(Locale.ROOT);
+    }
+    return switch (postgres.getColumnOID(column)) {
+      case Oid.TIMESTAMPTZ -> "timestamp with time zone";
+      case Oid.TIMESTAMP -> "timestamp";
+      case Oid.DATE -> "date";
+      case Oid.INTERVAL -> "interval";
+      default -> "other";
+    };
   }
 
   /** Describes the first difference, if there is one. Sorts both lists. */
@@ -106,14 +122,14 @@ public final class ResultRows {
   private static Object normalizeValue(Object value, String type, ResultSet result, int column)
       throws SQLException {
     return switch (type) {
-      case "timestamptz", "timestamp with time zone" ->
+      case "timestamp with time zone" ->
           result.getObject(column, OffsetDateTime.class).toInstant();
       case "timestamp" -> result.getObject(column, LocalDateTime.class).toInstant(ZoneOffset.UTC);
       case "date" ->
           result.getObject(column, LocalDate.class).atStartOfDay().toInstant(ZoneOffset.UTC);
       case "interval" ->
           getSeconds(
-              value instanceof PGInterval interval ? interval : new PGInterval(value.toString()));
+              new PGInterval(value.toString()));
       default ->
           switch (value) {
             case Double _, Float _, BigDecimal _ -> value;

@@ -42,6 +42,11 @@ public final class LocalCluster {
 
   private static final Duration KILL_TIMEOUT = Duration.ofSeconds(60);
 
+  /** Training takes about 6 s of CPU time, and saves each worker about 0.6 s. */
+  private static final int MIN_WORKER_COUNT_FOR_CACHE = 16;
+
+  private static final Duration TRAINING_TIMEOUT = Duration.ofMinutes(2);
+
   private final Path directory;
   private final ClusterLayout layout;
 
@@ -192,15 +197,38 @@ public final class LocalCluster {
       classPath.add(copy.toString());
     }
     Files.write(runtime.resolve("class-path"), classPath);
+    if (layout.getNodes(Role.WORKER).size() >= MIN_WORKER_COUNT_FOR_CACHE) {
+      createWorkerCache();
+    }
+  }
+
+  /** Workers also run without the cache, so a failure is only written to the training log. */
+  private void createWorkerCache() throws IOException {
+    List<Node> workers = layout.getNodes(Role.WORKER);
+    NodeConfig config = layout.createConfig(workers.getFirst(), directory.resolve("runtime/training"));
+    Process training = new ProcessBuilder(NodeJvm.buildTrainingCommand(config, readClassPath(), workers.size(), getWorkerCache()))
+        .redirectErrorStream(true).redirectOutput(getLogFile("training").toFile()).start();
+    try {
+      if (!Waiting.waitUntil(TRAINING_TIMEOUT, POLL_INTERVAL, () -> !training.isAlive()) || training.exitValue() != 0) {
+        Files.deleteIfExists(getWorkerCache());
+      }
+    } finally {
+      training.descendants().forEach(ProcessHandle::destroyForcibly);
+      training.destroyForcibly();
+    }
+  }
+
+  private Path getWorkerCache() { return directory.resolve("runtime/worker.aot"); }
+
+  private List<Path> readClassPath() throws IOException {
+    return Files.readAllLines(directory.resolve("runtime/class-path")).stream().map(Path::of).toList();
   }
 
   private NodeProcess launchNode(Node node) throws IOException {
-    List<Path> classPath =
-        Files.readAllLines(directory.resolve("runtime/class-path")).stream().map(Path::of).toList();
     // A new session keeps the terminal's signals away from the node.
     List<String> command = new ArrayList<>(List.of("setsid"));
     command.addAll(
-        NodeJvm.buildCommand(createConfig(node), classPath, layout.getNodes(Role.WORKER).size()));
+        NodeJvm.buildCommand(createConfig(node), readClassPath(), layout.getNodes(Role.WORKER).size(), Files.exists(getWorkerCache()) ? getWorkerCache() : null));
     Files.createDirectories(getNodeDirectory(node.id()));
     var builder =
         new ProcessBuilder(command)

@@ -1,5 +1,7 @@
 package io.termflow.cli.node;
 
+import org.jspecify.annotations.Nullable;
+
 import com.sun.management.OperatingSystemMXBean;
 import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.protocol.runtime.NodeConfig.Role;
@@ -35,9 +37,23 @@ public final class NodeJvm {
         .toList();
   }
 
-  /** Returns the command for a node on a machine that runs {@code workerCount} workers. */
-  public static List<String> buildCommand(
-      NodeConfig config, List<Path> classPath, int workerCount) {
+  /**
+   * Returns the command for a node on a machine that runs {@code workerCount} workers.
+   *
+   * @param workerCache the output of {@link #buildTrainingCommand}, if there is one
+   */
+  public static List<String> buildCommand(NodeConfig config, List<Path> classPath, int workerCount, @Nullable Path workerCache) {
+    // Relocating the cache to a random address would give every worker a private copy of it.
+    List<String> cacheOptions = workerCache == null || config.role() != Role.WORKER ? List.of() : List.of("-XX:AOTCache=" + workerCache, "-XX:+UnlockDiagnosticVMOptions", "-XX:ArchiveRelocationMode=0");
+    return buildCommand(config, classPath, workerCount, cacheOptions, NodeMain.class);
+  }
+
+  /** Returns the command that writes the workers' ahead-of-time cache to {@code workerCache}. */
+  public static List<String> buildTrainingCommand(NodeConfig config, List<Path> classPath, int workerCount, Path workerCache) {
+    return buildCommand(config, classPath, workerCount, List.of("-XX:AOTCacheOutput=" + workerCache, "-XX:+UnlockDiagnosticVMOptions", "-XX:-AOTRecordTraining"), WorkerTraining.class);
+  }
+
+  private static List<String> buildCommand(NodeConfig config, List<Path> classPath, int workerCount, List<String> cacheOptions, Class<?> mainClass) {
     Role role = config.role();
     List<String> command =
         new ArrayList<>(
@@ -68,6 +84,7 @@ public final class NodeJvm {
     if (userOptions.stream().anyMatch(option -> option.startsWith("-Xmx"))) {
       command.removeIf(option -> option.startsWith("-Xms") || option.startsWith("-Xmn"));
     }
+    command.addAll(cacheOptions);
     command.addAll(userOptions);
     command.add("-cp");
     command.add(
@@ -75,7 +92,7 @@ public final class NodeJvm {
             .filter(entry -> role != Role.WORKER || !isMatch(LIBRARIES_OF_OTHER_ROLES, entry))
             .map(Path::toString)
             .collect(Collectors.joining(File.pathSeparator)));
-    command.add(NodeMain.class.getName());
+    command.add(mainClass.getName());
     command.addAll(NodeArguments.format(config));
     return command;
   }

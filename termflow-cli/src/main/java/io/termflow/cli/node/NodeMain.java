@@ -1,5 +1,12 @@
 package io.termflow.cli.node;
 
+import io.termflow.consensus.RatisConsensus;
+import io.termflow.coordinator.CoordinatorNode;
+import io.termflow.frontend.FrontendNode;
+import io.termflow.log.LogNode;
+import io.termflow.protocol.system.SystemEnvironment;
+import io.termflow.worker.WorkerNode;
+
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.protocol.runtime.ConsensusGroup;
@@ -19,55 +26,26 @@ public final class NodeMain {
 
   public static void main(String[] arguments) throws InterruptedException {
     NodeConfig config = NodeArguments.parse(List.of(arguments));
-    Object environment;
+    SystemEnvironment environment;
     try {
-      environment = startNode(config);
-    } catch (Throwable thrown) {
-      TermflowException failure =
-          TermflowException.from(
-              thrown instanceof InvocationTargetException && thrown.getCause() != null
-                  ? thrown.getCause()
-                  : thrown);
+      environment = SystemEnvironment.open(config);
+      switch (config.role()) {
+        case COORDINATOR -> CoordinatorNode.start(environment, new RatisConsensus());
+        case LOG -> LogNode.start(environment, new RatisConsensus());
+        case WORKER -> WorkerNode.start(environment);
+        case FRONTEND -> FrontendNode.start(environment);
+      }
+    } catch (RuntimeException | Error thrown) {
+      TermflowException failure = TermflowException.from(thrown);
       if (failure.getSqlState() == SqlState.INTERNAL_ERROR) {
-        LoggerFactory.getLogger(NodeMain.class)
-            .error("Node {} failed to start", config.nodeId(), failure);
+        LoggerFactory.getLogger(NodeMain.class).error("Node {} failed to start", config.nodeId(), failure);
       }
       System.err.println(ERROR_PREFIX + failure.getMessage());
       System.exit(1);
       return;
     }
-    // Everything acknowledged is already on disk, so a signal ends the process with no shutdown
-    // step.
+    // Everything acknowledged is already on disk, so a signal ends the process with no shutdown step.
     Thread.currentThread().join();
     Reference.reachabilityFence(environment);
-  }
-
-  private static Object startNode(NodeConfig config) throws ReflectiveOperationException {
-    Object environment =
-        Class.forName("io.termflow.protocol.system.SystemEnvironment")
-            .getMethod("open", NodeConfig.class)
-            .invoke(null, config);
-    Class<?> node =
-        Class.forName(
-            "io.termflow."
-                + switch (config.role()) {
-                  case COORDINATOR -> "coordinator.CoordinatorNode";
-                  case LOG -> "log.LogNode";
-                  case WORKER -> "worker.WorkerNode";
-                  case FRONTEND -> "frontend.FrontendNode";
-                });
-    switch (config.role()) {
-      case WORKER, FRONTEND ->
-          node.getMethod("start", NodeEnvironment.class).invoke(null, environment);
-      case COORDINATOR, LOG ->
-          node.getMethod("start", NodeEnvironment.class, ConsensusGroup.Factory.class)
-              .invoke(
-                  null,
-                  environment,
-                  Class.forName("io.termflow.consensus.RatisConsensus")
-                      .getConstructor()
-                      .newInstance());
-    }
-    return environment;
   }
 }
