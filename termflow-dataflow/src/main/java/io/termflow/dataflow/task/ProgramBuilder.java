@@ -109,8 +109,9 @@ final class ProgramBuilder {
       case PlanNode.Join join -> new JoinOperator(context, join);
       case PlanNode.Window window -> new WindowOperator(context, window);
       case PlanNode.TableFunction function -> new TableFunctionOperator(context, function);
-      default ->
-          throw new IllegalArgumentException(node.getClass().getSimpleName() + " has no operator");
+      case PlanNode.Scan _, PlanNode.Exchange _ ->
+          throw new IllegalArgumentException(
+              node.getClass().getSimpleName() + " is a queue, not an operator");
     };
   }
 
