@@ -108,13 +108,7 @@ public final class ResultWriter implements Operator {
       phase = Phase.DELETIONS;
     }
     if (phase == Phase.DELETIONS) {
-      int count = Math.min(zeroWeightRows.size(), rows.length);
-      for (int index = 0; index < count; index++) {
-        rows[index] = zeroWeightRows.removeLast();
-        Checks.checkState(
-            table.getWord(rows[index], weightColumn) >= 0, "a retracted row is not in the result");
-      }
-      table.deleteZeroWeightRows(rows, count);
+      table.deleteZeroWeightRows(rows, zeroWeightRows.removeInto(rows));
       phase = zeroWeightRows.isEmpty() ? Phase.DEFERRED_INSERTIONS : phase;
     }
     if (phase == Phase.DEFERRED_INSERTIONS && applyDeferredChanges(1)) {
@@ -129,16 +123,18 @@ public final class ResultWriter implements Operator {
     int conflictCount = 0;
     for (int position = 0; position < changes.rowCount(); position++) {
       int row = rows[position];
-      if (table.getWord(row, weightColumn) == 0 && canOverwrite(row, changes, position)) {
+      long oldWeight = table.getWord(row, weightColumn);
+      long newWeight = oldWeight + changes.getWeight(position);
+      if (oldWeight == 0 && newWeight > 0 && canOverwrite(row, changes, position)) {
         table.markUpdated(row);
         for (int column = keyCount; column < weightColumn; column++) {
           table.setValue(row, column, changes.getColumn(column), position);
         }
-      } else if (!hasValues(row, changes, position)) {
+      } else if (newWeight < 0 || !hasValues(row, changes, position)) {
         positions[conflictCount++] = position;
-        continue;
+        newWeight = oldWeight;
       }
-      if (table.addWeight(row, changes.getWeight(position)) <= 0) {
+      if (table.addWeight(row, newWeight - oldWeight) == 0) {
         zeroWeightRows.add(row);
       }
     }
@@ -177,7 +173,11 @@ public final class ResultWriter implements Operator {
       selectedCount += Long.signum(weights[selectedCount]) == sign ? 1 : 0;
     }
     Batch changes = deferredChanges.gatherRows(weightColumn, rows, selectedCount, weights);
-    Checks.checkState(applyChanges(changes) == 0, "two result rows have the same unique key");
+    Checks.checkState(
+        applyChanges(changes) == 0,
+        sign < 0
+            ? "a retracted row is not in the result"
+            : "two result rows have the same unique key");
     return false;
   }
 }

@@ -1,0 +1,186 @@
+package io.termflow.dataflow.task;
+
+import io.termflow.core.batch.Value;
+import io.termflow.core.type.DataType;
+import io.termflow.dataflow.operator.ColumnLists;
+import io.termflow.dataflow.plan.AggregateCall;
+import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.PlanNode;
+import io.termflow.dataflow.plan.SortKey;
+import io.termflow.dataflow.value.Interval;
+import io.termflow.dataflow.value.Intervals;
+import io.termflow.dataflow.value.Numerics;
+import io.termflow.dataflow.value.ValueOrder;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Evaluates a plan from scratch over lists of rows. */
+final class PlanModel {
+  private final List<List<Value>> sourceRows;
+  private final long timeMicros;
+
+  PlanModel(List<List<Value>> sourceRows, long timeMicros) {
+    this.sourceRows = sourceRows;
+    this.timeMicros = timeMicros;
+  }
+
+  List<List<Value>> evaluateNode(PlanNode node) {
+    return switch (node) {
+      case PlanNode.Scan _ -> sourceRows;
+      case PlanNode.Values values -> values.rows();
+      case PlanNode.Clock _ -> List.of(List.of(Value.of(timeMicros)));
+      case PlanNode.Exchange exchange -> evaluateNode(exchange.input());
+      case PlanNode.Project project ->
+          evaluateNode(project.input()).stream()
+              .map(
+                  row ->
+                      project.expressions().stream().map(column -> getValue(row, column)).toList())
+              .toList();
+      case PlanNode.Union union ->
+          union.inputs().stream().flatMap(input -> evaluateNode(input).stream()).toList();
+      case PlanNode.TemporalFilter filter ->
+          selectLiveRows(filter, filter.expiry()).stream()
+              .filter(row -> hasStarted(row, filter.validFrom()))
+              .toList();
+      case PlanNode.Aggregate aggregate -> evaluateAggregate(aggregate);
+      case PlanNode.TopN topN -> evaluateTopN(topN);
+      default -> throw new IllegalArgumentException("the model lacks " + node);
+    };
+  }
+
+  /** Returns the order of {@code keys} alone. */
+  static Comparator<List<Value>> createOrder(List<DataType> types, List<SortKey> keys) {
+    Comparator<List<Value>> order = (_, _) -> 0;
+    for (SortKey key : keys) {
+      Comparator<Value> ascending = ValueOrder.of(types.get(key.column()))::compareValues;
+      Comparator<Value> values = key.isDescending() ? ascending.reversed() : ascending;
+      order =
+          order
+              .thenComparing(row -> row.get(key.column()).isNull() != key.areNullsFirst())
+              .thenComparing(
+                  row -> row.get(key.column()),
+                  (left, right) -> left.isNull() ? 0 : values.compare(left, right));
+    }
+    return order;
+  }
+
+  private static Value getValue(List<Value> row, Expression column) {
+    return row.get(((Expression.Column) column).index());
+  }
+
+  private boolean hasStarted(List<Value> row, @Nullable Expression validFrom) {
+    return validFrom == null
+        || (!getValue(row, validFrom).isNull() && getValue(row, validFrom).getLong() <= timeMicros);
+  }
+
+  private List<List<Value>> selectLiveRows(PlanNode.Unary node, @Nullable Expression expiry) {
+    return evaluateNode(node.input()).stream()
+        .filter(
+            row ->
+                expiry == null
+                    || (!getValue(row, expiry).isNull()
+                        && timeMicros < getValue(row, expiry).getLong()))
+        .toList();
+  }
+
+  private Map<List<Value>, List<List<Value>>> groupRows(
+      PlanNode.Unary node, List<Integer> keys, @Nullable Expression expiry) {
+    return new HashMap<>(
+        selectLiveRows(node, expiry).stream()
+            .collect(Collectors.groupingBy(row -> ColumnLists.selectItems(row, keys))));
+  }
+
+  private List<List<Value>> evaluateAggregate(PlanNode.Aggregate node) {
+    Map<List<Value>, List<List<Value>>> groups = groupRows(node, node.groupKeys(), node.expiry());
+    if (node.groupKeys().isEmpty()) {
+      groups.putIfAbsent(List.of(), List.of());
+    }
+    List<DataType> types = node.input().getOutputTypes();
+    List<List<Value>> output = new ArrayList<>();
+    groups.forEach(
+        (key, rows) ->
+            output.add(
+                Stream.concat(
+                        key.stream(),
+                        node.calls().stream().map(call -> evaluateCall(call, types, rows)))
+                    .toList()));
+    return output;
+  }
+
+  private static Value evaluateCall(
+      AggregateCall call, List<DataType> types, List<List<Value>> rows) {
+    if (call.argumentColumn() < 0) {
+      return Value.of(rows.size());
+    }
+    List<Value> values =
+        rows.stream()
+            .map(row -> row.get(call.argumentColumn()))
+            .filter(value -> !value.isNull())
+            .toList();
+    DataType type = types.get(call.argumentColumn());
+    return switch (call.kind()) {
+      case COUNT -> Value.of(values.size());
+      case MIN -> values.stream().min(ValueOrder.of(type)::compareValues).orElse(Value.NULL);
+      case MAX -> values.stream().max(ValueOrder.of(type)::compareValues).orElse(Value.NULL);
+      case SUM -> values.isEmpty() ? Value.NULL : sumValues(values, type, call.type());
+    };
+  }
+
+  private static Value sumValues(List<Value> values, DataType type, DataType resultType) {
+    if (type.equals(DataType.INTERVAL)) {
+      return Intervals.toValue(
+          values.stream()
+              .map(Intervals::fromValue)
+              .reduce(
+                  new Interval(0, 0, 0),
+                  (left, right) ->
+                      new Interval(
+                          left.months() + right.months(),
+                          left.days() + right.days(),
+                          left.micros() + right.micros())));
+    }
+    boolean isFloat = type.equals(DataType.DOUBLE);
+    BigDecimal sum =
+        values.stream()
+            .map(
+                value ->
+                    isFloat
+                        ? new BigDecimal(Double.longBitsToDouble(value.getLong()))
+                        : Numerics.fromValue(value, type))
+            .reduce(BigDecimal.ZERO, BigDecimal::add);
+    if (isFloat) {
+      return Value.of(Double.doubleToLongBits(sum.doubleValue()));
+    }
+    return resultType.equals(DataType.BIGINT)
+        ? Value.of(sum.longValueExact())
+        : Numerics.toValue(sum, resultType);
+  }
+
+  private List<List<Value>> evaluateTopN(PlanNode.TopN node) {
+    List<DataType> types = node.input().getOutputTypes();
+    List<SortKey> keys = new ArrayList<>(node.order());
+    IntStream.range(0, types.size()).forEach(column -> keys.add(new SortKey(column, false, false)));
+    List<List<Value>> output = new ArrayList<>();
+    for (List<List<Value>> group : groupRows(node, node.groupKeys(), node.expiry()).values()) {
+      List<List<Value>> sorted = group.stream().sorted(createOrder(types, keys)).toList();
+      long end =
+          node.limit() < 0 ? sorted.size() : Math.min(sorted.size(), node.offset() + node.limit());
+      for (int index = (int) node.offset(); index < end; index++) {
+        List<Value> row = new ArrayList<>(sorted.get(index));
+        if (node.hasRowNumber()) {
+          row.add(Value.of(index + 1L));
+        }
+        output.add(row);
+      }
+    }
+    return output;
+  }
+}

@@ -1,0 +1,214 @@
+package io.termflow.dataflow.task;
+
+import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.Hashing;
+import io.termflow.core.batch.Value;
+import io.termflow.core.type.DataType;
+import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.operator.ColumnLists;
+import io.termflow.dataflow.plan.DataflowPlan;
+import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.ScanSpec;
+import io.termflow.dataflow.plan.SortKey;
+import io.termflow.dataflow.value.ValueOrder;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Runs random changes through random plans on 1 to 4 tasks, with restores and changes of
+ * parallelism, and compares every way of reading the result with a model.
+ */
+class RandomPlanTest {
+  private static final int SEED_COUNT = Integer.getInteger("termflow.seedCount", 400);
+
+  @Test
+  void matchesModelWithSmallEpochs() {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      new Scenario(seed, 60, 6).runEpochs(14);
+    }
+  }
+
+  @Test
+  void matchesModelWithSeveralBatchesAndPages() {
+    for (int seed = 0; seed < SEED_COUNT / 20; seed++) {
+      new Scenario(-1 - seed, 12_000, 5_000).runEpochs(6);
+    }
+  }
+
+  private static final class Scenario {
+    private final int seed;
+    private final int maxChangeCount;
+    private final Random random;
+    private final boolean isAppendOnly;
+    private final RandomPlans generator;
+    private final DataflowPlan plan;
+    private final ScanSpec fullScan;
+    private final TaskGroup tasks;
+    private final List<List<Value>> sourceRows = new ArrayList<>();
+    private final TreeMap<Long, List<List<Value>>> expectedRows = new TreeMap<>();
+    private long timeMicros;
+
+    Scenario(int seed, int maxChangeCount, int keyCount) {
+      this.seed = seed;
+      this.maxChangeCount = maxChangeCount;
+      random = new Random(Hashing.combineHash(1, seed));
+      isAppendOnly = random.nextBoolean();
+      generator = new RandomPlans(random, isAppendOnly, keyCount);
+      plan = generator.createRandomPlan();
+      fullScan = ResultReads.createScan(plan, null, List.of(), -1);
+      tasks = new TaskGroup(plan, random.nextInt(1, 5), random);
+      expectedRows.put(0L, List.of());
+    }
+
+    void runEpochs(int epochCount) {
+      try {
+        for (int index = 0; index < epochCount; index++) {
+          runEpoch();
+          checkReads(tasks.loadResults(), tasks.getEpoch());
+          if (random.nextInt(4) == 0) {
+            tasks.restoreTasks(random.nextBoolean() ? tasks.getTaskCount() : random.nextInt(1, 5));
+            expectedRows.headMap(tasks.getEpoch()).clear();
+          }
+          expectedRows.headMap(tasks.getEpoch() - random.nextInt(3)).clear();
+          tasks.getResults().forEach(result -> result.releaseEpochsBefore(expectedRows.firstKey()));
+          expectedRows.keySet().forEach(epoch -> checkReads(tasks.getResults(), epoch));
+        }
+      } catch (RuntimeException | AssertionError e) {
+        throw new AssertionError("seed " + seed + ", epoch " + tasks.getEpoch() + ", " + plan, e);
+      }
+    }
+
+    /** Runs an epoch while cursors read the oldest one, which is released meanwhile. */
+    private void runEpoch() {
+      timeMicros += random.nextInt(3) * RandomPlans.SECOND;
+      Map.Entry<Long, List<List<Value>>> oldest = expectedRows.firstEntry();
+      List<ResultStore.Cursor> cursors =
+          tasks.getResults().stream()
+              .map(result -> result.openCursor(oldest.getKey(), fullScan))
+              .toList();
+      expectedRows.headMap(tasks.getEpoch()).clear();
+      tasks.getResults().forEach(result -> result.releaseEpochsBefore(tasks.getEpoch()));
+      List<List<Value>> oldRows = new ArrayList<>();
+      tasks.runEpoch(
+          timeMicros,
+          createChanges(),
+          () -> {
+            if (random.nextInt(8) == 0) {
+              ResultReads.readBatch(cursors.get(random.nextInt(cursors.size())), oldRows);
+            }
+          });
+      for (ResultStore.Cursor cursor : cursors) {
+        for (boolean hasMore = true; hasMore; ) {
+          hasMore = ResultReads.readBatch(cursor, oldRows);
+        }
+        cursor.close();
+      }
+      ResultReads.assertSameRows(oldest.getValue(), oldRows);
+      expectedRows.put(
+          tasks.getEpoch(), new PlanModel(sourceRows, timeMicros).evaluateNode(plan.root()));
+    }
+
+    /** Shuffles the changes, so a retraction can precede its insertion. */
+    private List<Batch> createChanges() {
+      List<Map.Entry<List<Value>, Long>> changes = new ArrayList<>();
+      int retractionPercent = isAppendOnly ? 0 : random.nextInt(80);
+      for (int count = random.nextInt(maxChangeCount); count > 0; count--) {
+        if (random.nextInt(100) < retractionPercent && !sourceRows.isEmpty()) {
+          Collections.swap(sourceRows, random.nextInt(sourceRows.size()), sourceRows.size() - 1);
+          changes.add(Map.entry(sourceRows.removeLast(), -1L));
+        } else {
+          List<Value> row = generator.createRow(timeMicros);
+          int weight = random.nextInt(10) == 0 ? 3 : 1;
+          sourceRows.addAll(Collections.nCopies(weight, row));
+          changes.add(Map.entry(row, (long) weight));
+        }
+      }
+      Collections.shuffle(changes, random);
+      List<Batch> batches = new ArrayList<>();
+      for (int start = 0, end; start < changes.size(); start = end) {
+        end = Math.min(changes.size(), start + random.nextInt(1, maxChangeCount / 2));
+        List<Map.Entry<List<Value>, Long>> part = changes.subList(start, end);
+        Batch batch =
+            Batch.fromRows(RandomPlans.TYPES, part.stream().map(Map.Entry::getKey).toList());
+        batches.add(
+            new Batch(
+                part.size(),
+                batch.columns(),
+                part.stream().mapToLong(Map.Entry::getValue).toArray()));
+      }
+      return batches;
+    }
+
+    private void checkReads(List<ResultStore> results, long epoch) {
+      List<List<Value>> expected = requireNonNull(expectedRows.get(epoch));
+      ResultReads.assertSameRows(expected, ResultReads.readRows(results, epoch, fullScan));
+      List<DataType> types = plan.root().getOutputTypes();
+
+      List<SortKey> order = new ArrayList<>();
+      for (int count = 0; count < 2; count++) {
+        order.add(
+            new SortKey(random.nextInt(types.size()), random.nextBoolean(), random.nextBoolean()));
+      }
+      int limit = random.nextInt(1, 8);
+      Comparator<List<Value>> comparator = PlanModel.createOrder(types, order);
+      List<List<Value>> first = expected.stream().sorted(comparator).limit(limit).toList();
+      List<List<Value>> actual =
+          ResultReads.readRows(results, epoch, ResultReads.createScan(plan, null, order, limit))
+              .stream()
+              .sorted(comparator)
+              .toList();
+      for (int index = 0; index < first.size(); index++) {
+        assertEquals(
+            0, comparator.compare(first.get(index), actual.get(index)), "position " + index);
+      }
+
+      if (!expected.isEmpty()) {
+        checkLookup(results, epoch, expected, List.of(0));
+        checkLookup(
+            results,
+            epoch,
+            expected,
+            plan.uniqueKey() == null ? fullScan.columns() : plan.uniqueKey());
+      }
+    }
+
+    private void checkLookup(
+        List<ResultStore> results, long epoch, List<List<Value>> expected, List<Integer> keys) {
+      List<DataType> types = plan.root().getOutputTypes();
+      List<Value> sample = expected.get(random.nextInt(expected.size()));
+      List<Integer> columns =
+          keys.stream()
+              .filter(key -> !sample.get(key).isNull() && ValueOrder.isCanonical(types.get(key)))
+              .toList();
+      Expression filter =
+          Expressions.joinConjuncts(
+              columns.stream()
+                  .<Expression>map(
+                      key ->
+                          Expressions.createCall(
+                              Expressions.EQUAL,
+                              DataType.BOOLEAN,
+                              new Expression.Column(key, types.get(key)),
+                              new Expression.Literal(sample.get(key), types.get(key))))
+                  .toList());
+      ResultReads.assertSameRows(
+          expected.stream()
+              .filter(
+                  row ->
+                      ColumnLists.selectItems(row, columns)
+                          .equals(ColumnLists.selectItems(sample, columns)))
+              .toList(),
+          ResultReads.readRows(
+              results, epoch, ResultReads.createScan(plan, filter, List.of(), -1)));
+    }
+  }
+}

@@ -1,0 +1,227 @@
+package io.termflow.dataflow.task;
+
+import io.termflow.core.batch.Value;
+import io.termflow.core.type.DataType;
+import io.termflow.dataflow.operator.ColumnLists;
+import io.termflow.dataflow.plan.AggregateCall;
+import io.termflow.dataflow.plan.DataflowPlan;
+import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.PlanNode;
+import io.termflow.dataflow.plan.ScanSpec;
+import io.termflow.dataflow.plan.SortKey;
+import io.termflow.dataflow.state.RowStore;
+import io.termflow.dataflow.value.Interval;
+import io.termflow.dataflow.value.Intervals;
+import io.termflow.dataflow.value.Numerics;
+import io.termflow.dataflow.value.ValueOrder;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Generates plans over one source, and rows for that source. */
+final class RandomPlans {
+  static final long SECOND = 1_000_000;
+  static final DataType WIDE_NUMERIC = DataType.ofNumeric(30, 2);
+  static final List<DataType> TYPES =
+      List.of(
+          DataType.INTEGER,
+          DataType.TEXT,
+          DataType.BIGINT,
+          DataType.TIMESTAMPTZ,
+          DataType.TIMESTAMPTZ,
+          DataType.DOUBLE,
+          DataType.NUMERIC,
+          WIDE_NUMERIC,
+          DataType.INTERVAL);
+
+  private final Random random;
+  private final int keyCount;
+
+  /** Properties of the output of the plan so far. */
+  private PlanNode node = new PlanNode.Scan(0, TYPES);
+
+  private boolean isAppendOnly;
+  private @Nullable List<Integer> uniqueKey;
+
+  RandomPlans(Random random, boolean isSourceAppendOnly, int keyCount) {
+    this.random = random;
+    this.keyCount = keyCount;
+    isAppendOnly = isSourceAppendOnly;
+  }
+
+  static DataflowPlan createPlan(
+      PlanNode root, @Nullable List<Integer> uniqueKey, @Nullable List<Integer> partitionKeys) {
+    return new DataflowPlan(
+        List.of(new DataflowPlan.Source(1, new ScanSpec(List.of(), null, List.of(), -1, "UTC"))),
+        root,
+        uniqueKey,
+        partitionKeys,
+        "UTC");
+  }
+
+  /** The doubles are small multiples of 1/4, so an append-only sum is exact in any order. */
+  List<Value> createRow(long timeMicros) {
+    long[] bigints = {
+      RowStore.NULL_WORD,
+      Long.MAX_VALUE,
+      Long.MIN_VALUE,
+      0,
+      random.nextLong(),
+      random.nextInt(keyCount)
+    };
+    int key = random.nextInt(keyCount);
+    return Stream.of(
+            Value.of(random.nextInt(keyCount)),
+            Value.of("k".repeat(key % 11) + key),
+            Value.of(bigints[random.nextInt(bigints.length)]),
+            Value.of(timeMicros + random.nextInt(-2, 9) * SECOND / 2),
+            Value.of(timeMicros + random.nextInt(-6, 6) * SECOND / 2),
+            Value.of(Double.doubleToLongBits(random.nextInt(-40, 40) / 4.0)),
+            Value.of(
+                Numerics.encode(
+                    BigDecimal.valueOf(random.nextInt(-50, 50) * 10L + 1, random.nextInt(4)))),
+            Numerics.toValue(
+                new BigDecimal(
+                    new BigInteger(random.nextInt(1, 90), random)
+                        .multiply(BigInteger.valueOf(random.nextInt(-1, 2))),
+                    2),
+                WIDE_NUMERIC),
+            Intervals.toValue(new Interval(0, random.nextInt(-3, 3), random.nextInt(5))))
+        .map(value -> random.nextInt(12) == 0 ? Value.NULL : value)
+        .toList();
+  }
+
+  DataflowPlan createRandomPlan() {
+    List<Integer> partitionKeys = List.of();
+    for (int depth = random.nextInt(1, 4); depth > 0; depth--) {
+      List<Integer> keys = pickColumns(random.nextInt(3), ValueOrder::isCanonical);
+      partitionKeys = keys.subList(0, random.nextInt(4) == 0 ? keys.size() / 2 : keys.size());
+      PlanNode input = new PlanNode.Exchange(node, partitionKeys);
+      switch (random.nextInt(7)) {
+        case 0, 1, 2 -> {
+          addAggregate(input, keys, partitionKeys);
+          partitionKeys = ColumnLists.createRange(partitionKeys.size());
+        }
+        case 3, 4, 5 -> addTopN(input, keys, partitionKeys);
+        default ->
+            node =
+                new PlanNode.TemporalFilter(
+                    input,
+                    random.nextBoolean() ? null : pickTime(),
+                    random.nextInt(4) == 0 ? null : pickTime(),
+                    partitionKeys);
+      }
+      isAppendOnly = false;
+    }
+    if (random.nextBoolean()) {
+      return createPlan(node, uniqueKey, partitionKeys);
+    }
+    List<DataType> types = node.getOutputTypes();
+    List<Integer> columns = pickColumns(random.nextInt(1, 9), _ -> true);
+    PlanNode root =
+        new PlanNode.Project(
+            node,
+            columns.stream()
+                .<Expression>map(column -> new Expression.Column(column, types.get(column)))
+                .toList());
+    List<Integer> key =
+        uniqueKey != null && columns.containsAll(uniqueKey)
+            ? ColumnLists.findIndexes(columns, uniqueKey)
+            : null;
+    List<Integer> rootKeys = key == null ? List.of(0) : key;
+    return createPlan(new PlanNode.Exchange(root, rootKeys), key, rootKeys);
+  }
+
+  List<SortKey> pickOrder(int count) {
+    return pickColumns(count, _ -> true).stream()
+        .map(column -> new SortKey(column, random.nextBoolean(), random.nextBoolean()))
+        .toList();
+  }
+
+  private void addAggregate(PlanNode input, List<Integer> keys, List<Integer> partitionKeys) {
+    List<DataType> types = input.getOutputTypes();
+    List<AggregateCall> calls = new ArrayList<>();
+    // Sums of unconstrained numerics can be equal with different scales, which makes ties
+    // ambiguous.
+    boolean canSumNumerics = random.nextBoolean();
+    for (int column : pickColumns(random.nextInt(5), _ -> true)) {
+      DataType type = types.get(column);
+      AggregateCall.Kind kind = AggregateCall.Kind.values()[random.nextInt(4)];
+      DataType sumType =
+          switch (type.kind()) {
+            case INTEGER -> DataType.BIGINT;
+            case BIGINT -> DataType.ofNumeric(38, 0);
+            case NUMERIC ->
+                type.scale() >= 0
+                    ? DataType.ofNumeric(38, type.scale())
+                    : canSumNumerics ? type : null;
+            case DOUBLE, INTERVAL -> type;
+            default -> null;
+          };
+      if (kind == AggregateCall.Kind.MIN || kind == AggregateCall.Kind.MAX) {
+        calls.add(new AggregateCall(kind, column, type));
+      } else if (sumType != null && random.nextInt(4) > 0) {
+        calls.add(new AggregateCall(AggregateCall.Kind.SUM, column, sumType));
+      } else {
+        calls.add(
+            new AggregateCall(
+                AggregateCall.Kind.COUNT, random.nextBoolean() ? -1 : column, DataType.BIGINT));
+      }
+    }
+    if (keys.isEmpty()) {
+      calls.add(new AggregateCall(AggregateCall.Kind.COUNT, -1, DataType.BIGINT));
+    }
+    Expression expiry =
+        keys.stream()
+            .filter(key -> types.get(key).equals(DataType.TIMESTAMPTZ))
+            .findFirst()
+            .map(key -> new Expression.Column(key, DataType.TIMESTAMPTZ))
+            .orElse(null);
+    node = new PlanNode.Aggregate(input, keys, calls, isAppendOnly, expiry, partitionKeys);
+    uniqueKey = ColumnLists.createRange(keys.size());
+  }
+
+  private void addTopN(PlanNode input, List<Integer> keys, List<Integer> partitionKeys) {
+    List<SortKey> order = new ArrayList<>(pickOrder(random.nextInt(3)));
+    Expression.Column expiry = isAppendOnly && random.nextBoolean() ? pickTime() : null;
+    if (expiry != null) {
+      order.addFirst(new SortKey(expiry.index(), true, true));
+    }
+    long limit = new long[] {-1, 0, 1, 1, 1, 2, 5, 40}[random.nextInt(8)];
+    node =
+        new PlanNode.TopN(
+            input,
+            keys,
+            order,
+            random.nextInt(4) == 0 ? 2 : 0,
+            limit,
+            random.nextBoolean(),
+            isAppendOnly,
+            expiry,
+            partitionKeys);
+    uniqueKey = limit == 1 ? keys : uniqueKey;
+  }
+
+  private Expression.@Nullable Column pickTime() {
+    return pickColumns(1, DataType.TIMESTAMPTZ::equals).stream()
+        .findFirst()
+        .map(column -> new Expression.Column(column, DataType.TIMESTAMPTZ))
+        .orElse(null);
+  }
+
+  private List<Integer> pickColumns(int count, Predicate<DataType> condition) {
+    List<DataType> types = node.getOutputTypes();
+    List<Integer> columns = new ArrayList<>(ColumnLists.createRange(types.size()));
+    Collections.shuffle(columns, random);
+    return columns.stream()
+        .filter(column -> condition.test(types.get(column)))
+        .limit(count)
+        .toList();
+  }
+}

@@ -1,0 +1,173 @@
+package io.termflow.dataflow.task;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.termflow.core.batch.Batch;
+import io.termflow.core.codec.RecordCodec;
+import io.termflow.dataflow.plan.DataflowPlan;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+
+/** Runs all tasks of a plan on one thread, in a seeded random interleaving with backpressure. */
+final class TaskGroup {
+  private static final int EXCHANGE_CAPACITY = 3;
+
+  private final DataflowPlan plan;
+  private final Random random;
+  private final List<TaskProgram> programs = new ArrayList<>();
+  private final List<List<StateDelta.Chunk>> chains = new ArrayList<>();
+
+  /** For each task and input, the undelivered batches. */
+  private final List<List<ArrayDeque<Batch>>> queues = new ArrayList<>();
+
+  private int[] barrierCounts = new int[0];
+  private long epoch;
+  private long timeMicros;
+  private long deltaBytes;
+
+  TaskGroup(DataflowPlan plan, int taskCount, Random random) {
+    this.plan = plan;
+    this.random = random;
+    restoreTasks(taskCount);
+  }
+
+  long getEpoch() {
+    return epoch;
+  }
+
+  int getTaskCount() {
+    return programs.size();
+  }
+
+  /** Returns the size of the last epoch's deltas. */
+  long getDeltaBytes() {
+    return deltaBytes;
+  }
+
+  long getStateBytes() {
+    return programs.stream().mapToLong(TaskProgram::getStateBytes).sum();
+  }
+
+  List<StateDelta.Chunk> getChain(int task) {
+    return chains.get(task);
+  }
+
+  List<ResultStore> getResults() {
+    return programs.stream().map(TaskProgram::getResult).toList();
+  }
+
+  /** Returns the results as holders build them from the chains. */
+  List<ResultStore> loadResults() {
+    List<ResultStore> results = new ArrayList<>();
+    for (List<StateDelta.Chunk> chain : chains) {
+      ResultStore.Loader loader = new TaskPrograms().createResultLoader(plan);
+      chain.stream()
+          .filter(StateDelta.Chunk::isResult)
+          .forEach(chunk -> loader.loadChunk(chunk.bytes()));
+      results.add(loader.finishLoad(epoch));
+    }
+    return results;
+  }
+
+  /** Replaces the tasks by restored ones; an epoch must run before the chains are used again. */
+  void restoreTasks(int taskCount) {
+    programs.clear();
+    queues.clear();
+    for (int task = 0; task < taskCount; task++) {
+      TaskProgram program = new TaskPrograms().createProgram(plan, task, taskCount, new Output());
+      for (int writer = 0; writer < chains.size(); writer++) {
+        if (writer == task || chains.size() != taskCount) {
+          for (StateDelta.Chunk chunk : chains.get(writer)) {
+            program.restoreChunk(writer, chains.size(), chunk.bytes());
+          }
+        }
+      }
+      for (boolean isRestored = false; !isRestored; ) {
+        isRestored = program.finishRestore(epoch, timeMicros);
+      }
+      programs.add(program);
+      queues.add(
+          Stream.generate(ArrayDeque<Batch>::new)
+              .limit(plan.sources().size() + program.getExchangeCount())
+              .toList());
+    }
+    if (chains.size() != taskCount) {
+      chains.clear();
+      programs.forEach(_ -> chains.add(new ArrayList<>()));
+    }
+  }
+
+  void runEpoch(long newTimeMicros, List<Batch> batches) {
+    runEpoch(newTimeMicros, batches, () -> {});
+  }
+
+  /** Gives each batch of source 0 to a random task, and calls {@code observer} between steps. */
+  void runEpoch(long newTimeMicros, List<Batch> batches, Runnable observer) {
+    epoch++;
+    timeMicros = newTimeMicros;
+    batches.forEach(batch -> queues.get(random.nextInt(queues.size())).getFirst().add(batch));
+    barrierCounts = new int[programs.getFirst().getExchangeCount()];
+    boolean[][] isFinished = new boolean[programs.size()][queues.getFirst().size()];
+    programs.forEach(program -> program.beginEpoch(epoch, timeMicros));
+    for (int idleCount = 0;
+        !programs.stream().allMatch(TaskProgram::isEpochComplete);
+        idleCount++) {
+      assertTrue(idleCount < 10_000, "the tasks make no progress");
+      int task = random.nextInt(programs.size());
+      deliverInput(task, isFinished[task]);
+      idleCount = programs.get(task).runStep() ? 0 : idleCount;
+      observer.run();
+    }
+    deltaBytes = 0;
+    for (int task = 0; task < programs.size(); task++) {
+      StateDelta delta = programs.get(task).takeDelta();
+      deltaBytes += delta.chunks().stream().mapToLong(chunk -> chunk.bytes().length).sum();
+      List<StateDelta.Chunk> chain = chains.get(task);
+      chain.addAll(delta.chunks());
+      chain.subList(0, chain.size() - (int) delta.chainLength()).clear();
+    }
+  }
+
+  private void deliverInput(int task, boolean[] isFinished) {
+    TaskProgram program = programs.get(task);
+    for (int input = 0; input < isFinished.length; input++) {
+      ArrayDeque<Batch> queue = queues.get(task).get(input);
+      int exchange = input - plan.sources().size();
+      if (isFinished[input] || !program.canAcceptInput(input) || random.nextBoolean()) {
+        continue;
+      }
+      if (!queue.isEmpty()) {
+        program.addInput(input, queue.removeFirst());
+      } else if (exchange < 0 || barrierCounts[exchange] == programs.size()) {
+        program.finishInput(input);
+        isFinished[input] = true;
+      }
+    }
+  }
+
+  private final class Output implements TaskProgram.ExchangeOutput {
+    @Override
+    public boolean hasCapacity(int exchangeIndex) {
+      return queues.stream()
+          .allMatch(
+              inputs ->
+                  inputs.get(plan.sources().size() + exchangeIndex).size() < EXCHANGE_CAPACITY);
+    }
+
+    @Override
+    public void sendBatch(int exchangeIndex, int targetTask, Batch batch) {
+      queues
+          .get(targetTask)
+          .get(plan.sources().size() + exchangeIndex)
+          .add(RecordCodec.decode(Batch.class, RecordCodec.encode(Batch.class, batch)));
+    }
+
+    @Override
+    public void sendBarrier(int exchangeIndex) {
+      barrierCounts[exchangeIndex]++;
+    }
+  }
+}
