@@ -62,6 +62,10 @@ final class CatalogExecutor {
   Result createView(BoundStatement.CreateView create) {
     checkAllowed(CREATE_VIEW);
     for (Relation input : create.query().relations()) {
+      if (input instanceof Relation.View) {
+        throw TermflowException.createUnsupported(
+            "a materialized view on the materialized view \"" + input.name() + "\"");
+      }
       if (SystemTables.isSystemTable(input.id())) {
         throw TermflowException.createUnsupported(
             "a materialized view on the system table \"" + input.name() + "\"");

@@ -1,0 +1,204 @@
+package io.termflow.frontend;
+
+import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Batch;
+import io.termflow.frontend.cluster.ClusterGateway;
+import io.termflow.frontend.query.BatchSource;
+import io.termflow.frontend.session.Services;
+import io.termflow.frontend.wire.SqlServer;
+import io.termflow.log.client.LogClient;
+import io.termflow.protocol.message.CatalogMessage.CatalogChange;
+import io.termflow.protocol.message.CatalogMessage.CatalogChanged;
+import io.termflow.protocol.message.CatalogMessage.CatalogSnapshot;
+import io.termflow.protocol.message.CatalogMessage.ChangeCatalog;
+import io.termflow.protocol.message.CatalogMessage.CreateRelation;
+import io.termflow.protocol.message.CatalogMessage.DropRelations;
+import io.termflow.protocol.message.CatalogMessage.Epochs;
+import io.termflow.protocol.message.CatalogMessage.GetCatalog;
+import io.termflow.protocol.message.CatalogMessage.GetEpochs;
+import io.termflow.protocol.message.LogMessage.InsertRows;
+import io.termflow.protocol.message.LogMessage.Mutation;
+import io.termflow.protocol.message.LogMessage.PartitionData;
+import io.termflow.protocol.message.LogMessage.PartitionRead;
+import io.termflow.protocol.message.LogMessage.WriteId;
+import io.termflow.protocol.message.LogMessage.WriteResult;
+import io.termflow.protocol.message.MembershipMessage.GetLeader;
+import io.termflow.protocol.message.MembershipMessage.LeaderStatus;
+import io.termflow.protocol.message.Message;
+import io.termflow.protocol.message.Request;
+import io.termflow.protocol.model.PartitionRange;
+import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.runtime.Connection;
+import io.termflow.protocol.runtime.NodeConfig;
+import io.termflow.protocol.runtime.NodeEnvironment;
+import io.termflow.protocol.system.SystemEnvironment;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+
+/** A real SQL server on loopback, with an in-memory catalog and log for append-only tables. */
+final class FrontendFixture implements AutoCloseable {
+  private final SystemEnvironment coordinatorEnvironment;
+  private final SystemEnvironment frontendEnvironment;
+  private final List<Relation> relations = new ArrayList<>();
+  private final MemoryLog log = new MemoryLog();
+  private final Services services;
+  private final SqlServer server;
+  private long catalogVersion;
+
+  FrontendFixture(Path directory) throws IOException {
+    coordinatorEnvironment = openEnvironment(directory, NodeConfig.Role.COORDINATOR, List.of());
+    Address coordinator =
+        coordinatorEnvironment.listen(
+            List.of(
+                new NodeEnvironment.Acceptor(
+                    coordinatorEnvironment.createEventLoop("main"),
+                    new Connection.Handler() {
+                      @Override
+                      public CompletableFuture<? extends Message> handleRequest(
+                          Connection connection, Request<?> request) {
+                        return CompletableFuture.completedFuture(answerRequest(request));
+                      }
+                    })));
+    frontendEnvironment =
+        openEnvironment(directory, NodeConfig.Role.FRONTEND, List.of(coordinator));
+    services = Services.create(new ClusterGateway(frontendEnvironment, (_, _) -> log), 64 << 20);
+    server = SqlServer.start(SqlServer.resolveAddress(new Address("127.0.0.1", 0)), services);
+  }
+
+  int getPort() {
+    return server.getPort();
+  }
+
+  long getReservedBytes() {
+    return services.memoryPool().getUsedBytes();
+  }
+
+  MemoryLog getLog() {
+    return log;
+  }
+
+  java.sql.Connection connect() throws SQLException {
+    return DriverManager.getConnection(
+        "jdbc:postgresql://127.0.0.1:" + getPort() + "/termflow?user=termflow");
+  }
+
+  /** Changes the catalog without the frontend's knowledge, as another frontend would. */
+  synchronized CatalogChanged changeCatalog(CatalogChange change) {
+    catalogVersion++;
+    if (change instanceof CreateRelation(Relation.Table table, _)) {
+      relations.add(
+          new Relation.Table(
+              catalogVersion, table.name(), table.columns(), table.primaryKey(), 1, -1));
+    } else {
+      relations.removeIf(
+          relation -> ((DropRelations) change).relationIds().contains(relation.id()));
+    }
+    return new CatalogChanged(catalogVersion, catalogVersion);
+  }
+
+  @Override
+  public void close() throws IOException {
+    server.close();
+    frontendEnvironment.close();
+    coordinatorEnvironment.close();
+  }
+
+  private synchronized Message answerRequest(Request<?> request) {
+    return switch (request) {
+      case GetLeader _ -> new LeaderStatus(true, 1);
+      case GetEpochs _ -> new Epochs(catalogVersion, List.of(), List.of());
+      case GetCatalog _ -> new CatalogSnapshot(catalogVersion, List.copyOf(relations));
+      case ChangeCatalog change -> changeCatalog(change.change());
+      default -> throw TermflowException.createUnsupported(request.toString());
+    };
+  }
+
+  private static SystemEnvironment openEnvironment(
+      Path directory, NodeConfig.Role role, List<Address> coordinators) {
+    return SystemEnvironment.open(
+        new NodeConfig(
+            "test",
+            role.name(),
+            role,
+            "host",
+            directory.resolve(role.name()),
+            new Address("127.0.0.1", 0),
+            "127.0.0.1",
+            null,
+            coordinators,
+            List.of(),
+            false));
+  }
+
+  /** One partition per table; a fetch returns one batch. */
+  static final class MemoryLog implements LogClient {
+    final List<String> writeIds = Collections.synchronizedList(new ArrayList<>());
+
+    /** If set, the next fetch never completes, and counts this down. */
+    volatile CountDownLatch fetchBlocked;
+
+    private final Map<Long, TreeMap<Long, Batch>> batchesByEndOffset = new HashMap<>();
+
+    @Override
+    public synchronized CompletableFuture<WriteResult> write(
+        Relation.Table table, Mutation mutation, WriteId writeId) {
+      writeIds.add(writeId == null ? "none" : writeId.producer() + ":" + writeId.sequence());
+      long startOffset = getEndOffset(table.id());
+      for (Batch batch : ((InsertRows) mutation).rows()) {
+        batchesByEndOffset.get(table.id()).put(getEndOffset(table.id()) + batch.rowCount(), batch);
+      }
+      return CompletableFuture.completedFuture(
+          new WriteResult(0, getEndOffset(table.id()), getEndOffset(table.id()) - startOffset));
+    }
+
+    @Override
+    public synchronized CompletableFuture<List<PartitionData>> fetch(List<PartitionRead> reads) {
+      if (fetchBlocked != null) {
+        fetchBlocked.countDown();
+        fetchBlocked = null;
+        return new CompletableFuture<>();
+      }
+      PartitionRead read = reads.getFirst();
+      Map.Entry<Long, Batch> entry =
+          batchesByEndOffset.get(read.tableId()).higherEntry(read.fromOffset());
+      Batch rows =
+          BatchSource.fromBatches(List.of(entry.getValue()))
+              .applyScan(read.scans().getFirst())
+              .readBatch();
+      return CompletableFuture.completedFuture(
+          List.of(
+              new PartitionData(
+                  read.fromOffset(),
+                  entry.getKey(),
+                  true,
+                  getEndOffset(read.tableId()),
+                  List.of(List.of(rows)))));
+    }
+
+    @Override
+    public synchronized CompletableFuture<List<PartitionRange>> getOffsets(
+        List<Relation.Table> tables) {
+      return CompletableFuture.completedFuture(
+          tables.stream()
+              .map(table -> new PartitionRange(table.id(), 0, 0, getEndOffset(table.id())))
+              .toList());
+    }
+
+    private long getEndOffset(long tableId) {
+      TreeMap<Long, Batch> batches =
+          batchesByEndOffset.computeIfAbsent(tableId, _ -> new TreeMap<>());
+      return batches.isEmpty() ? 0 : batches.lastKey();
+    }
+  }
+}
