@@ -146,7 +146,7 @@ final class LoadDriver implements AutoCloseable {
     List<Fault> faults = new ArrayList<>();
     try (var tasks = new TaskGroup("load", Integer.MAX_VALUE)) {
       startWriters(tasks, clock, endNanos);
-      var reads = new ReadLoad(history, clock, options.readsPerSecond, endNanos);
+      var reads = new ReadLoad(history, clock, options.readsPerSecond, warmUpNanos, endNanos);
       for (int index = 0; index < options.getReaderCount(); index++) {
         var client = new SqlClient(frontends, index);
         RandomGenerator readerRandom = random.split();
@@ -239,14 +239,12 @@ final class LoadDriver implements AutoCloseable {
             IntStream.iterate(first, index -> index < steps.size(), index -> index + writerCount)
                 .mapToObj(steps::get)
                 .toList();
-        // Consecutive last characters give consecutive hash codes, and so spread over the partitions.
-        String producer = producerPrefix + (nextWriterIndex - first % 16) + (char) ('a' + first % 16);
+        // Consecutive last characters give consecutive hash codes, and so spread over the
+        // partitions.
+        String producer =
+            producerPrefix + (nextWriterIndex - first % 16) + (char) ('a' + first % 16);
         var writer =
-            new StepWriter(
-                new SqlClient(frontends, nextWriterIndex),
-                producer,
-                source,
-                history);
+            new StepWriter(new SqlClient(frontends, nextWriterIndex), producer, source, history);
         nextWriterIndex++;
         tasks.submit(
             () -> {

@@ -21,17 +21,26 @@ import java.util.stream.Collectors;
  * threads are blocked; a read's latency always counts from its scheduled time.
  */
 public final class ReadLoad {
+  /**
+   * Later warm-up reads are skipped, so that a cold frontend's backlog does not reach the measured
+   * time.
+   */
+  private static final long MAX_WARM_UP_DELAY_NANOS = Duration.ofMillis(100).toNanos();
+
   private final History history;
   private final LoadClock clock;
   private final List<ViewReader> readers;
   private final ZipfDistribution popularity;
   private final int readsPerSecond;
+  private final long warmUpNanos;
   private final long endNanos;
   private final AtomicLong nextIndex = new AtomicLong();
 
-  public ReadLoad(History history, LoadClock clock, int readsPerSecond, long endNanos) {
+  public ReadLoad(
+      History history, LoadClock clock, int readsPerSecond, long warmUpNanos, long endNanos) {
     this.history = history;
     this.clock = clock;
+    this.warmUpNanos = warmUpNanos;
     this.endNanos = endNanos;
     readers =
         history.getViews().stream()
@@ -50,6 +59,10 @@ public final class ReadLoad {
       long scheduledNanos = (long) (1e9 * index / readsPerSecond);
       if (scheduledNanos >= endNanos) {
         return;
+      }
+      if (scheduledNanos < warmUpNanos
+          && clock.getNanos() - scheduledNanos > MAX_WARM_UP_DELAY_NANOS) {
+        continue;
       }
       long turn = index * readers.size() / readsPerSecond;
       boolean isTurn = (index + 1) * readers.size() / readsPerSecond > turn;

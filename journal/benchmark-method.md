@@ -1,0 +1,39 @@
+# How the benchmark generates load and checks answers
+
+**Problem.** The load generator shares its cores with the engine, and a full run has several hundred
+million rows against which any sampled epoch must be checked.
+
+**Generator.** A payload is a function of the seed and the step, so nothing is stored during the
+run. One thread, 78 bytes per row, on a busy 32-core machine:
+
+| Version | Million rows/s |
+|---|---|
+| One division per digit | 1.0 to 1.2 |
+| Eight digits at once in a `long`, and a cached prefix per minute | 1.7 to 1.9 |
+| Vehicles drawn in a separate loop, so that cache misses overlap | 2.6 to 3.1 |
+
+The first guess was that formatting was the whole cost. After that fix, a profile put 53% of samples
+in the Zipf lookup.
+
+**Oracle.** Events are stored once as Parquet, tagged with the partition and end offset of their
+write, so a prefix is a filter. With 16 cores, 20 million rows load in 5.6 s and take 429 MB, and 60
+views evaluate on them in 4.2 s. Tables with a primary key are rolled forward instead, with samples
+sorted by offset. Disk use grows with the run, so `--check-rows` bounds it; an hour at full load is
+checked only in its first 12 minutes.
+
+DuckDB needed three corrections. `date_trunc` on `timestamptz` took 3.9 s for 20 million rows,
+against 0.5 s for integer arithmetic. Its `avg` is a double, so `round(1.005, 2)` gave 1.0; a cast to
+a decimal restores the tie. Casting everything to `timestamp` is fast too, but drops the offset of a
+literal such as `+02`, and was rejected.
+
+**Staleness.** A view that is read once per second looks up to 1 s staler just before its next
+read, however fresh the engine is. The steady percentile is therefore taken at responses, with a
+read's latency as its lower bound, and the figure with growth is reported beside it. Affected views
+are probed every 50 ms, and their figure includes the growth.
+
+**The first epoch after a reset.** Reading a large view inside the probe would delay the next probe
+and load the recovering worker. The probe pins the epoch, and another thread reads it 2 s later.
+
+**Warm-up.** In the first run with 300 views, cold frontends answered 560 of 5,000 reads per second
+and needed 24 s to work off the backlog. It outlasted a 15 s warm-up, raised the steady p99 to 3.8 s,
+and so made the extra staleness of unaffected views look like 0. Late warm-up reads are now skipped.
