@@ -95,6 +95,7 @@ public final class ExpressionCompiler {
     return switch (call.name()) {
       case Expressions.AND, Expressions.OR ->
           new LogicalEvaluator(call.name().equals(Expressions.OR), operands);
+      case Expressions.PREFILTER -> new PrefilterEvaluator(operands.getFirst());
       case Expressions.CASE -> new CaseEvaluator(call.type(), operands);
       case Expressions.COALESCE -> new CoalesceEvaluator(call.type(), operands);
       default -> {

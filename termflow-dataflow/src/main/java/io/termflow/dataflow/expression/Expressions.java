@@ -65,6 +65,15 @@ public final class Expressions {
   public static final String GREATER_OR_EQUAL = ">=";
   public static final String IS_NOT_DISTINCT = "is_not_distinct";
 
+  /** True for the bigint row count of a scalar subquery; fails if that is above 1. */
+  public static final String CHECK_SINGLE_ROW = "check_single_row";
+
+  /**
+   * Its boolean argument, except that it is true for a whole batch on which that fails. It discards
+   * rows early, and leaves the error to a later filter with the same predicate.
+   */
+  public static final String PREFILTER = "prefilter";
+
   /** See {@link #canonicalizeKey}. */
   public static final String CANONICAL_KEY = "canonical_key";
 
@@ -264,12 +273,10 @@ public final class Expressions {
 
   /** Returns false only if no input makes {@code expression} raise an error. */
   public static boolean canFail(Expression expression) {
-    return containsNode(
-        expression,
-        node ->
-            node instanceof Call call
-                && !isConditional(call)
-                && Functions.getOverload(call).canFail(call));
+    return expression instanceof Call call
+        && !call.name().equals(PREFILTER)
+        && ((!isConditional(call) && Functions.getOverload(call).canFail(call))
+            || call.arguments().stream().anyMatch(Expressions::canFail));
   }
 
   /** Returns whether {@code expression} costs at most a few nanoseconds per row and node. */
@@ -308,7 +315,7 @@ public final class Expressions {
   /** Returns whether {@code call} decides for itself which rows its arguments are evaluated for. */
   private static boolean isConditional(Call call) {
     return switch (call.name()) {
-      case AND, OR, CASE, COALESCE, IN -> true;
+      case AND, OR, CASE, COALESCE, IN, PREFILTER -> true;
       default -> false;
     };
   }

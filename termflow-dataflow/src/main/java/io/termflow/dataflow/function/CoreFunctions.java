@@ -8,8 +8,11 @@ import static io.termflow.core.type.TypeKind.NUMERIC;
 import static io.termflow.core.type.TypeKind.TEXT;
 import static io.termflow.dataflow.function.Overload.ANY;
 
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
 import io.termflow.core.batch.LongVector;
 import io.termflow.core.batch.Vector;
+import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.value.Json;
 import io.termflow.dataflow.value.ValueOrder;
@@ -87,6 +90,8 @@ final class CoreFunctions {
               .markInfallible()
               .markCheap()
               .computeVector(CoreFunctions::canonicalizeKeys);
+      case Expressions.CHECK_SINGLE_ROW ->
+          functions.define(BOOLEAN, TypeKind.BIGINT).computeBoolean(CoreFunctions::checkSingleRow);
       case "num_nulls" ->
           functions
               .define(INTEGER, ANY)
@@ -109,6 +114,15 @@ final class CoreFunctions {
     return !row.isNull(0)
         && !row.isNull(1)
         && row.compareArguments(ValueOrder.of(row.getType(0)), 0, 1) == 0;
+  }
+
+  private static boolean checkSingleRow(Arguments row) {
+    if (row.getLong(0) > 1) {
+      throw new TermflowException(
+          SqlState.CARDINALITY_VIOLATION,
+          "more than one row returned by a subquery used as an expression");
+    }
+    return true;
   }
 
   private static long countNulls(Arguments row) {

@@ -10,6 +10,7 @@ import io.termflow.dataflow.expression.ExpressionCompiler;
 import io.termflow.dataflow.operator.OperatorContext;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.state.IntList;
+import io.termflow.dataflow.state.RowStore;
 import io.termflow.dataflow.state.StateTable;
 import io.termflow.dataflow.state.TableSpec;
 import java.time.ZoneId;
@@ -111,6 +112,14 @@ public final class KeyedRows {
   /** Returns the weight without the change that has yet to be applied; it is 0 for a new row. */
   public long getWeight(int row) {
     return table.getWord(row, weightColumn);
+  }
+
+  public long getNewWeight(int row) {
+    return getWeight(row) + getDelta(row);
+  }
+
+  public RowStore getStore() {
+    return table;
   }
 
   public long getDelta(int row) {

@@ -197,8 +197,8 @@ public sealed interface PlanNode {
       List<Integer> partitionKeys) {}
 
   /**
-   * Evaluates {@code calls} over the sorted rows of each group. Peers are ordered by the remaining
-   * columns, so the result is deterministic.
+   * Evaluates {@code calls} over the sorted rows of each group. Peers in {@code order} are ordered
+   * by {@code tieBreakers} and then by the remaining columns, so the result is deterministic.
    *
    * @param isRowPerGroup whether to emit the group keys and the calls once per group, instead of
    *     each row followed by the calls
@@ -207,6 +207,7 @@ public sealed interface PlanNode {
       PlanNode input,
       List<Integer> groupKeys,
       List<SortKey> order,
+      List<SortKey> tieBreakers,
       List<WindowCall> calls,
       boolean isRowPerGroup,
       @Nullable Expression expiry,

@@ -8,6 +8,7 @@ import java.util.List;
  *
  * @param argumentColumns the SQL arguments; for an ordered-set aggregate, the WITHIN GROUP key and
  *     then the fraction
+ * @param frame contains every row that the result depends on, also for a function that ignores it
  */
 public record WindowCall(Kind kind, List<Integer> argumentColumns, Frame frame, DataType type) {
   /** Each constant is the SQL function of that name. */
@@ -40,6 +41,18 @@ public record WindowCall(Kind kind, List<Integer> argumentColumns, Frame frame, 
   public record Frame(Bound start, Bound end, Exclusion exclusion) {
     public static final Frame WHOLE_GROUP =
         new Frame(new Unbounded(), new Unbounded(), Exclusion.NO_OTHERS);
+    private static final int MAX_SHORT_DISTANCE = 128;
+
+    /** Returns how many rows from the current one the frame can end; the maximum if unknown. */
+    public long getMaxDistance() {
+      return start instanceof RowOffset(long first) && end instanceof RowOffset(long last)
+          ? Math.max(Math.abs(first), Math.abs(last))
+          : Long.MAX_VALUE;
+    }
+
+    public boolean isShort() {
+      return getMaxDistance() <= MAX_SHORT_DISTANCE;
+    }
   }
 
   public enum Exclusion {

@@ -105,7 +105,7 @@ public final class StateTable extends RowStore {
     heads.findRows(keys, rows);
   }
 
-  /** Returns the next row of the chain, or -1. The order of a chain is unspecified. */
+  /** Returns the next row of the chain, or -1. Its rows have an arbitrary but stable order. */
   public int getNextInChain(int row) {
     return requireNonNull(chainIndex).getNext(row);
   }

@@ -113,6 +113,22 @@ final class FrameAggregates {
   private <T> IntFunction<Value> reduceValues(
       Function<Value, T> decoder, BinaryOperator<T> combiner, Function<T, Value> encoder) {
     int column = call.argumentColumns().getFirst();
+    if (call.frame().isShort()) {
+      // A fold in row order rounds alike in every slice that contains the frame; a tree does not.
+      return position -> {
+        rows.findFrame(call.frame(), position, ranges);
+        T result = null;
+        for (int range = 0; range < ranges.length; range += 2) {
+          for (int member = ranges[range]; member < ranges[range + 1]; member++) {
+            if (!rows.isNull(column, member)) {
+              T value = decoder.apply(rows.getValue(column, member));
+              result = result == null ? value : combiner.apply(result, value);
+            }
+          }
+        }
+        return result == null ? Value.NULL : encoder.apply(result);
+      };
+    }
     SegmentTree<T> tree =
         new SegmentTree<>(
             rows.getRowCount(),

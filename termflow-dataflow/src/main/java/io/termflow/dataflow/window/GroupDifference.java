@@ -24,7 +24,7 @@ final class GroupDifference {
   private final LongVectorBuilder weights = new LongVectorBuilder(0);
   private final List<VectorBuilder> results;
 
-  /** {@code batch} holds the distinct input rows of all groups that will be added. */
+  /** {@code batch} holds the sorted, distinct input rows of all groups that will be added. */
   GroupDifference(PlanNode.Window window, Batch batch, List<DataType> types) {
     this.window = window;
     this.batch = batch;
@@ -36,32 +36,23 @@ final class GroupDifference {
             .toList();
   }
 
-  /** {@code oldRows} and {@code newRows} repeat or omit the entries of {@code sortedRows}. */
-  void addGroup(int[] sortedRows, int[] oldRows, int[] newRows) {
+  /** {@code oldRows} and {@code newRows} are ascending rows of the batch, which may repeat. */
+  void addGroup(int[] oldRows, int[] newRows) {
     IntFunction<Value[]> oldValues = createEvaluator(oldRows);
     IntFunction<Value[]> newValues = createEvaluator(newRows);
-    if (window.isRowPerGroup()) {
-      addChange(
-          sortedRows[0],
-          oldRows.length == 0 ? null : oldValues.apply(0),
-          newRows.length == 0 ? null : newValues.apply(0));
-      return;
-    }
     int oldPosition = 0;
     int newPosition = 0;
-    for (int row : sortedRows) {
-      while (true) {
-        boolean hasOld = oldPosition < oldRows.length && oldRows[oldPosition] == row;
-        boolean hasNew = newPosition < newRows.length && newRows[newPosition] == row;
-        if (!hasOld && !hasNew) {
-          break;
-        }
-        addChange(
-            row,
-            hasOld ? oldValues.apply(oldPosition++) : null,
-            hasNew ? newValues.apply(newPosition++) : null);
-      }
-    }
+    do {
+      int oldRow = oldPosition < oldRows.length ? oldRows[oldPosition] : Integer.MAX_VALUE;
+      int newRow = newPosition < newRows.length ? newRows[newPosition] : Integer.MAX_VALUE;
+      boolean hasOld = window.isRowPerGroup() ? oldRows.length > 0 : oldRow <= newRow;
+      boolean hasNew = window.isRowPerGroup() ? newRows.length > 0 : newRow <= oldRow;
+      addChange(
+          Math.min(oldRow, newRow),
+          hasOld ? oldValues.apply(oldPosition++) : null,
+          hasNew ? newValues.apply(newPosition++) : null);
+    } while (!window.isRowPerGroup()
+        && (oldPosition < oldRows.length || newPosition < newRows.length));
   }
 
   Batch buildBatch() {

@@ -1,12 +1,10 @@
 package io.termflow.dataflow.window;
 
 import io.termflow.core.batch.Batch;
-import io.termflow.core.batch.LongVector;
 import io.termflow.core.batch.Vector;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.plan.SortKey;
 import io.termflow.dataflow.value.ValueOrder;
-import java.util.Arrays;
 import java.util.List;
 
 /** Compares the rows of one batch by sort keys. */
@@ -31,22 +29,6 @@ final class RowOrder {
       }
     }
     return 0;
-  }
-
-  /** Also orders rows that are equal as SQL values but not physically, such as 1.0 and 1.00. */
-  int compareRowsTotally(int left, int right) {
-    int comparison = compareRows(left, right);
-    for (int index = 0; comparison == 0 && index < batch.columns().size(); index++) {
-      Vector column = batch.getColumn(index);
-      if (!column.isNull(left) && !column.isNull(right)) {
-        comparison =
-            column instanceof LongVector longs
-                ? Long.compare(longs.values()[left], longs.values()[right])
-                : Arrays.compare(
-                    column.getValue(left).getBytes(), column.getValue(right).getBytes());
-      }
-    }
-    return comparison;
   }
 
   static int compareValues(

@@ -8,53 +8,48 @@ import io.termflow.dataflow.join.KeyedRows;
 import io.termflow.dataflow.operator.Operator;
 import io.termflow.dataflow.operator.OperatorContext;
 import io.termflow.dataflow.plan.PlanNode;
-import io.termflow.dataflow.plan.SortKey;
 import io.termflow.dataflow.state.IntList;
+import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.Map;
 
 /**
- * Maintains window functions and ordered aggregates. It stores only its input: for each group that
- * changed, it evaluates the calls on the old and on the new rows, and emits the difference. The
- * work is therefore proportional to the size of the changed groups, and a step is never smaller
- * than one group.
+ * Maintains window functions and ordered aggregates. It stores only its input: it evaluates the
+ * calls on the old and on the new rows of each slice that {@link GroupSlicer} selects, and emits
+ * the difference. Unless all frames are short, a slice is a whole group; a step is never smaller
+ * than one slice.
  */
 public final class WindowOperator implements Operator {
-  private static final int MAX_GROUP_ROW_COUNT = 1 << 24;
+  private static final int MAX_SLICE_ROW_COUNT = 1 << 24;
 
   private final OperatorContext context;
   private final PlanNode.Window window;
   private final List<DataType> inputTypes;
-  private final List<SortKey> totalOrder;
   private final KeyedRows input;
+  private final GroupSlicer slicer;
   private final int[] rows = new int[Batch.TARGET_ROW_COUNT];
+  private final int[] firstRows = new int[Batch.TARGET_ROW_COUNT];
 
-  /** The first rows of the changed groups, which are stable until rows are deleted. */
-  private final BitSet changedGroups = new BitSet();
+  /** The changed rows of each group, by the first row of its chain. */
+  private final LinkedHashMap<Integer, IntList> changedGroups = new LinkedHashMap<>();
 
+  private final ArrayDeque<int[]> slices = new ArrayDeque<>();
   private boolean isFinishing;
   private int touchedIndex;
-  private int nextGroup;
 
   public WindowOperator(OperatorContext context, PlanNode.Window window) {
     this.context = context;
     this.window = window;
     inputTypes = window.input().getOutputTypes();
-    totalOrder =
-        Stream.concat(
-                window.order().stream(),
-                IntStream.range(0, inputTypes.size())
-                    .mapToObj(column -> new SortKey(column, false, false)))
-            .toList();
     input =
         new KeyedRows(
             context,
             new PlanNode.JoinInput(
                 window.input(), window.groupKeys(), window.expiry(), window.partitionKeys()),
             false);
+    slicer = new GroupSlicer(input, window);
   }
 
   @Override
@@ -71,7 +66,6 @@ public final class WindowOperator implements Operator {
   public void finishInputs() {
     isFinishing = !input.getTouchedRows().isEmpty();
     touchedIndex = 0;
-    nextGroup = 0;
   }
 
   @Override
@@ -85,8 +79,8 @@ public final class WindowOperator implements Operator {
       input.expireRows();
     } else if (touchedIndex < input.getTouchedRows().size()) {
       findChangedGroups();
-    } else if (!changedGroups.isEmpty()) {
-      updateGroups();
+    } else if (!changedGroups.isEmpty() || !slices.isEmpty()) {
+      evaluateSlices();
     } else {
       int count = input.takeTouchedRows(rows);
       for (int index = 0; index < count; index++) {
@@ -106,56 +100,54 @@ public final class WindowOperator implements Operator {
       rows[count] = touchedRows.get(touchedIndex);
       count += input.getDelta(rows[count]) != 0 ? 1 : 0;
     }
-    input.findChains(input.gatherKeys(rows, count), rows);
+    input.findChains(input.gatherKeys(rows, count), firstRows);
     for (int index = 0; index < count; index++) {
-      changedGroups.set(rows[index]);
+      changedGroups.computeIfAbsent(firstRows[index], _ -> new IntList()).add(rows[index]);
     }
   }
 
-  private void updateGroups() {
+  private void evaluateSlices() {
     IntList storedRows = new IntList();
-    IntList groupEnds = new IntList();
-    while (storedRows.size() < Batch.TARGET_ROW_COUNT && !changedGroups.isEmpty()) {
-      nextGroup = changedGroups.nextSetBit(nextGroup);
-      changedGroups.clear(nextGroup);
-      for (int row = nextGroup; row >= 0; row = input.getNextInChain(row)) {
+    IntList sliceEnds = new IntList();
+    while (storedRows.size() < Batch.TARGET_ROW_COUNT
+        && !(slices.isEmpty() && changedGroups.isEmpty())) {
+      if (slices.isEmpty()) {
+        Map.Entry<Integer, IntList> group = changedGroups.pollFirstEntry();
+        slicer.collectSlices(group.getKey(), group.getValue(), slices);
+      }
+      for (int row : slices.removeFirst()) {
         storedRows.add(row);
       }
-      groupEnds.add(storedRows.size());
+      sliceEnds.add(storedRows.size());
     }
-    Batch batch = input.gatherRows(storedRows.getArray(), storedRows.size());
-    RowOrder order = new RowOrder(batch, inputTypes, totalOrder);
-    GroupDifference difference = new GroupDifference(window, batch, inputTypes);
-    for (int group = 0; group < groupEnds.size(); group++) {
-      int[] sortedRows =
-          IntStream.range(group == 0 ? 0 : groupEnds.get(group - 1), groupEnds.get(group))
-              .boxed()
-              .sorted(order::compareRowsTotally)
-              .mapToInt(Integer::intValue)
-              .toArray();
+    GroupDifference difference =
+        new GroupDifference(
+            window, input.gatherRows(storedRows.getArray(), storedRows.size()), inputTypes);
+    for (int slice = 0, start = 0; slice < sliceEnds.size(); start = sliceEnds.get(slice++)) {
+      int end = sliceEnds.get(slice);
       difference.addGroup(
-          sortedRows,
-          repeatRows(sortedRows, storedRows, false),
-          repeatRows(sortedRows, storedRows, true));
+          repeatRows(storedRows, start, end, false), repeatRows(storedRows, start, end, true));
     }
     context.emitBatch(difference.buildBatch());
   }
 
-  /** Lists each row as often as the old or the new multiset contains it. */
-  private int[] repeatRows(int[] sortedRows, IntList storedRows, boolean isNew) {
+  /** Lists each index of {@code storedRows} as often as the old or new multiset has its row. */
+  private int[] repeatRows(IntList storedRows, int start, int end, boolean isNew) {
     IntList repeated = new IntList();
-    for (int row : sortedRows) {
+    for (int index = start; index < end; index++) {
       long weight =
-          input.getWeight(storedRows.get(row)) + (isNew ? input.getDelta(storedRows.get(row)) : 0);
-      if (weight > MAX_GROUP_ROW_COUNT - repeated.size()) {
+          isNew
+              ? input.getNewWeight(storedRows.get(index))
+              : input.getWeight(storedRows.get(index));
+      if (weight > MAX_SLICE_ROW_COUNT - repeated.size()) {
         throw new TermflowException(
             SqlState.PROGRAM_LIMIT_EXCEEDED,
             "a window partition or ordered aggregate has more than "
-                + MAX_GROUP_ROW_COUNT
+                + MAX_SLICE_ROW_COUNT
                 + " rows");
       }
       for (long copy = 0; copy < weight; copy++) {
-        repeated.add(row);
+        repeated.add(index);
       }
     }
     return Arrays.copyOf(repeated.getArray(), repeated.size());

@@ -126,7 +126,7 @@ public sealed interface LogicalPlan {
    * @param markColumn the boolean result of EXISTS and ANY; otherwise null
    */
   record Apply(
-      Kind kind,
+      Apply.Kind kind,
       LogicalPlan left,
       LogicalPlan right,
       Expression condition,
@@ -259,7 +259,11 @@ public sealed interface LogicalPlan {
    * Combines inputs by column position; their columns have exactly the types of {@code columns}.
    */
   record SetOperation(
-      Kind kind, boolean isAll, LogicalPlan left, LogicalPlan right, List<Column> columns)
+      SetOperation.Kind kind,
+      boolean isAll,
+      LogicalPlan left,
+      LogicalPlan right,
+      List<Column> columns)
       implements LogicalPlan {
     public enum Kind {
       UNION,

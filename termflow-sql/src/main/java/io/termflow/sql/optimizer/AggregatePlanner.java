@@ -1,6 +1,7 @@
 package io.termflow.sql.optimizer;
 
 import io.termflow.core.type.DataType;
+import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.AggregateCall;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Column;
@@ -8,13 +9,16 @@ import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.value.ValueOrder;
 import io.termflow.sql.logical.AggregateFunction;
 import io.termflow.sql.logical.Assignment;
+import io.termflow.sql.logical.LogicalPlan;
 import io.termflow.sql.logical.LogicalPlan.Aggregate;
+import io.termflow.sql.logical.OrderKey;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * Plans count, sum, min and max. If the input's expiry is a function of the keys, groups expire as
@@ -23,10 +27,26 @@ import java.util.TreeMap;
 final class AggregatePlanner {
   private final PlannerContext context;
   private final boolean isOneOff;
+  private final BitSet joinKeyIds;
 
-  AggregatePlanner(PlannerContext context, boolean isOneOff) {
+  AggregatePlanner(PlannerContext context, boolean isOneOff, BitSet joinKeyIds) {
+    this.joinKeyIds = joinKeyIds;
     this.context = context;
     this.isOneOff = isOneOff;
+  }
+
+  /** Returns the value of {@code function} for a group of exactly one row. */
+  static Assignment aggregateSingleRow(AggregateFunction function) {
+    Expression argument =
+        function.arguments().isEmpty() ? Expressions.TRUE : function.arguments().getFirst();
+    return new Assignment(
+        function.column(),
+        function.name().equals("count")
+            ? Expressions.createIf(
+                Expressions.createIsNull(argument),
+                Expressions.createBigint(0),
+                Expressions.createBigint(1))
+            : Expressions.createCast(argument, function.column().type()));
   }
 
   Dataflow planAggregate(Dataflow input, Aggregate aggregate, BitSet usedIds) {
@@ -52,6 +72,9 @@ final class AggregatePlanner {
     Map<Integer, Expression> definitions = new TreeMap<>(input.definitions());
     definitions.put(pane.index(), paneExpiry);
     Dataflow panedInput = input.withDefinitions(definitions).withExpiry(paneExpiry);
+    if (functions.isEmpty() && !keys.isEmpty() && input.isAppendOnly()) {
+      return planLatestPanes(panedInput, keys, pane);
+    }
     PartialAggregation levels = PartialAggregation.split(functions, context);
     Dataflow panes =
         createAggregate(
@@ -76,7 +99,25 @@ final class AggregatePlanner {
     return merged.withDefinitions(results);
   }
 
-  /** Distributes the rows by the first {@code partitionKeyCount} keys, unless they already are. */
+  /** A distinct value is present until its latest pane expires, so only that pane is stored. */
+  private static Dataflow planLatestPanes(Dataflow input, List<Assignment> keys, Column pane) {
+    Map<Integer, Expression> definitions = new TreeMap<>(input.definitions());
+    keys.forEach(
+        key -> definitions.put(key.column().index(), input.resolveColumns(key.expression())));
+    List<Column> columns = Assignment.getColumns(keys);
+    LogicalPlan.TopN latest =
+        new LogicalPlan.TopN(
+            LogicalPlan.SINGLE_ROW,
+            List.copyOf(columns),
+            List.of(new OrderKey(pane, true, true)),
+            0,
+            1,
+            null);
+    return TopNPlanner.planTopN(
+        input.withDefinitions(definitions), latest, Columns.collectIds(columns));
+  }
+
+  /** Distributes the rows by some of the first {@code partitionKeyCount} keys. */
   private Dataflow createAggregate(
       Dataflow source,
       List<Assignment> keys,
@@ -110,10 +151,20 @@ final class AggregatePlanner {
           function.column().index(),
           new Column(groupKeys.size() + calls.indexOf(call), call.type()));
     }
-    Dataflow input =
-        source
-            .materializeColumns(layout, new BitSet())
-            .colocateRows(keyPositions.stream().limit(partitionKeyCount).distinct().toList());
+    Dataflow input = source.materializeColumns(layout, new BitSet());
+    List<Integer> partitionKeys =
+        keyPositions.stream().limit(partitionKeyCount).distinct().toList();
+    List<Integer> joinKeys =
+        IntStream.range(0, partitionKeyCount)
+            .filter(index -> joinKeyIds.get(keys.get(index).column().index()))
+            .mapToObj(keyPositions::get)
+            .distinct()
+            .toList();
+    input =
+        input.colocateRows(
+            joinKeys.isEmpty() || input.findPartitioning(partitionKeys) != null
+                ? partitionKeys
+                : joinKeys);
     PlanNode node =
         new PlanNode.Aggregate(
             input.node(),

@@ -1,5 +1,7 @@
 package io.termflow.sql.optimizer;
 
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Call;
@@ -16,6 +18,8 @@ import java.util.function.UnaryOperator;
 final class Columns {
   /** Substitution stops at this many nodes, because nested definitions grow exponentially. */
   static final int MAX_INLINED_NODE_COUNT = 500;
+
+  private static final int MAX_EXPANSION_NODE_COUNT = 200_000;
 
   private Columns() {}
 
@@ -68,9 +72,17 @@ final class Columns {
     for (int index = 0; index < columns.size(); index++) {
       definitions.put(columns.get(index).index(), replacements.get(index));
     }
-    return expression ->
-        Expressions.substituteColumns(
-            expression, column -> definitions.getOrDefault(column.index(), column));
+    return expression -> {
+      Expression result =
+          Expressions.substituteColumns(
+              expression, column -> definitions.getOrDefault(column.index(), column));
+      if (countNodes(result) - countNodes(expression) > MAX_EXPANSION_NODE_COUNT) {
+        throw new TermflowException(
+            SqlState.STATEMENT_TOO_COMPLEX,
+            "an expression expands to more than " + MAX_EXPANSION_NODE_COUNT + " nodes");
+      }
+      return result;
+    };
   }
 
   /** Returns whether {@code predicate} cannot be true when all columns in {@code ids} are NULL. */

@@ -115,7 +115,12 @@ record Dataflow(
 
   /** Drops rows that have expired on arrival, if they could make {@code expressions} fail. */
   Dataflow skipExpiredRows(List<Expression> expressions) {
-    if (expiry == null || expressions.stream().noneMatch(Expressions::canFail)) {
+    // The filter itself computes the expiry, so it cannot protect that.
+    List<Expression> times =
+        expiry == null ? List.of() : List.of(expiry, TemporalBounds.roundUpToSecond(expiry));
+    if (expiry == null
+        || expressions.stream()
+            .allMatch(value -> times.contains(value) || !Expressions.canFail(value))) {
       return this;
     }
     Expression isCurrent =

@@ -29,9 +29,6 @@ import org.jspecify.annotations.Nullable;
  * {@link DomainPushdown} handles what remains.
  */
 final class Decorrelator {
-  /** The function of a row count that is true, or fails for a count above 1. */
-  private static final String CHECK_SINGLE_ROW = "check_single_row";
-
   private final PlannerContext context;
 
   Decorrelator(PlannerContext context) {
@@ -88,7 +85,7 @@ final class Decorrelator {
           new Assignment(
               column,
               Expressions.createIf(
-                  Expressions.createCall(CHECK_SINGLE_ROW, DataType.BOOLEAN, count),
+                  Expressions.createCall(Expressions.CHECK_SINGLE_ROW, DataType.BOOLEAN, count),
                   value,
                   Expressions.createNull(value.type()))));
     }
@@ -253,7 +250,8 @@ final class Decorrelator {
 
   /** Returns whether {@code expression} must not be evaluated below the subquery's join. */
   static boolean containsRowCheck(Expression expression) {
-    return Expressions.containsNode(expression, node -> Expressions.isCall(node, CHECK_SINGLE_ROW));
+    return Expressions.containsNode(
+        expression, node -> Expressions.isCall(node, Expressions.CHECK_SINGLE_ROW));
   }
 
   private static boolean isCorrelated(LogicalPlan left, LogicalPlan right) {

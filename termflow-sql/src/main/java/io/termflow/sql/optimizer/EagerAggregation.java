@@ -58,7 +58,12 @@ final class EagerAggregation {
     return plan != null || join.kind() != JoinKind.INNER
         ? plan
         : pushToLeft(
-            aggregate, new Join(JoinKind.INNER, join.right(), join.left(), join.condition()));
+            aggregate,
+            new Join(
+                JoinKind.INNER,
+                /* left= */ join.right(),
+                /* right= */ join.left(),
+                join.condition()));
   }
 
   private @Nullable LogicalPlan pushToLeft(Aggregate aggregate, Join join) {

@@ -1,5 +1,7 @@
 package io.termflow.sql.optimizer;
 
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
@@ -33,6 +35,8 @@ import java.util.stream.IntStream;
  * column ids, but may have further columns and another column order.
  */
 final class Normalizer {
+  private static final int MAX_NODE_COUNT = 20_000;
+
   private final PlannerContext context;
 
   Normalizer(PlannerContext context) {
@@ -48,20 +52,30 @@ final class Normalizer {
     LogicalPlan node =
         Plans.mapExpressions(
             Plans.mapInputs(prepared, this::normalizePlan), context::foldConstants);
-    return switch (node) {
-      case Values values -> normalizeValues(values);
-      case Apply apply ->
-          new Decorrelator(context)
-              .removeApply(
-                  apply,
-                  plan instanceof Apply original ? original.right().getColumns() : List.of());
-      case Aggregate aggregate -> new AggregateNormalizer(context).normalizeAggregate(aggregate);
-      case Window window -> normalizeWindow(window);
-      case DistinctOn distinct ->
-          new TopN(distinct.input(), distinct.keys(), distinct.order(), 0, 1, null);
-      case Sort sort -> normalizeSort(sort);
-      default -> node;
-    };
+    LogicalPlan normalized =
+        switch (node) {
+          case Values values -> normalizeValues(values);
+          case Apply apply ->
+              new Decorrelator(context)
+                  .removeApply(
+                      apply,
+                      plan instanceof Apply original ? original.right().getColumns() : List.of());
+          case Aggregate aggregate ->
+              new AggregateNormalizer(context).normalizeAggregate(aggregate);
+          case Window window -> normalizeWindow(window);
+          case DistinctOn distinct ->
+              new TopN(distinct.input(), distinct.keys(), distinct.order(), 0, 1, null);
+          case Sort sort -> normalizeSort(sort);
+          default -> node;
+        };
+    // These rewrites can copy their input, so nesting them multiplies the size of the plan.
+    if ((node instanceof Apply || node instanceof Aggregate)
+        && Plans.countNodes(normalized) > MAX_NODE_COUNT) {
+      throw new TermflowException(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "the plan of the query has more than " + MAX_NODE_COUNT + " operators");
+    }
+    return normalized;
   }
 
   private LogicalPlan normalizeValues(Values values) {

@@ -42,6 +42,9 @@ final class PhysicalPlanner {
   private final boolean isOneOff;
   private final List<DataflowPlan.Source> sources = new ArrayList<>();
 
+  /** The columns that a join above uses as keys; an aggregate distributes its rows by them. */
+  private final BitSet joinKeyIds = new BitSet();
+
   /** A one-off plan runs for a single epoch, so none of its operators retracts a row. */
   PhysicalPlanner(PlannerContext context, boolean isOneOff) {
     this.context = context;
@@ -152,12 +155,7 @@ final class PhysicalPlanner {
           case Filter filter -> planFilter(filter, usedIds);
           case Project project -> planProject(project, usedIds);
           case Union union -> planUnion(union, usedIds);
-          case Join join ->
-              JoinPlanner.planJoin(
-                  planInput(join.left(), join, usedIds),
-                  planInput(join.right(), join, usedIds),
-                  join,
-                  usedIds);
+          case Join join -> planJoin(join, usedIds);
           case Aggregate aggregate -> planAggregate(aggregate, usedIds);
           case TopN topN ->
               TopNPlanner.planTopN(planInput(topN.input(), topN, usedIds), topN, usedIds);
@@ -174,6 +172,20 @@ final class PhysicalPlanner {
 
   private Dataflow planInput(LogicalPlan input, LogicalPlan parent, BitSet usedIds) {
     return planNode(input, Columns.addIds(usedIds, Plans.getExpressions(parent)));
+  }
+
+  private Dataflow planJoin(Join join, BitSet usedIds) {
+    for (Expression conjunct : Expressions.splitConjuncts(join.condition())) {
+      EquiCondition key = EquiCondition.matchJoinKey(conjunct, Columns.getOutputIds(join.left()));
+      if (key != null && key.inside() instanceof Column && key.outside() instanceof Column) {
+        joinKeyIds.or(Expressions.collectColumns(conjunct));
+      }
+    }
+    return JoinPlanner.planJoin(
+        planInput(join.left(), join, usedIds),
+        planInput(join.right(), join, usedIds),
+        join,
+        usedIds);
   }
 
   private Dataflow planScan(Scan scan, List<Expression> conjuncts, BitSet usedIds) {
@@ -229,6 +241,20 @@ final class PhysicalPlanner {
     if (filter.input() instanceof Scan scan) {
       List<Expression> pushed =
           Plans.extractItems(conjuncts, conjunct -> canPushToSource(hideParameterCalls(conjunct)));
+      if (scan.isAppendOnly()) {
+        // The plan keeps these conjuncts; their copies only reduce the rows that are fetched.
+        conjuncts.stream()
+            .filter(
+                conjunct ->
+                    !Expressions.containsNode(
+                        conjunct,
+                        node -> node instanceof Expression.Call && Columns.readsNone(node)))
+            .map(
+                conjunct ->
+                    Expressions.createCall(Expressions.PREFILTER, DataType.BOOLEAN, conjunct))
+            .filter(PhysicalPlanner::canPushToSource)
+            .forEach(pushed::add);
+      }
       flow = planScan(scan, pushed, Columns.addIds(usedIds, conjuncts));
     } else {
       flow = planInput(filter.input(), filter, usedIds);
@@ -282,6 +308,12 @@ final class PhysicalPlanner {
             .filter(assignment -> usedIds.get(assignment.column().index()))
             .toList();
     BitSet inputIds = Columns.collectIds(Assignment.getExpressions(assignments));
+    for (Assignment assignment : assignments) {
+      if (joinKeyIds.get(assignment.column().index())
+          && assignment.expression() instanceof Column column) {
+        joinKeyIds.set(column.index());
+      }
+    }
     Dataflow input = planNode(project.input(), inputIds);
     if (input.definitions().values().stream()
         .anyMatch(definition -> Columns.countNodes(definition) > Columns.MAX_INLINED_NODE_COUNT)) {
@@ -343,15 +375,23 @@ final class PhysicalPlanner {
             original.functions().stream()
                 .filter(function -> usedIds.get(function.column().index()))
                 .toList());
-    if (aggregate.functions().isEmpty()
+    boolean isMergeable = aggregate.functions().stream().allMatch(PartialAggregation::isMergeable);
+    if (isMergeable
         && !aggregate.keys().isEmpty()
         && PlanProperties.isUnique(
             aggregate.input(), Assignment.getExpressions(aggregate.keys()))) {
-      return planProject(new Project(aggregate.input(), aggregate.keys()), usedIds);
+      return planProject(
+          new Project(
+              aggregate.input(),
+              Plans.concatenate(
+                  aggregate.keys(),
+                  Plans.mapList(aggregate.functions(), AggregatePlanner::aggregateSingleRow))),
+          usedIds);
     }
     Dataflow input = planInput(aggregate.input(), aggregate, new BitSet());
-    return aggregate.functions().stream().allMatch(PartialAggregation::isMergeable)
-        ? new AggregatePlanner(context, isOneOff).planAggregate(input, aggregate, usedIds)
+    return isMergeable
+        ? new AggregatePlanner(context, isOneOff, joinKeyIds)
+            .planAggregate(input, aggregate, usedIds)
         : new WindowPlanner(context).planOrderedAggregate(input, aggregate);
   }
 

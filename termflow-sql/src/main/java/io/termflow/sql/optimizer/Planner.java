@@ -12,7 +12,8 @@ public final class Planner {
   private Planner() {}
 
   /** Plans a materialized view, or refuses one that cannot be maintained with SQLSTATE 0A000. */
-  public static DataflowPlan planView(LogicalPlan root, String timeZone) {
+  public static DataflowPlan planView(LogicalPlan query, String timeZone) {
+    LogicalPlan root = OrderInheritance.rewritePlan(query);
     PlannerContext context = PlannerContext.create(root, timeZone);
     List<Column> columns = root.getColumns();
     LogicalPlan plan = new ClockJoins(context).rewritePlan(optimizePlan(root, context));
@@ -20,7 +21,7 @@ public final class Planner {
   }
 
   public static PreparedQuery planQuery(LogicalPlan root, String timeZone) {
-    return new QueryTemplate(root, timeZone);
+    return new QueryTemplate(OrderInheritance.rewritePlan(root), timeZone);
   }
 
   /** Returns one line per operator. {@code relations} resolves the ids of the sources. */

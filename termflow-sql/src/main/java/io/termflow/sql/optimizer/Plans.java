@@ -203,6 +203,10 @@ final class Plans {
     getInputs(plan).forEach(input -> visitNodes(input, visitor));
   }
 
+  static int countNodes(LogicalPlan plan) {
+    return 1 + getInputs(plan).stream().mapToInt(Plans::countNodes).sum();
+  }
+
   /** Returns the ids that any expression in the tree names. */
   static BitSet collectReferences(LogicalPlan plan) {
     BitSet references = new BitSet();
@@ -273,7 +277,7 @@ final class Plans {
     Map<Boolean, List<T>> partitions = items.stream().collect(Collectors.partitioningBy(condition));
     items.clear();
     items.addAll(requireNonNull(partitions.get(false)));
-    return requireNonNull(partitions.get(true));
+    return new ArrayList<>(requireNonNull(partitions.get(true)));
   }
 
   private static List<OrderKey> appendColumns(List<OrderKey> order, LogicalPlan input) {

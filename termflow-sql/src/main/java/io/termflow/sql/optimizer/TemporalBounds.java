@@ -129,15 +129,15 @@ record TemporalBounds(@Nullable Expression validFrom, @Nullable Expression expir
     boolean hasFixedOffset = context.zone().getRules().isFixedOffset();
     List<Expression> arguments = call.arguments();
     Expression first = arguments.isEmpty() ? call : arguments.getFirst();
-    switch (call.name()) {
+    return switch (call.name()) {
       case "+", "-" -> {
         if (arguments.size() != 2) {
-          return null;
+          yield null;
         }
         int side = call.name().equals("+") && first instanceof Literal ? 1 : 0;
         Expression operand = arguments.get(side);
         Long shift = getShift(arguments.get(1 - side), clock.type(), hasFixedOffset);
-        return shift == null || operand.type().kind() != clock.type().kind()
+        yield shift == null || operand.type().kind() != clock.type().kind()
             ? null
             : findFirstTime(
                 operand,
@@ -147,12 +147,12 @@ record TemporalBounds(@Nullable Expression validFrom, @Nullable Expression expir
       case "date_bin" -> {
         Interval stride = getInterval(first);
         if (stride == null || stride.months() != 0 || !(arguments.getLast() instanceof Literal)) {
-          return null;
+          yield null;
         }
         Expression previous =
             Expressions.createCall(
                 call.name(), call.type(), first, addMicros(value, -1), arguments.getLast());
-        return findFirstTime(
+        yield findFirstTime(
             arguments.get(1),
             addMicros(previous, stride.days() * DAY_MICROS + stride.micros()),
             context);
@@ -163,31 +163,29 @@ record TemporalBounds(@Nullable Expression validFrom, @Nullable Expression expir
                 ? TRUNCATION_UNITS.get(name.getString().toLowerCase(Locale.ROOT))
                 : null;
         if (unit == null || arguments.size() != 2 || !hasFixedOffset) {
-          return null;
+          yield null;
         }
         Expression previous =
             Expressions.createCall(call.name(), call.type(), first, addMicros(value, -1));
-        return findFirstTime(
+        yield findFirstTime(
             arguments.getLast(),
             Expressions.createCall("+", call.type(), previous, createInterval(unit)),
             context);
       }
       case Expressions.CAST -> {
         if (!hasFixedOffset || !isTime(first.type())) {
-          return null;
+          yield null;
         }
         boolean isFromDate = first.type().kind() == TypeKind.DATE;
-        return findFirstTime(
+        yield findFirstTime(
             first,
             isFromDate
                 ? addSteps(Expressions.createCast(addMicros(value, -1), DataType.DATE), 1, context)
                 : Expressions.createCast(value, first.type()),
             context);
       }
-      default -> {
-        return null;
-      }
-    }
+      default -> null;
+    };
   }
 
   /** Returns a literal's length in the steps of {@code type}, or null if that length varies. */

@@ -2,6 +2,7 @@ package io.termflow.sql.optimizer;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
@@ -20,11 +21,15 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Plans window functions, and the aggregates that need all rows of a group in order. */
 final class WindowPlanner {
   private static final long MAX_FRAME_OFFSET = Integer.MAX_VALUE;
+
+  private static final Set<String> RANKING_FUNCTIONS =
+      Set.of("row_number", "rank", "dense_rank", "percent_rank", "cume_dist", "ntile");
 
   private final PlannerContext context;
   private final Layout layout = new Layout();
@@ -37,8 +42,7 @@ final class WindowPlanner {
     List<Integer> groupKeys =
         layout.addKeys(source, window.partitionKeys()).stream().distinct().toList();
     List<SortKey> order = layout.addOrder(source, window.order(), List.of());
-    // The operator orders peers by column position.
-    layout.addOrder(source, window.tieBreakers(), List.of());
+    List<SortKey> tieBreakers = layout.addOrder(source, window.tieBreakers(), List.of());
     List<WindowCall> calls =
         Plans.mapList(
             window.functions(),
@@ -47,7 +51,7 @@ final class WindowPlanner {
                     source,
                     function.name(),
                     function.arguments(),
-                    planFrame(source, function.frame(), window.order()),
+                    planFrame(source, function, window.order()),
                     function.column()));
     Dataflow input = source.materializeColumns(layout, usedIds).colocateRows(groupKeys);
     Map<Integer, Expression> definitions = new TreeMap<>(input.definitions());
@@ -60,6 +64,7 @@ final class WindowPlanner {
             input.node(),
             groupKeys,
             order,
+            tieBreakers,
             calls,
             false,
             input.expiry(),
@@ -110,6 +115,7 @@ final class WindowPlanner {
             input.node(),
             groupKeys,
             order,
+            List.of(),
             calls,
             true,
             input.expiry(),
@@ -134,7 +140,23 @@ final class WindowPlanner {
   }
 
   private WindowCall.Frame planFrame(
-      Dataflow source, WindowFunction.Frame frame, List<OrderKey> order) {
+      Dataflow source, WindowFunction function, List<OrderKey> order) {
+    if (function.name().equals("lag") || function.name().equals("lead")) {
+      Expression offset =
+          function.arguments().size() > 1
+              ? function.arguments().get(1)
+              : Expressions.createBigint(1);
+      return offset instanceof Expression.Literal(Value.LongValue(long distance), _)
+          ? new WindowCall.Frame(
+              new WindowCall.RowOffset(-Math.abs(distance)),
+              new WindowCall.RowOffset(Math.abs(distance)),
+              WindowCall.Exclusion.NO_OTHERS)
+          : WindowCall.Frame.WHOLE_GROUP;
+    }
+    if (RANKING_FUNCTIONS.contains(function.name())) {
+      return WindowCall.Frame.WHOLE_GROUP;
+    }
+    WindowFunction.Frame frame = function.frame();
     return new WindowCall.Frame(
         planBound(source, frame.unit(), frame.start(), order),
         planBound(source, frame.unit(), frame.end(), order),

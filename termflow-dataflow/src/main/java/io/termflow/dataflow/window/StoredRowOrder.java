@@ -1,0 +1,99 @@
+package io.termflow.dataflow.window;
+
+import io.termflow.dataflow.plan.SortKey;
+import io.termflow.dataflow.state.BytesPool;
+import io.termflow.dataflow.state.IntList;
+import io.termflow.dataflow.state.RowStore;
+import io.termflow.dataflow.value.ValueOrder;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A total order of the distinct rows of a table, by their ids. */
+final class StoredRowOrder {
+  private final RowStore store;
+  private final SortKey[] keys;
+  private final ValueOrder[] valueOrders;
+  private final boolean[] isLong;
+
+  /** Orders by {@code order}, and then by the first {@code columnCount} columns. */
+  StoredRowOrder(RowStore store, List<SortKey> order, int columnCount) {
+    this.store = store;
+    keys =
+        Stream.concat(
+                order.stream(),
+                IntStream.range(0, columnCount)
+                    .mapToObj(column -> new SortKey(column, false, false)))
+            .toArray(SortKey[]::new);
+    valueOrders =
+        store.getTypes().stream().limit(columnCount).map(ValueOrder::of).toArray(ValueOrder[]::new);
+    isLong = new boolean[columnCount];
+    for (int column = 0; column < columnCount; column++) {
+      isLong[column] = store.getTypes().get(column).isLong();
+    }
+  }
+
+  int[] sortRows(IntList rows) {
+    return Arrays.stream(rows.getArray(), 0, rows.size())
+        .boxed()
+        .sorted(this::compareRows)
+        .mapToInt(Integer::intValue)
+        .toArray();
+  }
+
+  /** Returns the first index from {@code start} on whose row is not before {@code row}. */
+  int findIndex(int[] sortedRows, int start, int row) {
+    int low = start;
+    for (int high = sortedRows.length; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (sortedRows[middle] != row && compareRows(sortedRows[middle], row) < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  private int compareRows(int left, int right) {
+    for (SortKey key : keys) {
+      int comparison =
+          Boolean.compare(store.isNull(left, key.column()), store.isNull(right, key.column()));
+      if (comparison != 0) {
+        return key.areNullsFirst() ? -comparison : comparison;
+      }
+      comparison =
+          compareValues(
+              key.column(), store.getWord(left, key.column()), store.getWord(right, key.column()));
+      if (comparison != 0) {
+        return key.isDescending() ? -comparison : comparison;
+      }
+    }
+    // The rows are equal as SQL values but not physically, such as 1.0 and 1.00.
+    for (int column = 0; column < isLong.length; column++) {
+      if (store.getWord(left, column) != store.getWord(right, column)) {
+        return isLong[column]
+            ? Long.compare(store.getWord(left, column), store.getWord(right, column))
+            : Arrays.compare(store.getBytes(left, column), store.getBytes(right, column));
+      }
+    }
+    return 0;
+  }
+
+  private int compareValues(int column, long left, long right) {
+    if (left == right) {
+      return 0;
+    }
+    BytesPool pool = store.getPool();
+    return isLong[column]
+        ? valueOrders[column].compareLongs(left, right)
+        : valueOrders[column].compareBytes(
+            pool.getData(),
+            pool.getStart(left),
+            pool.getEnd(left),
+            pool.getData(),
+            pool.getStart(right),
+            pool.getEnd(right));
+  }
+}

@@ -1,0 +1,123 @@
+package io.termflow.sql.optimizer;
+
+import io.termflow.sql.logical.AggregateFunction;
+import io.termflow.sql.logical.Assignment;
+import io.termflow.sql.logical.ColumnAllocator;
+import io.termflow.sql.logical.LogicalPlan;
+import io.termflow.sql.logical.LogicalPlan.Aggregate;
+import io.termflow.sql.logical.LogicalPlan.Filter;
+import io.termflow.sql.logical.LogicalPlan.Project;
+import io.termflow.sql.logical.LogicalPlan.Sort;
+import io.termflow.sql.logical.LogicalPlan.Window;
+import io.termflow.sql.logical.OrderKey;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives a LIMIT, string_agg or window that has no ORDER BY the order of its sorted subquery. SQL
+ * does not promise that order, but PostgreSQL keeps it and queries rely on it.
+ */
+final class OrderInheritance {
+  /** A plan with further columns, on which {@code order} is defined. */
+  private record Ordered(LogicalPlan plan, List<OrderKey> order) {}
+
+  private final ColumnAllocator allocator;
+
+  private OrderInheritance(ColumnAllocator allocator) {
+    this.allocator = allocator;
+  }
+
+  static LogicalPlan rewritePlan(LogicalPlan root) {
+    OrderInheritance inheritance = new OrderInheritance(Plans.createAllocator(root));
+    LogicalPlan plan = Plans.rewriteNodes(root, inheritance::rewriteNode);
+    return plan instanceof Sort ? plan : inheritance.sortResult(plan);
+  }
+
+  private LogicalPlan sortResult(LogicalPlan plan) {
+    LogicalPlan top = plan;
+    while (top instanceof Project project) {
+      top = project.input();
+    }
+    return top instanceof Filter && findOrder(top) != null
+        ? rewriteNode(new Sort(plan, List.of(), null, null, false))
+        : plan;
+  }
+
+  private LogicalPlan rewriteNode(LogicalPlan node) {
+    boolean needsOrder =
+        switch (node) {
+          case Sort sort -> sort.order().isEmpty();
+          case Window window -> window.order().isEmpty();
+          case Aggregate aggregate ->
+              aggregate.functions().stream().anyMatch(OrderInheritance::needsOrder);
+          default -> false;
+        };
+    Ordered input = needsOrder ? findOrder(Plans.getInputs(node).getFirst()) : null;
+    if (input == null) {
+      return node;
+    }
+    LogicalPlan ordered =
+        switch (node) {
+          case Sort sort ->
+              new Sort(input.plan(), input.order(), sort.offset(), sort.limit(), false);
+          case Window window ->
+              new Window(
+                  input.plan(),
+                  window.partitionKeys(),
+                  List.of(),
+                  window.functions(),
+                  input.order());
+          case Aggregate aggregate ->
+              new Aggregate(
+                  input.plan(),
+                  aggregate.keys(),
+                  Plans.mapList(
+                      aggregate.functions(),
+                      function ->
+                          needsOrder(function)
+                              ? new AggregateFunction(
+                                  function.column(),
+                                  function.name(),
+                                  function.arguments(),
+                                  false,
+                                  function.filter(),
+                                  input.order())
+                              : function));
+          default -> node;
+        };
+    return new Project(ordered, Assignment.createIdentities(node.getColumns()));
+  }
+
+  private @Nullable Ordered findOrder(LogicalPlan plan) {
+    if (plan instanceof Sort sort) {
+      return sort.order().isEmpty() ? null : new Ordered(sort, sort.order());
+    }
+    Ordered input =
+        plan instanceof Project || plan instanceof Filter
+            ? findOrder(Plans.getInputs(plan).getFirst())
+            : null;
+    if (input == null || !(plan instanceof Project project)) {
+      return input == null
+          ? null
+          : new Ordered(Plans.mapInputs(plan, _ -> input.plan()), input.order());
+    }
+    List<Assignment> assignments = new ArrayList<>(project.assignments());
+    List<OrderKey> order =
+        Plans.mapList(
+            input.order(),
+            key -> {
+              assignments.add(
+                  new Assignment(
+                      allocator.createColumn(key.expression().type()), key.expression()));
+              return key.withExpression(assignments.getLast().column());
+            });
+    return new Ordered(new Project(input.plan(), assignments), order);
+  }
+
+  private static boolean needsOrder(AggregateFunction function) {
+    return function.name().equals("string_agg")
+        && function.order().isEmpty()
+        && !function.isDistinct();
+  }
+}

@@ -1,0 +1,79 @@
+package io.termflow.sql.optimizer;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.TestFactory;
+
+class ViewMaintenanceTest {
+  private static final int SEED_COUNT = 2;
+
+  @TestFactory
+  Stream<DynamicTest> viewsEqualTheReference() throws IOException {
+    return readLines("relational.sql")
+        .map(
+            sql ->
+                DynamicTest.dynamicTest(
+                    sql,
+                    () -> {
+                      for (int seed = 0; seed < SEED_COUNT; seed++) {
+                        ViewChecker.checkView(
+                            SmallWorkload.createDatabase(),
+                            sql,
+                            SmallWorkload::changeRows,
+                            seed + sql.hashCode());
+                      }
+                    }));
+  }
+
+  @TestFactory
+  Stream<DynamicTest> temporalViewsEqualTheReferenceInEachZone() throws IOException {
+    return readLines("temporal.sql")
+        .map(
+            sql ->
+                DynamicTest.dynamicTest(
+                    sql,
+                    () -> {
+                      for (String zone : List.of("UTC", "+05:30", "Europe/London")) {
+                        ViewChecker.checkView(
+                            new TestDatabase(SmallWorkload.SCHEMA, zone),
+                            sql,
+                            SmallWorkload::changeRows,
+                            (sql + zone).hashCode());
+                      }
+                    }));
+  }
+
+  /** The values of these functions are checked by {@link OrderedFunctionsTest}. */
+  @TestFactory
+  Stream<DynamicTest> orderedViewsEqualTheirRecomputation() throws IOException {
+    return readLines("ordered.sql")
+        .map(
+            sql ->
+                DynamicTest.dynamicTest(
+                    sql,
+                    () -> {
+                      TestDatabase database = SmallWorkload.createDatabase();
+                      ViewChecker.checkView(
+                          database,
+                          sql,
+                          (target, random, time) ->
+                              IntStream.range(0, 4)
+                                  .forEach(_ -> SmallWorkload.changeRows(target, random, time)),
+                          sql.hashCode(),
+                          now -> ViewChecker.runQuery(database, sql, now));
+                    }));
+  }
+
+  static Stream<String> readLines(String name) throws IOException {
+    try (InputStream input = ViewMaintenanceTest.class.getResourceAsStream(name)) {
+      return new String(input.readAllBytes(), StandardCharsets.UTF_8)
+          .lines()
+          .filter(line -> !line.isEmpty() && !line.startsWith("--"));
+    }
+  }
+}
