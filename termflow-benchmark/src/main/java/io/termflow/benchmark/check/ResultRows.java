@@ -47,7 +47,10 @@ public final class ResultRows {
     while (result.next()) {
       Object[] row = new Object[types.length];
       for (int column = 0; column < types.length; column++) {
-        Object value = types[column].equals("interval") ? result.getString(column + 1) : result.getObject(column + 1);
+        Object value =
+            types[column].equals("interval")
+                ? result.getString(column + 1)
+                : result.getObject(column + 1);
         if (value != null) {
           row[column] = normalizeValue(value, types[column], result, column + 1);
         }
@@ -57,7 +60,10 @@ public final class ResultRows {
     return rows;
   }
 
-  /** Returns the column's type if it is temporal. Unlike pgJDBC's metadata, this sends no catalog query. */
+  /**
+   * Returns the column's type if it is temporal. Unlike pgJDBC's metadata, this sends no catalog
+   * query.
+   */
   public static String getTypeName(ResultSet result, int column) throws SQLException {
     if (!(result instanceof PgResultSet postgres)) {
       return result.getMetaData().getColumnTypeName(column).toLowerCase(Locale.ROOT);
@@ -122,14 +128,11 @@ public final class ResultRows {
   private static Object normalizeValue(Object value, String type, ResultSet result, int column)
       throws SQLException {
     return switch (type) {
-      case "timestamp with time zone" ->
-          result.getObject(column, OffsetDateTime.class).toInstant();
+      case "timestamp with time zone" -> result.getObject(column, OffsetDateTime.class).toInstant();
       case "timestamp" -> result.getObject(column, LocalDateTime.class).toInstant(ZoneOffset.UTC);
       case "date" ->
           result.getObject(column, LocalDate.class).atStartOfDay().toInstant(ZoneOffset.UTC);
-      case "interval" ->
-          getSeconds(
-              new PGInterval(value.toString()));
+      case "interval" -> getSeconds(new PGInterval(value.toString()));
       default ->
           switch (value) {
             case Double _, Float _, BigDecimal _ -> value;

@@ -1,7 +1,6 @@
 package io.termflow.benchmark.client;
 
 import io.termflow.benchmark.check.ResultRows;
-
 import io.termflow.benchmark.history.Epoch;
 import io.termflow.benchmark.history.ViewHistory;
 import io.termflow.benchmark.workload.SqlText;
@@ -86,7 +85,8 @@ final class ViewReader {
     }
     boolean isLarge = rowCount > MAX_WHOLE_ROW_COUNT;
     // In a large view, a window's start alone would select thousands of rows.
-    int keyLength = isLarge && ResultRows.getTypeName(rows, 1).startsWith("timestamp") ? leadingCount : 1;
+    int keyLength =
+        isLarge && ResultRows.getTypeName(rows, 1).startsWith("timestamp") ? leadingCount : 1;
     var condition = new StringJoiner(" AND ", "WHERE ", "");
     for (int column = 1; column <= keyLength; column++) {
       condition.add(SqlText.quoteIdentifier(columns.getColumnLabel(column)) + " = ?");

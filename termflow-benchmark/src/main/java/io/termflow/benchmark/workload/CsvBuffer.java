@@ -3,13 +3,11 @@ package io.termflow.benchmark.workload;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
-import java.util.stream.LongStream;
-
-import java.nio.charset.StandardCharsets;
-import java.time.LocalDate;
 import java.util.Arrays;
+import java.util.stream.LongStream;
 
 /**
  * A reusable buffer that formats CSV fields without allocating. Every field ends with a comma until
@@ -18,8 +16,10 @@ import java.util.Arrays;
 public final class CsvBuffer {
   private static final int MAX_FIELD_LENGTH = 32;
   private static final long MICROS_PER_MINUTE = 60_000_000L;
-  private static final long[] POWERS_OF_TEN = LongStream.iterate(1, power -> power * 10).limit(9).toArray();
-  private static final VarHandle LITTLE_ENDIAN_LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long[] POWERS_OF_TEN =
+      LongStream.iterate(1, power -> power * 10).limit(9).toArray();
+  private static final VarHandle LITTLE_ENDIAN_LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private byte[] bytes = new byte[1 << 16];
   private int length;
@@ -70,7 +70,9 @@ public final class CsvBuffer {
     putNumber(Math.abs(value), ',');
   }
 
-  /** Appends a non-negative {@code value}, rounded to {@code scale} fractional digits, from 1 to 8. */
+  /**
+   * Appends a non-negative {@code value}, rounded to {@code scale} fractional digits, from 1 to 8.
+   */
   void appendDecimal(double value, int scale) {
     reserveBytes(MAX_FIELD_LENGTH);
     long factor = POWERS_OF_TEN[scale];
@@ -84,7 +86,10 @@ public final class CsvBuffer {
     int cacheIndex = Math.floorMod(minute, 8);
     if (cachedPrefixes[cacheIndex] == null || cachedMinutes[cacheIndex] != minute) {
       cachedMinutes[cacheIndex] = minute;
-      cachedPrefixes[cacheIndex] = (LocalDateTime.ofEpochSecond(minute * 60, 0, ZoneOffset.UTC) + ":").replace('T', ' ').getBytes(StandardCharsets.US_ASCII);
+      cachedPrefixes[cacheIndex] =
+          (LocalDateTime.ofEpochSecond(minute * 60, 0, ZoneOffset.UTC) + ":")
+              .replace('T', ' ')
+              .getBytes(StandardCharsets.US_ASCII);
     }
     appendRaw(cachedPrefixes[cacheIndex]);
     int micros = (int) (epochMicros - minute * MICROS_PER_MINUTE);

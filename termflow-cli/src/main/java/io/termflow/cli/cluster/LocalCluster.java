@@ -205,11 +205,18 @@ public final class LocalCluster {
   /** Workers also run without the cache, so a failure is only written to the training log. */
   private void createWorkerCache() throws IOException {
     List<Node> workers = layout.getNodes(Role.WORKER);
-    NodeConfig config = layout.createConfig(workers.getFirst(), directory.resolve("runtime/training"));
-    Process training = new ProcessBuilder(NodeJvm.buildTrainingCommand(config, readClassPath(), workers.size(), getWorkerCache()))
-        .redirectErrorStream(true).redirectOutput(getLogFile("training").toFile()).start();
+    NodeConfig config =
+        layout.createConfig(workers.getFirst(), directory.resolve("runtime/training"));
+    Process training =
+        new ProcessBuilder(
+                NodeJvm.buildTrainingCommand(
+                    config, readClassPath(), workers.size(), getWorkerCache()))
+            .redirectErrorStream(true)
+            .redirectOutput(getLogFile("training").toFile())
+            .start();
     try {
-      if (!Waiting.waitUntil(TRAINING_TIMEOUT, POLL_INTERVAL, () -> !training.isAlive()) || training.exitValue() != 0) {
+      if (!Waiting.waitUntil(TRAINING_TIMEOUT, POLL_INTERVAL, () -> !training.isAlive())
+          || training.exitValue() != 0) {
         Files.deleteIfExists(getWorkerCache());
       }
     } finally {
@@ -218,17 +225,25 @@ public final class LocalCluster {
     }
   }
 
-  private Path getWorkerCache() { return directory.resolve("runtime/worker.aot"); }
+  private Path getWorkerCache() {
+    return directory.resolve("runtime/worker.aot");
+  }
 
   private List<Path> readClassPath() throws IOException {
-    return Files.readAllLines(directory.resolve("runtime/class-path")).stream().map(Path::of).toList();
+    return Files.readAllLines(directory.resolve("runtime/class-path")).stream()
+        .map(Path::of)
+        .toList();
   }
 
   private NodeProcess launchNode(Node node) throws IOException {
     // A new session keeps the terminal's signals away from the node.
     List<String> command = new ArrayList<>(List.of("setsid"));
     command.addAll(
-        NodeJvm.buildCommand(createConfig(node), readClassPath(), layout.getNodes(Role.WORKER).size(), Files.exists(getWorkerCache()) ? getWorkerCache() : null));
+        NodeJvm.buildCommand(
+            createConfig(node),
+            readClassPath(),
+            layout.getNodes(Role.WORKER).size(),
+            Files.exists(getWorkerCache()) ? getWorkerCache() : null));
     Files.createDirectories(getNodeDirectory(node.id()));
     var builder =
         new ProcessBuilder(command)

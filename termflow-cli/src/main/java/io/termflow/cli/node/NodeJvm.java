@@ -1,7 +1,5 @@
 package io.termflow.cli.node;
 
-import org.jspecify.annotations.Nullable;
-
 import com.sun.management.OperatingSystemMXBean;
 import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.protocol.runtime.NodeConfig.Role;
@@ -14,6 +12,7 @@ import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds the command line of a node's JVM: its class path, heap, collector and the user's options.
@@ -42,18 +41,39 @@ public final class NodeJvm {
    *
    * @param workerCache the output of {@link #buildTrainingCommand}, if there is one
    */
-  public static List<String> buildCommand(NodeConfig config, List<Path> classPath, int workerCount, @Nullable Path workerCache) {
+  public static List<String> buildCommand(
+      NodeConfig config, List<Path> classPath, int workerCount, @Nullable Path workerCache) {
     // Relocating the cache to a random address would give every worker a private copy of it.
-    List<String> cacheOptions = workerCache == null || config.role() != Role.WORKER ? List.of() : List.of("-XX:AOTCache=" + workerCache, "-XX:+UnlockDiagnosticVMOptions", "-XX:ArchiveRelocationMode=0");
+    List<String> cacheOptions =
+        workerCache == null || config.role() != Role.WORKER
+            ? List.of()
+            : List.of(
+                "-XX:AOTCache=" + workerCache,
+                "-XX:+UnlockDiagnosticVMOptions",
+                "-XX:ArchiveRelocationMode=0");
     return buildCommand(config, classPath, workerCount, cacheOptions, NodeMain.class);
   }
 
   /** Returns the command that writes the workers' ahead-of-time cache to {@code workerCache}. */
-  public static List<String> buildTrainingCommand(NodeConfig config, List<Path> classPath, int workerCount, Path workerCache) {
-    return buildCommand(config, classPath, workerCount, List.of("-XX:AOTCacheOutput=" + workerCache, "-XX:+UnlockDiagnosticVMOptions", "-XX:-AOTRecordTraining"), WorkerTraining.class);
+  public static List<String> buildTrainingCommand(
+      NodeConfig config, List<Path> classPath, int workerCount, Path workerCache) {
+    return buildCommand(
+        config,
+        classPath,
+        workerCount,
+        List.of(
+            "-XX:AOTCacheOutput=" + workerCache,
+            "-XX:+UnlockDiagnosticVMOptions",
+            "-XX:-AOTRecordTraining"),
+        WorkerTraining.class);
   }
 
-  private static List<String> buildCommand(NodeConfig config, List<Path> classPath, int workerCount, List<String> cacheOptions, Class<?> mainClass) {
+  private static List<String> buildCommand(
+      NodeConfig config,
+      List<Path> classPath,
+      int workerCount,
+      List<String> cacheOptions,
+      Class<?> mainClass) {
     Role role = config.role();
     List<String> command =
         new ArrayList<>(

@@ -2,18 +2,14 @@ package io.termflow.cli.node;
 
 import io.termflow.consensus.RatisConsensus;
 import io.termflow.coordinator.CoordinatorNode;
-import io.termflow.frontend.FrontendNode;
-import io.termflow.log.LogNode;
-import io.termflow.protocol.system.SystemEnvironment;
-import io.termflow.worker.WorkerNode;
-
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
-import io.termflow.protocol.runtime.ConsensusGroup;
+import io.termflow.frontend.FrontendNode;
+import io.termflow.log.LogNode;
 import io.termflow.protocol.runtime.NodeConfig;
-import io.termflow.protocol.runtime.NodeEnvironment;
+import io.termflow.protocol.system.SystemEnvironment;
+import io.termflow.worker.WorkerNode;
 import java.lang.ref.Reference;
-import java.lang.reflect.InvocationTargetException;
 import java.util.List;
 import org.slf4j.LoggerFactory;
 
@@ -38,13 +34,15 @@ public final class NodeMain {
     } catch (RuntimeException | Error thrown) {
       TermflowException failure = TermflowException.from(thrown);
       if (failure.getSqlState() == SqlState.INTERNAL_ERROR) {
-        LoggerFactory.getLogger(NodeMain.class).error("Node {} failed to start", config.nodeId(), failure);
+        LoggerFactory.getLogger(NodeMain.class)
+            .error("Node {} failed to start", config.nodeId(), failure);
       }
       System.err.println(ERROR_PREFIX + failure.getMessage());
       System.exit(1);
       return;
     }
-    // Everything acknowledged is already on disk, so a signal ends the process with no shutdown step.
+    // Everything acknowledged is already on disk, so a signal ends the process with no shutdown
+    // step.
     Thread.currentThread().join();
     Reference.reachabilityFence(environment);
   }

@@ -41,7 +41,9 @@ public sealed interface ExpressionNode {
 
   record IsDistinct(ExpressionNode left, ExpressionNode right) implements ExpressionNode {}
 
-  record Between(ExpressionNode operand, ExpressionNode low, ExpressionNode high, boolean isSymmetric) implements ExpressionNode {}
+  record Between(
+      ExpressionNode operand, ExpressionNode low, ExpressionNode high, boolean isSymmetric)
+      implements ExpressionNode {}
 
   record InList(ExpressionNode operand, List<ExpressionNode> items) implements ExpressionNode {}
 
@@ -61,7 +63,8 @@ public sealed interface ExpressionNode {
 
   record ArrayConstructor(List<ExpressionNode> elements) implements ExpressionNode {}
 
-  record Case(@Nullable ExpressionNode subject, List<When> branches, @Nullable ExpressionNode otherwise)
+  record Case(
+      @Nullable ExpressionNode subject, List<When> branches, @Nullable ExpressionNode otherwise)
       implements ExpressionNode {}
 
   record When(ExpressionNode condition, ExpressionNode result) {}
@@ -75,8 +78,14 @@ public sealed interface ExpressionNode {
   }
 
   /** The clauses of an aggregate or window call; {@code order} may come from WITHIN GROUP. */
-  record CallModifiers(boolean isStar, boolean isDistinct, List<QueryNode.SortItem> order, boolean isWithinGroup,
-      @Nullable ExpressionNode filter, @Nullable WindowNode window) {
-    public static final CallModifiers NONE = new CallModifiers(false, false, List.of(), false, null, null);
+  record CallModifiers(
+      boolean isStar,
+      boolean isDistinct,
+      List<QueryNode.SortItem> order,
+      boolean isWithinGroup,
+      @Nullable ExpressionNode filter,
+      @Nullable WindowNode window) {
+    public static final CallModifiers NONE =
+        new CallModifiers(false, false, List.of(), false, null, null);
   }
 }

@@ -9,16 +9,32 @@ public sealed interface FromNode {
 
   record NamedTable(QualifiedName name, @Nullable Alias alias) implements FromNode {}
 
-  record DerivedTable(QueryNode query, boolean isLateral, @Nullable Alias alias) implements FromNode {}
-
-  record FunctionTable(QualifiedName name, List<ExpressionNode> arguments, boolean hasOrdinality, @Nullable Alias alias)
+  record DerivedTable(QueryNode query, boolean isLateral, @Nullable Alias alias)
       implements FromNode {}
 
-  enum JoinKind { INNER, LEFT, RIGHT, FULL }
+  record FunctionTable(
+      QualifiedName name,
+      List<ExpressionNode> arguments,
+      boolean hasOrdinality,
+      @Nullable Alias alias)
+      implements FromNode {}
+
+  enum JoinKind {
+    INNER,
+    LEFT,
+    RIGHT,
+    FULL
+  }
 
   /** A cross join has no condition and no {@code usingColumns}, and is not natural. */
-  record Join(JoinKind kind, FromNode left, FromNode right, @Nullable ExpressionNode condition,
-      List<String> usingColumns, boolean isNatural) implements FromNode {}
+  record Join(
+      JoinKind kind,
+      FromNode left,
+      FromNode right,
+      @Nullable ExpressionNode condition,
+      List<String> usingColumns,
+      boolean isNatural)
+      implements FromNode {}
 
   /** A parenthesized join with an alias, which hides the names of the joined relations. */
   record AliasedJoin(FromNode join, Alias alias) implements FromNode {}

@@ -8,8 +8,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isWithTies whether {@code limit} comes from FETCH ... WITH TIES
  */
-public record QueryNode(List<CommonTable> commonTables, Body body, List<SortItem> order,
-    @Nullable ExpressionNode limit, @Nullable ExpressionNode offset, boolean isWithTies) {
+public record QueryNode(
+    List<CommonTable> commonTables,
+    Body body,
+    List<SortItem> order,
+    @Nullable ExpressionNode limit,
+    @Nullable ExpressionNode offset,
+    boolean isWithTies) {
   public static QueryNode of(Body body) {
     return new QueryNode(List.of(), body, List.of(), null, null, false);
   }
@@ -19,7 +24,8 @@ public record QueryNode(List<CommonTable> commonTables, Body body, List<SortItem
     return commonTables.isEmpty() && order.isEmpty() && limit == null && offset == null;
   }
 
-  public record CommonTable(String name, List<String> columnNames, QueryNode query, boolean isRecursive) {}
+  public record CommonTable(
+      String name, List<String> columnNames, QueryNode query, boolean isRecursive) {}
 
   public record SortItem(ExpressionNode expression, boolean isDescending, boolean areNullsFirst) {}
 
@@ -30,17 +36,29 @@ public record QueryNode(List<CommonTable> commonTables, Body body, List<SortItem
   public sealed interface Body {}
 
   /** {@code distinctOn} is empty for a plain DISTINCT. */
-  public record Select(boolean isDistinct, List<ExpressionNode> distinctOn, List<SelectItem> items,
-      List<FromNode> from, @Nullable ExpressionNode where, @Nullable GroupBy groupBy,
-      @Nullable ExpressionNode having, List<NamedWindow> windows) implements Body {}
+  public record Select(
+      boolean isDistinct,
+      List<ExpressionNode> distinctOn,
+      List<SelectItem> items,
+      List<FromNode> from,
+      @Nullable ExpressionNode where,
+      @Nullable GroupBy groupBy,
+      @Nullable ExpressionNode having,
+      List<NamedWindow> windows)
+      implements Body {}
 
   /** The grouping sets, with ROLLUP and CUBE expanded. A plain GROUP BY has one. */
   public record GroupBy(List<List<ExpressionNode>> sets, boolean isDistinct) {}
 
   public record Values(List<List<ExpressionNode>> rows) implements Body {}
 
-  public enum SetOperator { UNION, INTERSECT, EXCEPT }
+  public enum SetOperator {
+    UNION,
+    INTERSECT,
+    EXCEPT
+  }
 
   /** Two or more inputs, combined from left to right. */
-  public record SetOperation(SetOperator operator, boolean isAll, List<QueryNode> inputs) implements Body {}
+  public record SetOperation(SetOperator operator, boolean isAll, List<QueryNode> inputs)
+      implements Body {}
 }

@@ -4,55 +4,96 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The syntax of a statement. It is immutable, and can be bound any number of times. */
-public sealed interface StatementNode permits UtilityStatement, StatementNode.Query, StatementNode.Insert,
-    StatementNode.Update, StatementNode.Delete, StatementNode.CreateTable, StatementNode.CreateView,
-    StatementNode.AlterRelation, StatementNode.DropRelations, StatementNode.CopyFrom, StatementNode.CopyTo,
-    StatementNode.Subscribe, StatementNode.CallProcedure, StatementNode.Explain, StatementNode.ExplainView,
-    StatementNode.Unsupported {
+public sealed interface StatementNode
+    permits UtilityStatement,
+        StatementNode.Query,
+        StatementNode.Insert,
+        StatementNode.Update,
+        StatementNode.Delete,
+        StatementNode.CreateTable,
+        StatementNode.CreateView,
+        StatementNode.AlterRelation,
+        StatementNode.DropRelations,
+        StatementNode.CopyFrom,
+        StatementNode.CopyTo,
+        StatementNode.Subscribe,
+        StatementNode.CallProcedure,
+        StatementNode.Explain,
+        StatementNode.ExplainView,
+        StatementNode.Unsupported {
   record Query(QueryNode query) implements StatementNode {}
 
   /** {@code source} is null for DEFAULT VALUES. */
-  record Insert(FromNode.NamedTable target, List<String> columnNames, @Nullable QueryNode source,
-      @Nullable OnConflict onConflict) implements StatementNode {}
+  record Insert(
+      FromNode.NamedTable target,
+      List<String> columnNames,
+      @Nullable QueryNode source,
+      @Nullable OnConflict onConflict)
+      implements StatementNode {}
 
   /** {@code assignments} is empty for DO NOTHING. */
-  record OnConflict(List<String> columnNames, @Nullable String constraintName, List<Assignment> assignments,
+  record OnConflict(
+      List<String> columnNames,
+      @Nullable String constraintName,
+      List<Assignment> assignments,
       @Nullable ExpressionNode where) {}
 
   record Assignment(String columnName, ExpressionNode value) {}
 
-  record Update(FromNode.NamedTable target, List<Assignment> assignments, @Nullable ExpressionNode where)
+  record Update(
+      FromNode.NamedTable target, List<Assignment> assignments, @Nullable ExpressionNode where)
       implements StatementNode {}
 
-  record Delete(FromNode.NamedTable target, @Nullable ExpressionNode where) implements StatementNode {}
+  record Delete(FromNode.NamedTable target, @Nullable ExpressionNode where)
+      implements StatementNode {}
 
-  record CreateTable(QualifiedName name, boolean isIfNotExists, List<ColumnNode> columns, List<String> primaryKey,
-      List<Option> options) implements StatementNode {}
+  record CreateTable(
+      QualifiedName name,
+      boolean isIfNotExists,
+      List<ColumnNode> columns,
+      List<String> primaryKey,
+      List<Option> options)
+      implements StatementNode {}
 
-  record ColumnNode(String name, TypeName type, boolean isNotNull, @Nullable ExpressionNode defaultValue,
+  record ColumnNode(
+      String name,
+      TypeName type,
+      boolean isNotNull,
+      @Nullable ExpressionNode defaultValue,
       @Nullable String collation) {}
 
   /** An option with no value, one value, or a list of column names in which "*" stands for all. */
   record Option(String name, List<String> values) {}
 
-  record CreateView(QualifiedName name, boolean isIfNotExists, List<String> columnNames, List<Option> options,
-      QueryNode query, String queryText) implements StatementNode {}
+  record CreateView(
+      QualifiedName name,
+      boolean isIfNotExists,
+      List<String> columnNames,
+      List<Option> options,
+      QueryNode query,
+      String queryText)
+      implements StatementNode {}
 
   /** SET (options) or RESET [(options)]. */
-  record AlterRelation(QualifiedName name, boolean isView, boolean isIfExists, boolean isReset, List<Option> options)
+  record AlterRelation(
+      QualifiedName name, boolean isView, boolean isIfExists, boolean isReset, List<Option> options)
       implements StatementNode {}
 
-  record DropRelations(List<QualifiedName> names, boolean isView, boolean isIfExists, boolean isCascade)
+  record DropRelations(
+      List<QualifiedName> names, boolean isView, boolean isIfExists, boolean isCascade)
       implements StatementNode {}
 
-  record CopyFrom(QualifiedName name, List<String> columnNames, List<Option> options) implements StatementNode {}
+  record CopyFrom(QualifiedName name, List<String> columnNames, List<Option> options)
+      implements StatementNode {}
 
   record CopyTo(QueryNode query, List<Option> options) implements StatementNode {}
 
   /** {@code fromEpoch} is -1 if it is absent. */
-  record Subscribe(QualifiedName name, long fromEpoch, List<Option> options) implements StatementNode {}
+  record Subscribe(QualifiedName name, long fromEpoch, List<Option> options)
+      implements StatementNode {}
 
-  record CallProcedure(QualifiedName name, List<ExpressionNode> arguments) implements StatementNode {}
+  record CallProcedure(QualifiedName name, List<ExpressionNode> arguments)
+      implements StatementNode {}
 
   record Explain(StatementNode statement, List<Option> options) implements StatementNode {}
 

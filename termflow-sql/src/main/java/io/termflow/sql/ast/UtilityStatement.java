@@ -5,8 +5,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A statement that names no relation, and so needs no binding. Variable names are lower case. */
 public sealed interface UtilityStatement extends StatementNode {
-  /** {@code value} is null for DEFAULT; a list is joined with ", ". SET TIME ZONE sets "timezone". */
-  record SetVariable(String name, @Nullable String value, boolean isLocal) implements UtilityStatement {}
+  /**
+   * {@code value} is null for DEFAULT; a list is joined with ", ". SET TIME ZONE sets "timezone".
+   */
+  record SetVariable(String name, @Nullable String value, boolean isLocal)
+      implements UtilityStatement {}
 
   /** {@code name} is "all" for RESET ALL. */
   record ResetVariable(String name) implements UtilityStatement {}
@@ -36,7 +39,8 @@ public sealed interface UtilityStatement extends StatementNode {
   record Flush() implements UtilityStatement {}
 
   /** A component is null if it is absent. {@code password} is empty for PASSWORD NULL. */
-  record RoleOptions(@Nullable String password, @Nullable Boolean isSuperuser, @Nullable Boolean canLogin) {}
+  record RoleOptions(
+      @Nullable String password, @Nullable Boolean isSuperuser, @Nullable Boolean canLogin) {}
 
   /** CREATE USER implies LOGIN. */
   record CreateRole(String name, RoleOptions options) implements UtilityStatement {}

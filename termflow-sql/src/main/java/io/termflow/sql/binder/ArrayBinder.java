@@ -1,21 +1,22 @@
 package io.termflow.sql.binder;
 
+import static io.termflow.sql.binder.Errors.createError;
+import static io.termflow.sql.binder.Errors.quoteName;
+
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.function.CastContext;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.sql.ast.ExpressionNode;
+import io.termflow.sql.ast.ExpressionNode.ArrayConstructor;
+import io.termflow.sql.ast.ExpressionNode.Cast;
+import io.termflow.sql.ast.ExpressionNode.StringConstant;
 import io.termflow.sql.ast.TypeName;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-import static io.termflow.sql.binder.Errors.createError;
-import static io.termflow.sql.binder.Errors.quoteName;
-import io.termflow.sql.ast.ExpressionNode.ArrayConstructor;
-import io.termflow.sql.ast.ExpressionNode.Cast;
-import io.termflow.sql.ast.ExpressionNode.StringConstant;
 /** Binds the elements of an array that is written in the statement. There are no array values. */
 final class ArrayBinder {
   private final ExpressionBinder binder;
@@ -31,21 +32,31 @@ final class ArrayBinder {
     switch (node) {
       case ArrayConstructor(List<ExpressionNode> nodes) -> {
         if (nodes.isEmpty()) {
-          throw createError(SqlState.INDETERMINATE_DATATYPE, "cannot determine type of empty array");
+          throw createError(
+              SqlState.INDETERMINATE_DATATYPE, "cannot determine type of empty array");
         }
         List<Expression> elements = binder.bindAll(nodes);
         DataType type = BindContext.findCommonType("ARRAY", elements);
-        return elements.stream().map(element -> context.coerceTo(element, type, CastContext.IMPLICIT)).toList();
+        return elements.stream()
+            .map(element -> context.coerceTo(element, type, CastContext.IMPLICIT))
+            .toList();
       }
       case StringConstant(String text) -> {
         return text == null ? null : binder.bindAll(parseElements(text));
       }
       case Cast(ExpressionNode operand, TypeName name) when name.isArray() -> {
         DataType type = TypeBinder.bindType(new TypeName(name.name(), name.modifiers(), false));
-        List<Expression> elements = operand instanceof ArrayConstructor(List<ExpressionNode> nodes) ? binder.bindAll(nodes) : bindElements(operand);
-        return elements == null ? null : elements.stream().map(element -> context.resolveCast(element, type)).toList();
+        List<Expression> elements =
+            operand instanceof ArrayConstructor(List<ExpressionNode> nodes)
+                ? binder.bindAll(nodes)
+                : bindElements(operand);
+        return elements == null
+            ? null
+            : elements.stream().map(element -> context.resolveCast(element, type)).toList();
       }
-      default -> throw TermflowException.createUnsupported("an array that is not ARRAY[...] or a string constant");
+      default ->
+          throw TermflowException.createUnsupported(
+              "an array that is not ARRAY[...] or a string constant");
     }
   }
 
@@ -75,7 +86,9 @@ final class ArrayBinder {
         if (element.isEmpty() || (character == '}' && !isLast)) {
           throw createMalformed(text);
         }
-        elements.add(new StringConstant(element.equalsIgnoreCase("null") ? null : decodeElement(element, text)));
+        elements.add(
+            new StringConstant(
+                element.equalsIgnoreCase("null") ? null : decodeElement(element, text)));
         start = index + 1;
       }
     }
@@ -99,6 +112,7 @@ final class ArrayBinder {
   }
 
   private static TermflowException createMalformed(String text) {
-    return createError(SqlState.INVALID_TEXT_REPRESENTATION, "malformed array literal: " + quoteName(text));
+    return createError(
+        SqlState.INVALID_TEXT_REPRESENTATION, "malformed array literal: " + quoteName(text));
   }
 }

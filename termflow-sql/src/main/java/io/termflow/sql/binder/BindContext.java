@@ -1,5 +1,9 @@
 package io.termflow.sql.binder;
 
+import static io.termflow.sql.binder.Errors.createError;
+import static io.termflow.sql.binder.Errors.createSyntaxError;
+import static io.termflow.sql.binder.Errors.quoteName;
+
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.type.DataType;
@@ -8,6 +12,8 @@ import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.function.CastContext;
 import io.termflow.dataflow.function.FunctionResolver;
 import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.Expression.Column;
+import io.termflow.dataflow.plan.Expression.Parameter;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.ast.QualifiedName;
 import io.termflow.sql.logical.Assignment;
@@ -21,11 +27,6 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-import static io.termflow.sql.binder.Errors.createError;
-import static io.termflow.sql.binder.Errors.createSyntaxError;
-import static io.termflow.sql.binder.Errors.quoteName;
-import io.termflow.dataflow.plan.Expression.Column;
-import io.termflow.dataflow.plan.Expression.Parameter;
 /** The state of binding one statement: its columns, parameters, relations and complexity. */
 final class BindContext {
   /** Bounds the work for constructs that are bound more than once, such as a WITH query. */
@@ -86,11 +87,21 @@ final class BindContext {
       return inputs.getFirst();
     }
     int middle = inputs.size() / 2;
-    return createSetOperation(LogicalPlan.SetOperation.Kind.UNION, true, createUnionAll(inputs.subList(0, middle)), createUnionAll(inputs.subList(middle, inputs.size())));
+    return createSetOperation(
+        LogicalPlan.SetOperation.Kind.UNION,
+        true,
+        createUnionAll(inputs.subList(0, middle)),
+        createUnionAll(inputs.subList(middle, inputs.size())));
   }
 
-  LogicalPlan createSetOperation(LogicalPlan.SetOperation.Kind kind, boolean isAll, LogicalPlan left, LogicalPlan right) {
-    return new LogicalPlan.SetOperation(kind, isAll, left, right, left.getColumns().stream().map(column -> createColumn(column.type())).toList());
+  LogicalPlan createSetOperation(
+      LogicalPlan.SetOperation.Kind kind, boolean isAll, LogicalPlan left, LogicalPlan right) {
+    return new LogicalPlan.SetOperation(
+        kind,
+        isAll,
+        left,
+        right,
+        left.getColumns().stream().map(column -> createColumn(column.type())).toList());
   }
 
   LogicalPlan.Scan createScan(Relation relation) {
@@ -110,17 +121,18 @@ final class BindContext {
     if (name.parts().size() == 3 && !name.parts().getFirst().equals(Catalog.DATABASE_NAME)) {
       throw TermflowException.createUnsupported("cross-database reference " + quoteName(name));
     }
-    }
+  }
 
-@Nullable Relation findRelation(QualifiedName name) {
-checkDatabase(name);
-return catalog.findRelation(name.getQualifier(), name.getName());
+  @Nullable Relation findRelation(QualifiedName name) {
+    checkDatabase(name);
+    return catalog.findRelation(name.getQualifier(), name.getName());
   }
 
   Relation getRelation(QualifiedName name) {
     Relation relation = findRelation(name);
     if (relation == null) {
-      throw createError(SqlState.UNDEFINED_TABLE, "relation " + quoteName(name) + " does not exist");
+      throw createError(
+          SqlState.UNDEFINED_TABLE, "relation " + quoteName(name) + " does not exist");
     }
     return relation;
   }
@@ -160,7 +172,9 @@ return catalog.findRelation(name.getQualifier(), name.getName());
 
   /** Returns the parameter types; text for those that no context has decided. */
   List<DataType> getParameterTypes() {
-    return parameterTypes.stream().map(type -> type.kind() == TypeKind.UNKNOWN ? DataType.TEXT : type).toList();
+    return parameterTypes.stream()
+        .map(type -> type.kind() == TypeKind.UNKNOWN ? DataType.TEXT : type)
+        .toList();
   }
 
   Expression resolveCall(String name, List<Expression> arguments) {
@@ -179,10 +193,20 @@ return catalog.findRelation(name.getQualifier(), name.getName());
     return inferParameters(resolver.coerceTo(operand, type, castContext), List.of(operand));
   }
 
-  /** Converts {@code operand} to {@code type}, or fails with an error about the argument of {@code construct}. */
+  /**
+   * Converts {@code operand} to {@code type}, or fails with an error about the argument of {@code
+   * construct}.
+   */
   Expression coerceArgument(Expression operand, DataType type, String construct) {
     if (!FunctionResolver.canCast(operand.type(), type, CastContext.ASSIGNMENT)) {
-      throw createError(SqlState.DATATYPE_MISMATCH, "argument of " + construct + " must be type " + type + ", not type " + operand.type().kind().getSqlName());
+      throw createError(
+          SqlState.DATATYPE_MISMATCH,
+          "argument of "
+              + construct
+              + " must be type "
+              + type
+              + ", not type "
+              + operand.type().kind().getSqlName());
     }
     return coerceTo(operand, type, CastContext.ASSIGNMENT);
   }
@@ -193,10 +217,18 @@ return catalog.findRelation(name.getQualifier(), name.getName());
 
   static DataType findCommonType(String construct, List<Expression> operands) {
     Expression untypedNull = Expressions.createNull(DataType.UNKNOWN);
-    return FunctionResolver.findCommonType(construct, operands.stream().filter(operand -> !operand.equals(untypedNull)).map(Expression::type).distinct().toList());
+    return FunctionResolver.findCommonType(
+        construct,
+        operands.stream()
+            .filter(operand -> !operand.equals(untypedNull))
+            .map(Expression::type)
+            .distinct()
+            .toList());
   }
 
-  /** Returns whether {@code expression} is a literal or parameter whose context decides its type. */
+  /**
+   * Returns whether {@code expression} is a literal or parameter whose context decides its type.
+   */
   static boolean isUntyped(Expression expression) {
     return expression.type().kind() == TypeKind.UNKNOWN;
   }
@@ -209,11 +241,11 @@ return catalog.findRelation(name.getQualifier(), name.getName());
   }
 
   /** Accounts for one more copy of {@code expression} in the result. */
-void countTree(Expression expression) {
-Expressions.visitNodes(expression, _ -> countNodes(1));
-}
+  void countTree(Expression expression) {
+    Expressions.visitNodes(expression, _ -> countNodes(1));
+  }
 
-void countJoin() {
+  void countJoin() {
     if (++joinCount > MAX_JOIN_COUNT) {
       throw SqlLimits.createTooComplex(MAX_JOIN_COUNT, "joins, subqueries and windows");
     }
@@ -228,17 +260,22 @@ void countJoin() {
   }
 
   private Expression inferParameters(Expression result, List<Expression> arguments) {
-    if (hasUntypedParameter && arguments.stream().anyMatch(argument -> argument instanceof Parameter && isUntyped(argument))) {
+    if (hasUntypedParameter
+        && arguments.stream()
+            .anyMatch(argument -> argument instanceof Parameter && isUntyped(argument))) {
       inferParameters(result);
     }
     return result;
   }
 
   private void inferParameters(Expression result) {
-    Expressions.visitNodes(result, node -> {
-      if (node instanceof Parameter(int index, DataType type) && parameterTypes.get(index).kind() == TypeKind.UNKNOWN) {
-        parameterTypes.set(index, DataType.of(type.kind()));
-      }
-    });
+    Expressions.visitNodes(
+        result,
+        node -> {
+          if (node instanceof Parameter(int index, DataType type)
+              && parameterTypes.get(index).kind() == TypeKind.UNKNOWN) {
+            parameterTypes.set(index, DataType.of(type.kind()));
+          }
+        });
   }
 }

@@ -24,7 +24,8 @@ public final class Binder {
    * @param parameterTypes the declared types; UNKNOWN or a missing entry is inferred
    * @param zone the session's time zone, in which timestamptz literals are read
    */
-  public static Binding bindStatement(StatementNode statement, List<DataType> parameterTypes, Catalog catalog, ZoneId zone) {
+  public static Binding bindStatement(
+      StatementNode statement, List<DataType> parameterTypes, Catalog catalog, ZoneId zone) {
     BindContext context = new BindContext(catalog, zone, parameterTypes);
     BoundStatement bound = new Binder(context).bindNode(statement);
     if (context.hasUntypedParameter()) {
@@ -40,26 +41,36 @@ public final class Binder {
       case StatementNode.Insert insert -> new InsertBinder(insert, context).bindInsert();
       case StatementNode.Update update -> createMutationBinder(update.target()).bindUpdate(update);
       case StatementNode.Delete delete -> createMutationBinder(delete.target()).bindDelete(delete);
-      case StatementNode.CreateTable create -> new DefinitionBinder(context).bindCreateTable(create);
+      case StatementNode.CreateTable create ->
+          new DefinitionBinder(context).bindCreateTable(create);
       case StatementNode.CreateView create -> new DefinitionBinder(context).bindCreateView(create);
       case StatementNode.AlterRelation alter -> new DefinitionBinder(context).bindAlter(alter);
       case StatementNode.DropRelations drop -> new DefinitionBinder(context).bindDrop(drop);
       case StatementNode.CopyFrom copy -> bindCopyFrom(copy);
       case StatementNode.CopyTo copy -> {
         BoundStatement.Query query = bindQuery(copy.query());
-        yield new BoundStatement.CopyTo(query, new CopyOptionsBinder(copy.options(), query.columnNames(), false).bindOptions());
+        yield new BoundStatement.CopyTo(
+            query, new CopyOptionsBinder(copy.options(), query.columnNames(), false).bindOptions());
       }
-      case StatementNode.Subscribe subscribe -> new BoundStatement.Subscribe(new DefinitionBinder(context).getView(subscribe.name()),
-          subscribe.fromEpoch(), new CopyOptionsBinder(subscribe.options(), List.of(), false).bindOptions());
-      case StatementNode.CallProcedure call -> new BoundStatement.CallProcedure(call.name(),
-          call.arguments().stream().map(ExpressionBinder.createForConstants(context, "CALL arguments")::bindTyped).toList());
+      case StatementNode.Subscribe subscribe ->
+          new BoundStatement.Subscribe(
+              new DefinitionBinder(context).getView(subscribe.name()),
+              subscribe.fromEpoch(),
+              new CopyOptionsBinder(subscribe.options(), List.of(), false).bindOptions());
+      case StatementNode.CallProcedure call ->
+          new BoundStatement.CallProcedure(
+              call.name(),
+              call.arguments().stream()
+                  .map(ExpressionBinder.createForConstants(context, "CALL arguments")::bindTyped)
+                  .toList());
       case StatementNode.Explain explain -> bindExplain(explain);
       case StatementNode.ExplainView explain -> {
         checkExplainOptions(explain.options());
         yield new BoundStatement.ExplainView(new DefinitionBinder(context).getView(explain.name()));
       }
       case UtilityStatement utility -> new BoundStatement.Utility(utility);
-      case StatementNode.Unsupported(String message) -> throw new TermflowException(SqlState.FEATURE_NOT_SUPPORTED, message);
+      case StatementNode.Unsupported(String message) ->
+          throw new TermflowException(SqlState.FEATURE_NOT_SUPPORTED, message);
     };
   }
 
@@ -75,16 +86,24 @@ public final class Binder {
   private BoundStatement bindCopyFrom(StatementNode.CopyFrom copy) {
     TargetTable target = TargetTable.resolveName(copy.name(), context);
     List<Integer> positions = target.getPositions(copy.columnNames());
-    List<String> names = positions.stream().map(position -> target.table().columns().get(position).name()).toList();
-    return new BoundStatement.CopyFrom(target.table(), positions, new CopyOptionsBinder(copy.options(), names, true).bindOptions());
+    List<String> names =
+        positions.stream().map(position -> target.table().columns().get(position).name()).toList();
+    return new BoundStatement.CopyFrom(
+        target.table(),
+        positions,
+        new CopyOptionsBinder(copy.options(), names, true).bindOptions());
   }
 
   private BoundStatement bindExplain(StatementNode.Explain explain) {
     checkExplainOptions(explain.options());
     return switch (explain.statement()) {
       case StatementNode.Query query -> new BoundStatement.Explain(bindQuery(query.query()), false);
-      case StatementNode.CreateView create -> new BoundStatement.Explain(new DefinitionBinder(context).bindCreateView(create).query(), true);
-      default -> throw TermflowException.createUnsupported("EXPLAIN of anything but a query or a materialized view");
+      case StatementNode.CreateView create ->
+          new BoundStatement.Explain(
+              new DefinitionBinder(context).bindCreateView(create).query(), true);
+      default ->
+          throw TermflowException.createUnsupported(
+              "EXPLAIN of anything but a query or a materialized view");
     };
   }
 

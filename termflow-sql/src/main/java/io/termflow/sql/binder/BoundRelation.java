@@ -9,7 +9,8 @@ import java.util.Map;
 /**
  * A bound query.
  *
- * @param untypedValues by column position, the literals and parameters whose type the consumer may decide; the plan has them as text
+ * @param untypedValues by column position, the literals and parameters whose type the consumer may
+ *     decide; the plan has them as text
  */
 record BoundRelation(LogicalPlan plan, List<String> names, Map<Integer, Expression> untypedValues) {
   /** Returns each column or, if it is untyped, its value. */

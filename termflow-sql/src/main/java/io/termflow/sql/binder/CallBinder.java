@@ -1,10 +1,15 @@
 package io.termflow.sql.binder;
 
+import static io.termflow.sql.binder.Errors.createError;
+
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.function.CastContext;
 import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.Expression.Column;
+import io.termflow.sql.ast.ExpressionNode.CallModifiers;
+import io.termflow.sql.ast.ExpressionNode.FunctionCall;
 import io.termflow.sql.ast.QualifiedName;
 import io.termflow.sql.ast.TypeName;
 import io.termflow.sql.logical.AggregateSignatures;
@@ -14,17 +19,22 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.stream.IntStream;
 
-import static io.termflow.sql.binder.Errors.createError;
-import io.termflow.dataflow.plan.Expression.Column;
-import io.termflow.sql.ast.ExpressionNode.CallModifiers;
-import io.termflow.sql.ast.ExpressionNode.FunctionCall;
 /** Binds calls of scalar, aggregate, window and set-returning functions. */
 final class CallBinder {
   /** Names of calls that only the binder and the planner create. */
-  private static final Set<String> INTERNAL_NAMES = Set.of(Expressions.AND, Expressions.OR, Expressions.NOT, Expressions.CASE,
-      Expressions.IN, Expressions.IS_NULL, Expressions.IS_NOT_DISTINCT, "check_single_row");
+  private static final Set<String> INTERNAL_NAMES =
+      Set.of(
+          Expressions.AND,
+          Expressions.OR,
+          Expressions.NOT,
+          Expressions.CASE,
+          Expressions.IN,
+          Expressions.IS_NULL,
+          Expressions.IS_NOT_DISTINCT,
+          "check_single_row");
 
-  private static final Set<String> SYSTEM_SCHEMAS = Set.of("pg_catalog", "information_schema", "termflow");
+  private static final Set<String> SYSTEM_SCHEMAS =
+      Set.of("pg_catalog", "information_schema", "termflow");
 
   private final ExpressionBinder binder;
   private final Clause clause;
@@ -36,10 +46,13 @@ final class CallBinder {
     this.context = binder.getContext();
   }
 
-  static boolean isSystemSchema(String schema) { return SYSTEM_SCHEMAS.contains(schema); }
+  static boolean isSystemSchema(String schema) {
+    return SYSTEM_SCHEMAS.contains(schema);
+  }
 
-static void checkSchema(QualifiedName name) {
-    if ((name.getQualifier() != null && !isSystemSchema(name.getQualifier())) || INTERNAL_NAMES.contains(name.getName())) {
+  static void checkSchema(QualifiedName name) {
+    if ((name.getQualifier() != null && !isSystemSchema(name.getQualifier()))
+        || INTERNAL_NAMES.contains(name.getName())) {
       throw createError(SqlState.UNDEFINED_FUNCTION, "function " + name + " does not exist");
     }
   }
@@ -54,24 +67,32 @@ static void checkSchema(QualifiedName name) {
       throw TermflowException.createUnsupported("hypothetical-set aggregate " + name);
     }
     if (name.equals("count") && call.arguments().isEmpty() && !modifiers.isStar()) {
-      throw createError(SqlState.WRONG_OBJECT_TYPE, "count(*) must be used to call a parameterless aggregate function");
+      throw createError(
+          SqlState.WRONG_OBJECT_TYPE,
+          "count(*) must be used to call a parameterless aggregate function");
     }
-    if (isAggregate && modifiers.isWithinGroup() != AggregateSignatures.isOrderedSetAggregate(name)) {
-      throw createError(SqlState.WRONG_OBJECT_TYPE, modifiers.isWithinGroup() ? name + " is not an ordered-set aggregate, so it cannot have WITHIN GROUP"
-          : "WITHIN GROUP is required for ordered-set aggregate " + name);
+    if (isAggregate
+        && modifiers.isWithinGroup() != AggregateSignatures.isOrderedSetAggregate(name)) {
+      throw createError(
+          SqlState.WRONG_OBJECT_TYPE,
+          modifiers.isWithinGroup()
+              ? name + " is not an ordered-set aggregate, so it cannot have WITHIN GROUP"
+              : "WITHIN GROUP is required for ordered-set aggregate " + name);
     }
     if (modifiers.window() != null && (isAggregate || isWindowFunction)) {
       return clause.getWindows().bindWindowCall(call, modifiers.window());
     }
     if (isWindowFunction) {
-      throw createError(SqlState.WRONG_OBJECT_TYPE, "window function " + name + " requires an OVER clause");
+      throw createError(
+          SqlState.WRONG_OBJECT_TYPE, "window function " + name + " requires an OVER clause");
     }
     if (isAggregate) {
       return bindAggregate(call);
     }
     Expression result = bindPlainCall(name, call);
     if (!modifiers.equals(CallModifiers.NONE)) {
-      throw createError(SqlState.WRONG_OBJECT_TYPE, name + " is not an aggregate or window function");
+      throw createError(
+          SqlState.WRONG_OBJECT_TYPE, name + " is not an aggregate or window function");
     }
     return result;
   }
@@ -82,12 +103,16 @@ static void checkSchema(QualifiedName name) {
       return grouping.addGroupingCall(grouping.createInputBinder().bindAll(call.arguments()));
     }
     if (SetFunction.isSetFunction(name)) {
-      return clause.getSubquery(call, () -> {
-        SetFunction function = SetFunction.bindCall(name, call.arguments(), binder);
-        Column column = context.createColumn(function.type());
-        clause.addSetFunction(name, function.arguments(), column);
-        return new Clause.Subquery(column, name);
-      }).value();
+      return clause
+          .getSubquery(
+              call,
+              () -> {
+                SetFunction function = SetFunction.bindCall(name, call.arguments(), binder);
+                Column column = context.createColumn(function.type());
+                clause.addSetFunction(name, function.arguments(), column);
+                return new Clause.Subquery(column, name);
+              })
+          .value();
     }
     List<Expression> arguments = binder.bindAll(call.arguments());
     Expression sessionValue = context.findSessionFunction(name, arguments);
@@ -106,35 +131,58 @@ static void checkSchema(QualifiedName name) {
   /** An aggregate belongs to the innermost query whose columns it names, or else to its own. */
   private Expression bindAggregate(FunctionCall call) {
     Clause owner = clause.getEnvironment().outer() == null ? clause : findOwner(call);
-    
+
     Grouping grouping = owner.getGrouping("aggregate functions");
     ExpressionBinder input = grouping.createInputBinder();
     String name = call.name().getName();
     CallModifiers modifiers = call.modifiers();
     List<Expression> arguments = input.bindAll(call.arguments());
     List<OrderKey> order = input.bindOrder(modifiers.order());
-    if (modifiers.isDistinct() && !order.stream().allMatch(key -> arguments.contains(key.expression()))) {
-      throw createError(SqlState.INVALID_COLUMN_REFERENCE, "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
+    if (modifiers.isDistinct()
+        && !order.stream().allMatch(key -> arguments.contains(key.expression()))) {
+      throw createError(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
     }
     int directCount = arguments.size();
     if (modifiers.isWithinGroup()) {
       arguments.forEach(grouping::checkDirectArgument);
       order.forEach(key -> arguments.add(key.expression()));
     }
-    AggregateSignatures.Signature signature = AggregateSignatures.resolveAggregate(name, arguments.stream().map(Expression::type).toList());
+    AggregateSignatures.Signature signature =
+        AggregateSignatures.resolveAggregate(
+            name, arguments.stream().map(Expression::type).toList());
     List<Expression> coerced = coerceArguments(context, arguments, signature);
     if (modifiers.isWithinGroup()) {
       if (order.size() != 1) {
-        throw createError(SqlState.UNDEFINED_FUNCTION, "ordered-set aggregate " + name + " takes one WITHIN GROUP key, not " + order.size());
+        throw createError(
+            SqlState.UNDEFINED_FUNCTION,
+            "ordered-set aggregate " + name + " takes one WITHIN GROUP key, not " + order.size());
       }
       order = List.of(order.getFirst().withExpression(coerced.getLast()));
     }
-    Expression filter = modifiers.filter() == null ? null : input.bindCondition(modifiers.filter(), "FILTER");
-    return grouping.addAggregate(new Grouping.Call(name, coerced.subList(0, directCount), modifiers.isDistinct(), filter, order, signature.resultType()));
+    Expression filter =
+        modifiers.filter() == null ? null : input.bindCondition(modifiers.filter(), "FILTER");
+    return grouping.addAggregate(
+        new Grouping.Call(
+            name,
+            coerced.subList(0, directCount),
+            modifiers.isDistinct(),
+            filter,
+            order,
+            signature.resultType()));
   }
 
-  static List<Expression> coerceArguments(BindContext context, List<Expression> arguments, AggregateSignatures.Signature signature) {
-    return IntStream.range(0, arguments.size()).mapToObj(index -> context.coerceTo(arguments.get(index), signature.argumentTypes().get(index), CastContext.IMPLICIT)).toList();
+  static List<Expression> coerceArguments(
+      BindContext context, List<Expression> arguments, AggregateSignatures.Signature signature) {
+    return IntStream.range(0, arguments.size())
+        .mapToObj(
+            index ->
+                context.coerceTo(
+                    arguments.get(index),
+                    signature.argumentTypes().get(index),
+                    CastContext.IMPLICIT))
+        .toList();
   }
 
   /** Binds the arguments in a clause that is then discarded, to see whose columns they name. */
@@ -147,7 +195,9 @@ static void checkSchema(QualifiedName name) {
       input.bindExpression(call.modifiers().filter());
     }
     Clause owner = clause;
-    for (Clause level = probe; level != null && owner != null; level = level.getEnvironment().outer()) {
+    for (Clause level = probe;
+        level != null && owner != null;
+        level = level.getEnvironment().outer()) {
       if (level.isReferenced()) {
         return owner;
       }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 public interface Catalog {
   String DATABASE_NAME = "termflow";
 
-/** The schema of all tables and views. */
+  /** The schema of all tables and views. */
   String USER_SCHEMA = "public";
 
   /**

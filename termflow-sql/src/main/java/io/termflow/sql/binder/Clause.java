@@ -1,9 +1,14 @@
 package io.termflow.sql.binder;
 
+import static io.termflow.sql.binder.Errors.createError;
+import static io.termflow.sql.binder.Errors.createSyntaxError;
+import static io.termflow.sql.binder.Errors.quoteName;
+
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.sql.ast.ExpressionNode;
 import io.termflow.sql.ast.QualifiedName;
 import io.termflow.sql.logical.LogicalPlan;
@@ -16,16 +21,15 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-import static io.termflow.sql.binder.Errors.createError;
-import static io.termflow.sql.binder.Errors.createSyntaxError;
-import static io.termflow.sql.binder.Errors.quoteName;
-import io.termflow.dataflow.plan.Expression.Column;
 /**
  * The context of the expressions of one clause: the names that they can use, and the plan nodes
  * that compute their subqueries, window functions and set-returning function.
  */
 final class Clause {
-  /** A plan node that adds columns to each row. It applies {@code rewrite} to its expressions over {@code input}. */
+  /**
+   * A plan node that adds columns to each row. It applies {@code rewrite} to its expressions over
+   * {@code input}.
+   */
   interface Step {
     LogicalPlan attachTo(LogicalPlan input, UnaryOperator<Expression> rewrite);
   }
@@ -45,7 +49,7 @@ final class Clause {
   private boolean isSetFunctionAllowed;
   private boolean areSubqueriesAllowed = true;
   private boolean isReferenced;
-private int setFunctionColumn = -1;
+  private int setFunctionColumn = -1;
 
   /** {@code name}, such as WHERE, is for error messages. */
   Clause(Environment environment, Scope scope, String name) {
@@ -61,7 +65,9 @@ private int setFunctionColumn = -1;
     return clause;
   }
 
-  /** Makes this a clause that is evaluated after {@code blockGrouping}, if the query is aggregated. */
+  /**
+   * Makes this a clause that is evaluated after {@code blockGrouping}, if the query is aggregated.
+   */
   void allowAggregates(Grouping blockGrouping) {
     grouping = blockGrouping;
     subqueries.putAll(blockGrouping.getInputClause().subqueries);
@@ -87,13 +93,18 @@ private int setFunctionColumn = -1;
     return grouping;
   }
 
-  /** Returns a copy of the names of this clause and its outer ones, in which binding has no effect on them. */
-Clause createProbe() {
-  Clause outer = environment.outer();
-  Clause probe = new Clause(outer == null ? environment : environment.withOuter(outer.createProbe()), scope, name);
-  probe.grouping = new Grouping(probe.environment, scope);
-  return probe;
-}
+  /**
+   * Returns a copy of the names of this clause and its outer ones, in which binding has no effect
+   * on them.
+   */
+  Clause createProbe() {
+    Clause outer = environment.outer();
+    Clause probe =
+        new Clause(
+            outer == null ? environment : environment.withOuter(outer.createProbe()), scope, name);
+    probe.grouping = new Grouping(probe.environment, scope);
+    return probe;
+  }
 
   WindowBinder getWindows() {
     if (windows == null) {
@@ -103,7 +114,9 @@ Clause createProbe() {
   }
 
   /** Returns whether a column of this clause's scope has been named, also by a subquery. */
-boolean isReferenced() { return isReferenced; }
+  boolean isReferenced() {
+    return isReferenced;
+  }
 
   /** Returns the ids of the columns of this clause's scope that its subqueries name. */
   BitSet getCorrelatedColumns() {
@@ -138,7 +151,9 @@ boolean isReferenced() { return isReferenced; }
       Scope.NamedRelation found = clause.scope.findRelation(relation.getName());
       if (found != null) {
         Clause owner = clause;
-        return found.fields().stream().map(field -> new Scope.Field(field.name(), useValue(owner, field.value()))).toList();
+        return found.fields().stream()
+            .map(field -> new Scope.Field(field.name(), useValue(owner, field.value())))
+            .toList();
       }
     }
     throw createMissingRelation(relation.getName());
@@ -180,14 +195,19 @@ boolean isReferenced() { return isReferenced; }
   /** Adds the set-returning function, which is evaluated after all steps. */
   void addSetFunction(String functionName, List<Expression> arguments, Column column) {
     if (!isSetFunctionAllowed) {
-      throw TermflowException.createUnsupported("set-returning function " + functionName + " in " + name);
+      throw TermflowException.createUnsupported(
+          "set-returning function " + functionName + " in " + name);
     }
     if (setFunction != null) {
-      throw TermflowException.createUnsupported("more than one set-returning function in a select list");
+      throw TermflowException.createUnsupported(
+          "more than one set-returning function in a select list");
     }
-    setFunction = (input, rewrite) -> new LogicalPlan.TableFunction(input, functionName, arguments.stream().map(rewrite).toList(), column, null);
+    setFunction =
+        (input, rewrite) ->
+            new LogicalPlan.TableFunction(
+                input, functionName, arguments.stream().map(rewrite).toList(), column, null);
     setFunctionColumn = column.index();
-}
+  }
 
   LogicalPlan attachSteps(LogicalPlan input) {
     return attachSteps(input, expression -> expression);
@@ -196,12 +216,17 @@ boolean isReferenced() { return isReferenced; }
   LogicalPlan attachSteps(LogicalPlan input, UnaryOperator<Expression> rewrite) {
     LogicalPlan plan = input;
     for (Step step : steps) {
-      plan = step.attachTo(plan, expression -> {
-        if (setFunctionColumn >= 0 && Expressions.collectColumns(expression).get(setFunctionColumn)) {
-          throw TermflowException.createUnsupported("a set-returning function in a window function or subquery comparison");
-        }
-        return rewrite.apply(expression);
-      });
+      plan =
+          step.attachTo(
+              plan,
+              expression -> {
+                if (setFunctionColumn >= 0
+                    && Expressions.collectColumns(expression).get(setFunctionColumn)) {
+                  throw TermflowException.createUnsupported(
+                      "a set-returning function in a window function or subquery comparison");
+                }
+                return rewrite.apply(expression);
+              });
     }
     return setFunction == null ? plan : setFunction.attachTo(plan, rewrite);
   }
@@ -216,6 +241,7 @@ boolean isReferenced() { return isReferenced; }
   }
 
   private static TermflowException createMissingRelation(String relationName) {
-    return createError(SqlState.UNDEFINED_TABLE, "missing FROM-clause entry for table " + quoteName(relationName));
+    return createError(
+        SqlState.UNDEFINED_TABLE, "missing FROM-clause entry for table " + quoteName(relationName));
   }
 }

@@ -1,24 +1,25 @@
 package io.termflow.sql.binder;
 
+import static io.termflow.sql.binder.Errors.createError;
+import static io.termflow.sql.binder.Errors.createSyntaxError;
+
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.sql.ast.ExpressionNode;
+import io.termflow.sql.ast.ExpressionNode.ArrayComparison;
+import io.termflow.sql.ast.ExpressionNode.Between;
+import io.termflow.sql.ast.ExpressionNode.InList;
+import io.termflow.sql.ast.ExpressionNode.NullTest;
+import io.termflow.sql.ast.ExpressionNode.RowConstructor;
 import io.termflow.sql.parser.SqlLimits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-import static io.termflow.sql.binder.Errors.createError;
-import static io.termflow.sql.binder.Errors.createSyntaxError;
-import io.termflow.sql.ast.ExpressionNode.ArrayComparison;
-import io.termflow.sql.ast.ExpressionNode.Between;
-import io.termflow.sql.ast.ExpressionNode.InList;
-import io.termflow.sql.ast.ExpressionNode.NullTest;
-import io.termflow.sql.ast.ExpressionNode.RowConstructor;
 /** Binds infix operators and the predicates that can take rows or lists. */
 final class ComparisonBinder {
   private static final int MAX_ORDERED_FIELD_COUNT = 32;
@@ -50,23 +51,33 @@ final class ComparisonBinder {
     if (left.size() == 1) {
       return compareValues(symbol, left.getFirst(), right.getFirst());
     }
-    if (left.isEmpty() || !(Expressions.isComparison(symbol) || symbol.equals(Expressions.IS_NOT_DISTINCT))) {
-      throw TermflowException.createUnsupported("operator " + symbol + " on rows of " + left.size() + " fields");
+    if (left.isEmpty()
+        || !(Expressions.isComparison(symbol) || symbol.equals(Expressions.IS_NOT_DISTINCT))) {
+      throw TermflowException.createUnsupported(
+          "operator " + symbol + " on rows of " + left.size() + " fields");
     }
-    if (symbol.equals(Expressions.EQUAL) || symbol.equals(Expressions.NOT_EQUAL) || symbol.equals(Expressions.IS_NOT_DISTINCT)) {
-      List<Expression> pairs = IntStream.range(0, left.size()).mapToObj(index -> compareValues(symbol, left.get(index), right.get(index))).toList();
+    if (symbol.equals(Expressions.EQUAL)
+        || symbol.equals(Expressions.NOT_EQUAL)
+        || symbol.equals(Expressions.IS_NOT_DISTINCT)) {
+      List<Expression> pairs =
+          IntStream.range(0, left.size())
+              .mapToObj(index -> compareValues(symbol, left.get(index), right.get(index)))
+              .toList();
       return joinConditions(!symbol.equals(Expressions.NOT_EQUAL), pairs);
     }
     if (left.size() > MAX_ORDERED_FIELD_COUNT) {
-      throw SqlLimits.createTooComplex(MAX_ORDERED_FIELD_COUNT, "fields in an ordering comparison of rows");
+      throw SqlLimits.createTooComplex(
+          MAX_ORDERED_FIELD_COUNT, "fields in an ordering comparison of rows");
     }
     Expression result = compareValues(symbol, left.getLast(), right.getLast());
     for (int index = left.size() - 2; index >= 0; index--) {
       context.countTree(left.get(index));
       context.countTree(right.get(index));
-      Expression isDecided = compareValues(symbol.substring(0, 1), left.get(index), right.get(index));
+      Expression isDecided =
+          compareValues(symbol.substring(0, 1), left.get(index), right.get(index));
       Expression isEqual = compareValues(Expressions.EQUAL, left.get(index), right.get(index));
-      result = joinConditions(false, List.of(isDecided, joinConditions(true, List.of(isEqual, result))));
+      result =
+          joinConditions(false, List.of(isDecided, joinConditions(true, List.of(isEqual, result))));
     }
     return result;
   }
@@ -76,7 +87,9 @@ final class ComparisonBinder {
     for (ExpressionNode field : getFields(test.operand())) {
       Expression value = binder.bindExpression(field);
       // An untyped parameter stays undecided, as in "$1 IS NULL OR id = $1".
-      Expression isNull = Expressions.createIsNull(value instanceof Expression.Parameter ? value : context.resolveUnknown(value));
+      Expression isNull =
+          Expressions.createIsNull(
+              value instanceof Expression.Parameter ? value : context.resolveUnknown(value));
       tests.add(test.isNegated() ? Expressions.createNot(isNull) : isNull);
     }
     return joinConditions(true, tests);
@@ -84,12 +97,19 @@ final class ComparisonBinder {
 
   Expression bindBetween(Between between) {
     Expression range = bindRange(between.operand(), between.low(), between.high());
-    return between.isSymmetric() ? joinConditions(false, List.of(range, bindRange(between.operand(), between.high(), between.low()))) : range;
+    return between.isSymmetric()
+        ? joinConditions(
+            false, List.of(range, bindRange(between.operand(), between.high(), between.low())))
+        : range;
   }
 
   Expression bindInList(InList in) {
     if (in.operand() instanceof RowConstructor) {
-      return joinConditions(false, in.items().stream().map(item -> bindOperator(Expressions.EQUAL, in.operand(), item)).toList());
+      return joinConditions(
+          false,
+          in.items().stream()
+              .map(item -> bindOperator(Expressions.EQUAL, in.operand(), item))
+              .toList());
     }
     return resolveIn(binder.bindExpression(in.operand()), binder.bindAll(in.items()));
   }
@@ -100,7 +120,10 @@ final class ComparisonBinder {
     if (elements == null) {
       return Expressions.createNull(DataType.BOOLEAN);
     }
-    if (!elements.isEmpty() && comparison.symbol().equals(comparison.isAll() ? Expressions.NOT_EQUAL : Expressions.EQUAL)) {
+    if (!elements.isEmpty()
+        && comparison
+            .symbol()
+            .equals(comparison.isAll() ? Expressions.NOT_EQUAL : Expressions.EQUAL)) {
       Expression in = resolveIn(left, elements);
       return comparison.isAll() ? Expressions.createNot(in) : in;
     }
@@ -114,18 +137,27 @@ final class ComparisonBinder {
 
   private Expression resolveIn(Expression value, List<Expression> items) {
     // An item with a column becomes a comparison of its own, which repeats the value.
-    items.stream().filter(item -> Expressions.containsNode(item, node -> node instanceof Expression.Column)).forEach(_ -> context.countTree(value));
-    return context.resolveCall(Expressions.IN, Stream.concat(Stream.of(value), items.stream()).toList());
+    items.stream()
+        .filter(item -> Expressions.containsNode(item, node -> node instanceof Expression.Column))
+        .forEach(_ -> context.countTree(value));
+    return context.resolveCall(
+        Expressions.IN, Stream.concat(Stream.of(value), items.stream()).toList());
   }
 
   private Expression bindRange(ExpressionNode operand, ExpressionNode low, ExpressionNode high) {
-    return joinConditions(true, List.of(bindOperator(Expressions.GREATER_OR_EQUAL, operand, low), bindOperator(Expressions.LESS_OR_EQUAL, operand, high)));
+    return joinConditions(
+        true,
+        List.of(
+            bindOperator(Expressions.GREATER_OR_EQUAL, operand, low),
+            bindOperator(Expressions.LESS_OR_EQUAL, operand, high)));
   }
 
   private Expression compareValues(String symbol, Expression left, Expression right) {
     Expression result = context.resolveCall(symbol, left, right);
     if (!result.type().equals(DataType.BOOLEAN)) {
-      throw createError(SqlState.DATATYPE_MISMATCH, "operator " + symbol + " must yield type boolean, not type " + result.type());
+      throw createError(
+          SqlState.DATATYPE_MISMATCH,
+          "operator " + symbol + " must yield type boolean, not type " + result.type());
     }
     return result;
   }

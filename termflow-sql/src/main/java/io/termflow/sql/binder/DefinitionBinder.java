@@ -1,5 +1,9 @@
 package io.termflow.sql.binder;
 
+import static io.termflow.sql.binder.Errors.createError;
+import static io.termflow.sql.binder.Errors.createSyntaxError;
+import static io.termflow.sql.binder.Errors.quoteName;
+
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.type.DataType;
@@ -8,6 +12,7 @@ import io.termflow.dataflow.value.Interval;
 import io.termflow.dataflow.value.Intervals;
 import io.termflow.dataflow.value.ValueFormat;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.Relation.ColumnDefinition;
 import io.termflow.sql.ast.ExpressionNode;
 import io.termflow.sql.ast.QualifiedName;
 import io.termflow.sql.ast.StatementNode;
@@ -21,10 +26,6 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-import static io.termflow.sql.binder.Errors.createError;
-import static io.termflow.sql.binder.Errors.createSyntaxError;
-import static io.termflow.sql.binder.Errors.quoteName;
-import io.termflow.protocol.model.Relation.ColumnDefinition;
 /** Binds CREATE, ALTER and DROP of tables and views. */
 final class DefinitionBinder {
   private static final int DEFAULT_STREAM_PARTITION_COUNT = 4;
@@ -46,20 +47,39 @@ final class DefinitionBinder {
     checkUnique(create.primaryKey());
     for (String key : create.primaryKey()) {
       if (!names.contains(key)) {
-        throw createError(SqlState.UNDEFINED_COLUMN, "column " + quoteName(key) + " named in key does not exist");
+        throw createError(
+            SqlState.UNDEFINED_COLUMN, "column " + quoteName(key) + " named in key does not exist");
       }
     }
-    List<ColumnDefinition> columns = create.columns().stream().map(column -> bindColumn(column, create.primaryKey().contains(column.name()))).toList();
+    List<ColumnDefinition> columns =
+        create.columns().stream()
+            .map(column -> bindColumn(column, create.primaryKey().contains(column.name())))
+            .toList();
     checkSessionIndependent("a DEFAULT expression");
     boolean hasKey = !create.primaryKey().isEmpty();
     Options options = createOptions(create.options());
-    int partitionCount = options.takeCount("partitions", MAX_PARTITION_COUNT, hasKey ? 1 : DEFAULT_STREAM_PARTITION_COUNT);
+    int partitionCount =
+        options.takeCount(
+            "partitions", MAX_PARTITION_COUNT, hasKey ? 1 : DEFAULT_STREAM_PARTITION_COUNT);
     if (hasKey && partitionCount != 1) {
-      throw createError(SqlState.INVALID_PARAMETER_VALUE, "table " + quoteName(name) + " has a primary key, so it must have 1 partition, not " + partitionCount);
+      throw createError(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "table "
+              + quoteName(name)
+              + " has a primary key, so it must have 1 partition, not "
+              + partitionCount);
     }
     long retentionMillis = parseRetention(options.takeText("retention"), hasKey);
     options.checkAllTaken();
-    return new BoundStatement.CreateTable(new Relation.Table(0, name, columns, create.primaryKey().stream().map(names::indexOf).toList(), partitionCount, retentionMillis), create.isIfNotExists());
+    return new BoundStatement.CreateTable(
+        new Relation.Table(
+            0,
+            name,
+            columns,
+            create.primaryKey().stream().map(names::indexOf).toList(),
+            partitionCount,
+            retentionMillis),
+        create.isIfNotExists());
   }
 
   BoundStatement.CreateView bindCreateView(StatementNode.CreateView create) {
@@ -73,18 +93,26 @@ final class DefinitionBinder {
     checkSessionIndependent("a materialized view");
     for (Relation input : context.getRelations()) {
       if (input.id() < 0) {
-        throw TermflowException.createUnsupported("system table " + quoteName(input.name()) + " in a materialized view");
+        throw TermflowException.createUnsupported(
+            "system table " + quoteName(input.name()) + " in a materialized view");
       }
     }
     Options options = createOptions(create.options());
     int parallelism = options.takeCount("parallelism", MAX_PARALLELISM, 0);
     options.checkAllTaken();
-    return new BoundStatement.CreateView(name, new BoundStatement.Query(relation.plan(), names, context.getRelations()), create.queryText(), parallelism, create.isIfNotExists());
+    return new BoundStatement.CreateView(
+        name,
+        new BoundStatement.Query(relation.plan(), names, context.getRelations()),
+        create.queryText(),
+        parallelism,
+        create.isIfNotExists());
   }
 
   BoundStatement bindAlter(StatementNode.AlterRelation alter) {
     if (alter.isIfExists() && context.findRelation(alter.name()) == null) {
-      return new BoundStatement.Skipped(alter.isView() ? "ALTER MATERIALIZED VIEW" : "ALTER TABLE", "relation " + quoteName(alter.name()) + " does not exist, skipping");
+      return new BoundStatement.Skipped(
+          alter.isView() ? "ALTER MATERIALIZED VIEW" : "ALTER TABLE",
+          "relation " + quoteName(alter.name()) + " does not exist, skipping");
     }
     Relation relation = checkKind(context.getRelation(alter.name()), alter.name(), alter.isView());
     if (alter.options().isEmpty()) {
@@ -100,10 +128,16 @@ final class DefinitionBinder {
     if (!alter.isView() && options.takeList("partitions") != null) {
       throw TermflowException.createUnsupported("changing the partitions of a table");
     }
-    BoundStatement statement = switch (relation) {
-      case Relation.View view -> new BoundStatement.SetParallelism(view, options.takeCount("parallelism", MAX_PARALLELISM, 0));
-      case Relation.Table table -> new BoundStatement.SetRetention(table, parseRetention(options.takeText("retention"), !table.primaryKey().isEmpty()));
-    };
+    BoundStatement statement =
+        switch (relation) {
+          case Relation.View view ->
+              new BoundStatement.SetParallelism(
+                  view, options.takeCount("parallelism", MAX_PARALLELISM, 0));
+          case Relation.Table table ->
+              new BoundStatement.SetRetention(
+                  table,
+                  parseRetention(options.takeText("retention"), !table.primaryKey().isEmpty()));
+        };
     options.checkAllTaken();
     return statement;
   }
@@ -122,7 +156,8 @@ final class DefinitionBinder {
         throw createError(SqlState.UNDEFINED_TABLE, problem);
       }
     }
-    return new BoundStatement.DropRelations(List.copyOf(relations.values()), drop.isView(), drop.isCascade(), notices);
+    return new BoundStatement.DropRelations(
+        List.copyOf(relations.values()), drop.isView(), drop.isCascade(), notices);
   }
 
   Relation.View getView(QualifiedName name) {
@@ -137,8 +172,15 @@ final class DefinitionBinder {
     if (column.defaultValue() instanceof ExpressionNode.ColumnReference) {
       throw TermflowException.createUnsupported("a column reference in a DEFAULT expression");
     }
-    Expression defaultValue = column.defaultValue() == null ? null
-        : TargetTable.coerceToColumn(ExpressionBinder.createForConstants(context, "DEFAULT expressions").bindExpression(column.defaultValue()), column.name(), type, context);
+    Expression defaultValue =
+        column.defaultValue() == null
+            ? null
+            : TargetTable.coerceToColumn(
+                ExpressionBinder.createForConstants(context, "DEFAULT expressions")
+                    .bindExpression(column.defaultValue()),
+                column.name(),
+                type,
+                context);
     return new ColumnDefinition(column.name(), type, isKey || column.isNotNull(), defaultValue);
   }
 
@@ -148,12 +190,22 @@ final class DefinitionBinder {
       return UNLIMITED_RETENTION;
     }
     if (hasKey) {
-      throw createError(SqlState.INVALID_PARAMETER_VALUE, "a table with a primary key keeps its rows, so it cannot have retention " + quoteName(text));
+      throw createError(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "a table with a primary key keeps its rows, so it cannot have retention "
+              + quoteName(text));
     }
-    Interval interval = Intervals.fromValue(ValueFormat.create(DataType.INTERVAL, context.getZone()).parseValue(text.getBytes(StandardCharsets.UTF_8), false));
-    long millis = ((long) interval.months() * Intervals.DAYS_PER_MONTH + interval.days()) * MILLIS_PER_DAY + interval.micros() / 1000;
+    Interval interval =
+        Intervals.fromValue(
+            ValueFormat.create(DataType.INTERVAL, context.getZone())
+                .parseValue(text.getBytes(StandardCharsets.UTF_8), false));
+    long millis =
+        ((long) interval.months() * Intervals.DAYS_PER_MONTH + interval.days()) * MILLIS_PER_DAY
+            + interval.micros() / 1000;
     if (millis <= 0) {
-      throw createError(SqlState.INVALID_PARAMETER_VALUE, "retention " + quoteName(text) + " must be at least 1 millisecond, or 'unlimited'");
+      throw createError(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "retention " + quoteName(text) + " must be at least 1 millisecond, or 'unlimited'");
     }
     return millis;
   }
@@ -163,7 +215,8 @@ final class DefinitionBinder {
       throw TermflowException.createUnsupported("a parameter in " + construct);
     }
     if (context.getSessionFunction() != null) {
-      throw TermflowException.createUnsupported("session function " + context.getSessionFunction() + " in " + construct);
+      throw TermflowException.createUnsupported(
+          "session function " + context.getSessionFunction() + " in " + construct);
     }
   }
 
@@ -171,18 +224,24 @@ final class DefinitionBinder {
     context.checkDatabase(name);
     String schema = name.getQualifier();
     if (schema != null && !schema.equals(Catalog.USER_SCHEMA)) {
-      throw CallBinder.isSystemSchema(schema) ? createError(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to create " + quoteName(name))
-          : createError(SqlState.INVALID_SCHEMA_NAME, "schema " + quoteName(schema) + " does not exist");
+      throw CallBinder.isSystemSchema(schema)
+          ? createError(
+              SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to create " + quoteName(name))
+          : createError(
+              SqlState.INVALID_SCHEMA_NAME, "schema " + quoteName(schema) + " does not exist");
     }
     return name.getName();
   }
 
   private static void checkColumnNames(List<String> names, String relationName) {
     if (names.isEmpty()) {
-      throw TermflowException.createUnsupported("relation " + quoteName(relationName) + " without columns");
+      throw TermflowException.createUnsupported(
+          "relation " + quoteName(relationName) + " without columns");
     }
     if (names.size() > SqlLimits.MAX_COLUMN_COUNT) {
-      throw createError(SqlState.PROGRAM_LIMIT_EXCEEDED, "tables can have at most " + SqlLimits.MAX_COLUMN_COUNT + " columns");
+      throw createError(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "tables can have at most " + SqlLimits.MAX_COLUMN_COUNT + " columns");
     }
     checkUnique(names);
   }
@@ -191,14 +250,16 @@ final class DefinitionBinder {
     Set<String> seen = new HashSet<>();
     for (String name : names) {
       if (!seen.add(name)) {
-        throw createError(SqlState.DUPLICATE_COLUMN, "column " + quoteName(name) + " specified more than once");
+        throw createError(
+            SqlState.DUPLICATE_COLUMN, "column " + quoteName(name) + " specified more than once");
       }
     }
   }
 
   private static Relation checkKind(Relation relation, QualifiedName name, boolean isView) {
     if ((relation instanceof Relation.View) != isView) {
-      throw createError(SqlState.WRONG_OBJECT_TYPE, quoteName(name) + " is not a " + getKindName(isView));
+      throw createError(
+          SqlState.WRONG_OBJECT_TYPE, quoteName(name) + " is not a " + getKindName(isView));
     }
     TargetTable.checkNotVirtual(relation, name);
     return relation;

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param outer the clause that contains the query, if the query can name that clause's columns
  * @param commonTables the innermost visible WITH query
  */
-record Environment(BindContext context, @Nullable Clause outer, @Nullable CommonTable commonTables) {
+record Environment(
+    BindContext context, @Nullable Clause outer, @Nullable CommonTable commonTables) {
   /** A WITH query. It is bound again for each reference, in the environment of its definition. */
   static final class CommonTable {
     final QueryNode.CommonTable definition;

@@ -3,7 +3,6 @@ package io.termflow.sql.binder;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 
-
 /** Creates the binder's errors. */
 final class Errors {
   private Errors() {}

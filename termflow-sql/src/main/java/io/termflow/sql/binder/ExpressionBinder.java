@@ -1,21 +1,15 @@
 package io.termflow.sql.binder;
 
+import static io.termflow.sql.binder.Errors.createSyntaxError;
+
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
-import io.termflow.sql.ast.ExpressionNode;
-import io.termflow.sql.ast.QualifiedName;
-import io.termflow.sql.ast.QueryNode;
-import io.termflow.sql.logical.LogicalPlan;
-import io.termflow.sql.logical.OrderKey;
-import java.util.ArrayList;
-import java.util.List;
-
-import static io.termflow.sql.binder.Errors.createSyntaxError;
 import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.dataflow.plan.Expression.Literal;
+import io.termflow.sql.ast.ExpressionNode;
 import io.termflow.sql.ast.ExpressionNode.ArrayComparison;
 import io.termflow.sql.ast.ExpressionNode.ArrayConstructor;
 import io.termflow.sql.ast.ExpressionNode.Between;
@@ -42,6 +36,13 @@ import io.termflow.sql.ast.ExpressionNode.Star;
 import io.termflow.sql.ast.ExpressionNode.StringConstant;
 import io.termflow.sql.ast.ExpressionNode.SubqueryComparison;
 import io.termflow.sql.ast.ExpressionNode.When;
+import io.termflow.sql.ast.QualifiedName;
+import io.termflow.sql.ast.QueryNode;
+import io.termflow.sql.logical.LogicalPlan;
+import io.termflow.sql.logical.OrderKey;
+import java.util.ArrayList;
+import java.util.List;
+
 /**
  * Binds the expressions of one clause. A result names the columns of the FROM clause, even after
  * aggregation; {@link Grouping} then maps it to the group keys.
@@ -57,7 +58,8 @@ final class ExpressionBinder {
 
   /** Creates a binder for expressions without columns and subqueries. */
   static ExpressionBinder createForConstants(BindContext context, String clauseName) {
-    return new ExpressionBinder(Clause.createWithoutSubqueries(Environment.createRoot(context), Scope.EMPTY, clauseName));
+    return new ExpressionBinder(
+        Clause.createWithoutSubqueries(Environment.createRoot(context), Scope.EMPTY, clauseName));
   }
 
   Clause getClause() {
@@ -104,15 +106,24 @@ final class ExpressionBinder {
   }
 
   List<OrderKey> bindOrder(List<QueryNode.SortItem> items) {
-    return items.stream().map(item -> new OrderKey(bindTyped(item.expression()), item.isDescending(), item.areNullsFirst())).toList();
+    return items.stream()
+        .map(
+            item ->
+                new OrderKey(
+                    bindTyped(item.expression()), item.isDescending(), item.areNullsFirst()))
+        .toList();
   }
 
   private Expression bindCompound(ExpressionNode node) {
     return switch (node) {
       case ColumnReference(QualifiedName name) -> clause.resolveColumn(name);
-      case Operation(String symbol, List<ExpressionNode> operands) -> operands.size() == 2
-          ? new ComparisonBinder(this).bindOperator(symbol, operands.getFirst(), operands.getLast()) : context.resolveCall(symbol, bindAll(operands));
-      case Logical(boolean isAnd, List<ExpressionNode> operands) -> context.resolveCall(isAnd ? Expressions.AND : Expressions.OR, bindAll(operands));
+      case Operation(String symbol, List<ExpressionNode> operands) ->
+          operands.size() == 2
+              ? new ComparisonBinder(this)
+                  .bindOperator(symbol, operands.getFirst(), operands.getLast())
+              : context.resolveCall(symbol, bindAll(operands));
+      case Logical(boolean isAnd, List<ExpressionNode> operands) ->
+          context.resolveCall(isAnd ? Expressions.AND : Expressions.OR, bindAll(operands));
       case Not(ExpressionNode operand) -> Expressions.createNot(bindCondition(operand, "NOT"));
       case FunctionCall call -> new CallBinder(this).bindCall(call);
       case Cast cast -> bindCast(cast);
@@ -124,24 +135,44 @@ final class ExpressionBinder {
       case BooleanTest test -> bindBooleanTest(test);
       case Case choice -> bindCase(choice);
       case NullTest test -> new ComparisonBinder(this).bindNullTest(test);
-      case IsDistinct test -> Expressions.createNot(new ComparisonBinder(this).bindOperator(Expressions.IS_NOT_DISTINCT, test.left(), test.right()));
+      case IsDistinct test ->
+          Expressions.createNot(
+              new ComparisonBinder(this)
+                  .bindOperator(Expressions.IS_NOT_DISTINCT, test.left(), test.right()));
       case Between between -> new ComparisonBinder(this).bindBetween(between);
       case InList in -> new ComparisonBinder(this).bindInList(in);
       case ArrayComparison comparison -> new ComparisonBinder(this).bindArrayComparison(comparison);
-      case ScalarSubquery subquery -> clause.getSubquery(node, () -> bindScalarSubquery(subquery)).value();
-      case Exists exists -> clause.getSubquery(node, () -> addApply(LogicalPlan.Apply.Kind.EXISTS, bindSubquery(exists.query()), Expressions.TRUE)).value();
-      case SubqueryComparison comparison -> negateIf(comparison.isAll(), clause.getSubquery(node, () -> bindSubqueryComparison(comparison)).value());
+      case ScalarSubquery subquery ->
+          clause.getSubquery(node, () -> bindScalarSubquery(subquery)).value();
+      case Exists exists ->
+          clause
+              .getSubquery(
+                  node,
+                  () ->
+                      addApply(
+                          LogicalPlan.Apply.Kind.EXISTS,
+                          bindSubquery(exists.query()),
+                          Expressions.TRUE))
+              .value();
+      case SubqueryComparison comparison ->
+          negateIf(
+              comparison.isAll(),
+              clause.getSubquery(node, () -> bindSubqueryComparison(comparison)).value());
       case DefaultValue _ -> throw createSyntaxError("DEFAULT is not allowed in this context");
       case Star _ -> throw TermflowException.createUnsupported("a whole-row reference");
-      case RowConstructor _ -> throw TermflowException.createUnsupported("a row value outside a comparison");
-      case ArrayConstructor _ -> throw TermflowException.createUnsupported("an array outside ANY, ALL and unnest");
-      case StringConstant _, NumberConstant _, BooleanConstant _, ParameterReference _ -> bindExpression(node);
+      case RowConstructor _ ->
+          throw TermflowException.createUnsupported("a row value outside a comparison");
+      case ArrayConstructor _ ->
+          throw TermflowException.createUnsupported("an array outside ANY, ALL and unnest");
+      case StringConstant _, NumberConstant _, BooleanConstant _, ParameterReference _ ->
+          bindExpression(node);
     };
   }
 
   private Expression bindCast(Cast cast) {
     if (TypeBinder.isObjectIdentifierType(cast.type()) && !cast.type().isArray()) {
-      Expression result = context.findSessionFunction(cast.type().name(), List.of(bindExpression(cast.operand())));
+      Expression result =
+          context.findSessionFunction(cast.type().name(), List.of(bindExpression(cast.operand())));
       if (result != null) {
         return result;
       }
@@ -152,8 +183,12 @@ final class ExpressionBinder {
 
   private Expression bindBooleanTest(BooleanTest test) {
     Boolean value = test.value();
-    Expression operand = bindCondition(test.operand(), value == null ? "IS UNKNOWN" : value ? "IS TRUE" : "IS FALSE");
-    return value == null ? Expressions.createIsNull(operand) : context.resolveCall(Expressions.COALESCE, negateIf(!value, operand), Expressions.FALSE);
+    Expression operand =
+        bindCondition(
+            test.operand(), value == null ? "IS UNKNOWN" : value ? "IS TRUE" : "IS FALSE");
+    return value == null
+        ? Expressions.createIsNull(operand)
+        : context.resolveCall(Expressions.COALESCE, negateIf(!value, operand), Expressions.FALSE);
   }
 
   private Expression bindCase(Case choice) {
@@ -161,11 +196,17 @@ final class ExpressionBinder {
     List<Expression> arguments = new ArrayList<>();
     for (When branch : choice.branches()) {
       // Binding the subject once per branch keeps the node count equal to the size of the result.
-      arguments.add(subject == null ? bindExpression(branch.condition())
-          : context.resolveCall(Expressions.EQUAL, bindTyped(subject), bindExpression(branch.condition())));
+      arguments.add(
+          subject == null
+              ? bindExpression(branch.condition())
+              : context.resolveCall(
+                  Expressions.EQUAL, bindTyped(subject), bindExpression(branch.condition())));
       arguments.add(bindExpression(branch.result()));
     }
-    arguments.add(choice.otherwise() == null ? Expressions.createNull(DataType.UNKNOWN) : bindExpression(choice.otherwise()));
+    arguments.add(
+        choice.otherwise() == null
+            ? Expressions.createNull(DataType.UNKNOWN)
+            : bindExpression(choice.otherwise()));
     return context.resolveCall(Expressions.CASE, arguments);
   }
 
@@ -187,16 +228,23 @@ final class ExpressionBinder {
     List<Expression> left = bindAll(ComparisonBinder.getFields(comparison.left()));
     List<Expression> right = List.copyOf(relation.plan().getColumns());
     if (left.size() != right.size()) {
-      throw createSyntaxError("subquery has too " + (left.size() < right.size() ? "many" : "few") + " columns");
+      throw createSyntaxError(
+          "subquery has too " + (left.size() < right.size() ? "many" : "few") + " columns");
     }
     Expression condition = new ComparisonBinder(this).compareRows(comparison.symbol(), left, right);
     return addApply(LogicalPlan.Apply.Kind.ANY, relation, negateIf(comparison.isAll(), condition));
   }
 
-  private Clause.Subquery addApply(LogicalPlan.Apply.Kind kind, BoundRelation relation, Expression condition) {
-    Column mark = kind == LogicalPlan.Apply.Kind.SCALAR ? null : context.createColumn(DataType.BOOLEAN);
-    clause.addStep((input, rewrite) -> new LogicalPlan.Apply(kind, input, relation.plan(), rewrite.apply(condition), mark));
-    return mark == null ? new Clause.Subquery(relation.plan().getColumns().getFirst(), relation.names().getFirst()) : new Clause.Subquery(mark, ColumnNames.ANONYMOUS);
+  private Clause.Subquery addApply(
+      LogicalPlan.Apply.Kind kind, BoundRelation relation, Expression condition) {
+    Column mark =
+        kind == LogicalPlan.Apply.Kind.SCALAR ? null : context.createColumn(DataType.BOOLEAN);
+    clause.addStep(
+        (input, rewrite) ->
+            new LogicalPlan.Apply(kind, input, relation.plan(), rewrite.apply(condition), mark));
+    return mark == null
+        ? new Clause.Subquery(relation.plan().getColumns().getFirst(), relation.names().getFirst())
+        : new Clause.Subquery(mark, ColumnNames.ANONYMOUS);
   }
 
   private static Expression negateIf(boolean isNegated, Expression condition) {

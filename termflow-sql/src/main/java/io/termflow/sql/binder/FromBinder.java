@@ -1,22 +1,23 @@
 package io.termflow.sql.binder;
 
+import static io.termflow.sql.binder.Errors.createError;
+import static io.termflow.sql.binder.Errors.quoteName;
+
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.ast.ExpressionNode;
 import io.termflow.sql.ast.FromNode;
+import io.termflow.sql.ast.FromNode.Alias;
 import io.termflow.sql.ast.QualifiedName;
 import io.termflow.sql.logical.LogicalPlan;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-import static io.termflow.sql.binder.Errors.createError;
-import static io.termflow.sql.binder.Errors.quoteName;
-import io.termflow.dataflow.plan.Expression.Column;
-import io.termflow.sql.ast.FromNode.Alias;
 /** Binds the FROM clause of one SELECT. */
 final class FromBinder {
   record Source(LogicalPlan plan, Scope scope) {}
@@ -35,7 +36,11 @@ final class FromBinder {
     }
     Source source = bindItem(items.getFirst(), environment);
     for (FromNode item : items.subList(1, items.size())) {
-      source = bindJoin(new FromNode.Join(FromNode.JoinKind.INNER, item, item, null, List.of(), false), source, environment);
+      source =
+          bindJoin(
+              new FromNode.Join(FromNode.JoinKind.INNER, item, item, null, List.of(), false),
+              source,
+              environment);
     }
     return source;
   }
@@ -43,36 +48,61 @@ final class FromBinder {
   /** Replaces the first of {@code names} by {@code aliases}. */
   static List<String> renameColumns(String relationName, List<String> names, List<String> aliases) {
     if (aliases.size() > names.size()) {
-      throw createError(SqlState.INVALID_COLUMN_REFERENCE, "table " + quoteName(relationName) + " has " + names.size() + " columns available but " + aliases.size() + " columns specified");
+      throw createError(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "table "
+              + quoteName(relationName)
+              + " has "
+              + names.size()
+              + " columns available but "
+              + aliases.size()
+              + " columns specified");
     }
-    return aliases.isEmpty() ? names : Stream.concat(aliases.stream(), names.stream().skip(aliases.size())).toList();
+    return aliases.isEmpty()
+        ? names
+        : Stream.concat(aliases.stream(), names.stream().skip(aliases.size())).toList();
   }
 
   /** {@code lateral} also has the names of the items to the left of {@code item}. */
   private Source bindItem(FromNode item, Environment lateral) {
     context.changeDepth(1);
-    Source source = switch (item) {
-      case FromNode.NamedTable table -> bindNamedTable(table);
-      case FromNode.DerivedTable table -> {
-        BoundRelation relation = QueryBinder.bindQuery(table.query(), table.isLateral() ? lateral : environment);
-        yield table.alias() == null ? new Source(relation.plan(), new Scope(List.of(), Scope.createFields(relation.names(), relation.plan().getColumns())))
-            : createSource(relation.plan(), relation.names(), table.alias(), List.of());
-      }
-      case FromNode.FunctionTable function -> bindFunction(function, lateral);
-      case FromNode.Join join -> bindJoin(join, bindItem(join.left(), lateral), lateral);
-      case FromNode.AliasedJoin(FromNode join, Alias alias) -> {
-        Source joined = bindItem(join, lateral);
-        List<Scope.Field> fields = joined.scope().fields();
-        yield createSource(context.createProject(joined.plan(), fields.stream().map(Scope.Field::value).toList()), fields.stream().map(Scope.Field::name).toList(), alias, List.of());
-      }
-    };
+    Source source =
+        switch (item) {
+          case FromNode.NamedTable table -> bindNamedTable(table);
+          case FromNode.DerivedTable table -> {
+            BoundRelation relation =
+                QueryBinder.bindQuery(table.query(), table.isLateral() ? lateral : environment);
+            yield table.alias() == null
+                ? new Source(
+                    relation.plan(),
+                    new Scope(
+                        List.of(),
+                        Scope.createFields(relation.names(), relation.plan().getColumns())))
+                : createSource(relation.plan(), relation.names(), table.alias(), List.of());
+          }
+          case FromNode.FunctionTable function -> bindFunction(function, lateral);
+          case FromNode.Join join -> bindJoin(join, bindItem(join.left(), lateral), lateral);
+          case FromNode.AliasedJoin(FromNode join, Alias alias) -> {
+            Source joined = bindItem(join, lateral);
+            List<Scope.Field> fields = joined.scope().fields();
+            yield createSource(
+                context.createProject(
+                    joined.plan(), fields.stream().map(Scope.Field::value).toList()),
+                fields.stream().map(Scope.Field::name).toList(),
+                alias,
+                List.of());
+          }
+        };
     context.changeDepth(-1);
     return source;
   }
 
   private Source bindNamedTable(FromNode.NamedTable table) {
     Alias alias = getAlias(table.alias(), table.name());
-    Environment.CommonTable commonTable = table.name().getQualifier() == null ? environment.findCommonTable(table.name().getName()) : null;
+    Environment.CommonTable commonTable =
+        table.name().getQualifier() == null
+            ? environment.findCommonTable(table.name().getName())
+            : null;
     if (commonTable == null) {
       return bindScan(context.getRelation(table.name()), alias);
     }
@@ -81,7 +111,10 @@ final class FromBinder {
   }
 
   private Source bindScan(Relation relation, Alias alias) {
-    return createSource(context.createScan(relation), relation.columns().stream().map(Relation.ColumnDefinition::name).toList(), alias,
+    return createSource(
+        context.createScan(relation),
+        relation.columns().stream().map(Relation.ColumnDefinition::name).toList(),
+        alias,
         relation instanceof Relation.Table table ? table.primaryKey() : List.of());
   }
 
@@ -96,11 +129,23 @@ final class FromBinder {
       SetFunction call = SetFunction.bindCall(name, function.arguments(), binder);
       Column column = context.createColumn(call.type());
       Column ordinality = function.hasOrdinality() ? context.createColumn(DataType.BIGINT) : null;
-      LogicalPlan plan = new LogicalPlan.TableFunction(clause.attachSteps(LogicalPlan.SINGLE_ROW), name, call.arguments(), column, ordinality);
+      LogicalPlan plan =
+          new LogicalPlan.TableFunction(
+              clause.attachSteps(LogicalPlan.SINGLE_ROW),
+              name,
+              call.arguments(),
+              column,
+              ordinality);
       if (!clause.getSteps().isEmpty()) {
-        plan = context.createProject(plan, ordinality == null ? List.of(column) : List.of(column, ordinality));
+        plan =
+            context.createProject(
+                plan, ordinality == null ? List.of(column) : List.of(column, ordinality));
       }
-      return createSource(plan, ordinality == null ? List.of(alias.name()) : List.of(alias.name(), "ordinality"), alias, List.of());
+      return createSource(
+          plan,
+          ordinality == null ? List.of(alias.name()) : List.of(alias.name(), "ordinality"),
+          alias,
+          List.of());
     }
     if (function.hasOrdinality()) {
       throw TermflowException.createUnsupported("WITH ORDINALITY for function " + function.name());
@@ -112,25 +157,38 @@ final class FromBinder {
         return bindScan(relation, alias);
       }
     }
-    Expression value = binder.bindTyped(new ExpressionNode.FunctionCall(function.name(), function.arguments(), ExpressionNode.CallModifiers.NONE));
-    return createSource(context.createProject(clause.attachSteps(LogicalPlan.SINGLE_ROW), List.of(value)), List.of(alias.name()), alias, List.of());
+    Expression value =
+        binder.bindTyped(
+            new ExpressionNode.FunctionCall(
+                function.name(), function.arguments(), ExpressionNode.CallModifiers.NONE));
+    return createSource(
+        context.createProject(clause.attachSteps(LogicalPlan.SINGLE_ROW), List.of(value)),
+        List.of(alias.name()),
+        alias,
+        List.of());
   }
 
   private static boolean isConstant(ExpressionNode node) {
     ExpressionNode operand = node instanceof ExpressionNode.Cast cast ? cast.operand() : node;
-    return operand instanceof ExpressionNode.StringConstant || operand instanceof ExpressionNode.NumberConstant || operand instanceof ExpressionNode.ParameterReference;
+    return operand instanceof ExpressionNode.StringConstant
+        || operand instanceof ExpressionNode.NumberConstant
+        || operand instanceof ExpressionNode.ParameterReference;
   }
 
   /** Joins the bound {@code left} with the right item of {@code join}. */
   private Source bindJoin(FromNode.Join join, Source left, Environment lateral) {
     context.countJoin();
-    Clause leftClause = new Clause(lateral, left.scope(), "the FROM clause of their own query level");
+    Clause leftClause =
+        new Clause(lateral, left.scope(), "the FROM clause of their own query level");
     Source right = bindItem(join.right(), lateral.withOuter(leftClause));
     return new JoinBinder(environment, join, left, right, leftClause.isReferenced()).bindJoin();
   }
 
-  private static Source createSource(LogicalPlan plan, List<String> names, Alias alias, List<Integer> primaryKey) {
-    List<Scope.Field> fields = Scope.createFields(renameColumns(alias.name(), names, alias.columnNames()), plan.getColumns());
+  private static Source createSource(
+      LogicalPlan plan, List<String> names, Alias alias, List<Integer> primaryKey) {
+    List<Scope.Field> fields =
+        Scope.createFields(
+            renameColumns(alias.name(), names, alias.columnNames()), plan.getColumns());
     return new Source(plan, Scope.createForRelation(alias.name(), fields, primaryKey));
   }
 

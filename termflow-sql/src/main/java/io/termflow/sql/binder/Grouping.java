@@ -1,10 +1,15 @@
 package io.termflow.sql.binder;
 
+import static io.termflow.sql.binder.Errors.createError;
+import static io.termflow.sql.binder.Errors.createSyntaxError;
+import static io.termflow.sql.binder.Errors.quoteName;
+
 import io.termflow.core.SqlState;
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.sql.logical.AggregateFunction;
 import io.termflow.sql.logical.Assignment;
 import io.termflow.sql.logical.LogicalPlan;
@@ -21,16 +26,18 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-import static io.termflow.sql.binder.Errors.createError;
-import static io.termflow.sql.binder.Errors.createSyntaxError;
-import static io.termflow.sql.binder.Errors.quoteName;
-import io.termflow.dataflow.plan.Expression.Column;
 /** The group keys and aggregates of one SELECT, and the mapping of later expressions onto them. */
 final class Grouping {
   private static final int MAX_GROUPING_ARGUMENT_COUNT = 31;
 
   /** An aggregate call; equal calls share one result column. */
-  record Call(String name, List<Expression> arguments, boolean isDistinct, @Nullable Expression filter, List<OrderKey> order, DataType type) {
+  record Call(
+      String name,
+      List<Expression> arguments,
+      boolean isDistinct,
+      @Nullable Expression filter,
+      List<OrderKey> order,
+      DataType type) {
     AggregateFunction createFunction(Column column) {
       return new AggregateFunction(column, name, arguments, isDistinct, filter, order);
     }
@@ -53,7 +60,10 @@ final class Grouping {
     this.inputClause = new Clause(environment, scope, "GROUP BY or the argument of an aggregate");
   }
 
-  /** Returns the clause of the group keys and aggregate arguments, which is evaluated before grouping. */
+  /**
+   * Returns the clause of the group keys and aggregate arguments, which is evaluated before
+   * grouping.
+   */
   Clause getInputClause() {
     return inputClause;
   }
@@ -84,10 +94,13 @@ final class Grouping {
 
   Column addGroupingCall(List<Expression> arguments) {
     if (arguments.isEmpty() || arguments.size() > MAX_GROUPING_ARGUMENT_COUNT) {
-      throw createSyntaxError("GROUPING must have between 1 and " + MAX_GROUPING_ARGUMENT_COUNT + " arguments");
+      throw createSyntaxError(
+          "GROUPING must have between 1 and " + MAX_GROUPING_ARGUMENT_COUNT + " arguments");
     }
     if (!keys.keySet().containsAll(arguments)) {
-      throw createError(SqlState.GROUPING_ERROR, "arguments to GROUPING must be grouping expressions of the associated query level");
+      throw createError(
+          SqlState.GROUPING_ERROR,
+          "arguments to GROUPING must be grouping expressions of the associated query level");
     }
     return groupingCalls.computeIfAbsent(arguments, _ -> context.createColumn(DataType.INTEGER));
   }
@@ -97,7 +110,10 @@ final class Grouping {
     correlatedValues.add(argument);
   }
 
-  /** Maps a column that a subquery names. Without GROUP BY, it is an error only if an aggregate appears. */
+  /**
+   * Maps a column that a subquery names. Without GROUP BY, it is an error only if an aggregate
+   * appears.
+   */
   Expression rewriteCorrelated(Expression value) {
     if (isExplicit) {
       return rewriteExpression(value);
@@ -112,7 +128,10 @@ final class Grouping {
     return key != null ? key : rewriteExpression(expression);
   }
 
-  /** Replaces the group keys in {@code expression} by their columns; any other input column is an error. */
+  /**
+   * Replaces the group keys in {@code expression} by their columns; any other input column is an
+   * error.
+   */
   Expression rewriteExpression(Expression expression) {
     if (!isAggregated() || expression instanceof Expression.Literal) {
       return expression;
@@ -121,14 +140,17 @@ final class Grouping {
     if (key != null) {
       return key;
     }
-    if (expression instanceof Expression.Call(String name, List<Expression> arguments, DataType type)) {
+    if (expression
+        instanceof Expression.Call(String name, List<Expression> arguments, DataType type)) {
       List<Expression> rewritten = new ArrayList<>(arguments.size());
       for (Expression argument : arguments) {
         rewritten.add(rewriteExpression(argument));
       }
       return new Expression.Call(name, rewritten, type);
     }
-    return expression instanceof Column column && isInputColumn(column) ? addDependentKey(column) : expression;
+    return expression instanceof Column column && isInputColumn(column)
+        ? addDependentKey(column)
+        : expression;
   }
 
   /**
@@ -141,14 +163,28 @@ final class Grouping {
     }
     correlatedValues.forEach(this::rewriteExpression);
     LogicalPlan input = inputClause.attachSteps(from);
-    List<Column> outputs = Stream.of(keys.values(), aggregates.values(), groupingCalls.values()).flatMap(Collection::stream).toList();
+    List<Column> outputs =
+        Stream.of(keys.values(), aggregates.values(), groupingCalls.values())
+            .flatMap(Collection::stream)
+            .toList();
     if (sets.size() <= 1 && groupingCalls.isEmpty()) {
-      return new LogicalPlan.Aggregate(input, keys.entrySet().stream().map(key -> new Assignment(key.getValue(), key.getKey())).toList(),
-          aggregates.entrySet().stream().map(aggregate -> aggregate.getKey().createFunction(aggregate.getValue())).toList());
+      return new LogicalPlan.Aggregate(
+          input,
+          keys.entrySet().stream()
+              .map(key -> new Assignment(key.getValue(), key.getKey()))
+              .toList(),
+          aggregates.entrySet().stream()
+              .map(aggregate -> aggregate.getKey().createFunction(aggregate.getValue()))
+              .toList());
     }
-    LogicalPlan union = context.createUnionAll(sets.stream().map(set -> createSetPlan(input, set)).toList());
+    LogicalPlan union =
+        context.createUnionAll(sets.stream().map(set -> createSetPlan(input, set)).toList());
     List<Column> columns = union.getColumns();
-    return new LogicalPlan.Project(union, IntStream.range(0, columns.size()).mapToObj(index -> new Assignment(outputs.get(index), columns.get(index))).toList());
+    return new LogicalPlan.Project(
+        union,
+        IntStream.range(0, columns.size())
+            .mapToObj(index -> new Assignment(outputs.get(index), columns.get(index)))
+            .toList());
   }
 
   private LogicalPlan createSetPlan(LogicalPlan input, Set<Expression> set) {
@@ -159,7 +195,8 @@ final class Grouping {
       if (set.contains(key)) {
         setKeys.add(new Assignment(context.createColumn(key.type()), key));
       }
-      outputs.add(set.contains(key) ? setKeys.getLast().column() : Expressions.createNull(key.type()));
+      outputs.add(
+          set.contains(key) ? setKeys.getLast().column() : Expressions.createNull(key.type()));
     }
     for (Call call : aggregates.keySet()) {
       functions.add(call.createFunction(context.createColumn(call.type())));
@@ -177,7 +214,9 @@ final class Grouping {
 
   private boolean isInputColumn(Column column) {
     if (inputColumns.isEmpty()) {
-      Stream.concat(scope.fields().stream(), scope.relations().stream().flatMap(relation -> relation.fields().stream()))
+      Stream.concat(
+              scope.fields().stream(),
+              scope.relations().stream().flatMap(relation -> relation.fields().stream()))
           .forEach(field -> inputColumns.or(Expressions.collectColumns(field.value())));
     }
     return inputColumns.get(column.index());
@@ -186,8 +225,15 @@ final class Grouping {
   /** A column of a table whose primary key is in every grouping set can be a key as well. */
   private Column addDependentKey(Column column) {
     Scope.NamedRelation owner = scope.findOwner(column);
-    if (owner == null || owner.primaryKey().isEmpty() || sets.isEmpty() || !sets.stream().allMatch(set -> set.containsAll(owner.primaryKey()))) {
-      throw createError(SqlState.GROUPING_ERROR, "column " + quoteName(scope.describeColumn(column)) + " must appear in the GROUP BY clause or be used in an aggregate function");
+    if (owner == null
+        || owner.primaryKey().isEmpty()
+        || sets.isEmpty()
+        || !sets.stream().allMatch(set -> set.containsAll(owner.primaryKey()))) {
+      throw createError(
+          SqlState.GROUPING_ERROR,
+          "column "
+              + quoteName(scope.describeColumn(column))
+              + " must appear in the GROUP BY clause or be used in an aggregate function");
     }
     sets.forEach(set -> set.add(column));
     return addKey(column);

@@ -1,5 +1,7 @@
 package io.termflow.sql.binder;
 
+import static io.termflow.sql.binder.Errors.createSyntaxError;
+
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Vector;
 import io.termflow.core.batch.VectorBuilder;
@@ -8,6 +10,11 @@ import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.value.ValueFormat;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.ast.ExpressionNode;
+import io.termflow.sql.ast.ExpressionNode.BooleanConstant;
+import io.termflow.sql.ast.ExpressionNode.Cast;
+import io.termflow.sql.ast.ExpressionNode.DefaultValue;
+import io.termflow.sql.ast.ExpressionNode.NumberConstant;
+import io.termflow.sql.ast.ExpressionNode.StringConstant;
 import io.termflow.sql.ast.QueryNode;
 import io.termflow.sql.ast.StatementNode;
 import io.termflow.sql.logical.LogicalPlan;
@@ -16,12 +23,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-import static io.termflow.sql.binder.Errors.createSyntaxError;
-import io.termflow.sql.ast.ExpressionNode.BooleanConstant;
-import io.termflow.sql.ast.ExpressionNode.Cast;
-import io.termflow.sql.ast.ExpressionNode.DefaultValue;
-import io.termflow.sql.ast.ExpressionNode.NumberConstant;
-import io.termflow.sql.ast.ExpressionNode.StringConstant;
 /** Binds INSERT. */
 final class InsertBinder {
   private final StatementNode.Insert insert;
@@ -40,10 +41,18 @@ final class InsertBinder {
 
   BoundStatement bindInsert() {
     QueryNode query = insert.source();
-    BoundStatement.InsertSource source = query == null ? bindValues(List.of(List.of()))
-        : query.hasOnlyBody() && query.body() instanceof QueryNode.Values values ? bindValues(values.rows()) : bindQuery(query);
-    return new BoundStatement.Insert(target.table(), source,
-        insert.onConflict() == null ? null : new MutationBinder(target, insert.target()).bindOnConflict(insert.onConflict()));
+    BoundStatement.InsertSource source =
+        query == null
+            ? bindValues(List.of(List.of()))
+            : query.hasOnlyBody() && query.body() instanceof QueryNode.Values values
+                ? bindValues(values.rows())
+                : bindQuery(query);
+    return new BoundStatement.Insert(
+        target.table(),
+        source,
+        insert.onConflict() == null
+            ? null
+            : new MutationBinder(target, insert.target()).bindOnConflict(insert.onConflict()));
   }
 
   private BoundStatement.InsertSource bindQuery(QueryNode query) {
@@ -67,18 +76,24 @@ final class InsertBinder {
     List<Expression> defaults = target.createDefaultRow();
     List<QueryBinder.Row> rows = new ArrayList<>(nodeRows.size());
     for (List<ExpressionNode> nodes : nodeRows) {
-      ExpressionBinder binder = new ExpressionBinder(new Clause(environment, Scope.EMPTY, "VALUES"));
+      ExpressionBinder binder =
+          new ExpressionBinder(new Clause(environment, Scope.EMPTY, "VALUES"));
       List<Expression> row = new ArrayList<>(defaults);
       for (int index = 0; index < nodes.size(); index++) {
-        row.set(positions.get(index), target.bindValue(nodes.get(index), positions.get(index), binder));
+        row.set(
+            positions.get(index), target.bindValue(nodes.get(index), positions.get(index), binder));
       }
       rows.add(new QueryBinder.Row(row, binder.getClause()));
     }
     LogicalPlan plan = QueryBinder.createValuesPlan(rows, types, context);
-    return plan instanceof LogicalPlan.Values values ? new BoundStatement.ExpressionRows(values.rows()) : createQueryRows(plan);
+    return plan instanceof LogicalPlan.Values values
+        ? new BoundStatement.ExpressionRows(values.rows())
+        : createQueryRows(plan);
   }
 
-  /** Converts the rows straight to vectors; returns null if a value or default is not a constant. */
+  /**
+   * Converts the rows straight to vectors; returns null if a value or default is not a constant.
+   */
   private @Nullable Batch convertConstants(List<List<ExpressionNode>> rows) {
     ExpressionBinder binder = ExpressionBinder.createForConstants(context, "VALUES");
     ExpressionNode defaultNode = new DefaultValue();
@@ -94,7 +109,8 @@ final class InsertBinder {
         if (text != null) {
           byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
           format.parseText(bytes, 0, bytes.length, builder);
-        } else if (isConstant(node) && target.bindValue(node, position, binder) instanceof Expression.Literal literal) {
+        } else if (isConstant(node)
+            && target.bindValue(node, position, binder) instanceof Expression.Literal literal) {
           builder.appendValue(literal.value());
         } else {
           return null;
@@ -105,18 +121,23 @@ final class InsertBinder {
     return new Batch(rows.size(), columns, null);
   }
 
-  /** Returns the text of a constant if parsing it as {@code type} equals its assignment cast, or null. */
+  /**
+   * Returns the text of a constant if parsing it as {@code type} equals its assignment cast, or
+   * null.
+   */
   private static @Nullable String getInputText(ExpressionNode node, DataType type) {
     if (!(node instanceof NumberConstant(String text))) {
       return node instanceof StringConstant string ? string.text() : null;
     }
-    boolean isEquivalent = switch (type.kind()) {
-      case SMALLINT, INTEGER, BIGINT -> text.indexOf('.') < 0 && text.indexOf('e') < 0 && text.indexOf('E') < 0;
-      // A number constant has no negative zero.
-      case REAL, DOUBLE -> !text.startsWith("-") || Double.parseDouble(text) != 0;
-      case NUMERIC -> true;
-      default -> false;
-    };
+    boolean isEquivalent =
+        switch (type.kind()) {
+          case SMALLINT, INTEGER, BIGINT ->
+              text.indexOf('.') < 0 && text.indexOf('e') < 0 && text.indexOf('E') < 0;
+          // A number constant has no negative zero.
+          case REAL, DOUBLE -> !text.startsWith("-") || Double.parseDouble(text) != 0;
+          case NUMERIC -> true;
+          default -> false;
+        };
     return isEquivalent ? text : null;
   }
 
@@ -138,6 +159,10 @@ final class InsertBinder {
   }
 
   private BoundStatement.InsertSource createQueryRows(LogicalPlan plan) {
-    return new BoundStatement.QueryRows(new BoundStatement.Query(plan, target.table().columns().stream().map(Relation.ColumnDefinition::name).toList(), context.getRelations()));
+    return new BoundStatement.QueryRows(
+        new BoundStatement.Query(
+            plan,
+            target.table().columns().stream().map(Relation.ColumnDefinition::name).toList(),
+            context.getRelations()));
   }
 }

@@ -1,5 +1,8 @@
 package io.termflow.sql.binder;
 
+import static io.termflow.sql.binder.Errors.createError;
+import static io.termflow.sql.binder.Errors.quoteName;
+
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.type.DataType;
@@ -8,6 +11,7 @@ import io.termflow.dataflow.function.CastContext;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.JoinKind;
 import io.termflow.sql.ast.FromNode;
+import io.termflow.sql.binder.FromBinder.Source;
 import io.termflow.sql.logical.LogicalPlan;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -18,9 +22,6 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-import static io.termflow.sql.binder.Errors.createError;
-import static io.termflow.sql.binder.Errors.quoteName;
-import io.termflow.sql.binder.FromBinder.Source;
 /** Binds the condition of one join whose inputs are bound. */
 final class JoinBinder {
   private final Environment environment;
@@ -32,7 +33,8 @@ final class JoinBinder {
   private final boolean isLateral;
 
   /** {@code isLateral} tells whether {@code right} names columns of {@code left}. */
-  JoinBinder(Environment environment, FromNode.Join join, Source left, Source right, boolean isLateral) {
+  JoinBinder(
+      Environment environment, FromNode.Join join, Source left, Source right, boolean isLateral) {
     this.environment = environment;
     this.context = environment.context();
     this.join = join;
@@ -44,7 +46,9 @@ final class JoinBinder {
 
   Source bindJoin() {
     if (isLateral && kind.isRightPreserved()) {
-      throw createError(SqlState.INVALID_COLUMN_REFERENCE, "the combining JOIN type must be INNER or LEFT for a LATERAL reference");
+      throw createError(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "the combining JOIN type must be INNER or LEFT for a LATERAL reference");
     }
     Scope scope = left.scope().concatenate(right.scope());
     context.countNodes(scope.fields().size() / 16);
@@ -53,12 +57,21 @@ final class JoinBinder {
     }
     Clause clause = new Clause(environment, scope, "JOIN conditions");
     Expression condition = new ExpressionBinder(clause).bindCondition(join.condition(), "JOIN/ON");
-    return new Source(clause.getSteps().isEmpty() ? createJoin(left.plan(), right.plan(), condition) : createJoinWithSubqueries(clause, condition), scope);
+    return new Source(
+        clause.getSteps().isEmpty()
+            ? createJoin(left.plan(), right.plan(), condition)
+            : createJoinWithSubqueries(clause, condition),
+        scope);
   }
 
   private List<String> findCommonNames() {
-    Set<String> rightNames = right.scope().fields().stream().map(Scope.Field::name).collect(Collectors.toSet());
-    return left.scope().fields().stream().map(Scope.Field::name).filter(rightNames::contains).distinct().toList();
+    Set<String> rightNames =
+        right.scope().fields().stream().map(Scope.Field::name).collect(Collectors.toSet());
+    return left.scope().fields().stream()
+        .map(Scope.Field::name)
+        .filter(rightNames::contains)
+        .distinct()
+        .toList();
   }
 
   /** The merged columns come first, and hide those of the inputs from unqualified names. */
@@ -71,33 +84,58 @@ final class JoinBinder {
       DataType type = BindContext.findCommonType("JOIN/USING", List.of(leftValue, rightValue));
       equalities.add(context.resolveCall(Expressions.EQUAL, leftValue, rightValue));
       // As in PostgreSQL, an inner join prefers the column that needs no cast.
-      boolean isRightPreferred = kind == JoinKind.RIGHT || (kind == JoinKind.INNER && leftValue.type().kind() != type.kind());
-      Expression value = kind == JoinKind.FULL ? context.resolveCall(Expressions.COALESCE, leftValue, rightValue) : isRightPreferred ? rightValue : leftValue;
-      if (merged.put(name, new Scope.Field(name, context.coerceTo(value, type, CastContext.IMPLICIT))) != null) {
-        throw createError(SqlState.DUPLICATE_COLUMN, "column name " + quoteName(name) + " appears more than once in USING clause");
+      boolean isRightPreferred =
+          kind == JoinKind.RIGHT
+              || (kind == JoinKind.INNER && leftValue.type().kind() != type.kind());
+      Expression value =
+          kind == JoinKind.FULL
+              ? context.resolveCall(Expressions.COALESCE, leftValue, rightValue)
+              : isRightPreferred ? rightValue : leftValue;
+      if (merged.put(
+              name, new Scope.Field(name, context.coerceTo(value, type, CastContext.IMPLICIT)))
+          != null) {
+        throw createError(
+            SqlState.DUPLICATE_COLUMN,
+            "column name " + quoteName(name) + " appears more than once in USING clause");
       }
     }
-    List<Scope.Field> fields = Stream.concat(merged.values().stream(), scope.fields().stream().filter(field -> !merged.containsKey(field.name()))).toList();
-    return new Source(createJoin(left.plan(), right.plan(), Expressions.joinConjuncts(equalities)), new Scope(scope.relations(), fields));
+    List<Scope.Field> fields =
+        Stream.concat(
+                merged.values().stream(),
+                scope.fields().stream().filter(field -> !merged.containsKey(field.name())))
+            .toList();
+    return new Source(
+        createJoin(left.plan(), right.plan(), Expressions.joinConjuncts(equalities)),
+        new Scope(scope.relations(), fields));
   }
 
   private static Expression getUsingColumn(Source source, String name, String side) {
     Expression value = Scope.findField(source.scope().fields(), name);
     if (value == null) {
-      throw createError(SqlState.UNDEFINED_COLUMN, "column " + quoteName(name) + " specified in USING clause does not exist in " + side + " table");
+      throw createError(
+          SqlState.UNDEFINED_COLUMN,
+          "column "
+              + quoteName(name)
+              + " specified in USING clause does not exist in "
+              + side
+              + " table");
     }
     return value;
   }
 
   private LogicalPlan createJoinWithSubqueries(Clause clause, Expression condition) {
     if (kind == JoinKind.INNER) {
-      return new LogicalPlan.Filter(clause.attachSteps(createJoin(left.plan(), right.plan(), Expressions.TRUE)), condition);
+      return new LogicalPlan.Filter(
+          clause.attachSteps(createJoin(left.plan(), right.plan(), Expressions.TRUE)), condition);
     }
     BitSet usedColumns = (BitSet) clause.getCorrelatedColumns().clone();
-    LogicalPlan leftWithSubqueries = clause.attachSteps(left.plan(), expression -> {
-      usedColumns.or(Expressions.collectColumns(expression));
-      return expression;
-    });
+    LogicalPlan leftWithSubqueries =
+        clause.attachSteps(
+            left.plan(),
+            expression -> {
+              usedColumns.or(Expressions.collectColumns(expression));
+              return expression;
+            });
     if (!hasColumnOf(usedColumns, right)) {
       return createJoin(leftWithSubqueries, right.plan(), condition);
     }
@@ -105,19 +143,32 @@ final class JoinBinder {
       return createJoin(left.plan(), clause.attachSteps(right.plan()), condition);
     }
     if (kind == JoinKind.FULL) {
-      throw TermflowException.createUnsupported("a subquery that names both inputs in the condition of a FULL JOIN");
+      throw TermflowException.createUnsupported(
+          "a subquery that names both inputs in the condition of a FULL JOIN");
     }
     Source preserved = kind == JoinKind.LEFT ? left : right;
     Source other = kind == JoinKind.LEFT ? right : left;
-    return new LogicalPlan.Apply(LogicalPlan.Apply.Kind.LEFT, preserved.plan(), new LogicalPlan.Filter(clause.attachSteps(other.plan()), condition), Expressions.TRUE, null);
+    return new LogicalPlan.Apply(
+        LogicalPlan.Apply.Kind.LEFT,
+        preserved.plan(),
+        new LogicalPlan.Filter(clause.attachSteps(other.plan()), condition),
+        Expressions.TRUE,
+        null);
   }
 
   private static boolean hasColumnOf(BitSet columns, Source source) {
     return source.plan().getColumns().stream().anyMatch(column -> columns.get(column.index()));
   }
 
-  private LogicalPlan createJoin(LogicalPlan leftPlan, LogicalPlan rightPlan, Expression condition) {
-    return isLateral ? new LogicalPlan.Apply(kind == JoinKind.INNER ? LogicalPlan.Apply.Kind.INNER : LogicalPlan.Apply.Kind.LEFT, leftPlan, rightPlan, condition, null)
+  private LogicalPlan createJoin(
+      LogicalPlan leftPlan, LogicalPlan rightPlan, Expression condition) {
+    return isLateral
+        ? new LogicalPlan.Apply(
+            kind == JoinKind.INNER ? LogicalPlan.Apply.Kind.INNER : LogicalPlan.Apply.Kind.LEFT,
+            leftPlan,
+            rightPlan,
+            condition,
+            null)
         : new LogicalPlan.Join(kind, leftPlan, rightPlan, condition);
   }
 }

@@ -1,5 +1,9 @@
 package io.termflow.sql.binder;
 
+import static io.termflow.sql.binder.Errors.createError;
+import static io.termflow.sql.binder.Errors.createSyntaxError;
+import static io.termflow.sql.binder.Errors.quoteName;
+
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.dataflow.plan.Expression;
@@ -15,9 +19,6 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-import static io.termflow.sql.binder.Errors.createError;
-import static io.termflow.sql.binder.Errors.createSyntaxError;
-import static io.termflow.sql.binder.Errors.quoteName;
 /** Binds UPDATE, DELETE and ON CONFLICT, whose expressions the log server evaluates. */
 final class MutationBinder {
   private final TargetTable target;
@@ -27,59 +28,89 @@ final class MutationBinder {
   MutationBinder(TargetTable target, FromNode.NamedTable name) {
     this.target = target;
     this.table = target.table();
-    this.scope = target.createScope(name.alias() == null ? name.name().getName() : name.alias().name(), 0);
+    this.scope =
+        target.createScope(name.alias() == null ? name.name().getName() : name.alias().name(), 0);
   }
 
   BoundStatement bindUpdate(StatementNode.Update update) {
     ExpressionBinder binder = createBinder(scope, "UPDATE");
-    return new BoundStatement.Update(table, bindFilter(update.where(), binder), bindAssignments(update.assignments(), binder));
+    return new BoundStatement.Update(
+        table, bindFilter(update.where(), binder), bindAssignments(update.assignments(), binder));
   }
 
   BoundStatement bindDelete(StatementNode.Delete delete) {
-    return new BoundStatement.Delete(table, bindFilter(delete.where(), createBinder(scope, "DELETE")));
+    return new BoundStatement.Delete(
+        table, bindFilter(delete.where(), createBinder(scope, "DELETE")));
   }
 
   /** Returns null for DO NOTHING on a stream, in which no row conflicts. */
   @Nullable ConflictAction bindOnConflict(StatementNode.OnConflict onConflict) {
     String constraint = onConflict.constraintName();
-    Set<Integer> positions = onConflict.columnNames().stream().map(target::getPosition).collect(Collectors.toSet());
-    if (constraint != null && (table.primaryKey().isEmpty() || !constraint.equals(table.name() + "_pkey"))) {
-      throw createError(SqlState.UNDEFINED_OBJECT, "constraint " + quoteName(constraint) + " for table " + quoteName(table.name()) + " does not exist");
+    Set<Integer> positions =
+        onConflict.columnNames().stream().map(target::getPosition).collect(Collectors.toSet());
+    if (constraint != null
+        && (table.primaryKey().isEmpty() || !constraint.equals(table.name() + "_pkey"))) {
+      throw createError(
+          SqlState.UNDEFINED_OBJECT,
+          "constraint "
+              + quoteName(constraint)
+              + " for table "
+              + quoteName(table.name())
+              + " does not exist");
     }
     if (!positions.isEmpty() && !positions.equals(Set.copyOf(table.primaryKey()))) {
-      throw createError(SqlState.INVALID_COLUMN_REFERENCE, "there is no unique or exclusion constraint matching the ON CONFLICT specification");
+      throw createError(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "there is no unique or exclusion constraint matching the ON CONFLICT specification");
     }
     if (onConflict.assignments().isEmpty()) {
       return table.primaryKey().isEmpty() ? null : new ConflictAction(List.of(), null);
     }
     if (constraint == null && positions.isEmpty()) {
-      throw createSyntaxError("ON CONFLICT DO UPDATE requires inference specification or constraint name");
+      throw createSyntaxError(
+          "ON CONFLICT DO UPDATE requires inference specification or constraint name");
     }
-    ExpressionBinder binder = createBinder(scope.concatenate(target.createScope("excluded", table.columns().size())), "ON CONFLICT");
-    return new ConflictAction(bindAssignments(onConflict.assignments(), binder), bindFilter(onConflict.where(), binder));
+    ExpressionBinder binder =
+        createBinder(
+            scope.concatenate(target.createScope("excluded", table.columns().size())),
+            "ON CONFLICT");
+    return new ConflictAction(
+        bindAssignments(onConflict.assignments(), binder), bindFilter(onConflict.where(), binder));
   }
 
   private ExpressionBinder createBinder(Scope visible, String construct) {
     if (table.primaryKey().isEmpty()) {
-      throw TermflowException.createUnsupported(construct + " on append-only table " + quoteName(table.name()) + ", which has no primary key,");
+      throw TermflowException.createUnsupported(
+          construct
+              + " on append-only table "
+              + quoteName(table.name())
+              + ", which has no primary key,");
     }
-    return new ExpressionBinder(Clause.createWithoutSubqueries(Environment.createRoot(target.context()), visible, construct));
+    return new ExpressionBinder(
+        Clause.createWithoutSubqueries(
+            Environment.createRoot(target.context()), visible, construct));
   }
 
-  private List<Expression> bindAssignments(List<StatementNode.Assignment> assignments, ExpressionBinder binder) {
-    List<Expression> values = scope.fields().stream().map(Scope.Field::value).collect(Collectors.toCollection(ArrayList::new));
+  private List<Expression> bindAssignments(
+      List<StatementNode.Assignment> assignments, ExpressionBinder binder) {
+    List<Expression> values =
+        scope.fields().stream()
+            .map(Scope.Field::value)
+            .collect(Collectors.toCollection(ArrayList::new));
     Set<Integer> assigned = new HashSet<>();
     for (StatementNode.Assignment assignment : assignments) {
       int position = target.getPosition(assignment.columnName());
       if (!assigned.add(position)) {
-        throw createSyntaxError("multiple assignments to same column " + quoteName(assignment.columnName()));
+        throw createSyntaxError(
+            "multiple assignments to same column " + quoteName(assignment.columnName()));
       }
       values.set(position, target.bindValue(assignment.value(), position, binder));
     }
     return values;
   }
 
-  private static @Nullable Expression bindFilter(@Nullable ExpressionNode where, ExpressionBinder binder) {
+  private static @Nullable Expression bindFilter(
+      @Nullable ExpressionNode where, ExpressionBinder binder) {
     return where == null ? null : binder.bindCondition(where, "WHERE");
   }
 }

@@ -1,5 +1,8 @@
 package io.termflow.sql.binder;
 
+import static io.termflow.sql.binder.Errors.createError;
+import static io.termflow.sql.binder.Errors.quoteName;
+
 import io.termflow.core.SqlState;
 import io.termflow.sql.ast.StatementNode;
 import java.util.LinkedHashMap;
@@ -8,8 +11,6 @@ import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-import static io.termflow.sql.binder.Errors.createError;
-import static io.termflow.sql.binder.Errors.quoteName;
 /** The options of one statement. Reading an option consumes it, so that unknown ones remain. */
 final class Options {
   private final Map<String, List<String>> values = new LinkedHashMap<>();
@@ -20,7 +21,8 @@ final class Options {
     this.errorState = errorState;
     for (StatementNode.Option option : options) {
       if (values.put(option.name(), option.values()) != null) {
-        throw createError(errorState, "option " + quoteName(option.name()) + " specified more than once");
+        throw createError(
+            errorState, "option " + quoteName(option.name()) + " specified more than once");
       }
     }
   }
@@ -45,7 +47,14 @@ final class Options {
     }
     int count = text.matches("[0-9]{1,9}") ? Integer.parseInt(text) : 0;
     if (count < 1 || count > maximum) {
-      throw createError(SqlState.INVALID_PARAMETER_VALUE, "invalid value " + quoteName(text) + " for option " + quoteName(name) + ": expected an integer from 1 to " + maximum);
+      throw createError(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "invalid value "
+              + quoteName(text)
+              + " for option "
+              + quoteName(name)
+              + ": expected an integer from 1 to "
+              + maximum);
     }
     return count;
   }
@@ -60,13 +69,16 @@ final class Options {
     return switch (String.join(",", list).toLowerCase(Locale.ROOT)) {
       case "", "true", "on", "1" -> true;
       case "false", "off", "0" -> false;
-      default -> throw createError(errorState, "option " + quoteName(name) + " requires a Boolean value, not " + list);
+      default ->
+          throw createError(
+              errorState, "option " + quoteName(name) + " requires a Boolean value, not " + list);
     };
   }
 
   void checkAllTaken() {
     if (!values.isEmpty()) {
-      throw createError(errorState, "option " + quoteName(values.keySet().iterator().next()) + " not recognized");
+      throw createError(
+          errorState, "option " + quoteName(values.keySet().iterator().next()) + " not recognized");
     }
   }
 }

@@ -1,5 +1,10 @@
 package io.termflow.sql.binder;
 
+import static io.termflow.sql.binder.Errors.createError;
+import static io.termflow.sql.binder.Errors.createSyntaxError;
+import static io.termflow.sql.binder.Errors.quoteName;
+import static java.util.Objects.requireNonNull;
+
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.type.DataType;
@@ -7,6 +12,11 @@ import io.termflow.dataflow.function.CastContext;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.sql.ast.ExpressionNode;
 import io.termflow.sql.ast.QueryNode;
+import io.termflow.sql.ast.QueryNode.CommonTable;
+import io.termflow.sql.ast.QueryNode.Select;
+import io.termflow.sql.ast.QueryNode.SelectItem;
+import io.termflow.sql.ast.QueryNode.SetOperation;
+import io.termflow.sql.ast.QueryNode.Values;
 import io.termflow.sql.logical.LogicalPlan;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -14,22 +24,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
-import static java.util.Objects.requireNonNull;
 
-import static io.termflow.sql.binder.Errors.createError;
-import static io.termflow.sql.binder.Errors.createSyntaxError;
-import static io.termflow.sql.binder.Errors.quoteName;
-import io.termflow.sql.ast.QueryNode.CommonTable;
-import io.termflow.sql.ast.QueryNode.Select;
-import io.termflow.sql.ast.QueryNode.SelectItem;
-import io.termflow.sql.ast.QueryNode.SetOperation;
-import io.termflow.sql.ast.QueryNode.Values;
 /** Binds queries: WITH, set operations and VALUES. */
 final class QueryBinder {
-  /** Counted for each query, because a level of subqueries takes more stack than one of operators. */
+  /**
+   * Counted for each query, because a level of subqueries takes more stack than one of operators.
+   */
   private static final int QUERY_DEPTH = 3;
 
-  private static final Select SELECT_ALL = new Select(false, List.of(), List.of(new SelectItem(new ExpressionNode.Star(null), null)), List.of(), null, null, null, List.of());
+  private static final Select SELECT_ALL =
+      new Select(
+          false,
+          List.of(),
+          List.of(new SelectItem(new ExpressionNode.Star(null), null)),
+          List.of(),
+          null,
+          null,
+          null,
+          List.of());
 
   /** A row of VALUES, and the clause that has its subqueries. */
   record Row(List<Expression> values, Clause clause) {}
@@ -43,17 +55,27 @@ final class QueryBinder {
     List<Environment.CommonTable> tables = new ArrayList<>();
     for (CommonTable table : query.commonTables()) {
       if (!names.add(table.name())) {
-        throw createError(SqlState.DUPLICATE_ALIAS, "WITH query name " + quoteName(table.name()) + " specified more than once");
+        throw createError(
+            SqlState.DUPLICATE_ALIAS,
+            "WITH query name " + quoteName(table.name()) + " specified more than once");
       }
       outer.context().countJoin();
       environment = environment.withCommonTable(table, false);
       tables.add(requireNonNull(environment.commonTables()));
     }
-    BoundRelation relation = switch (query.body()) {
-      case Select select -> SelectBinder.bindSelect(query, select, new FromBinder(environment).bindFromClause(select.from()), environment);
-      case Values values -> bindTrailingClauses(query, bindValues(values, environment), environment);
-      case SetOperation operation -> bindTrailingClauses(query, bindSetOperation(operation, environment), environment);
-    };
+    BoundRelation relation =
+        switch (query.body()) {
+          case Select select ->
+              SelectBinder.bindSelect(
+                  query,
+                  select,
+                  new FromBinder(environment).bindFromClause(select.from()),
+                  environment);
+          case Values values ->
+              bindTrailingClauses(query, bindValues(values, environment), environment);
+          case SetOperation operation ->
+              bindTrailingClauses(query, bindSetOperation(operation, environment), environment);
+        };
     for (Environment.CommonTable table : tables.reversed()) {
       if (!table.isReferenced) {
         // An unused WITH query is still checked.
@@ -70,24 +92,42 @@ final class QueryBinder {
       throw TermflowException.createUnsupported("WITH RECURSIVE");
     }
     table.isReferenced = true;
-    BoundRelation relation = bindQuery(definition.query(), definition.isRecursive() ? table.environment.withCommonTable(definition, true) : table.environment);
-    return new BoundRelation(relation.plan(), FromBinder.renameColumns(definition.name(), relation.names(), definition.columnNames()), Map.of());
+    BoundRelation relation =
+        bindQuery(
+            definition.query(),
+            definition.isRecursive()
+                ? table.environment.withCommonTable(definition, true)
+                : table.environment);
+    return new BoundRelation(
+        relation.plan(),
+        FromBinder.renameColumns(definition.name(), relation.names(), definition.columnNames()),
+        Map.of());
   }
 
   /** Returns the plan of rows whose values have {@code types}. */
   static LogicalPlan createValuesPlan(List<Row> rows, List<DataType> types, BindContext context) {
     if (rows.stream().allMatch(row -> row.clause().getSteps().isEmpty())) {
-      return new LogicalPlan.Values(rows.stream().map(Row::values).toList(), types.stream().map(context::createColumn).toList());
+      return new LogicalPlan.Values(
+          rows.stream().map(Row::values).toList(),
+          types.stream().map(context::createColumn).toList());
     }
-    return context.createUnionAll(rows.stream().map(row -> context.createProject(row.clause().attachSteps(LogicalPlan.SINGLE_ROW), row.values())).toList());
+    return context.createUnionAll(
+        rows.stream()
+            .map(
+                row ->
+                    context.createProject(
+                        row.clause().attachSteps(LogicalPlan.SINGLE_ROW), row.values()))
+            .toList());
   }
 
-  private static BoundRelation bindTrailingClauses(QueryNode query, BoundRelation body, Environment environment) {
+  private static BoundRelation bindTrailingClauses(
+      QueryNode query, BoundRelation body, Environment environment) {
     if (query.order().isEmpty() && query.limit() == null && query.offset() == null) {
       return body;
     }
     Scope scope = new Scope(List.of(), Scope.createFields(body.names(), body.plan().getColumns()));
-    return SelectBinder.bindSelect(query, SELECT_ALL, new FromBinder.Source(body.plan(), scope), environment);
+    return SelectBinder.bindSelect(
+        query, SELECT_ALL, new FromBinder.Source(body.plan(), scope), environment);
   }
 
   private static BoundRelation bindValues(Values values, Environment environment) {
@@ -101,8 +141,15 @@ final class QueryBinder {
     List<String> names = new ArrayList<>();
     for (int index = 0; index < values.rows().getFirst().size(); index++) {
       int column = index;
-      DataType type = BindContext.findCommonType("VALUES", rows.stream().map(row -> row.values().get(column)).toList());
-      rows.forEach(row -> row.values().set(column, context.coerceTo(row.values().get(column), type, CastContext.IMPLICIT)));
+      DataType type =
+          BindContext.findCommonType(
+              "VALUES", rows.stream().map(row -> row.values().get(column)).toList());
+      rows.forEach(
+          row ->
+              row.values()
+                  .set(
+                      column,
+                      context.coerceTo(row.values().get(column), type, CastContext.IMPLICIT)));
       types.add(type);
       names.add("column" + (column + 1));
     }
@@ -116,26 +163,46 @@ final class QueryBinder {
     for (QueryNode input : operation.inputs()) {
       inputs.add(bindQuery(input, environment));
       if (inputs.getLast().names().size() != inputs.getFirst().names().size()) {
-        throw createSyntaxError("each " + construct + " query must have the same number of columns");
+        throw createSyntaxError(
+            "each " + construct + " query must have the same number of columns");
       }
     }
     List<String> names = inputs.getFirst().names();
     List<List<Expression>> values = inputs.stream().map(BoundRelation::getValues).toList();
-    List<DataType> types = IntStream.range(0, names.size())
-        .mapToObj(column -> BindContext.findCommonType(construct, values.stream().map(row -> row.get(column)).toList())).toList();
+    List<DataType> types =
+        IntStream.range(0, names.size())
+            .mapToObj(
+                column ->
+                    BindContext.findCommonType(
+                        construct, values.stream().map(row -> row.get(column)).toList()))
+            .toList();
     List<LogicalPlan> plans = new ArrayList<>();
     for (List<Expression> row : values) {
       LogicalPlan input = inputs.get(plans.size()).plan();
-      List<Expression> coerced = IntStream.range(0, names.size()).mapToObj(column -> context.coerceTo(row.get(column), types.get(column), CastContext.IMPLICIT)).toList();
+      List<Expression> coerced =
+          IntStream.range(0, names.size())
+              .mapToObj(
+                  column ->
+                      context.coerceTo(row.get(column), types.get(column), CastContext.IMPLICIT))
+              .toList();
       plans.add(coerced.equals(input.getColumns()) ? input : context.createProject(input, coerced));
     }
-    return new BoundRelation(combineInputs(LogicalPlan.SetOperation.Kind.valueOf(construct), operation.isAll(), plans, context), names, Map.of());
+    return new BoundRelation(
+        combineInputs(
+            LogicalPlan.SetOperation.Kind.valueOf(construct), operation.isAll(), plans, context),
+        names,
+        Map.of());
   }
 
-  private static LogicalPlan combineInputs(LogicalPlan.SetOperation.Kind kind, boolean isAll, List<LogicalPlan> plans, BindContext context) {
+  private static LogicalPlan combineInputs(
+      LogicalPlan.SetOperation.Kind kind,
+      boolean isAll,
+      List<LogicalPlan> plans,
+      BindContext context) {
     if (kind != LogicalPlan.SetOperation.Kind.INTERSECT) {
       // Both a UNION b UNION c and a EXCEPT b EXCEPT c can combine b and c with UNION ALL.
-      return context.createSetOperation(kind, isAll, plans.getFirst(), context.createUnionAll(plans.subList(1, plans.size())));
+      return context.createSetOperation(
+          kind, isAll, plans.getFirst(), context.createUnionAll(plans.subList(1, plans.size())));
     }
     LogicalPlan plan = plans.getFirst();
     for (LogicalPlan right : plans.subList(1, plans.size())) {

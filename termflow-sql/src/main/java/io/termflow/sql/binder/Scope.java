@@ -1,5 +1,8 @@
 package io.termflow.sql.binder;
 
+import static io.termflow.sql.binder.Errors.createError;
+import static io.termflow.sql.binder.Errors.quoteName;
+
 import io.termflow.core.SqlState;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
@@ -9,8 +12,6 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-import static io.termflow.sql.binder.Errors.createError;
-import static io.termflow.sql.binder.Errors.quoteName;
 /**
  * The names that a FROM clause makes visible.
  *
@@ -26,7 +27,13 @@ record Scope(List<NamedRelation> relations, List<Field> fields) {
   record NamedRelation(String name, List<Field> fields, List<Expression> primaryKey) {}
 
   static Scope createForRelation(String name, List<Field> fields, List<Integer> primaryKey) {
-    return new Scope(List.of(new NamedRelation(name, fields, primaryKey.stream().map(index -> fields.get(index).value()).toList())), fields);
+    return new Scope(
+        List.of(
+            new NamedRelation(
+                name,
+                fields,
+                primaryKey.stream().map(index -> fields.get(index).value()).toList())),
+        fields);
   }
 
   static List<Field> createFields(List<String> names, List<? extends Expression> values) {
@@ -41,10 +48,14 @@ record Scope(List<NamedRelation> relations, List<Field> fields) {
   Scope concatenate(Scope right) {
     for (NamedRelation relation : right.relations) {
       if (findRelation(relation.name()) != null) {
-        throw createError(SqlState.DUPLICATE_ALIAS, "table name " + quoteName(relation.name()) + " specified more than once");
+        throw createError(
+            SqlState.DUPLICATE_ALIAS,
+            "table name " + quoteName(relation.name()) + " specified more than once");
       }
     }
-    return new Scope(Stream.concat(relations.stream(), right.relations.stream()).toList(), Stream.concat(fields.stream(), right.fields.stream()).toList());
+    return new Scope(
+        Stream.concat(relations.stream(), right.relations.stream()).toList(),
+        Stream.concat(fields.stream(), right.fields.stream()).toList());
   }
 
   @Nullable NamedRelation findRelation(String name) {
@@ -75,14 +86,22 @@ record Scope(List<NamedRelation> relations, List<Field> fields) {
 
   /** Returns the relation that has {@code column}, or null. */
   @Nullable NamedRelation findOwner(Expression column) {
-    return relations.stream().filter(relation -> relation.fields().stream().anyMatch(field -> field.value().equals(column))).findFirst().orElse(null);
+    return relations.stream()
+        .filter(
+            relation -> relation.fields().stream().anyMatch(field -> field.value().equals(column)))
+        .findFirst()
+        .orElse(null);
   }
 
   /** Returns the name of {@code column} for an error message. */
   String describeColumn(Expression column) {
     NamedRelation owner = findOwner(column);
-    return (owner == null ? fields : owner.fields()).stream().filter(field -> Expressions.containsNode(field.value(), column::equals))
-        .map(field -> (owner == null ? "" : owner.name() + ".") + field.name()).findFirst().orElse(ColumnNames.ANONYMOUS);
+    return (owner == null ? fields : owner.fields())
+        .stream()
+            .filter(field -> Expressions.containsNode(field.value(), column::equals))
+            .map(field -> (owner == null ? "" : owner.name() + ".") + field.name())
+            .findFirst()
+            .orElse(ColumnNames.ANONYMOUS);
   }
 
   static @Nullable Expression findField(List<Field> fields, String name) {
@@ -90,7 +109,8 @@ record Scope(List<NamedRelation> relations, List<Field> fields) {
     for (Field field : fields) {
       if (field.name().equals(name)) {
         if (value != null) {
-          throw createError(SqlState.AMBIGUOUS_COLUMN, "column reference " + quoteName(name) + " is ambiguous");
+          throw createError(
+              SqlState.AMBIGUOUS_COLUMN, "column reference " + quoteName(name) + " is ambiguous");
         }
         value = field.value();
       }

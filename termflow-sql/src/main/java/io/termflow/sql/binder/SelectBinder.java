@@ -1,13 +1,23 @@
 package io.termflow.sql.binder;
 
+import static io.termflow.sql.binder.Errors.createError;
+import static io.termflow.sql.binder.Errors.createSyntaxError;
+import static io.termflow.sql.binder.Errors.quoteName;
+import static java.util.Objects.requireNonNull;
+
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.sql.ast.ExpressionNode;
 import io.termflow.sql.ast.QualifiedName;
 import io.termflow.sql.ast.QueryNode;
+import io.termflow.sql.ast.QueryNode.GroupBy;
+import io.termflow.sql.ast.QueryNode.Select;
+import io.termflow.sql.ast.QueryNode.SelectItem;
+import io.termflow.sql.ast.QueryNode.SortItem;
 import io.termflow.sql.logical.LogicalPlan;
 import io.termflow.sql.logical.OrderKey;
 import io.termflow.sql.parser.SqlLimits;
@@ -19,19 +29,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 
-import static io.termflow.sql.binder.Errors.createError;
-import static io.termflow.sql.binder.Errors.createSyntaxError;
-import static io.termflow.sql.binder.Errors.quoteName;
-import io.termflow.dataflow.plan.Expression.Column;
-import io.termflow.sql.ast.QueryNode.GroupBy;
-import io.termflow.sql.ast.QueryNode.Select;
-import io.termflow.sql.ast.QueryNode.SelectItem;
-import io.termflow.sql.ast.QueryNode.SortItem;
 /** Binds one SELECT together with the ORDER BY, OFFSET and LIMIT of its query. */
 final class SelectBinder {
-  /** An entry of the select list: the syntax of an expression, or the value of a field of {@code *}. */
+  /**
+   * An entry of the select list: the syntax of an expression, or the value of a field of {@code *}.
+   */
   private record Target(String name, @Nullable ExpressionNode node, @Nullable Expression value) {}
 
   private final QueryNode query;
@@ -59,16 +62,20 @@ final class SelectBinder {
   }
 
   /** {@code from} is the bound FROM clause of {@code select}. */
-  static BoundRelation bindSelect(QueryNode query, Select select, FromBinder.Source from, Environment environment) {
+  static BoundRelation bindSelect(
+      QueryNode query, Select select, FromBinder.Source from, Environment environment) {
     return new SelectBinder(query, select, environment, from.scope()).bindBlock(from.plan());
   }
 
   /** Binds an argument of LIMIT, OFFSET or a window frame, which can name no column. */
   static Expression bindRowCount(ExpressionNode node, Clause clause, String construct) {
-    Clause argumentClause = Clause.createWithoutSubqueries(clause.getEnvironment(), clause.getScope(), construct);
+    Clause argumentClause =
+        Clause.createWithoutSubqueries(clause.getEnvironment(), clause.getScope(), construct);
     Expression count = new ExpressionBinder(argumentClause).bindExpression(node);
     if (argumentClause.isReferenced()) {
-      throw createError(SqlState.INVALID_COLUMN_REFERENCE, "argument of " + construct + " must not contain variables");
+      throw createError(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "argument of " + construct + " must not contain variables");
     }
     if (!Expressions.collectColumns(count).isEmpty()) {
       throw TermflowException.createUnsupported("a column of an outer query in " + construct);
@@ -89,28 +96,51 @@ final class SelectBinder {
     outputClause.allowSelectListFunctions(new WindowBinder(outputBinder, select.windows()));
     for (Target target : targets) {
       ExpressionNode node = target.node();
-      outputs.add(node == null ? requireNonNull(target.value()) : outputBinder.bindExpression(node));
-      names.add(node == null || !target.name().isEmpty() ? target.name() : ColumnNames.deriveName(node, outputClause::getSubqueryName));
+      outputs.add(
+          node == null ? requireNonNull(target.value()) : outputBinder.bindExpression(node));
+      names.add(
+          node == null || !target.name().isEmpty()
+              ? target.name()
+              : ColumnNames.deriveName(node, outputClause::getSubqueryName));
     }
-    List<Integer> sortOutputs = query.order().stream().map(item -> bindOutputReference(item.expression(), "ORDER BY")).toList();
-    List<Integer> distinctOutputs = select.distinctOn().stream().map(node -> bindOutputReference(node, "DISTINCT ON")).toList();
+    List<Integer> sortOutputs =
+        query.order().stream()
+            .map(item -> bindOutputReference(item.expression(), "ORDER BY"))
+            .toList();
+    List<Integer> distinctOutputs =
+        select.distinctOn().stream().map(node -> bindOutputReference(node, "DISTINCT ON")).toList();
     checkDistinct(sortOutputs, distinctOutputs);
 
     Map<Integer, Expression> untypedValues = new HashMap<>();
     LogicalPlan plan = createOutputPlan(input, untypedValues);
     if (select.isDistinct() && distinctOutputs.isEmpty()) {
-      plan = new LogicalPlan.Aggregate(plan, context.createAssignments(plan.getColumns()), List.of());
+      plan =
+          new LogicalPlan.Aggregate(plan, context.createAssignments(plan.getColumns()), List.of());
     }
     List<Column> columns = plan.getColumns();
     List<OrderKey> order = new ArrayList<>();
     for (SortItem item : query.order()) {
-      order.add(new OrderKey(columns.get(sortOutputs.get(order.size())), item.isDescending(), item.areNullsFirst()));
+      order.add(
+          new OrderKey(
+              columns.get(sortOutputs.get(order.size())),
+              item.isDescending(),
+              item.areNullsFirst()));
     }
     if (!distinctOutputs.isEmpty()) {
-      plan = new LogicalPlan.DistinctOn(plan, distinctOutputs.stream().distinct().<Expression>map(columns::get).toList(), order);
+      plan =
+          new LogicalPlan.DistinctOn(
+              plan,
+              distinctOutputs.stream().distinct().<Expression>map(columns::get).toList(),
+              order);
     }
     if (!order.isEmpty() || query.offset() != null || query.limit() != null) {
-      plan = new LogicalPlan.Sort(plan, order, bindLimit(query.offset(), "OFFSET"), bindLimit(query.limit(), "LIMIT"), query.isWithTies());
+      plan =
+          new LogicalPlan.Sort(
+              plan,
+              order,
+              bindLimit(query.offset(), "OFFSET"),
+              bindLimit(query.limit(), "LIMIT"),
+              query.isWithTies());
     }
     if (columns.size() > names.size()) {
       plan = context.createProject(plan, columns.subList(0, names.size()));
@@ -126,12 +156,16 @@ final class SelectBinder {
         if (star.relation() == null && select.from().isEmpty() && query.body() instanceof Select) {
           throw createSyntaxError("SELECT * with no tables specified is not valid");
         }
-        outputClause.expandStar(star.relation()).forEach(field -> targets.add(new Target(field.name(), null, field.value())));
+        outputClause
+            .expandStar(star.relation())
+            .forEach(field -> targets.add(new Target(field.name(), null, field.value())));
       } else {
         targets.add(new Target(item.alias() == null ? "" : item.alias(), item.expression(), null));
       }
       if (targets.size() > SqlLimits.MAX_COLUMN_COUNT) {
-        throw createError(SqlState.PROGRAM_LIMIT_EXCEEDED, "target lists can have at most " + SqlLimits.MAX_COLUMN_COUNT + " entries");
+        throw createError(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "target lists can have at most " + SqlLimits.MAX_COLUMN_COUNT + " entries");
       }
     }
     return targets;
@@ -140,7 +174,11 @@ final class SelectBinder {
   private void bindGroupBy(List<Target> targets) {
     GroupBy groupBy = select.groupBy();
     if (groupBy != null) {
-      grouping.defineSets(groupBy.sets().stream().map(set -> set.stream().map(node -> bindGroupKey(node, targets)).toList()).toList(), groupBy.isDistinct());
+      grouping.defineSets(
+          groupBy.sets().stream()
+              .map(set -> set.stream().map(node -> bindGroupKey(node, targets)).toList())
+              .toList(),
+          groupBy.isDistinct());
     } else if (select.having() != null) {
       grouping.defineSets(List.of(List.of()), false);
     }
@@ -149,13 +187,30 @@ final class SelectBinder {
   /** A name is an input column if there is one, and otherwise an entry of the select list. */
   private Expression bindGroupKey(ExpressionNode node, List<Target> targets) {
     ExpressionBinder binder = grouping.createInputBinder();
-    Function<Target, Expression> bindTarget = target -> target.node() == null ? requireNonNull(target.value()) : binder.bindTyped(target.node());
-    if (node instanceof ExpressionNode.ColumnReference(QualifiedName name) && name.getQualifier() == null && scope.findColumn(name) == null) {
-      List<Expression> matches = targets.stream()
-          .filter(target -> name.getName().equals(target.name().isEmpty() ? ColumnNames.deriveName(requireNonNull(target.node()), outputClause::getSubqueryName) : target.name()))
-          .map(bindTarget).distinct().toList();
+    Function<Target, Expression> bindTarget =
+        target ->
+            target.node() == null
+                ? requireNonNull(target.value())
+                : binder.bindTyped(target.node());
+    if (node instanceof ExpressionNode.ColumnReference(QualifiedName name)
+        && name.getQualifier() == null
+        && scope.findColumn(name) == null) {
+      List<Expression> matches =
+          targets.stream()
+              .filter(
+                  target ->
+                      name.getName()
+                          .equals(
+                              target.name().isEmpty()
+                                  ? ColumnNames.deriveName(
+                                      requireNonNull(target.node()), outputClause::getSubqueryName)
+                                  : target.name()))
+              .map(bindTarget)
+              .distinct()
+              .toList();
       if (matches.size() > 1) {
-        throw createError(SqlState.AMBIGUOUS_COLUMN, "GROUP BY " + quoteName(name) + " is ambiguous");
+        throw createError(
+            SqlState.AMBIGUOUS_COLUMN, "GROUP BY " + quoteName(name) + " is ambiguous");
       }
       if (!matches.isEmpty()) {
         return matches.getFirst();
@@ -168,11 +223,14 @@ final class SelectBinder {
   /** Returns the index in {@link #outputs} of an output name, a position or an expression. */
   private int bindOutputReference(ExpressionNode node, String construct) {
     int position = findPosition(node, names.size(), construct);
-    if (node instanceof ExpressionNode.ColumnReference(QualifiedName name) && name.getQualifier() == null) {
+    if (node instanceof ExpressionNode.ColumnReference(QualifiedName name)
+        && name.getQualifier() == null) {
       position = names.indexOf(name.getName());
       for (int index = position + 1; position >= 0 && index < names.size(); index++) {
-        if (names.get(index).equals(name.getName()) && !outputs.get(index).equals(outputs.get(position))) {
-          throw createError(SqlState.AMBIGUOUS_COLUMN, construct + " " + quoteName(name) + " is ambiguous");
+        if (names.get(index).equals(name.getName())
+            && !outputs.get(index).equals(outputs.get(position))) {
+          throw createError(
+              SqlState.AMBIGUOUS_COLUMN, construct + " " + quoteName(name) + " is ambiguous");
         }
       }
     }
@@ -186,14 +244,20 @@ final class SelectBinder {
 
   /** Returns the zero-based position that a constant stands for, or -1 for any other node. */
   private static int findPosition(ExpressionNode node, int targetCount, String construct) {
-    if (node instanceof ExpressionNode.NumberConstant(String text) && Expressions.createNumber(text) instanceof Expression.Literal number && number.type().equals(DataType.INTEGER)) {
+    if (node instanceof ExpressionNode.NumberConstant(String text)
+        && Expressions.createNumber(text) instanceof Expression.Literal number
+        && number.type().equals(DataType.INTEGER)) {
       long position = number.value().getLong();
       if (position < 1 || position > targetCount) {
-        throw createError(SqlState.INVALID_COLUMN_REFERENCE, construct + " position " + position + " is not in select list");
+        throw createError(
+            SqlState.INVALID_COLUMN_REFERENCE,
+            construct + " position " + position + " is not in select list");
       }
       return (int) position - 1;
     }
-    if (node instanceof ExpressionNode.NumberConstant || node instanceof ExpressionNode.StringConstant || node instanceof ExpressionNode.BooleanConstant) {
+    if (node instanceof ExpressionNode.NumberConstant
+        || node instanceof ExpressionNode.StringConstant
+        || node instanceof ExpressionNode.BooleanConstant) {
       throw createSyntaxError("non-integer constant in " + construct);
     }
     return -1;
@@ -201,43 +265,64 @@ final class SelectBinder {
 
   private void checkDistinct(List<Integer> sortOutputs, List<Integer> distinctOutputs) {
     if (select.isDistinct() && distinctOutputs.isEmpty() && outputs.size() > names.size()) {
-      throw createError(SqlState.INVALID_COLUMN_REFERENCE, "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
+      throw createError(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
     }
     Set<Integer> missingKeys = new HashSet<>(distinctOutputs);
     for (int output : sortOutputs) {
       if (!distinctOutputs.contains(output) && !missingKeys.isEmpty()) {
-        throw createError(SqlState.INVALID_COLUMN_REFERENCE, "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
+        throw createError(
+            SqlState.INVALID_COLUMN_REFERENCE,
+            "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
       }
       missingKeys.remove(output);
     }
   }
 
-  /** Returns the plan through grouping, HAVING and window functions, with {@link #outputs} as its columns. */
+  /**
+   * Returns the plan through grouping, HAVING and window functions, with {@link #outputs} as its
+   * columns.
+   */
   private LogicalPlan createOutputPlan(LogicalPlan input, Map<Integer, Expression> untypedValues) {
     Clause havingClause = new Clause(environment, scope, "HAVING");
     havingClause.allowAggregates(grouping);
-    Expression having = select.having() == null ? null : grouping.rewriteExpression(new ExpressionBinder(havingClause).bindCondition(select.having(), "HAVING"));
+    Expression having =
+        select.having() == null
+            ? null
+            : grouping.rewriteExpression(
+                new ExpressionBinder(havingClause).bindCondition(select.having(), "HAVING"));
     List<Expression> values = new ArrayList<>(outputs.size());
     for (Expression output : outputs) {
       // A parameter must stay undecided; the statement is bound again when its type is known.
-      Expression typed = output instanceof Expression.Parameter && BindContext.isUntyped(output) ? Expressions.createNull(DataType.TEXT) : context.resolveUnknown(output);
+      Expression typed =
+          output instanceof Expression.Parameter && BindContext.isUntyped(output)
+              ? Expressions.createNull(DataType.TEXT)
+              : context.resolveUnknown(output);
       Expression value = grouping.rewriteOutput(typed);
       if (BindContext.isUntyped(output) && value.equals(typed)) {
         untypedValues.put(values.size(), output);
       }
       values.add(value);
     }
-    // Rewriting a step can add a key that depends on a primary key, so it precedes the grouping's plan.
+    // Rewriting a step can add a key that depends on a primary key, so it precedes the grouping's
+    // plan.
     havingClause.attachSteps(input, grouping::rewriteExpression);
     outputClause.attachSteps(input, grouping::rewriteExpression);
     LogicalPlan plan = grouping.createPlan(input);
     if (having != null) {
-      plan = new LogicalPlan.Filter(havingClause.attachSteps(plan, grouping::rewriteExpression), having);
+      plan =
+          new LogicalPlan.Filter(
+              havingClause.attachSteps(plan, grouping::rewriteExpression), having);
     }
-    return context.createProject(outputClause.attachSteps(plan, grouping::rewriteExpression), values);
+    return context.createProject(
+        outputClause.attachSteps(plan, grouping::rewriteExpression), values);
   }
 
   private @Nullable Expression bindLimit(@Nullable ExpressionNode node, String construct) {
-    return node == null ? null : context.coerceArgument(bindRowCount(node, outputClause, construct), DataType.BIGINT, construct);
+    return node == null
+        ? null
+        : context.coerceArgument(
+            bindRowCount(node, outputClause, construct), DataType.BIGINT, construct);
   }
 }

@@ -1,5 +1,7 @@
 package io.termflow.sql.binder;
 
+import static io.termflow.sql.binder.Errors.createError;
+
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.type.DataType;
@@ -15,41 +17,74 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-import static io.termflow.sql.binder.Errors.createError;
-/** A call of generate_series or unnest, with the arguments that {@link LogicalPlan.TableFunction} takes. */
+/**
+ * A call of generate_series or unnest, with the arguments that {@link LogicalPlan.TableFunction}
+ * takes.
+ */
 record SetFunction(List<Expression> arguments, DataType type) {
   static boolean isSetFunction(String name) {
     return name.equals("generate_series") || name.equals("unnest");
   }
 
   static SetFunction bindCall(String name, List<ExpressionNode> nodes, ExpressionBinder binder) {
-    return name.equals("unnest") ? bindUnnest(nodes, binder) : bindSeries(binder.bindAll(nodes), binder.getContext());
+    return name.equals("unnest")
+        ? bindUnnest(nodes, binder)
+        : bindSeries(binder.bindAll(nodes), binder.getContext());
   }
 
   private static SetFunction bindUnnest(List<ExpressionNode> nodes, ExpressionBinder binder) {
-    List<Expression> elements = nodes.size() == 1 ? new ArrayBinder(binder).bindElements(nodes.getFirst()) : null;
+    List<Expression> elements =
+        nodes.size() == 1 ? new ArrayBinder(binder).bindElements(nodes.getFirst()) : null;
     if (elements == null || elements.isEmpty()) {
       throw TermflowException.createUnsupported("unnest of anything but one array with elements");
     }
     DataType type = BindContext.findCommonType("unnest", elements);
-    return new SetFunction(elements.stream().map(element -> binder.getContext().coerceTo(element, type, CastContext.IMPLICIT)).toList(), type);
+    return new SetFunction(
+        elements.stream()
+            .map(element -> binder.getContext().coerceTo(element, type, CastContext.IMPLICIT))
+            .toList(),
+        type);
   }
 
   private static SetFunction bindSeries(List<Expression> given, BindContext context) {
-    Set<TypeKind> kinds = given.stream().map(argument -> argument.type().kind()).collect(Collectors.toSet());
-    DataType type = kinds.contains(TypeKind.TIMESTAMP) && !kinds.contains(TypeKind.TIMESTAMPTZ) ? DataType.TIMESTAMP
-        : kinds.contains(TypeKind.TIMESTAMPTZ) || kinds.contains(TypeKind.DATE) || kinds.contains(TypeKind.INTERVAL) ? DataType.TIMESTAMPTZ
-        : kinds.contains(TypeKind.NUMERIC) ? DataType.NUMERIC : kinds.contains(TypeKind.BIGINT) ? DataType.BIGINT : DataType.INTEGER;
+    Set<TypeKind> kinds =
+        given.stream().map(argument -> argument.type().kind()).collect(Collectors.toSet());
+    DataType type =
+        kinds.contains(TypeKind.TIMESTAMP) && !kinds.contains(TypeKind.TIMESTAMPTZ)
+            ? DataType.TIMESTAMP
+            : kinds.contains(TypeKind.TIMESTAMPTZ)
+                    || kinds.contains(TypeKind.DATE)
+                    || kinds.contains(TypeKind.INTERVAL)
+                ? DataType.TIMESTAMPTZ
+                : kinds.contains(TypeKind.NUMERIC)
+                    ? DataType.NUMERIC
+                    : kinds.contains(TypeKind.BIGINT) ? DataType.BIGINT : DataType.INTEGER;
     boolean isTemporal = type.kind() == TypeKind.TIMESTAMP || type.kind() == TypeKind.TIMESTAMPTZ;
     List<Expression> arguments = new ArrayList<>(given);
     if (arguments.size() == 2 && !isTemporal) {
       arguments.add(Expressions.createNumber("1"));
     }
     List<DataType> types = List.of(type, type, isTemporal ? DataType.INTERVAL : type);
-    if (arguments.size() != 3 || !IntStream.range(0, 3).allMatch(index -> FunctionResolver.canCast(arguments.get(index).type(), types.get(index), CastContext.IMPLICIT))) {
-      String typeNames = given.stream().map(argument -> argument.type().kind().getSqlName()).collect(Collectors.joining(", "));
-      throw createError(SqlState.UNDEFINED_FUNCTION, "function generate_series(" + typeNames + ") does not exist");
+    if (arguments.size() != 3
+        || !IntStream.range(0, 3)
+            .allMatch(
+                index ->
+                    FunctionResolver.canCast(
+                        arguments.get(index).type(), types.get(index), CastContext.IMPLICIT))) {
+      String typeNames =
+          given.stream()
+              .map(argument -> argument.type().kind().getSqlName())
+              .collect(Collectors.joining(", "));
+      throw createError(
+          SqlState.UNDEFINED_FUNCTION,
+          "function generate_series(" + typeNames + ") does not exist");
     }
-    return new SetFunction(IntStream.range(0, 3).mapToObj(index -> context.coerceTo(arguments.get(index), types.get(index), CastContext.IMPLICIT)).toList(), type);
+    return new SetFunction(
+        IntStream.range(0, 3)
+            .mapToObj(
+                index ->
+                    context.coerceTo(arguments.get(index), types.get(index), CastContext.IMPLICIT))
+            .toList(),
+        type);
   }
 }

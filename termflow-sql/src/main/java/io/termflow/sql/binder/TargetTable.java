@@ -1,5 +1,8 @@
 package io.termflow.sql.binder;
 
+import static io.termflow.sql.binder.Errors.createError;
+import static io.termflow.sql.binder.Errors.quoteName;
+
 import io.termflow.core.SqlState;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.Expressions;
@@ -7,6 +10,7 @@ import io.termflow.dataflow.function.CastContext;
 import io.termflow.dataflow.function.FunctionResolver;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.Relation.ColumnDefinition;
 import io.termflow.sql.ast.ExpressionNode;
 import io.termflow.sql.ast.QualifiedName;
 import java.util.ArrayList;
@@ -16,15 +20,13 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-import static io.termflow.sql.binder.Errors.createError;
-import static io.termflow.sql.binder.Errors.quoteName;
-import io.termflow.protocol.model.Relation.ColumnDefinition;
 /** The table that a statement writes, and the conversion of values to its columns. */
 record TargetTable(Relation.Table table, BindContext context) {
   static TargetTable resolveName(QualifiedName name, BindContext context) {
     Relation relation = context.getRelation(name);
     if (!(relation instanceof Relation.Table table)) {
-      throw createError(SqlState.WRONG_OBJECT_TYPE, "cannot change materialized view " + quoteName(name));
+      throw createError(
+          SqlState.WRONG_OBJECT_TYPE, "cannot change materialized view " + quoteName(name));
     }
     checkNotVirtual(table, name);
     return new TargetTable(table, context);
@@ -32,14 +34,24 @@ record TargetTable(Relation.Table table, BindContext context) {
 
   static void checkNotVirtual(Relation relation, QualifiedName name) {
     if (relation.id() < 0) {
-      throw createError(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied: " + quoteName(name) + " is a system table");
+      throw createError(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied: " + quoteName(name) + " is a system table");
     }
   }
 
   /** Applies an assignment cast. */
-  static Expression coerceToColumn(Expression value, String columnName, DataType type, BindContext context) {
+  static Expression coerceToColumn(
+      Expression value, String columnName, DataType type, BindContext context) {
     if (!FunctionResolver.canCast(value.type(), type, CastContext.ASSIGNMENT)) {
-      throw createError(SqlState.DATATYPE_MISMATCH, "column " + quoteName(columnName) + " is of type " + type.kind().getSqlName() + " but expression is of type " + value.type().kind().getSqlName());
+      throw createError(
+          SqlState.DATATYPE_MISMATCH,
+          "column "
+              + quoteName(columnName)
+              + " is of type "
+              + type.kind().getSqlName()
+              + " but expression is of type "
+              + value.type().kind().getSqlName());
     }
     return context.coerceTo(value, type, CastContext.ASSIGNMENT);
   }
@@ -50,7 +62,13 @@ record TargetTable(Relation.Table table, BindContext context) {
         return position;
       }
     }
-    throw createError(SqlState.UNDEFINED_COLUMN, "column " + quoteName(columnName) + " of relation " + quoteName(table.name()) + " does not exist");
+    throw createError(
+        SqlState.UNDEFINED_COLUMN,
+        "column "
+            + quoteName(columnName)
+            + " of relation "
+            + quoteName(table.name())
+            + " does not exist");
   }
 
   /** Returns the positions of a column list; all positions if it is empty. */
@@ -61,7 +79,8 @@ record TargetTable(Relation.Table table, BindContext context) {
     Set<Integer> positions = new LinkedHashSet<>();
     for (String name : columnNames) {
       if (!positions.add(getPosition(name))) {
-        throw createError(SqlState.DUPLICATE_COLUMN, "column " + quoteName(name) + " specified more than once");
+        throw createError(
+            SqlState.DUPLICATE_COLUMN, "column " + quoteName(name) + " specified more than once");
       }
     }
     return List.copyOf(positions);
@@ -69,12 +88,16 @@ record TargetTable(Relation.Table table, BindContext context) {
 
   Expression getDefault(int position) {
     ColumnDefinition column = table.columns().get(position);
-    return column.defaultValue() == null ? Expressions.createNull(column.type()) : column.defaultValue();
+    return column.defaultValue() == null
+        ? Expressions.createNull(column.type())
+        : column.defaultValue();
   }
 
   /** Returns a mutable row of the defaults. */
   List<Expression> createDefaultRow() {
-    return IntStream.range(0, table.columns().size()).mapToObj(this::getDefault).collect(Collectors.toCollection(ArrayList::new));
+    return IntStream.range(0, table.columns().size())
+        .mapToObj(this::getDefault)
+        .collect(Collectors.toCollection(ArrayList::new));
   }
 
   Expression coerceValue(Expression value, int position) {
@@ -84,14 +107,18 @@ record TargetTable(Relation.Table table, BindContext context) {
 
   /** Binds a value for a column, or the keyword DEFAULT. */
   Expression bindValue(ExpressionNode node, int position, ExpressionBinder binder) {
-    return node instanceof ExpressionNode.DefaultValue ? getDefault(position) : coerceValue(binder.bindExpression(node), position);
+    return node instanceof ExpressionNode.DefaultValue
+        ? getDefault(position)
+        : coerceValue(binder.bindExpression(node), position);
   }
 
   /** Returns a scope in which the table's columns have the indexes from {@code firstIndex}. */
   Scope createScope(String name, int firstIndex) {
     List<Scope.Field> fields = new ArrayList<>();
     for (ColumnDefinition column : table.columns()) {
-      fields.add(new Scope.Field(column.name(), new Expression.Column(firstIndex + fields.size(), column.type())));
+      fields.add(
+          new Scope.Field(
+              column.name(), new Expression.Column(firstIndex + fields.size(), column.type())));
     }
     return Scope.createForRelation(name, fields, List.of());
   }

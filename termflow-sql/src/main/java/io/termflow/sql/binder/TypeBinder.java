@@ -1,5 +1,9 @@
 package io.termflow.sql.binder;
 
+import static io.termflow.sql.binder.Errors.createError;
+import static io.termflow.sql.binder.Errors.createSyntaxError;
+import static io.termflow.sql.binder.Errors.quoteName;
+
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.type.DataType;
@@ -9,9 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-import static io.termflow.sql.binder.Errors.createError;
-import static io.termflow.sql.binder.Errors.createSyntaxError;
-import static io.termflow.sql.binder.Errors.quoteName;
 /** Resolves type names and collations. */
 final class TypeBinder {
   private static final int MAX_NUMERIC_PRECISION = 1000;
@@ -19,28 +20,84 @@ final class TypeBinder {
   private static final int MICROSECOND_PRECISION = 6;
 
   /** The catalog types name, "char" and oid are represented by text and bigint. */
-  private static final Map<String, DataType> TYPES = Map.ofEntries(
-      Map.entry("bool", DataType.BOOLEAN), Map.entry("int2", DataType.SMALLINT), Map.entry("int4", DataType.INTEGER),
-      Map.entry("int8", DataType.BIGINT), Map.entry("float4", DataType.REAL), Map.entry("float8", DataType.DOUBLE),
-      Map.entry("numeric", DataType.NUMERIC), Map.entry("text", DataType.TEXT), Map.entry("varchar", DataType.of(TypeKind.VARCHAR)),
-      Map.entry("date", DataType.DATE), Map.entry("timestamp", DataType.TIMESTAMP), Map.entry("timestamptz", DataType.TIMESTAMPTZ),
-      Map.entry("interval", DataType.INTERVAL), Map.entry("uuid", DataType.UUID), Map.entry("jsonb", DataType.JSONB),
-      Map.entry("name", DataType.TEXT), Map.entry("char", DataType.TEXT), Map.entry("oid", DataType.BIGINT));
-  private static final Set<String> OBJECT_IDENTIFIER_TYPES = Set.of("regclass", "regtype", "regnamespace", "regproc", "regrole");
-  private static final Set<String> UNSUPPORTED_TYPES = Set.of("bigserial", "bit", "box", "bpchar", "bytea", "cidr", "circle", "daterange",
-      "inet", "int4range", "int8range", "json", "jsonpath", "line", "lseg", "macaddr", "money", "numrange", "path", "pg_lsn", "point", "polygon",
-      "record", "serial", "serial2", "serial4", "serial8", "smallserial", "time", "timetz", "tsquery", "tsrange", "tstzrange", "tsvector", "varbit", "xid", "xml");
-  private static final Set<String> CODE_POINT_COLLATIONS = Set.of("default", "C", "POSIX", "ucs_basic", "C.utf8", "C.UTF-8");
+  private static final Map<String, DataType> TYPES =
+      Map.ofEntries(
+          Map.entry("bool", DataType.BOOLEAN),
+          Map.entry("int2", DataType.SMALLINT),
+          Map.entry("int4", DataType.INTEGER),
+          Map.entry("int8", DataType.BIGINT),
+          Map.entry("float4", DataType.REAL),
+          Map.entry("float8", DataType.DOUBLE),
+          Map.entry("numeric", DataType.NUMERIC),
+          Map.entry("text", DataType.TEXT),
+          Map.entry("varchar", DataType.of(TypeKind.VARCHAR)),
+          Map.entry("date", DataType.DATE),
+          Map.entry("timestamp", DataType.TIMESTAMP),
+          Map.entry("timestamptz", DataType.TIMESTAMPTZ),
+          Map.entry("interval", DataType.INTERVAL),
+          Map.entry("uuid", DataType.UUID),
+          Map.entry("jsonb", DataType.JSONB),
+          Map.entry("name", DataType.TEXT),
+          Map.entry("char", DataType.TEXT),
+          Map.entry("oid", DataType.BIGINT));
+
+  private static final Set<String> OBJECT_IDENTIFIER_TYPES =
+      Set.of("regclass", "regtype", "regnamespace", "regproc", "regrole");
+  private static final Set<String> UNSUPPORTED_TYPES =
+      Set.of(
+          "bigserial",
+          "bit",
+          "box",
+          "bpchar",
+          "bytea",
+          "cidr",
+          "circle",
+          "daterange",
+          "inet",
+          "int4range",
+          "int8range",
+          "json",
+          "jsonpath",
+          "line",
+          "lseg",
+          "macaddr",
+          "money",
+          "numrange",
+          "path",
+          "pg_lsn",
+          "point",
+          "polygon",
+          "record",
+          "serial",
+          "serial2",
+          "serial4",
+          "serial8",
+          "smallserial",
+          "time",
+          "timetz",
+          "tsquery",
+          "tsrange",
+          "tstzrange",
+          "tsvector",
+          "varbit",
+          "xid",
+          "xml");
+  private static final Set<String> CODE_POINT_COLLATIONS =
+      Set.of("default", "C", "POSIX", "ucs_basic", "C.utf8", "C.UTF-8");
 
   private TypeBinder() {}
 
   static DataType bindType(TypeName name) {
     DataType type = TYPES.get(name.name());
     if (type == null && !UNSUPPORTED_TYPES.contains(name.name()) && !isObjectIdentifierType(name)) {
-      throw createError(SqlState.UNDEFINED_OBJECT, "type " + quoteName(name.name()) + " does not exist");
+      throw createError(
+          SqlState.UNDEFINED_OBJECT, "type " + quoteName(name.name()) + " does not exist");
     }
     if (type == null || name.isArray()) {
-      throw TermflowException.createUnsupported("type " + (name.name().equals("bpchar") ? "character" : name.name()) + (name.isArray() ? "[]" : ""));
+      throw TermflowException.createUnsupported(
+          "type "
+              + (name.name().equals("bpchar") ? "character" : name.name())
+              + (name.isArray() ? "[]" : ""));
     }
     return name.modifiers().isEmpty() ? type : applyModifiers(type, name.modifiers());
   }
@@ -58,8 +115,12 @@ final class TypeBinder {
     if (!CODE_POINT_COLLATIONS.contains(collation)) {
       throw TermflowException.createUnsupported("collation " + quoteName(collation));
     }
-    if (type.kind() != TypeKind.TEXT && type.kind() != TypeKind.VARCHAR && type.kind() != TypeKind.UNKNOWN) {
-      throw createError(SqlState.DATATYPE_MISMATCH, "collations are not supported by type " + type.kind().getSqlName());
+    if (type.kind() != TypeKind.TEXT
+        && type.kind() != TypeKind.VARCHAR
+        && type.kind() != TypeKind.UNKNOWN) {
+      throw createError(
+          SqlState.DATATYPE_MISMATCH,
+          "collations are not supported by type " + type.kind().getSqlName());
     }
   }
 
@@ -69,7 +130,8 @@ final class TypeBinder {
       int scale = modifiers.size() == 2 ? modifiers.getLast() : 0;
       checkRange("NUMERIC precision", precision, MAX_NUMERIC_PRECISION);
       if (scale < 0 || scale > precision) {
-        throw TermflowException.createUnsupported("NUMERIC scale " + scale + " outside the range from 0 to the precision");
+        throw TermflowException.createUnsupported(
+            "NUMERIC scale " + scale + " outside the range from 0 to the precision");
       }
       return DataType.ofNumeric(precision, scale);
     }
@@ -77,18 +139,24 @@ final class TypeBinder {
       checkRange("varchar length", precision, MAX_VARCHAR_LENGTH);
       return new DataType(TypeKind.VARCHAR, precision, -1);
     }
-    if (modifiers.size() == 1 && (type.kind() == TypeKind.TIMESTAMP || type.kind() == TypeKind.TIMESTAMPTZ || type.kind() == TypeKind.INTERVAL)) {
+    if (modifiers.size() == 1
+        && (type.kind() == TypeKind.TIMESTAMP
+            || type.kind() == TypeKind.TIMESTAMPTZ
+            || type.kind() == TypeKind.INTERVAL)) {
       if (precision < MICROSECOND_PRECISION) {
         throw TermflowException.createUnsupported("precision " + precision + " for type " + type);
       }
       return type;
     }
-    throw createSyntaxError("type modifier " + modifiers + " is not allowed for type " + quoteName(type));
+    throw createSyntaxError(
+        "type modifier " + modifiers + " is not allowed for type " + quoteName(type));
   }
 
   private static void checkRange(String subject, int value, int maximum) {
     if (value < 1 || value > maximum) {
-      throw createError(SqlState.INVALID_PARAMETER_VALUE, subject + " " + value + " must be between 1 and " + maximum);
+      throw createError(
+          SqlState.INVALID_PARAMETER_VALUE,
+          subject + " " + value + " must be between 1 and " + maximum);
     }
   }
 }

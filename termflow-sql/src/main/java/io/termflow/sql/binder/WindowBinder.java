@@ -1,5 +1,8 @@
 package io.termflow.sql.binder;
 
+import static io.termflow.sql.binder.Errors.createError;
+import static io.termflow.sql.binder.Errors.quoteName;
+
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.type.DataType;
@@ -7,9 +10,11 @@ import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.function.CastContext;
 import io.termflow.dataflow.function.FunctionResolver;
 import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.sql.ast.ExpressionNode;
 import io.termflow.sql.ast.QueryNode;
 import io.termflow.sql.ast.WindowNode;
+import io.termflow.sql.ast.WindowNode.BoundKind;
 import io.termflow.sql.logical.AggregateSignatures;
 import io.termflow.sql.logical.LogicalPlan;
 import io.termflow.sql.logical.OrderKey;
@@ -21,24 +26,38 @@ import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-import static io.termflow.sql.binder.Errors.createError;
-import static io.termflow.sql.binder.Errors.quoteName;
-import io.termflow.dataflow.plan.Expression.Column;
-import io.termflow.sql.ast.WindowNode.BoundKind;
 /** Binds the window functions of one SELECT. */
 final class WindowBinder {
   /** The functions that share one partitioning and order. */
-  private record WindowStep(List<Expression> partition, List<OrderKey> order, List<WindowFunction> functions) implements Clause.Step {
+  private record WindowStep(
+      List<Expression> partition, List<OrderKey> order, List<WindowFunction> functions)
+      implements Clause.Step {
     @Override
     public LogicalPlan attachTo(LogicalPlan input, UnaryOperator<Expression> rewrite) {
-      return new LogicalPlan.Window(input, partition.stream().map(rewrite).toList(),
+      return new LogicalPlan.Window(
+          input,
+          partition.stream().map(rewrite).toList(),
           order.stream().map(key -> key.withExpression(rewrite.apply(key.expression()))).toList(),
-          functions.stream().map(function -> new WindowFunction(function.column(), function.name(), function.arguments().stream().map(rewrite).toList(),
-              function.filter() == null ? null : rewrite.apply(function.filter()), function.frame())).toList());
+          functions.stream()
+              .map(
+                  function ->
+                      new WindowFunction(
+                          function.column(),
+                          function.name(),
+                          function.arguments().stream().map(rewrite).toList(),
+                          function.filter() == null ? null : rewrite.apply(function.filter()),
+                          function.frame()))
+              .toList());
     }
   }
 
-  private record WindowCall(String name, List<Expression> arguments, @Nullable Expression filter, List<Expression> partition, List<OrderKey> order, WindowFunction.Frame frame) {}
+  private record WindowCall(
+      String name,
+      List<Expression> arguments,
+      @Nullable Expression filter,
+      List<Expression> partition,
+      List<OrderKey> order,
+      WindowFunction.Frame frame) {}
 
   private final ExpressionBinder binder;
   private final BindContext context;
@@ -63,25 +82,42 @@ final class WindowBinder {
       throw createWindowError("window function calls cannot be nested");
     }
     if (modifiers.isDistinct() || !modifiers.order().isEmpty()) {
-      throw TermflowException.createUnsupported((modifiers.isDistinct() ? "DISTINCT" : "ORDER BY") + " in a call of window function " + name);
+      throw TermflowException.createUnsupported(
+          (modifiers.isDistinct() ? "DISTINCT" : "ORDER BY")
+              + " in a call of window function "
+              + name);
     }
     if (modifiers.filter() != null && !AggregateSignatures.isAggregate(name)) {
-      throw TermflowException.createUnsupported("FILTER with non-aggregate window function " + name);
+      throw TermflowException.createUnsupported(
+          "FILTER with non-aggregate window function " + name);
     }
     WindowNode window = resolveWindow(over);
     isInCall = true;
     List<Expression> arguments = binder.bindAll(call.arguments());
-    AggregateSignatures.Signature signature = AggregateSignatures.resolveWindowFunction(name, arguments.stream().map(Expression::type).toList());
+    AggregateSignatures.Signature signature =
+        AggregateSignatures.resolveWindowFunction(
+            name, arguments.stream().map(Expression::type).toList());
     List<OrderKey> order = binder.bindOrder(window.order());
-    WindowCall bound = new WindowCall(name, CallBinder.coerceArguments(context, arguments, signature),
-        modifiers.filter() == null ? null : binder.bindCondition(modifiers.filter(), "FILTER"),
-        window.partition().stream().map(binder::bindTyped).toList(), order, bindFrame(window.frame(), order));
+    WindowCall bound =
+        new WindowCall(
+            name,
+            CallBinder.coerceArguments(context, arguments, signature),
+            modifiers.filter() == null ? null : binder.bindCondition(modifiers.filter(), "FILTER"),
+            window.partition().stream().map(binder::bindTyped).toList(),
+            order,
+            bindFrame(window.frame(), order));
     isInCall = false;
-    return calls.computeIfAbsent(bound, _ -> {
-      Column column = context.createColumn(signature.resultType());
-      getStep(bound.partition(), order).functions().add(new WindowFunction(column, name, bound.arguments(), bound.filter(), bound.frame()));
-      return column;
-    });
+    return calls.computeIfAbsent(
+        bound,
+        _ -> {
+          Column column = context.createColumn(signature.resultType());
+          getStep(bound.partition(), order)
+              .functions()
+              .add(
+                  new WindowFunction(
+                      column, name, bound.arguments(), bound.filter(), bound.frame()));
+          return column;
+        });
   }
 
   /** Reuses a step only if no subquery, which the new call could depend on, comes after it. */
@@ -112,12 +148,21 @@ final class WindowBinder {
       return base;
     }
     if (!window.partition().isEmpty() || (!window.order().isEmpty() && !base.order().isEmpty())) {
-      throw createWindowError("cannot override " + (window.partition().isEmpty() ? "ORDER" : "PARTITION") + " BY clause of window " + name);
+      throw createWindowError(
+          "cannot override "
+              + (window.partition().isEmpty() ? "ORDER" : "PARTITION")
+              + " BY clause of window "
+              + name);
     }
     if (base.frame() != null) {
       throw createWindowError("cannot copy window " + name + " because it has a frame clause");
     }
-    return new WindowNode(null, false, base.partition(), window.order().isEmpty() ? base.order() : window.order(), window.frame());
+    return new WindowNode(
+        null,
+        false,
+        base.partition(),
+        window.order().isEmpty() ? base.order() : window.order(),
+        window.frame());
   }
 
   private WindowFunction.Frame bindFrame(WindowNode.@Nullable Frame frame, List<OrderKey> order) {
@@ -126,38 +171,55 @@ final class WindowBinder {
     }
     BoundKind start = frame.start().kind();
     BoundKind end = frame.end().kind();
-    if (start == BoundKind.UNBOUNDED_FOLLOWING || end == BoundKind.UNBOUNDED_PRECEDING || start.compareTo(end) > 0) {
-      throw createWindowError("frame cannot start at " + start.name().replace('_', ' ') + " and end at " + end.name().replace('_', ' '));
+    if (start == BoundKind.UNBOUNDED_FOLLOWING
+        || end == BoundKind.UNBOUNDED_PRECEDING
+        || start.compareTo(end) > 0) {
+      throw createWindowError(
+          "frame cannot start at "
+              + start.name().replace('_', ' ')
+              + " and end at "
+              + end.name().replace('_', ' '));
     }
     if (frame.unit() == WindowNode.Unit.GROUPS && order.isEmpty()) {
       throw createWindowError("GROUPS mode requires an ORDER BY clause");
     }
-    return new WindowFunction.Frame(WindowFunction.Unit.valueOf(frame.unit().name()), bindBound(frame.start(), frame.unit(), order),
-        bindBound(frame.end(), frame.unit(), order), WindowFunction.Exclusion.valueOf(frame.exclusion().name()));
+    return new WindowFunction.Frame(
+        WindowFunction.Unit.valueOf(frame.unit().name()),
+        bindBound(frame.start(), frame.unit(), order),
+        bindBound(frame.end(), frame.unit(), order),
+        WindowFunction.Exclusion.valueOf(frame.exclusion().name()));
   }
 
-  private WindowFunction.Bound bindBound(WindowNode.Bound bound, WindowNode.Unit unit, List<OrderKey> order) {
+  private WindowFunction.Bound bindBound(
+      WindowNode.Bound bound, WindowNode.Unit unit, List<OrderKey> order) {
     WindowFunction.BoundKind kind = WindowFunction.BoundKind.valueOf(bound.kind().name());
     if (bound.offset() == null) {
       return new WindowFunction.Bound(kind, null);
     }
     Expression offset = SelectBinder.bindRowCount(bound.offset(), binder.getClause(), unit.name());
     if (unit != WindowNode.Unit.RANGE) {
-      return new WindowFunction.Bound(kind, context.coerceArgument(offset, DataType.BIGINT, unit.name()));
+      return new WindowFunction.Bound(
+          kind, context.coerceArgument(offset, DataType.BIGINT, unit.name()));
     }
     if (order.size() != 1) {
-      throw createWindowError("RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column");
+      throw createWindowError(
+          "RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column");
     }
     TypeKind keyKind = order.getFirst().expression().type().kind();
-    DataType type = switch (keyKind) {
-      case SMALLINT, INTEGER, BIGINT -> DataType.BIGINT;
-      case REAL, DOUBLE -> DataType.DOUBLE;
-      case NUMERIC -> DataType.NUMERIC;
-      case DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> DataType.INTERVAL;
-      default -> null;
-    };
+    DataType type =
+        switch (keyKind) {
+          case SMALLINT, INTEGER, BIGINT -> DataType.BIGINT;
+          case REAL, DOUBLE -> DataType.DOUBLE;
+          case NUMERIC -> DataType.NUMERIC;
+          case DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> DataType.INTERVAL;
+          default -> null;
+        };
     if (type == null || !FunctionResolver.canCast(offset.type(), type, CastContext.IMPLICIT)) {
-      throw TermflowException.createUnsupported("RANGE with column type " + keyKind.getSqlName() + " and offset type " + offset.type().kind().getSqlName());
+      throw TermflowException.createUnsupported(
+          "RANGE with column type "
+              + keyKind.getSqlName()
+              + " and offset type "
+              + offset.type().kind().getSqlName());
     }
     return new WindowFunction.Bound(kind, context.resolveCast(offset, type));
   }

@@ -2,12 +2,10 @@ package io.termflow.sql.parser;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
-import java.nio.charset.StandardCharsets;
-
 import io.termflow.sql.grammar.PostgresParser;
-import java.io.ByteArrayOutputStream;
-import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
 import org.antlr.v4.runtime.Token;
+
 /** Splits a query string into tokens by PostgreSQL's lexical rules. */
 final class CharacterScanner {
   private static final String OPERATOR_CHARACTERS = "+-*/<>=~!@#%^&|`?";
@@ -113,7 +111,10 @@ final class CharacterScanner {
     if (isIdentifierStart(peekCharacter(0))) {
       throw createError("trailing junk after numeric literal", start);
     }
-    return createToken(position == integerEnd ? PostgresParser.INTEGER : PostgresParser.DECIMAL, sql.substring(start, position), start);
+    return createToken(
+        position == integerEnd ? PostgresParser.INTEGER : PostgresParser.DECIMAL,
+        sql.substring(start, position),
+        start);
   }
 
   private SqlToken scanParameter() {
@@ -125,14 +126,17 @@ final class CharacterScanner {
     String digits = sql.substring(start + 1, position);
     int number = digits.length() > 9 ? 0 : Integer.parseInt(digits);
     if (number == 0 || number > SqlLimits.MAX_PARAMETER_COUNT) {
-      throw new SyntaxException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + digits, sql, start);
+      throw new SyntaxException(
+          SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + digits, sql, start);
     }
     return createToken(PostgresParser.PARAMETER, digits, start);
   }
 
   private SqlToken scanWord() {
     int start = position;
-    while (isIdentifierStart(peekCharacter(0)) || isDigit(peekCharacter(0)) || peekCharacter(0) == '$') {
+    while (isIdentifierStart(peekCharacter(0))
+        || isDigit(peekCharacter(0))
+        || peekCharacter(0) == '$') {
       position++;
     }
     char[] characters = new char[position - start];
@@ -152,7 +156,8 @@ final class CharacterScanner {
         throw TermflowException.createUnsupported("a U& string or identifier");
       }
     }
-    return createToken(SqlToken.findFixedType(word, PostgresParser.IDENTIFIER), truncateIdentifier(word), start);
+    return createToken(
+        SqlToken.findFixedType(word, PostgresParser.IDENTIFIER), truncateIdentifier(word), start);
   }
 
   private SqlToken scanQuotedIdentifier() {
@@ -170,7 +175,9 @@ final class CharacterScanner {
     return createToken(PostgresParser.QUOTED_IDENTIFIER, truncateIdentifier(name), start);
   }
 
-  /** Scans from the opening quote. Strings that only white space with a newline separates are one. */
+  /**
+   * Scans from the opening quote. Strings that only white space with a newline separates are one.
+   */
   private SqlToken scanString(int start, boolean hasEscapes) {
     StringBuilder body = new StringBuilder();
     while (true) {
@@ -189,7 +196,10 @@ final class CharacterScanner {
       int end = position;
       if (!skipSpaceAndLineComments() || peekCharacter(0) != '\'') {
         position = end;
-        return createToken(PostgresParser.STRING, hasEscapes ? StringEscapes.decodeEscapes(body.toString()) : body.toString(), start);
+        return createToken(
+            PostgresParser.STRING,
+            hasEscapes ? StringEscapes.decodeEscapes(body.toString()) : body.toString(),
+            start);
       }
     }
   }
@@ -213,7 +223,9 @@ final class CharacterScanner {
     return createToken(PostgresParser.STRING, body, start);
   }
 
-  /** An operator ends before a comment, and ends in + or - only if it has a non-standard character. */
+  /**
+   * An operator ends before a comment, and ends in + or - only if it has a non-standard character.
+   */
   private SqlToken scanOperator() {
     int start = position;
     boolean isStandard = true;
@@ -222,8 +234,12 @@ final class CharacterScanner {
       if (position - start > MAX_OPERATOR_LENGTH) {
         throw createError("operator too long", start);
       }
-    } while (OPERATOR_CHARACTERS.indexOf(peekCharacter(0)) >= 0 && !sql.startsWith("--", position) && !sql.startsWith("/*", position));
-    while (isStandard && position > start + 1 && (peekCharacter(-1) == '+' || peekCharacter(-1) == '-')) {
+    } while (OPERATOR_CHARACTERS.indexOf(peekCharacter(0)) >= 0
+        && !sql.startsWith("--", position)
+        && !sql.startsWith("/*", position));
+    while (isStandard
+        && position > start + 1
+        && (peekCharacter(-1) == '+' || peekCharacter(-1) == '-')) {
       position--;
     }
     String written = sql.substring(start, position);
@@ -273,6 +289,9 @@ final class CharacterScanner {
   }
 
   private static boolean isIdentifierStart(char character) {
-    return (character >= 'a' && character <= 'z') || (character >= 'A' && character <= 'Z') || character == '_' || character >= 0x80;
+    return (character >= 'a' && character <= 'z')
+        || (character >= 'A' && character <= 'Z')
+        || character == '_'
+        || character >= 0x80;
   }
 }

@@ -1,20 +1,15 @@
 package io.termflow.sql.parser;
 
-import io.termflow.core.SqlState;
-import io.termflow.core.TermflowException;
-import io.termflow.sql.ast.ExpressionNode;
-import io.termflow.sql.ast.TypeName;
-import io.termflow.sql.ast.WindowNode;
-import java.util.ArrayList;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
-
 import static io.termflow.sql.parser.NameBuilder.buildFunctionName;
 import static io.termflow.sql.parser.NameBuilder.buildName;
 import static io.termflow.sql.parser.NameBuilder.buildQualifiedName;
 import static io.termflow.sql.parser.NameBuilder.buildType;
 import static io.termflow.sql.parser.NameBuilder.hasText;
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.sql.ast.ExpressionNode;
 import io.termflow.sql.ast.ExpressionNode.ArrayComparison;
 import io.termflow.sql.ast.ExpressionNode.ArrayConstructor;
 import io.termflow.sql.ast.ExpressionNode.Between;
@@ -39,6 +34,8 @@ import io.termflow.sql.ast.ExpressionNode.Star;
 import io.termflow.sql.ast.ExpressionNode.StringConstant;
 import io.termflow.sql.ast.ExpressionNode.SubqueryComparison;
 import io.termflow.sql.ast.ExpressionNode.When;
+import io.termflow.sql.ast.TypeName;
+import io.termflow.sql.ast.WindowNode;
 import io.termflow.sql.grammar.PostgresParser.ArgumentContext;
 import io.termflow.sql.grammar.PostgresParser.ArithmeticContext;
 import io.termflow.sql.grammar.PostgresParser.ArrayContext;
@@ -84,8 +81,12 @@ import io.termflow.sql.grammar.PostgresParser.TypedLiteralContext;
 import io.termflow.sql.grammar.PostgresParser.WhenClauseContext;
 import io.termflow.sql.grammar.PostgresParser.WhereClauseContext;
 import io.termflow.sql.grammar.PostgresParser.WithinGroupContext;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.regex.Pattern;
 import org.antlr.v4.runtime.ParserRuleContext;
+import org.jspecify.annotations.Nullable;
+
 /** Converts the parse trees of expressions. */
 final class ExpressionBuilder {
   private static final Pattern INTEGER_TEXT = Pattern.compile("\\s*[+-]?[0-9]+\\s*");
@@ -114,8 +115,12 @@ final class ExpressionBuilder {
       inner = (ParserRuleContext) inner.getChild(0);
     }
     changeDepth(1);
-    ExpressionNode node = inner instanceof PrimaryContext primary ? buildPrimary(primary)
-        : inner instanceof OperandContext operand ? buildOperand(operand) : buildPredicate(inner);
+    ExpressionNode node =
+        inner instanceof PrimaryContext primary
+            ? buildPrimary(primary)
+            : inner instanceof OperandContext operand
+                ? buildOperand(operand)
+                : buildPredicate(inner);
     changeDepth(-1);
     return node;
   }
@@ -145,20 +150,39 @@ final class ExpressionBuilder {
       case LogicalContext logical -> buildLogical(logical);
       case ComparisonContext comparison -> {
         if (comparison.expression(0) instanceof ComparisonContext) {
-          throw SyntaxException.createNear("syntax error", sql, comparison.comparisonOperator().getStart());
+          throw SyntaxException.createNear(
+              "syntax error", sql, comparison.comparisonOperator().getStart());
         }
-        yield new Operation(buildName(comparison.comparisonOperator()), buildAll(comparison.expression()));
+        yield new Operation(
+            buildName(comparison.comparisonOperator()), buildAll(comparison.expression()));
       }
       case NegationContext negation -> new Not(buildExpression(negation.expression()));
-      case BetweenContext between -> negateIf(between.not != null, new Between(buildExpression(between.expression()),
-          buildExpression(between.operand(0)), buildExpression(between.operand(1)), between.symmetric != null));
-      case InContext in -> negateIf(in.not != null, in.query() == null
-          ? new InList(buildExpression(in.expression()), buildList(in.expressionList()))
-          : new SubqueryComparison(buildExpression(in.expression()), "=", false, queries.buildQuery(in.query())));
+      case BetweenContext between ->
+          negateIf(
+              between.not != null,
+              new Between(
+                  buildExpression(between.expression()),
+                  buildExpression(between.operand(0)),
+                  buildExpression(between.operand(1)),
+                  between.symmetric != null));
+      case InContext in ->
+          negateIf(
+              in.not != null,
+              in.query() == null
+                  ? new InList(buildExpression(in.expression()), buildList(in.expressionList()))
+                  : new SubqueryComparison(
+                      buildExpression(in.expression()),
+                      "=",
+                      false,
+                      queries.buildQuery(in.query())));
       case QuantifiedContext quantified -> buildQuantified(quantified);
       case LikeContext like -> buildLike(like);
       case IsTestContext test -> buildTest(test);
-      case IsDistinctContext test -> negateIf(test.not != null, new IsDistinct(buildExpression(test.expression(0)), buildExpression(test.expression(1))));
+      case IsDistinctContext test ->
+          negateIf(
+              test.not != null,
+              new IsDistinct(
+                  buildExpression(test.expression(0)), buildExpression(test.expression(1))));
       default -> throw createUnexpected(context);
     };
   }
@@ -166,7 +190,8 @@ final class ExpressionBuilder {
   private ExpressionNode buildLogical(LogicalContext context) {
     List<ExpressionContext> operands = new ArrayList<>();
     ExpressionContext left = context;
-    while (left instanceof LogicalContext chain && chain.operator.getType() == context.operator.getType()) {
+    while (left instanceof LogicalContext chain
+        && chain.operator.getType() == context.operator.getType()) {
       operands.add(chain.expression(1));
       left = chain.expression(0);
     }
@@ -175,23 +200,35 @@ final class ExpressionBuilder {
   }
 
   private ExpressionNode buildQuantified(QuantifiedContext context) {
-    String symbol = context.like != null ? getLikeSymbol(context.like.getText(), context.not != null)
-        : context.otherOperator() != null ? buildSymbol(context.otherOperator()) : buildName(context.comparisonOperator());
+    String symbol =
+        context.like != null
+            ? getLikeSymbol(context.like.getText(), context.not != null)
+            : context.otherOperator() != null
+                ? buildSymbol(context.otherOperator())
+                : buildName(context.comparisonOperator());
     ExpressionNode left = buildExpression(context.expression(0));
     boolean isAll = hasText(context.quantifier, "all");
-    return context.query() == null ? new ArrayComparison(left, symbol, isAll, buildExpression(context.expression(1)))
+    return context.query() == null
+        ? new ArrayComparison(left, symbol, isAll, buildExpression(context.expression(1)))
         : new SubqueryComparison(left, symbol, isAll, queries.buildQuery(context.query()));
   }
 
   private ExpressionNode buildLike(LikeContext context) {
     List<ExpressionNode> patternAndEscape = buildAll(context.operand());
-    ExpressionNode pattern = hasText(context.kind, "similar") ? FunctionCall.of("similar_to_escape", patternAndEscape)
-        : patternAndEscape.size() > 1 ? FunctionCall.of("like_escape", patternAndEscape) : patternAndEscape.getFirst();
-    return new Operation(getLikeSymbol(context.kind.getText(), context.not != null), List.of(buildExpression(context.expression()), pattern));
+    ExpressionNode pattern =
+        hasText(context.kind, "similar")
+            ? FunctionCall.of("similar_to_escape", patternAndEscape)
+            : patternAndEscape.size() > 1
+                ? FunctionCall.of("like_escape", patternAndEscape)
+                : patternAndEscape.getFirst();
+    return new Operation(
+        getLikeSymbol(context.kind.getText(), context.not != null),
+        List.of(buildExpression(context.expression()), pattern));
   }
 
   private static String getLikeSymbol(String keyword, boolean isNegated) {
-    return (isNegated ? "!" : "") + (keyword.equals("similar") ? "~" : keyword.equals("like") ? "~~" : "~~*");
+    return (isNegated ? "!" : "")
+        + (keyword.equals("similar") ? "~" : keyword.equals("like") ? "~~" : "~~*");
   }
 
   private ExpressionNode buildTest(IsTestContext context) {
@@ -207,8 +244,10 @@ final class ExpressionBuilder {
 
   private ExpressionNode buildOperand(OperandContext context) {
     return switch (context) {
-      case ArithmeticContext arithmetic -> new Operation(arithmetic.operator.getText(), buildAll(arithmetic.operand()));
-      case PostfixCastContext cast -> new Cast(buildExpression(cast.operand()), buildType(cast.typeName()));
+      case ArithmeticContext arithmetic ->
+          new Operation(arithmetic.operator.getText(), buildAll(arithmetic.operand()));
+      case PostfixCastContext cast ->
+          new Cast(buildExpression(cast.operand()), buildType(cast.typeName()));
       case SignContext sign -> {
         ExpressionNode operand = buildExpression(sign.operand());
         if (hasText(sign.operator, "-") && operand instanceof NumberConstant(String text)) {
@@ -216,46 +255,74 @@ final class ExpressionBuilder {
         }
         yield new Operation(sign.operator.getText(), List.of(operand));
       }
-      case CollateContext collate -> new Collate(buildExpression(collate.operand()), buildQualifiedName(collate.qualifiedName()).getName());
-      case AtTimeZoneContext conversion -> FunctionCall.of("timezone", buildAll(conversion.operand().reversed()));
-      case PrefixOperationContext prefix -> new Operation(buildSymbol(prefix.otherOperator()), List.of(buildExpression(prefix.operand())));
-      case InfixOperationContext infix -> new Operation(buildSymbol(infix.otherOperator()), buildAll(infix.operand()));
+      case CollateContext collate ->
+          new Collate(
+              buildExpression(collate.operand()),
+              buildQualifiedName(collate.qualifiedName()).getName());
+      case AtTimeZoneContext conversion ->
+          FunctionCall.of("timezone", buildAll(conversion.operand().reversed()));
+      case PrefixOperationContext prefix ->
+          new Operation(
+              buildSymbol(prefix.otherOperator()), List.of(buildExpression(prefix.operand())));
+      case InfixOperationContext infix ->
+          new Operation(buildSymbol(infix.otherOperator()), buildAll(infix.operand()));
       default -> throw createUnexpected(context);
     };
   }
 
   private static String buildSymbol(OtherOperatorContext context) {
     if (context.identifier() != null && !buildName(context.identifier()).equals("pg_catalog")) {
-      throw new TermflowException(SqlState.UNDEFINED_FUNCTION, "operator does not exist: " + buildName(context.identifier()) + "." + context.symbol.getText());
+      throw new TermflowException(
+          SqlState.UNDEFINED_FUNCTION,
+          "operator does not exist: "
+              + buildName(context.identifier())
+              + "."
+              + context.symbol.getText());
     }
     return context.symbol == null ? buildName(context) : context.symbol.getText();
   }
 
   private ExpressionNode buildPrimary(PrimaryContext context) {
     return switch (context) {
-      case ColumnReferenceContext column -> column.star == null ? new ColumnReference(buildQualifiedName(column.qualifiedName())) : new Star(buildQualifiedName(column.qualifiedName()));
-      case ConstantContext constant -> requireNonNull(((SqlToken) constant.getStart()).toConstant());
+      case ColumnReferenceContext column ->
+          column.star == null
+              ? new ColumnReference(buildQualifiedName(column.qualifiedName()))
+              : new Star(buildQualifiedName(column.qualifiedName()));
+      case ConstantContext constant ->
+          requireNonNull(((SqlToken) constant.getStart()).toConstant());
       case FunctionCallContext call -> buildCall(call);
       case ParenthesizedContext parenthesized -> {
         List<ExpressionNode> fields = buildList(parenthesized.expressionList());
         yield fields.size() == 1 ? fields.getFirst() : new RowConstructor(fields);
       }
-      case IntervalLiteralContext interval -> new Cast(new StringConstant(buildIntervalText(interval)), TypeName.of("interval"));
-      case TypedLiteralContext literal -> new Cast(new StringConstant(literal.STRING().getText()), buildType(literal.simpleType()));
+      case IntervalLiteralContext interval ->
+          new Cast(new StringConstant(buildIntervalText(interval)), TypeName.of("interval"));
+      case TypedLiteralContext literal ->
+          new Cast(new StringConstant(literal.STRING().getText()), buildType(literal.simpleType()));
       case CaseContext choice -> {
         List<When> branches = new ArrayList<>();
         for (WhenClauseContext branch : choice.whenClause()) {
-          branches.add(new When(buildExpression(branch.expression(0)), buildExpression(branch.expression(1))));
+          branches.add(
+              new When(
+                  buildExpression(branch.expression(0)), buildExpression(branch.expression(1))));
         }
         yield new Case(buildOptional(choice.subject), branches, buildOptional(choice.otherwise));
       }
-      case CastContext cast -> new Cast(buildExpression(cast.expression()), buildType(cast.typeName()));
+      case CastContext cast ->
+          new Cast(buildExpression(cast.expression()), buildType(cast.typeName()));
       case ExistsContext exists -> new Exists(queries.buildQuery(exists.query()));
-      case ScalarSubqueryContext subquery -> new ScalarSubquery(queries.buildQuery(subquery.query()));
+      case ScalarSubqueryContext subquery ->
+          new ScalarSubquery(queries.buildQuery(subquery.query()));
       case ArrayContext array -> new ArrayConstructor(buildList(array.expressionList()));
       case RowContext row -> new RowConstructor(buildList(row.expressionList()));
-      case ExtractContext extract -> FunctionCall.of("extract", List.of(new StringConstant(extract.getChild(2).getText()), buildExpression(extract.expression())));
-      case PositionContext position -> FunctionCall.of("position", buildAll(position.operand().reversed()));
+      case ExtractContext extract ->
+          FunctionCall.of(
+              "extract",
+              List.of(
+                  new StringConstant(extract.getChild(2).getText()),
+                  buildExpression(extract.expression())));
+      case PositionContext position ->
+          FunctionCall.of("position", buildAll(position.operand().reversed()));
       case SubstringContext substring -> buildSubstring(substring);
       case OverlayContext overlay -> FunctionCall.of("overlay", buildAll(overlay.expression()));
       case TrimContext trim -> {
@@ -263,7 +330,11 @@ final class ExpressionBuilder {
         if (trim.source != null) {
           arguments.addFirst(buildExpression(trim.source));
         }
-        yield FunctionCall.of(hasText(trim.side, "leading") ? "ltrim" : hasText(trim.side, "trailing") ? "rtrim" : "btrim", arguments);
+        yield FunctionCall.of(
+            hasText(trim.side, "leading")
+                ? "ltrim"
+                : hasText(trim.side, "trailing") ? "rtrim" : "btrim",
+            arguments);
       }
       case KeywordFunctionContext keyword -> {
         if (keyword.INTEGER() != null) {
@@ -286,7 +357,8 @@ final class ExpressionBuilder {
       return text + " " + lastField;
     }
     // These forms mean the same without the field list.
-    if ((lastField.equals("second") && text.chars().filter(character -> character == ':').count() != 1)
+    if ((lastField.equals("second")
+            && text.chars().filter(character -> character == ':').count() != 1)
         || (lastField.equals("month") && text.matches("[+-]?[0-9]+-[0-9]+"))) {
       return text;
     }
@@ -307,16 +379,29 @@ final class ExpressionBuilder {
   }
 
   private ExpressionNode buildCall(FunctionCallContext context) {
-    List<ExpressionNode> arguments = buildAll(context.argument().stream().map(ArgumentContext::expression).toList());
+    List<ExpressionNode> arguments =
+        buildAll(context.argument().stream().map(ArgumentContext::expression).toList());
     WithinGroupContext withinGroup = context.withinGroup();
     if (withinGroup != null && (context.orderBy() != null || context.distinct != null)) {
-      throw SyntaxException.createNear("cannot use ORDER BY or DISTINCT with WITHIN GROUP", sql, withinGroup.getStart());
+      throw SyntaxException.createNear(
+          "cannot use ORDER BY or DISTINCT with WITHIN GROUP", sql, withinGroup.getStart());
     }
-    WindowNode window = context.identifier() != null ? new WindowNode(buildName(context.identifier()), true, List.of(), List.of(), null)
-        : context.windowSpecification() == null ? null : queries.buildWindow(context.windowSpecification());
-    return new FunctionCall(buildFunctionName(context.functionName()), arguments,
-        new CallModifiers(context.star != null, context.distinct != null, queries.buildOrder(withinGroup == null ? context.orderBy() : withinGroup.orderBy()),
-            withinGroup != null, buildWhere(context.whereClause()), window));
+    WindowNode window =
+        context.identifier() != null
+            ? new WindowNode(buildName(context.identifier()), true, List.of(), List.of(), null)
+            : context.windowSpecification() == null
+                ? null
+                : queries.buildWindow(context.windowSpecification());
+    return new FunctionCall(
+        buildFunctionName(context.functionName()),
+        arguments,
+        new CallModifiers(
+            context.star != null,
+            context.distinct != null,
+            queries.buildOrder(withinGroup == null ? context.orderBy() : withinGroup.orderBy()),
+            withinGroup != null,
+            buildWhere(context.whereClause()),
+            window));
   }
 
   private static ExpressionNode negateIf(boolean isNegated, ExpressionNode node) {

@@ -1,11 +1,11 @@
 package io.termflow.sql.parser;
 
-import java.util.Arrays;
-import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.sql.grammar.PostgresParser;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.antlr.v4.runtime.BailErrorStrategy;
 import org.antlr.v4.runtime.BufferedTokenStream;
 import org.antlr.v4.runtime.ListTokenSource;
@@ -17,13 +17,15 @@ import org.antlr.v4.runtime.atn.PredictionContextCache;
 import org.antlr.v4.runtime.atn.PredictionMode;
 import org.antlr.v4.runtime.dfa.DFA;
 import org.antlr.v4.runtime.misc.ParseCancellationException;
+
 /** Runs the generated parser with a bounded stack depth and a bounded prediction cache. */
 final class GrammarRunner extends PostgresParser {
   /** A level of the syntax tree takes up to four rules. */
   private static final int MAX_RULE_DEPTH = 4 * SqlLimits.MAX_TREE_DEPTH;
 
   private static final int MAX_CACHED_STATE_COUNT = 20_000;
-  private static final AtomicReference<PredictionCache> CACHE = new AtomicReference<>(PredictionCache.createEmpty());
+  private static final AtomicReference<PredictionCache> CACHE =
+      new AtomicReference<>(PredictionCache.createEmpty());
 
   private int ruleDepth;
 
@@ -61,7 +63,8 @@ final class GrammarRunner extends PostgresParser {
       try {
         return new GrammarRunner(tokens, cache, PredictionMode.LL).root();
       } catch (ParseCancellationException failure) {
-        Token token = ((RecognitionException) requireNonNull(failure.getCause())).getOffendingToken();
+        Token token =
+            ((RecognitionException) requireNonNull(failure.getCause())).getOffendingToken();
         throw SyntaxException.createNear("syntax error", sql, token);
       }
     } finally {
@@ -84,7 +87,8 @@ final class GrammarRunner extends PostgresParser {
   }
 
   @Override
-  public void enterRecursionRule(ParserRuleContext context, int state, int ruleIndex, int precedence) {
+  public void enterRecursionRule(
+      ParserRuleContext context, int state, int ruleIndex, int precedence) {
     increaseDepth();
     super.enterRecursionRule(context, state, ruleIndex, precedence);
   }

@@ -2,12 +2,12 @@ package io.termflow.sql.parser;
 
 import io.termflow.sql.ast.ExpressionNode;
 import io.termflow.sql.ast.QueryNode;
+import io.termflow.sql.grammar.PostgresParser.GroupByContext;
+import io.termflow.sql.grammar.PostgresParser.GroupingElementContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
-import io.termflow.sql.grammar.PostgresParser.GroupByContext;
-import io.termflow.sql.grammar.PostgresParser.GroupingElementContext;
 /** Expands a GROUP BY clause into its grouping sets. */
 final class GroupingSetBuilder {
   private final ExpressionBuilder expressions;
@@ -29,7 +29,10 @@ final class GroupingSetBuilder {
 
   private List<List<ExpressionNode>> expandElement(GroupingElementContext context) {
     if (context.kind == null) {
-      return List.of(context.expression() == null ? List.of() : getFields(expressions.buildExpression(context.expression())));
+      return List.of(
+          context.expression() == null
+              ? List.of()
+              : getFields(expressions.buildExpression(context.expression())));
     }
     List<List<ExpressionNode>> sets = new ArrayList<>();
     if (context.expressionList() == null) {
@@ -51,19 +54,23 @@ final class GroupingSetBuilder {
     return sets;
   }
 
-  private static List<List<ExpressionNode>> combineSets(List<List<ExpressionNode>> first, List<List<ExpressionNode>> second) {
+  private static List<List<ExpressionNode>> combineSets(
+      List<List<ExpressionNode>> first, List<List<ExpressionNode>> second) {
     checkSetCount(first.size() * second.size());
     List<List<ExpressionNode>> sets = new ArrayList<>();
     first.forEach(left -> second.forEach(right -> sets.add(concatenateKeys(left, right))));
     return sets;
   }
 
-  private static List<ExpressionNode> concatenateKeys(List<ExpressionNode> first, List<ExpressionNode> second) {
+  private static List<ExpressionNode> concatenateKeys(
+      List<ExpressionNode> first, List<ExpressionNode> second) {
     return Stream.concat(first.stream(), second.stream()).toList();
   }
 
   private static List<ExpressionNode> getFields(ExpressionNode node) {
-    return node instanceof ExpressionNode.RowConstructor(List<ExpressionNode> fields) ? fields : List.of(node);
+    return node instanceof ExpressionNode.RowConstructor(List<ExpressionNode> fields)
+        ? fields
+        : List.of(node);
   }
 
   private static void checkSetCount(int setCount) {

@@ -4,10 +4,6 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.sql.ast.QualifiedName;
 import io.termflow.sql.ast.TypeName;
-import java.util.ArrayList;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-
 import io.termflow.sql.grammar.PostgresParser;
 import io.termflow.sql.grammar.PostgresParser.FunctionNameContext;
 import io.termflow.sql.grammar.PostgresParser.IdentifierContext;
@@ -16,8 +12,12 @@ import io.termflow.sql.grammar.PostgresParser.QualifiedNameContext;
 import io.termflow.sql.grammar.PostgresParser.SimpleTypeContext;
 import io.termflow.sql.grammar.PostgresParser.TypeModifiersContext;
 import io.termflow.sql.grammar.PostgresParser.TypeNameContext;
+import java.util.ArrayList;
+import java.util.List;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
+import org.jspecify.annotations.Nullable;
+
 /** Converts the parse trees of names and types. */
 final class NameBuilder {
   private static final int MAX_REAL_PRECISION = 24;
@@ -51,7 +51,9 @@ final class NameBuilder {
   }
 
   static QualifiedName buildFunctionName(FunctionNameContext context) {
-    return context.qualifiedName() == null ? QualifiedName.of(buildName(context)) : buildQualifiedName(context.qualifiedName());
+    return context.qualifiedName() == null
+        ? QualifiedName.of(buildName(context))
+        : buildQualifiedName(context.qualifiedName());
   }
 
   static boolean hasText(@Nullable Token token, String text) {
@@ -69,12 +71,20 @@ final class NameBuilder {
   static TypeName buildType(SimpleTypeContext context) {
     List<Integer> modifiers = buildModifiers(context.typeModifiers());
     if (context.qualifiedName() == null) {
-      String name = context.precision != null ? "float8" : context.varying != null ? "varchar" : buildName(context) + (hasText(context.zone, "with") ? "tz" : "");
+      String name =
+          context.precision != null
+              ? "float8"
+              : context.varying != null
+                  ? "varchar"
+                  : buildName(context) + (hasText(context.zone, "with") ? "tz" : "");
       return new TypeName(name, modifiers, false);
     }
     QualifiedName name = buildQualifiedName(context.qualifiedName());
     if (name.getQualifier() != null) {
-      return new TypeName(name.getQualifier().equals("pg_catalog") ? name.getName() : name.toString(), modifiers, false);
+      return new TypeName(
+          name.getQualifier().equals("pg_catalog") ? name.getName() : name.toString(),
+          modifiers,
+          false);
     }
     if (context.getStart().getType() == PostgresParser.QUOTED_IDENTIFIER) {
       return new TypeName(name.getName(), modifiers, false);
@@ -82,27 +92,31 @@ final class NameBuilder {
     if (name.getName().equals("float")) {
       int precision = modifiers.isEmpty() ? MAX_DOUBLE_PRECISION : modifiers.getFirst();
       if (precision < 1 || precision > MAX_DOUBLE_PRECISION) {
-        throw new TermflowException(SqlState.INVALID_PARAMETER_VALUE, "precision " + precision + " for type float must be between 1 and 53 bits");
+        throw new TermflowException(
+            SqlState.INVALID_PARAMETER_VALUE,
+            "precision " + precision + " for type float must be between 1 and 53 bits");
       }
       return TypeName.of(precision <= MAX_REAL_PRECISION ? "float4" : "float8");
     }
-    String canonicalName = switch (name.getName()) {
-      case "boolean" -> "bool";
-      case "smallint" -> "int2";
-      case "int", "integer" -> "int4";
-      case "bigint" -> "int8";
-      case "real" -> "float4";
-      case "dec", "decimal" -> "numeric";
-      case "char", "character" -> "bpchar";
-      default -> name.getName();
-    };
+    String canonicalName =
+        switch (name.getName()) {
+          case "boolean" -> "bool";
+          case "smallint" -> "int2";
+          case "int", "integer" -> "int4";
+          case "bigint" -> "int8";
+          case "real" -> "float4";
+          case "dec", "decimal" -> "numeric";
+          case "char", "character" -> "bpchar";
+          default -> name.getName();
+        };
     return new TypeName(canonicalName, modifiers, false);
   }
 
   /** Parses an INTEGER token that must not exceed {@code maximum}. */
   static long parseInteger(String digits, long maximum) {
     if (digits.length() > 18 || Long.parseLong(digits) > maximum) {
-      throw new TermflowException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "value " + digits + " is out of range");
+      throw new TermflowException(
+          SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "value " + digits + " is out of range");
     }
     return Long.parseLong(digits);
   }
@@ -111,7 +125,10 @@ final class NameBuilder {
     if (context == null) {
       return List.of();
     }
-    List<Integer> values = context.INTEGER().stream().map(node -> (int) parseInteger(node.getText(), Integer.MAX_VALUE)).toList();
+    List<Integer> values =
+        context.INTEGER().stream()
+            .map(node -> (int) parseInteger(node.getText(), Integer.MAX_VALUE))
+            .toList();
     return context.negative == null ? values : List.of(values.getFirst(), -values.getLast());
   }
 }

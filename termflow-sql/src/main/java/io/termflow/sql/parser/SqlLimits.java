@@ -30,6 +30,8 @@ public final class SqlLimits {
 
   /** Creates the error for a statement that has more than {@code limit} of {@code subject}. */
   public static TermflowException createTooComplex(int limit, String subject) {
-    return new TermflowException(SqlState.STATEMENT_TOO_COMPLEX, "statement is too complex: it has more than " + limit + " " + subject);
+    return new TermflowException(
+        SqlState.STATEMENT_TOO_COMPLEX,
+        "statement is too complex: it has more than " + limit + " " + subject);
   }
 }

@@ -12,12 +12,17 @@ public final class SqlParser {
 
   /**
    * Returns the statements of {@code sql}; none if it has only comments and semicolons. A statement
-   * with an unsupported construct becomes a {@link StatementNode.Unsupported}, so that it fails only
-   * after the statements before it have run.
+   * with an unsupported construct becomes a {@link StatementNode.Unsupported}, so that it fails
+   * only after the statements before it have run.
    */
   public static List<StatementNode> parseStatements(String sql) {
     if (sql.length() > SqlLimits.MAX_TEXT_LENGTH) {
-      throw new TermflowException(SqlState.PROGRAM_LIMIT_EXCEEDED, "query string has " + sql.length() + " characters; the limit is " + SqlLimits.MAX_TEXT_LENGTH);
+      throw new TermflowException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "query string has "
+              + sql.length()
+              + " characters; the limit is "
+              + SqlLimits.MAX_TEXT_LENGTH);
     }
     List<StatementNode> statements = new ArrayList<>(1);
     SqlTokenizer tokenizer = new SqlTokenizer(sql);

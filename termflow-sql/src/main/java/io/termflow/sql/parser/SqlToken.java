@@ -1,15 +1,16 @@
 package io.termflow.sql.parser;
 
+import static java.util.Objects.requireNonNull;
+
 import io.termflow.sql.ast.ExpressionNode;
+import io.termflow.sql.grammar.PostgresParser;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
-
-import io.termflow.sql.grammar.PostgresParser;
 import org.antlr.v4.runtime.CommonToken;
+import org.jspecify.annotations.Nullable;
+
 /** A token whose text is its value: a folded identifier or keyword, or a decoded string. */
 final class SqlToken extends CommonToken {
   private static final long serialVersionUID = 1;
@@ -60,11 +61,16 @@ final class SqlToken extends CommonToken {
   @Nullable ExpressionNode toConstant() {
     return switch (type) {
       case PostgresParser.STRING -> new ExpressionNode.StringConstant(text);
-      case PostgresParser.INTEGER, PostgresParser.DECIMAL -> new ExpressionNode.NumberConstant(text);
-      case PostgresParser.PARAMETER -> new ExpressionNode.ParameterReference(Integer.parseInt(text));
-      default -> type == NULL ? new ExpressionNode.StringConstant(null)
-          : type == TRUE || type == FALSE ? new ExpressionNode.BooleanConstant(type == TRUE)
-          : type == DEFAULT ? new ExpressionNode.DefaultValue() : null;
+      case PostgresParser.INTEGER, PostgresParser.DECIMAL ->
+          new ExpressionNode.NumberConstant(text);
+      case PostgresParser.PARAMETER ->
+          new ExpressionNode.ParameterReference(Integer.parseInt(text));
+      default ->
+          type == NULL
+              ? new ExpressionNode.StringConstant(null)
+              : type == TRUE || type == FALSE
+                  ? new ExpressionNode.BooleanConstant(type == TRUE)
+                  : type == DEFAULT ? new ExpressionNode.DefaultValue() : null;
     };
   }
 

@@ -3,11 +3,11 @@ package io.termflow.sql.parser;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.sql.ast.ExpressionNode;
+import io.termflow.sql.grammar.PostgresParser;
 import java.util.ArrayList;
 import java.util.List;
-
-import io.termflow.sql.grammar.PostgresParser;
 import org.antlr.v4.runtime.Token;
+
 /**
  * Groups tokens into statements and enforces the limits on them. It replaces each row of VALUES
  * that has only constants by one token, so a large INSERT needs no parse tree for its values.
@@ -49,7 +49,8 @@ final class SqlTokenizer {
       tokens.add(token);
       if (type == SqlToken.OPEN || type == OPEN_BRACKET || type == CASE) {
         if (++depth > SqlLimits.MAX_PARENTHESIS_DEPTH) {
-          throw SqlLimits.createTooComplex(SqlLimits.MAX_PARENTHESIS_DEPTH, "levels of parentheses");
+          throw SqlLimits.createTooComplex(
+              SqlLimits.MAX_PARENTHESIS_DEPTH, "levels of parentheses");
         }
       } else if (type == SqlToken.CLOSE || type == CLOSE_BRACKET || type == END) {
         depth = Math.max(0, depth - 1);
@@ -59,15 +60,20 @@ final class SqlTokenizer {
         rowStart = -1;
       }
       if (tokens.size() > SqlLimits.MAX_TOKEN_COUNT) {
-        throw new TermflowException(SqlState.PROGRAM_LIMIT_EXCEEDED, "statement has more than " + SqlLimits.MAX_TOKEN_COUNT + " tokens");
+        throw new TermflowException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "statement has more than " + SqlLimits.MAX_TOKEN_COUNT + " tokens");
       }
     }
   }
 
   private static boolean isRowExpected(List<SqlToken> tokens) {
     int count = tokens.size();
-    return count > 0 && (tokens.getLast().getType() == SqlToken.VALUES
-        || (count > 1 && tokens.getLast().getType() == SqlToken.COMMA && tokens.get(count - 2).getType() == PostgresParser.CONSTANT_ROW));
+    return count > 0
+        && (tokens.getLast().getType() == SqlToken.VALUES
+            || (count > 1
+                && tokens.getLast().getType() == SqlToken.COMMA
+                && tokens.get(count - 2).getType() == PostgresParser.CONSTANT_ROW));
   }
 
   /** Replaces a parenthesized list by one token if all of its items are constants. */
@@ -77,14 +83,24 @@ final class SqlTokenizer {
       boolean isNegative = row.get(index).getType() == SqlToken.MINUS;
       ExpressionNode value = row.get(isNegative ? ++index : index).toConstant();
       if (isNegative) {
-        value = value instanceof ExpressionNode.NumberConstant(String text) ? new ExpressionNode.NumberConstant("-" + text) : null;
+        value =
+            value instanceof ExpressionNode.NumberConstant(String text)
+                ? new ExpressionNode.NumberConstant("-" + text)
+                : null;
       }
-      if (value == null || (index + 2 < row.size() && row.get(index + 1).getType() != SqlToken.COMMA)) {
+      if (value == null
+          || (index + 2 < row.size() && row.get(index + 1).getType() != SqlToken.COMMA)) {
         return;
       }
       values.add(value);
     }
-    SqlToken token = new SqlToken(PostgresParser.CONSTANT_ROW, "(", row.getFirst().getStartIndex(), row.getLast().getStopIndex() + 1, values);
+    SqlToken token =
+        new SqlToken(
+            PostgresParser.CONSTANT_ROW,
+            "(",
+            row.getFirst().getStartIndex(),
+            row.getLast().getStopIndex() + 1,
+            values);
     row.clear();
     row.add(token);
   }

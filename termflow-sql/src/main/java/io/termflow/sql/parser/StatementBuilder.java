@@ -1,16 +1,5 @@
 package io.termflow.sql.parser;
 
-import io.termflow.core.SqlState;
-import io.termflow.core.TermflowException;
-import io.termflow.sql.ast.ExpressionNode;
-import io.termflow.sql.ast.FromNode;
-import io.termflow.sql.ast.QualifiedName;
-import io.termflow.sql.ast.StatementNode;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-
 import static io.termflow.sql.parser.NameBuilder.buildName;
 import static io.termflow.sql.parser.NameBuilder.buildNames;
 import static io.termflow.sql.parser.NameBuilder.buildOptionalName;
@@ -18,6 +7,13 @@ import static io.termflow.sql.parser.NameBuilder.buildQualifiedName;
 import static io.termflow.sql.parser.NameBuilder.buildType;
 import static io.termflow.sql.parser.NameBuilder.hasText;
 import static io.termflow.sql.parser.NameBuilder.parseInteger;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.sql.ast.ExpressionNode;
+import io.termflow.sql.ast.FromNode;
+import io.termflow.sql.ast.QualifiedName;
+import io.termflow.sql.ast.StatementNode;
 import io.termflow.sql.ast.StatementNode.AlterRelation;
 import io.termflow.sql.ast.StatementNode.Assignment;
 import io.termflow.sql.ast.StatementNode.CallProcedure;
@@ -36,7 +32,6 @@ import io.termflow.sql.ast.StatementNode.Option;
 import io.termflow.sql.ast.StatementNode.Query;
 import io.termflow.sql.ast.StatementNode.Subscribe;
 import io.termflow.sql.ast.StatementNode.Update;
-import org.antlr.v4.runtime.tree.ParseTree;
 import io.termflow.sql.grammar.PostgresParser.AlterRelationContext;
 import io.termflow.sql.grammar.PostgresParser.AssignmentContext;
 import io.termflow.sql.grammar.PostgresParser.AssignmentsContext;
@@ -66,6 +61,12 @@ import io.termflow.sql.grammar.PostgresParser.TableElementContext;
 import io.termflow.sql.grammar.PostgresParser.TargetTableContext;
 import io.termflow.sql.grammar.PostgresParser.UpdateContext;
 import io.termflow.sql.grammar.PostgresParser.WithClauseContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.antlr.v4.runtime.tree.ParseTree;
+import org.jspecify.annotations.Nullable;
+
 /** Converts the parse tree of one statement. */
 final class StatementBuilder {
   private static final List<String> ALL_COLUMNS = List.of("*");
@@ -81,65 +82,118 @@ final class StatementBuilder {
   }
 
   StatementNode buildRoot(RootContext context) {
-    return context.statement() == null ? UtilityBuilder.buildUtility(context.utilityStatement()) : buildStatement(context.statement());
+    return context.statement() == null
+        ? UtilityBuilder.buildUtility(context.utilityStatement())
+        : buildStatement(context.statement());
   }
 
   private StatementNode buildStatement(StatementContext context) {
     return switch (context) {
       case QueryStatementContext query -> new Query(queries.buildQuery(query.query()));
-      case InsertContext insert -> new Insert(buildTarget(insert.qualifiedName(), insert.identifier()), buildNames(insert.identifierList()),
-          insert.query() == null ? null : queries.addCommonTables(insert.withClause(), queries.buildQuery(insert.query())),
-          insert.onConflict() == null ? null : buildOnConflict(insert.onConflict()));
-      case UpdateContext update -> new Update(buildTarget(update.withClause(), update.targetTable()), buildAssignments(update.assignments()), expressions.buildWhere(update.whereClause()));
-      case DeleteContext delete -> new Delete(buildTarget(delete.withClause(), delete.targetTable()), expressions.buildWhere(delete.whereClause()));
+      case InsertContext insert ->
+          new Insert(
+              buildTarget(insert.qualifiedName(), insert.identifier()),
+              buildNames(insert.identifierList()),
+              insert.query() == null
+                  ? null
+                  : queries.addCommonTables(
+                      insert.withClause(), queries.buildQuery(insert.query())),
+              insert.onConflict() == null ? null : buildOnConflict(insert.onConflict()));
+      case UpdateContext update ->
+          new Update(
+              buildTarget(update.withClause(), update.targetTable()),
+              buildAssignments(update.assignments()),
+              expressions.buildWhere(update.whereClause()));
+      case DeleteContext delete ->
+          new Delete(
+              buildTarget(delete.withClause(), delete.targetTable()),
+              expressions.buildWhere(delete.whereClause()));
       case CreateTableContext create -> buildCreateTable(create);
       case CreateViewContext create -> {
         if (create.noData != null) {
           throw TermflowException.createUnsupported("WITH NO DATA");
         }
         QueryContext query = create.query();
-        yield new CreateView(buildQualifiedName(create.qualifiedName()), create.ifNotExists() != null, buildNames(create.identifierList()),
-            buildOptions(create.optionList()), queries.buildQuery(query), sql.substring(query.getStart().getStartIndex(), query.getStop().getStopIndex() + 1));
+        yield new CreateView(
+            buildQualifiedName(create.qualifiedName()),
+            create.ifNotExists() != null,
+            buildNames(create.identifierList()),
+            buildOptions(create.optionList()),
+            queries.buildQuery(query),
+            sql.substring(query.getStart().getStartIndex(), query.getStop().getStopIndex() + 1));
       }
-      case AlterRelationContext alter -> new AlterRelation(buildQualifiedName(alter.qualifiedName()), alter.relationKind().view != null,
-          alter.ifExists() != null, alter.isReset != null, buildOptions(alter.optionList()));
-      case DropRelationsContext drop -> new DropRelations(drop.qualifiedName().stream().map(NameBuilder::buildQualifiedName).toList(),
-          drop.relationKind().view != null, drop.ifExists() != null, drop.cascade != null);
+      case AlterRelationContext alter ->
+          new AlterRelation(
+              buildQualifiedName(alter.qualifiedName()),
+              alter.relationKind().view != null,
+              alter.ifExists() != null,
+              alter.isReset != null,
+              buildOptions(alter.optionList()));
+      case DropRelationsContext drop ->
+          new DropRelations(
+              drop.qualifiedName().stream().map(NameBuilder::buildQualifiedName).toList(),
+              drop.relationKind().view != null,
+              drop.ifExists() != null,
+              drop.cascade != null);
       case CopyTableContext copy -> {
         QualifiedName name = buildQualifiedName(copy.qualifiedName());
         List<String> columnNames = buildNames(copy.identifierList());
-        yield hasText(copy.direction, "from") ? new CopyFrom(name, columnNames, buildCopyOptions(copy.copyTail()))
-            : new CopyTo(QueryBuilder.createTableQuery(name, columnNames), buildCopyOptions(copy.copyTail()));
+        yield hasText(copy.direction, "from")
+            ? new CopyFrom(name, columnNames, buildCopyOptions(copy.copyTail()))
+            : new CopyTo(
+                QueryBuilder.createTableQuery(name, columnNames),
+                buildCopyOptions(copy.copyTail()));
       }
-      case CopyQueryContext copy -> new CopyTo(queries.buildQuery(copy.query()), buildCopyOptions(copy.copyTail()));
-      case SubscribeContext subscribe -> new Subscribe(buildQualifiedName(subscribe.qualifiedName()),
-          subscribe.INTEGER() == null ? -1 : parseInteger(subscribe.INTEGER().getText(), Long.MAX_VALUE), buildCopyOptions(subscribe.copyTail()));
-      case CallProcedureContext call -> new CallProcedure(buildQualifiedName(call.qualifiedName()), expressions.buildList(call.expressionList()));
+      case CopyQueryContext copy ->
+          new CopyTo(queries.buildQuery(copy.query()), buildCopyOptions(copy.copyTail()));
+      case SubscribeContext subscribe ->
+          new Subscribe(
+              buildQualifiedName(subscribe.qualifiedName()),
+              subscribe.INTEGER() == null
+                  ? -1
+                  : parseInteger(subscribe.INTEGER().getText(), Long.MAX_VALUE),
+              buildCopyOptions(subscribe.copyTail()));
+      case CallProcedureContext call ->
+          new CallProcedure(
+              buildQualifiedName(call.qualifiedName()),
+              expressions.buildList(call.expressionList()));
       case ExplainContext explain -> {
         if (explain.statement() instanceof ExplainContext nested) {
           throw SyntaxException.createNear("syntax error", sql, nested.getStart());
         }
-        List<Option> options = explain.analyze != null ? List.of(new Option("analyze", List.of())) : explain.copyOption().stream().map(StatementBuilder::buildCopyOption).toList();
-        yield explain.statement() == null ? new ExplainView(buildQualifiedName(explain.qualifiedName()), options) : new Explain(buildStatement(explain.statement()), options);
+        List<Option> options =
+            explain.analyze != null
+                ? List.of(new Option("analyze", List.of()))
+                : explain.copyOption().stream().map(StatementBuilder::buildCopyOption).toList();
+        yield explain.statement() == null
+            ? new ExplainView(buildQualifiedName(explain.qualifiedName()), options)
+            : new Explain(buildStatement(explain.statement()), options);
       }
       default -> throw ExpressionBuilder.createUnexpected(context);
     };
   }
 
-  private static FromNode.NamedTable buildTarget(@Nullable WithClauseContext with, TargetTableContext context) {
+  private static FromNode.NamedTable buildTarget(
+      @Nullable WithClauseContext with, TargetTableContext context) {
     if (with != null) {
       throw TermflowException.createUnsupported("WITH in UPDATE or DELETE");
     }
     return buildTarget(context.qualifiedName(), context.identifier());
   }
 
-  private static FromNode.NamedTable buildTarget(QualifiedNameContext name, @Nullable IdentifierContext alias) {
-    return new FromNode.NamedTable(buildQualifiedName(name), alias == null ? null : new FromNode.Alias(buildName(alias), List.of()));
+  private static FromNode.NamedTable buildTarget(
+      QualifiedNameContext name, @Nullable IdentifierContext alias) {
+    return new FromNode.NamedTable(
+        buildQualifiedName(name),
+        alias == null ? null : new FromNode.Alias(buildName(alias), List.of()));
   }
 
   private OnConflict buildOnConflict(OnConflictContext context) {
-    return new OnConflict(buildNames(context.identifierList()), buildOptionalName(context.identifier()),
-        context.assignments() == null ? List.of() : buildAssignments(context.assignments()), expressions.buildWhere(context.whereClause()));
+    return new OnConflict(
+        buildNames(context.identifierList()),
+        buildOptionalName(context.identifier()),
+        context.assignments() == null ? List.of() : buildAssignments(context.assignments()),
+        expressions.buildWhere(context.whereClause()));
   }
 
   private List<Assignment> buildAssignments(AssignmentsContext context) {
@@ -151,11 +205,13 @@ final class StatementBuilder {
         continue;
       }
       if (!(value instanceof ExpressionNode.RowConstructor(List<ExpressionNode> fields))) {
-        throw TermflowException.createUnsupported("a multiple-column assignment from anything but a row constructor");
+        throw TermflowException.createUnsupported(
+            "a multiple-column assignment from anything but a row constructor");
       }
       List<String> names = buildNames(assignment.identifierList());
       if (names.size() != fields.size()) {
-        throw SyntaxException.createNear("number of columns does not match number of values", sql, assignment.getStart());
+        throw SyntaxException.createNear(
+            "number of columns does not match number of values", sql, assignment.getStart());
       }
       for (int index = 0; index < names.size(); index++) {
         assignments.add(new Assignment(names.get(index), fields.get(index)));
@@ -176,9 +232,16 @@ final class StatementBuilder {
       }
     }
     if (keys.size() > 1) {
-      throw new TermflowException(SqlState.INVALID_TABLE_DEFINITION, "multiple primary keys for table \"" + name.getName() + "\" are not allowed");
+      throw new TermflowException(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "multiple primary keys for table \"" + name.getName() + "\" are not allowed");
     }
-    return new CreateTable(name, context.ifNotExists() != null, columns, keys.isEmpty() ? List.of() : keys.getFirst(), buildOptions(context.optionList()));
+    return new CreateTable(
+        name,
+        context.ifNotExists() != null,
+        columns,
+        keys.isEmpty() ? List.of() : keys.getFirst(),
+        buildOptions(context.optionList()));
   }
 
   /** Adds a PRIMARY KEY constraint of the column to {@code keys}. */
@@ -194,17 +257,28 @@ final class StatementBuilder {
         collation = buildQualifiedName(constraint.qualifiedName()).getName();
       } else if (constraint.operand() != null && defaultValue == null) {
         defaultValue = expressions.buildExpression(constraint.operand());
-      } else if (constraint.operand() == null && (isNotNull == null || isNotNull == (constraint.not != null))) {
+      } else if (constraint.operand() == null
+          && (isNotNull == null || isNotNull == (constraint.not != null))) {
         isNotNull = constraint.not != null;
       } else {
-        throw SyntaxException.createNear("conflicting declarations for column \"" + name + "\"", sql, constraint.getStart());
+        throw SyntaxException.createNear(
+            "conflicting declarations for column \"" + name + "\"", sql, constraint.getStart());
       }
     }
-    return new ColumnNode(name, buildType(context.typeName()), isNotNull != null && isNotNull, defaultValue, collation);
+    return new ColumnNode(
+        name,
+        buildType(context.typeName()),
+        isNotNull != null && isNotNull,
+        defaultValue,
+        collation);
   }
 
   private static List<Option> buildOptions(@Nullable OptionListContext context) {
-    return context == null ? List.of() : context.option().stream().map(option -> createOption(buildName(option.label()), option.optionValue())).toList();
+    return context == null
+        ? List.of()
+        : context.option().stream()
+            .map(option -> createOption(buildName(option.label()), option.optionValue()))
+            .toList();
   }
 
   private static Option createOption(String name, @Nullable ParseTree value) {
@@ -212,22 +286,31 @@ final class StatementBuilder {
   }
 
   private static List<Option> buildCopyOptions(CopyTailContext context) {
-    return Stream.concat(context.copyOption().stream().map(StatementBuilder::buildCopyOption),
-        context.legacyCopyOption().stream().map(StatementBuilder::buildLegacyOption)).toList();
+    return Stream.concat(
+            context.copyOption().stream().map(StatementBuilder::buildCopyOption),
+            context.legacyCopyOption().stream().map(StatementBuilder::buildLegacyOption))
+        .toList();
   }
 
   private static Option buildCopyOption(CopyOptionContext context) {
     String name = buildName(context.label());
-    return context.star != null ? new Option(name, ALL_COLUMNS)
-        : context.identifierList() != null ? new Option(name, buildNames(context.identifierList())) : createOption(name, context.optionValue());
+    return context.star != null
+        ? new Option(name, ALL_COLUMNS)
+        : context.identifierList() != null
+            ? new Option(name, buildNames(context.identifierList()))
+            : createOption(name, context.optionValue());
   }
 
   private static Option buildLegacyOption(LegacyCopyOptionContext context) {
     String name = context.name.getText();
     return switch (name) {
       case "binary", "csv" -> new Option("format", List.of(name));
-      case "force" -> new Option(context.quote != null ? "force_quote" : context.not != null ? "force_not_null" : "force_null",
-          context.star != null ? ALL_COLUMNS : buildNames(context.identifier()));
+      case "force" ->
+          new Option(
+              context.quote != null
+                  ? "force_quote"
+                  : context.not != null ? "force_not_null" : "force_null",
+              context.star != null ? ALL_COLUMNS : buildNames(context.identifier()));
       default -> createOption(name, context.STRING());
     };
   }

@@ -2,11 +2,11 @@ package io.termflow.sql.parser;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 
-import java.io.ByteArrayOutputStream;
-import java.nio.charset.CharacterCodingException;
 /** Decodes the backslash escapes of an E'' string. */
 final class StringEscapes {
   private final String body;
@@ -33,13 +33,22 @@ final class StringEscapes {
       }
     }
     try {
-      String text = StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(output.toByteArray())).toString();
+      String text =
+          StandardCharsets.UTF_8
+              .newDecoder()
+              .decode(ByteBuffer.wrap(output.toByteArray()))
+              .toString();
       if (text.indexOf('\0') < 0) {
         return text;
       }
-      throw new TermflowException(SqlState.CHARACTER_NOT_IN_REPERTOIRE, "invalid byte sequence for encoding \"UTF8\": 0x00");
+      throw new TermflowException(
+          SqlState.CHARACTER_NOT_IN_REPERTOIRE,
+          "invalid byte sequence for encoding \"UTF8\": 0x00");
     } catch (CharacterCodingException failure) {
-      throw new TermflowException(SqlState.CHARACTER_NOT_IN_REPERTOIRE, "invalid byte sequence for encoding \"UTF8\" in an escape string", failure);
+      throw new TermflowException(
+          SqlState.CHARACTER_NOT_IN_REPERTOIRE,
+          "invalid byte sequence for encoding \"UTF8\" in an escape string",
+          failure);
     }
   }
 
@@ -70,7 +79,8 @@ final class StringEscapes {
       return Character.toCodePoint((char) value, (char) low);
     }
     if (value == 0 || value > Character.MAX_CODE_POINT) {
-      throw new TermflowException(SqlState.SYNTAX_ERROR, "invalid Unicode escape value " + Long.toHexString(value));
+      throw new TermflowException(
+          SqlState.SYNTAX_ERROR, "invalid Unicode escape value " + Long.toHexString(value));
     }
     return (int) value;
   }
@@ -80,7 +90,9 @@ final class StringEscapes {
     int start = position;
     long value = readDigits(16, digitCount);
     if (position - start < digitCount) {
-      throw new TermflowException(SqlState.INVALID_ESCAPE_SEQUENCE, "invalid Unicode escape: expected " + digitCount + " hexadecimal digits");
+      throw new TermflowException(
+          SqlState.INVALID_ESCAPE_SEQUENCE,
+          "invalid Unicode escape: expected " + digitCount + " hexadecimal digits");
     }
     return value;
   }
@@ -94,7 +106,9 @@ final class StringEscapes {
   }
 
   private boolean isDigitAt(int index, int radix) {
-    return index < body.length() && body.charAt(index) < 0x80 && Character.digit(body.charAt(index), radix) >= 0;
+    return index < body.length()
+        && body.charAt(index) < 0x80
+        && Character.digit(body.charAt(index), radix) >= 0;
   }
 
   private void writeCodePoint(int codePoint) {

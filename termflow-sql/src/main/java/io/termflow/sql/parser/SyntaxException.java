@@ -1,8 +1,8 @@
 package io.termflow.sql.parser;
 
 import io.termflow.core.SqlState;
-import org.antlr.v4.runtime.Token;
 import io.termflow.core.TermflowException;
+import org.antlr.v4.runtime.Token;
 
 /** An error at a known position of a query string. */
 public final class SyntaxException extends TermflowException {
@@ -22,9 +22,16 @@ public final class SyntaxException extends TermflowException {
     return createNear(problem, sql, token.getStartIndex(), token.getStopIndex() + 1);
   }
 
-  /** Creates a syntax error that quotes the start of the range {@code [start, end)} of {@code sql}. */
+  /**
+   * Creates a syntax error that quotes the start of the range {@code [start, end)} of {@code sql}.
+   */
   static SyntaxException createNear(String problem, String sql, int start, int end) {
-    String location = start >= sql.length() ? " at end of input" : " at or near \"" + sql.substring(start, Math.min(end, start + MAX_QUOTED_LENGTH)) + "\"";
+    String location =
+        start >= sql.length()
+            ? " at end of input"
+            : " at or near \""
+                + sql.substring(start, Math.min(end, start + MAX_QUOTED_LENGTH))
+                + "\"";
     return new SyntaxException(SqlState.SYNTAX_ERROR, problem + location, sql, start);
   }
 

@@ -1,25 +1,113 @@
 package io.termflow.sql.parser;
 
 import io.termflow.core.TermflowException;
+import io.termflow.sql.grammar.PostgresParser;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.StringJoiner;
 
-import io.termflow.sql.grammar.PostgresParser;
 /** Recognizes, by their first words, the PostgreSQL statements that the grammar does not have. */
 final class UnsupportedStatements {
-  private static final Set<String> VERBS = Set.of("analyse", "analyze", "checkpoint", "close", "cluster", "comment", "declare", "do",
-      "execute", "fetch", "grant", "import", "listen", "load", "lock", "merge", "move", "notify", "prepare", "reassign", "refresh",
-      "reindex", "release", "revoke", "savepoint", "security", "truncate", "unlisten", "vacuum");
+  private static final Set<String> VERBS =
+      Set.of(
+          "analyse",
+          "analyze",
+          "checkpoint",
+          "close",
+          "cluster",
+          "comment",
+          "declare",
+          "do",
+          "execute",
+          "fetch",
+          "grant",
+          "import",
+          "listen",
+          "load",
+          "lock",
+          "merge",
+          "move",
+          "notify",
+          "prepare",
+          "reassign",
+          "refresh",
+          "reindex",
+          "release",
+          "revoke",
+          "savepoint",
+          "security",
+          "truncate",
+          "unlisten",
+          "vacuum");
   private static final Set<String> DEFINITION_VERBS = Set.of("create", "alter", "drop");
-  private static final Set<String> QUALIFIERS = Set.of("access", "constraint", "data", "default", "event", "foreign", "global", "large",
-      "local", "materialized", "or", "procedural", "recursive", "replace", "search", "temp", "temporary", "text", "trusted", "unique", "unlogged");
-  private static final Set<String> OBJECT_KINDS = Set.of("aggregate", "cast", "collation", "configuration", "conversion", "database",
-      "dictionary", "domain", "extension", "function", "group", "index", "language", "method", "object", "operator", "owned", "parser", "policy",
-      "privileges", "procedure", "publication", "role", "routine", "rule", "schema", "sequence", "server", "statistics", "subscription",
-      "system", "table", "tablespace", "template", "transform", "trigger", "type", "user", "view", "wrapper");
-  private static final Set<String> SUPPORTED_KINDS = Set.of("table", "materialized view", "role", "user");
+  private static final Set<String> QUALIFIERS =
+      Set.of(
+          "access",
+          "constraint",
+          "data",
+          "default",
+          "event",
+          "foreign",
+          "global",
+          "large",
+          "local",
+          "materialized",
+          "or",
+          "procedural",
+          "recursive",
+          "replace",
+          "search",
+          "temp",
+          "temporary",
+          "text",
+          "trusted",
+          "unique",
+          "unlogged");
+  private static final Set<String> OBJECT_KINDS =
+      Set.of(
+          "aggregate",
+          "cast",
+          "collation",
+          "configuration",
+          "conversion",
+          "database",
+          "dictionary",
+          "domain",
+          "extension",
+          "function",
+          "group",
+          "index",
+          "language",
+          "method",
+          "object",
+          "operator",
+          "owned",
+          "parser",
+          "policy",
+          "privileges",
+          "procedure",
+          "publication",
+          "role",
+          "routine",
+          "rule",
+          "schema",
+          "sequence",
+          "server",
+          "statistics",
+          "subscription",
+          "system",
+          "table",
+          "tablespace",
+          "template",
+          "transform",
+          "trigger",
+          "type",
+          "user",
+          "view",
+          "wrapper");
+  private static final Set<String> SUPPORTED_KINDS =
+      Set.of("table", "materialized view", "role", "user");
 
   private UnsupportedStatements() {}
 
@@ -36,7 +124,8 @@ final class UnsupportedStatements {
         kind.add(getWord(tokens, index++));
       }
       kind.add(getWord(tokens, index));
-      if (OBJECT_KINDS.contains(getWord(tokens, index)) && !SUPPORTED_KINDS.contains(kind.toString())) {
+      if (OBJECT_KINDS.contains(getWord(tokens, index))
+          && !SUPPORTED_KINDS.contains(kind.toString())) {
         throw createError(verb + " " + kind);
       }
       return;
@@ -46,14 +135,19 @@ final class UnsupportedStatements {
         || ((verb.equals("commit") || verb.equals("rollback")) && second.equals("prepared"))) {
       throw createError(verb + " " + second);
     }
-    if (verb.equals("set") && second.equals("session") && getWord(tokens, 2).equals("authorization")) {
+    if (verb.equals("set")
+        && second.equals("session")
+        && getWord(tokens, 2).equals("authorization")) {
       throw createError("set session authorization");
     }
   }
 
   private static String getWord(List<SqlToken> tokens, int index) {
     SqlToken token = tokens.get(index);
-    return token.getType() == PostgresParser.STRING || token.getType() == PostgresParser.QUOTED_IDENTIFIER ? "" : token.getText();
+    return token.getType() == PostgresParser.STRING
+            || token.getType() == PostgresParser.QUOTED_IDENTIFIER
+        ? ""
+        : token.getText();
   }
 
   private static TermflowException createError(String words) {

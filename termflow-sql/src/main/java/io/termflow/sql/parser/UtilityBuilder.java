@@ -1,17 +1,13 @@
 package io.termflow.sql.parser;
 
-import io.termflow.core.SqlState;
-import io.termflow.core.TermflowException;
-import io.termflow.sql.ast.UtilityStatement;
-import java.util.List;
-import java.util.Locale;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
-
 import static io.termflow.sql.parser.NameBuilder.buildName;
 import static io.termflow.sql.parser.NameBuilder.buildNames;
 import static io.termflow.sql.parser.NameBuilder.buildOptionalName;
 import static io.termflow.sql.parser.NameBuilder.hasText;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.sql.ast.UtilityStatement;
 import io.termflow.sql.ast.UtilityStatement.AlterRole;
 import io.termflow.sql.ast.UtilityStatement.Begin;
 import io.termflow.sql.ast.UtilityStatement.Commit;
@@ -43,7 +39,12 @@ import io.termflow.sql.grammar.PostgresParser.ShowVariableContext;
 import io.termflow.sql.grammar.PostgresParser.TransactionModeContext;
 import io.termflow.sql.grammar.PostgresParser.TransactionModesContext;
 import io.termflow.sql.grammar.PostgresParser.UtilityStatementContext;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
 import org.antlr.v4.runtime.ParserRuleContext;
+import org.jspecify.annotations.Nullable;
+
 /** Converts the parse trees of utility statements. */
 final class UtilityBuilder {
   private UtilityBuilder() {}
@@ -51,27 +52,48 @@ final class UtilityBuilder {
   static UtilityStatement buildUtility(UtilityStatementContext context) {
     return switch (context) {
       case SetVariableContext set -> {
-        String name = set.timeZone != null ? "timezone" : set.alias == null ? buildVariableName(set.qualifiedName()) : hasText(set.alias, "schema") ? "search_path" : "client_encoding";
-        String value = set.optionValue().stream().map(OptionValueContext::getText).collect(Collectors.joining(", "));
+        String name =
+            set.timeZone != null
+                ? "timezone"
+                : set.alias == null
+                    ? buildVariableName(set.qualifiedName())
+                    : hasText(set.alias, "schema") ? "search_path" : "client_encoding";
+        String value =
+            set.optionValue().stream()
+                .map(OptionValueContext::getText)
+                .collect(Collectors.joining(", "));
         yield new SetVariable(name, set.isDefault != null ? null : value, set.local != null);
       }
       case ResetVariableContext reset -> new ResetVariable(buildVariableName(reset.variableName()));
       case ShowVariableContext show -> new ShowVariable(buildVariableName(show.variableName()));
-      case SetTransactionContext set -> new SetTransaction(buildModes(set.transactionModes()), set.getChild(1).getText().equals("session"));
-      case BeginContext begin -> new Begin(buildModes(begin.transactionModes()), buildName(begin).equals("begin") ? "BEGIN" : "START TRANSACTION");
+      case SetTransactionContext set ->
+          new SetTransaction(
+              buildModes(set.transactionModes()), set.getChild(1).getText().equals("session"));
+      case BeginContext begin ->
+          new Begin(
+              buildModes(begin.transactionModes()),
+              buildName(begin).equals("begin") ? "BEGIN" : "START TRANSACTION");
       case EndTransactionContext end -> {
         if (end.chain != null && end.noChain == null) {
           throw TermflowException.createUnsupported("AND CHAIN");
         }
-        yield hasText(end.verb, "commit") || hasText(end.verb, "end") ? new Commit() : new Rollback();
+        yield hasText(end.verb, "commit") || hasText(end.verb, "end")
+            ? new Commit()
+            : new Rollback();
       }
-      case DeallocateContext deallocate -> new Deallocate(buildOptionalName(deallocate.identifier()));
+      case DeallocateContext deallocate ->
+          new Deallocate(buildOptionalName(deallocate.identifier()));
       case DiscardContext discard -> buildDiscard(buildName(discard.label()));
       case FlushContext _ -> new Flush();
-      case DefineRoleContext role -> hasText(role.verb, "create")
-          ? new CreateRole(buildName(role.identifier()), buildRoleOptions(role.roleOption(), role.user == null ? null : true))
-          : new AlterRole(buildName(role.identifier()), buildRoleOptions(role.roleOption(), null));
-      case DropRolesContext drop -> new DropRoles(buildNames(drop.identifier()), drop.ifExists() != null);
+      case DefineRoleContext role ->
+          hasText(role.verb, "create")
+              ? new CreateRole(
+                  buildName(role.identifier()),
+                  buildRoleOptions(role.roleOption(), role.user == null ? null : true))
+              : new AlterRole(
+                  buildName(role.identifier()), buildRoleOptions(role.roleOption(), null));
+      case DropRolesContext drop ->
+          new DropRoles(buildNames(drop.identifier()), drop.ifExists() != null);
       default -> throw ExpressionBuilder.createUnexpected(context);
     };
   }
@@ -89,16 +111,22 @@ final class UtilityBuilder {
     return switch (target) {
       case "all", "plans", "sequences", "temp" -> new Discard(target.toUpperCase(Locale.ROOT));
       case "temporary" -> new Discard("TEMP");
-      default -> throw new TermflowException(SqlState.SYNTAX_ERROR, "syntax error at or near \"" + target + "\"");
+      default ->
+          throw new TermflowException(
+              SqlState.SYNTAX_ERROR, "syntax error at or near \"" + target + "\"");
     };
   }
 
   private static TransactionModes buildModes(@Nullable TransactionModesContext context) {
     String isolationLevel = null;
     Boolean isReadOnly = null;
-    for (TransactionModeContext mode : context == null ? List.<TransactionModeContext>of() : context.transactionMode()) {
+    for (TransactionModeContext mode :
+        context == null ? List.<TransactionModeContext>of() : context.transactionMode()) {
       if (mode.isolationLevel() != null) {
-        isolationLevel = mode.isolationLevel().children.stream().map(word -> word.getText()).collect(Collectors.joining(" "));
+        isolationLevel =
+            mode.isolationLevel().children.stream()
+                .map(word -> word.getText())
+                .collect(Collectors.joining(" "));
       } else if (mode.access != null) {
         isReadOnly = hasText(mode.access, "only");
       }
@@ -106,7 +134,8 @@ final class UtilityBuilder {
     return new TransactionModes(isolationLevel, isReadOnly);
   }
 
-  private static RoleOptions buildRoleOptions(List<RoleOptionContext> options, @Nullable Boolean defaultLogin) {
+  private static RoleOptions buildRoleOptions(
+      List<RoleOptionContext> options, @Nullable Boolean defaultLogin) {
     String password = null;
     Boolean isSuperuser = null;
     Boolean canLogin = defaultLogin;
@@ -120,7 +149,9 @@ final class UtilityBuilder {
         case "superuser", "nosuperuser" -> isSuperuser = name.equals("superuser");
         case "login", "nologin" -> canLogin = name.equals("login");
         case "inherit", "nocreatedb", "nocreaterole", "noreplication", "nobypassrls" -> {}
-        default -> throw TermflowException.createUnsupported("role option " + name.toUpperCase(Locale.ROOT));
+        default ->
+            throw TermflowException.createUnsupported(
+                "role option " + name.toUpperCase(Locale.ROOT));
       }
     }
     return new RoleOptions(password, isSuperuser, canLogin);
