@@ -219,6 +219,9 @@ def generate_expression():
     if choice < 0.20:
         operands = [f"numeric:{random.uniform(0, 20):.{random.randint(0, 4)}f}" for _ in range(2)]
         return random.choice([["power", *operands], ["exp", operands[0]]])
+    if choice < 0.22:
+        quotient = ["/", generate_argument("dec", 0), generate_argument("exact", 0)]
+        return ["round", quotient, generate_argument("small", 0)]
     return generate_call(random.choice(RULES), 2)
 
 

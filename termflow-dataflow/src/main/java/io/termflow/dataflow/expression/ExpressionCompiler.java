@@ -85,6 +85,18 @@ public final class ExpressionCompiler {
     if (call.name().equals(Expressions.IN)) {
       return compileIn(arguments);
     }
+    if (call.name().equals("round")
+        && arguments.size() == 2
+        && arguments.getFirst() instanceof Call quotient
+        && quotient.name().equals("/")) {
+      return compileCall(
+          Expressions.createCall(
+              Expressions.ROUND_QUOTIENT,
+              call.type(),
+              quotient.arguments().get(0),
+              quotient.arguments().get(1),
+              arguments.get(1)));
+    }
     List<Evaluator> operands = new ArrayList<>(arguments.size());
     for (int index = 0; index < arguments.size(); index++) {
       operands.add(

@@ -77,6 +77,9 @@ public final class Expressions {
   /** See {@link #canonicalizeKey}. */
   public static final String CANONICAL_KEY = "canonical_key";
 
+  /** {@code round(dividend / divisor, scale)} without the long intermediate quotient. */
+  public static final String ROUND_QUOTIENT = "round_quotient";
+
   public static final Literal TRUE = new Literal(Value.of(true), DataType.BOOLEAN);
   public static final Literal FALSE = new Literal(Value.of(false), DataType.BOOLEAN);
 

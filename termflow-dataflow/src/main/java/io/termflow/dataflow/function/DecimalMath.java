@@ -15,15 +15,28 @@ final class DecimalMath {
   private DecimalMath() {}
 
   static BigDecimal divide(BigDecimal dividend, BigDecimal divisor) {
+    return dividend.divide(divisor, chooseQuotientScale(dividend, divisor), RoundingMode.HALF_UP);
+  }
+
+  /**
+   * Returns the result of {@link #divide} rounded to {@code scale}. A quotient with a short
+   * denominator cannot be just below a half, so rounding once gives the same result as twice.
+   */
+  static BigDecimal divideAndRound(BigDecimal dividend, BigDecimal divisor, int scale) {
+    int denominatorDigits =
+        divisor.precision() + Math.max(0, dividend.scale() - divisor.scale() - scale);
+    return denominatorDigits <= chooseQuotientScale(dividend, divisor) - scale
+        ? dividend.divide(divisor, scale, RoundingMode.HALF_UP)
+        : divide(dividend, divisor).setScale(scale, RoundingMode.HALF_UP);
+  }
+
+  private static int chooseQuotientScale(BigDecimal dividend, BigDecimal divisor) {
     checkDivisor(divisor);
     int weight =
         getWeight(dividend)
             - getWeight(divisor)
             - (getFirstGroup(dividend) <= getFirstGroup(divisor) ? 1 : 0);
-    return dividend.divide(
-        divisor,
-        chooseScale(4 * weight, Math.max(dividend.scale(), divisor.scale())),
-        RoundingMode.HALF_UP);
+    return chooseScale(4 * weight, Math.max(dividend.scale(), divisor.scale()));
   }
 
   static BigDecimal divideTruncating(BigDecimal dividend, BigDecimal divisor) {

@@ -11,6 +11,7 @@ import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
+import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Literal;
 import io.termflow.dataflow.value.Numerics;
@@ -75,6 +76,13 @@ final class MathFunctions {
             .deriveType(_ -> DataType.ofNumeric(1, 0))
             .computeLong(row -> row.getDecimal(0).signum());
       }
+      case Expressions.ROUND_QUOTIENT ->
+          functions
+              .define(NUMERIC, NUMERIC, NUMERIC, INTEGER)
+              .computeObject(
+                  row ->
+                      DecimalMath.divideAndRound(
+                          row.getDecimal(0), row.getDecimal(1), getScale(row, 2)));
       case "div" ->
           functions
               .define(NUMERIC, NUMERIC, NUMERIC)
@@ -126,15 +134,7 @@ final class MathFunctions {
             RowKernels.computeObjects(
                 arguments,
                 row ->
-                    row.getDecimal(0)
-                        .setScale(
-                            row.getCount() == 1
-                                ? 0
-                                : Math.clamp(
-                                    row.getLong(1),
-                                    -2 * Numerics.MAX_DIGITS,
-                                    2 * Numerics.MAX_DIGITS),
-                            mode));
+                    row.getDecimal(0).setScale(row.getCount() == 1 ? 0 : getScale(row, 1), mode));
     functions
         .define(NUMERIC, NUMERIC)
         .markInfallible()
@@ -148,6 +148,10 @@ final class MathFunctions {
           .computeVector(kernel);
     }
     return functions.define(DOUBLE, DOUBLE).markCheap().markInfallible();
+  }
+
+  private static int getScale(Arguments row, int index) {
+    return Math.clamp(row.getLong(index), -2 * Numerics.MAX_DIGITS, 2 * Numerics.MAX_DIGITS);
   }
 
   /** Returns the scale argument if it is a literal in the range of scales; otherwise -1. */

@@ -18,6 +18,10 @@ final class DateTimeFormat extends ValueFormat {
   private static final long EPOCH_SHIFT_MICROS =
       DateTimes.POSTGRES_EPOCH_DAY * DateTimes.MICROS_PER_DAY;
 
+  private static final DigitWord DATE_WORD = DigitWord.fromTemplate("00-00-00");
+  private static final DigitWord TIME_WORD = DigitWord.fromTemplate("00:00:00");
+  private static final DigitWord FRACTION_WORD = DigitWord.fromTemplate("0.000000");
+
   private final boolean isDate;
   private final boolean hasZone;
   private final ZoneId zone;
@@ -93,39 +97,40 @@ final class DateTimeFormat extends ValueFormat {
   /** Parses YYYY-MM-DD[ HH:MM:SS[.FFFFFF][Z|+HH[:MM]]], or returns {@link #NOT_ISO}. */
   private long parseIso(byte[] source, int start, int end) {
     int length = end - start;
-    if ((length != DATE_LENGTH && (isDate || length < TIMESTAMP_LENGTH))
-        || source[start + 4] != '-'
-        || source[start + 7] != '-') {
+    if (length != DATE_LENGTH && (isDate || length < TIMESTAMP_LENGTH)) {
       return NOT_ISO;
     }
-    int year = readPair(source, start) * 100 + readPair(source, start + 2);
-    int month = readPair(source, start + 5);
-    int dayOfMonth = readPair(source, start + 8);
-    if (year <= 0 || (month | dayOfMonth) < 0) {
+    int century = readPair(source, start);
+    long date = DATE_WORD.readPairs(source, start + 2);
+    int year = century * 100 + getPair(date, 0);
+    if (date < 0 || year <= 0) {
       return NOT_ISO;
     }
-    long day = DateTimes.toDay(year, month, dayOfMonth);
+    long day = DateTimes.toDay(year, getPair(date, 3), getPair(date, 6));
     if (length == DATE_LENGTH) {
       return isDate ? day : DateTimes.toUtc(day * DateTimes.MICROS_PER_DAY, zone);
     }
-    int hour = readPair(source, start + 11);
-    int minute = readPair(source, start + 14);
-    int second = readPair(source, start + 17);
-    if ((hour | minute | second | (23 - hour) | (59 - minute) | (59 - second)) < 0
-        || (source[start + 10] != ' ' && source[start + 10] != 'T')
-        || source[start + 13] != ':'
-        || source[start + 16] != ':') {
+    long time = TIME_WORD.readPairs(source, start + DATE_LENGTH + 1);
+    int hour = getPair(time, 0);
+    int minute = getPair(time, 3);
+    int second = getPair(time, 6);
+    if (hour > 23
+        || minute > 59
+        || second > 59
+        || (source[start + DATE_LENGTH] != ' ' && source[start + DATE_LENGTH] != 'T')) {
       return NOT_ISO;
     }
     long local =
         (day * 86_400 + hour * 3600L + minute * 60L + second) * DateTimes.MICROS_PER_SECOND;
     int position = start + TIMESTAMP_LENGTH;
-    if (position < end && source[position] == '.') {
+    long micros = position + 7 <= end ? FRACTION_WORD.readPairs(source, position - 1) : -1;
+    if (micros >= 0) {
+      local += getPair(micros, 2) * 10_000L + getPair(micros, 4) * 100L + getPair(micros, 6);
+      position += 7;
+    } else if (position < end && source[position] == '.') {
       int fractionEnd = ++position + 6;
       long fraction = 0;
-      for (int limit = Math.min(end, fractionEnd);
-          position < limit && source[position] >= '0' && source[position] <= '9';
-          position++) {
+      for (; position < end && source[position] >= '0' && source[position] <= '9'; position++) {
         fraction = fraction * 10 + source[position] - '0';
       }
       local += fraction * Numerics.getPowerOfTen(fractionEnd - position);
@@ -159,5 +164,34 @@ final class DateTimeFormat extends ValueFormat {
     int tens = source[start] - '0';
     int ones = source[start + 1] - '0';
     return (tens | ones | (9 - tens) | (9 - ones)) < 0 ? -100_000 : tens * 10 + ones;
+  }
+
+  /** Returns the two-digit number at {@code index} of a word; 255 for a word that did not match. */
+  private static int getPair(long pairs, int index) {
+    return (int) (pairs >>> (48 - 8 * index)) & 0xFF;
+  }
+
+  /**
+   * Checks and converts eight characters at once.
+   *
+   * @param template the characters, with '0' for each digit
+   * @param bias carries into a byte's top bit if the byte differs from the template by too much
+   */
+  private record DigitWord(long template, long bias) {
+    static DigitWord fromTemplate(String text) {
+      long bias =
+          text.chars()
+              .mapToLong(character -> character == '0' ? 0x7F - 9 : 0x7F)
+              .reduce(0, (word, next) -> word << 8 | next);
+      return new DigitWord(BigEndian.getLong(Utf8.encode(text), 0), bias);
+    }
+
+    /** Returns the number that each two adjacent digits form, or -1 if the text does not match. */
+    long readPairs(byte[] source, int start) {
+      long digits = BigEndian.getLong(source, start) ^ template;
+      return ((digits | (digits + bias)) & 0x8080808080808080L) != 0
+          ? -1
+          : (digits >>> 8) * 10 + digits;
+    }
   }
 }

@@ -12,6 +12,7 @@ import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.dataflow.plan.Expression.Literal;
 import io.termflow.dataflow.value.Utf8;
 import io.termflow.dataflow.value.ValueFormat;
+import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -21,7 +22,9 @@ import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 
-/** Prints nanoseconds per row for common expressions and text fields. Run it as a main class. */
+/**
+ * Prints CPU nanoseconds per row for common expressions and text fields. Run it as a main class.
+ */
 final class ExpressionBenchmark {
   private static final int ROW_COUNT = Batch.TARGET_ROW_COUNT;
 
@@ -140,12 +143,17 @@ final class ExpressionBenchmark {
   private static void measureBatches(String name, IntConsumer task) {
     double[] results = new double[5];
     for (int run = -2; run < results.length; run++) {
-      long start = System.nanoTime();
+      long start = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
       int count = 0;
-      while (System.nanoTime() - start < 150_000_000) {
-        task.accept(count++ % BATCH_COUNT);
+      while (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - start < 80_000_000) {
+        for (int batch = 0; batch < BATCH_COUNT; batch++, count++) {
+          task.accept(batch);
+        }
       }
-      results[Math.max(0, run)] = (double) (System.nanoTime() - start) / count / ROW_COUNT;
+      results[Math.max(0, run)] =
+          (double) (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - start)
+              / count
+              / ROW_COUNT;
     }
     Arrays.sort(results);
     System.out.printf(

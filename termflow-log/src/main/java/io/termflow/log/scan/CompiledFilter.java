@@ -6,7 +6,6 @@ import io.termflow.dataflow.expression.CompiledPredicate;
 import io.termflow.dataflow.expression.ExpressionCompiler;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
-import io.termflow.dataflow.value.TimeZones;
 import io.termflow.log.state.Block;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -32,7 +31,7 @@ final class CompiledFilter {
     if (filter == null) {
       return;
     }
-    ZoneId zone = TimeZones.parseZone(timeZone);
+    ZoneId zone = ZoneId.of(timeZone);
     List<Expression> parts = new ArrayList<>(Expressions.splitConjuncts(filter));
     parts.sort(Comparator.comparingInt(CompiledFilter::rankConjunct));
     Long filterId = FilterRegistry.NO_FILTER;

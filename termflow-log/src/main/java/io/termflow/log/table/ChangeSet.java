@@ -10,7 +10,6 @@ import io.termflow.dataflow.expression.CompiledExpression;
 import io.termflow.dataflow.expression.CompiledPredicate;
 import io.termflow.dataflow.expression.ExpressionCompiler;
 import io.termflow.dataflow.plan.Expression;
-import io.termflow.dataflow.value.TimeZones;
 import io.termflow.dataflow.value.ValueFormat;
 import io.termflow.log.client.EncodedBatches;
 import io.termflow.protocol.message.LogMessage.ConflictAction;
@@ -41,7 +40,7 @@ final class ChangeSet {
   ChangeSet(KeyedRows rows, String timeZone) {
     this.rows = rows;
     table = rows.getTable();
-    zone = TimeZones.parseZone(timeZone);
+    zone = ZoneId.of(timeZone);
     removed = rows.createKeySet();
     added = rows.createKeySet();
   }
