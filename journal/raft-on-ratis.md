@@ -74,6 +74,10 @@ benchmark), including the start of Netty.
   fails; without the marker, `memberWithOlderCopyOfItsDiskDoesNotElectALaggingMember` does.
 - Until the first snapshot, Ratis listed the snapshot directory for every append: at least 6% of its
   CPU samples. We cache the absence.
+- On an oversubscribed machine (load average above 50 on 32 cores), a log leader whose majority had
+  lapsed received a vote request. Ratis stepped down inside that call, holding its server lock, and
+  timed out after 5 s waiting for its appenders; views were 4 s stale. A leader now refuses the vote
+  requests that take this path, and steps down from its own thread.
 
 ## Not handled
 

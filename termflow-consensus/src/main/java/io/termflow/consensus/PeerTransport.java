@@ -117,6 +117,14 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
               MemberStatus.class, answerProbe(member, ByteBuffer.wrap(frame.body()).getLong()));
       case REQUEST_VOTE -> {
         RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(frame.body());
+        if (member.getInfo().isLeader()
+            && (request.getPreVote()
+                || request.getCandidateTerm() <= member.getInfo().getCurrentTerm())) {
+          // Ratis would check its leadership, and if that has lapsed, wait 5 s for its appenders to
+          // stop while holding the lock that they need.
+          throw new IOException(
+              "no vote in term " + request.getCandidateTerm() + ": the member is the leader");
+        }
         checkVote(request);
         yield server.requestVote(request).toByteArray();
       }
