@@ -14,12 +14,14 @@ import io.termflow.log.client.RemoteLogClient;
 import io.termflow.protocol.client.CoordinatorClient;
 import io.termflow.protocol.message.CatalogMessage.Retention;
 import io.termflow.protocol.message.CatalogMessage.TableRetention;
+import io.termflow.protocol.message.LogMessage.GetLogProgress;
 import io.termflow.protocol.message.LogMessage.InsertRows;
 import io.termflow.protocol.message.LogMessage.Mutation;
 import io.termflow.protocol.message.LogMessage.PartitionData;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.protocol.system.SystemEnvironment;
@@ -32,6 +34,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -43,7 +47,7 @@ import java.util.stream.Stream;
  *
  * <p>Run it on the test class path. System properties: {@code servers}, {@code port}, {@code rate}
  * (rows per second), {@code statementRows}, {@code views}, {@code seconds}, {@code serverOptions},
- * and {@code signal} (KILL or STOP), which is sent to server {@code victim} halfway through.
+ * and {@code signal} (KILL or STOP), which is sent to the leader halfway through.
  */
 final class LogLoadBenchmark {
   private static final int SERVER_COUNT = Integer.getInteger("servers", 1);
@@ -176,9 +180,7 @@ final class LogLoadBenchmark {
     String signal = System.getProperty("signal");
     if (signal != null) {
       new ProcessBuilder(
-              "kill",
-              "-" + signal,
-              Long.toString(servers.get(Integer.getInteger("victim", 0)).pid()))
+              "kill", "-" + signal, Long.toString(servers.get(findLeader(loops.getFirst())).pid()))
           .start()
           .waitFor();
     }
@@ -203,7 +205,9 @@ final class LogLoadBenchmark {
       long sentCount) {
     double intervalNanos = 2e9 * STATEMENT_ROWS / RATE;
     long count = sentCount;
-    for (; startNanos + (long) (intervalNanos * (double) count) <= System.nanoTime(); count++) {
+    for (long nowNanos = System.nanoTime();
+        startNanos + (long) (intervalNanos * (double) count) <= nowNanos && count < sentCount + 64;
+        count++) {
       long dueNanos = startNanos + (long) (intervalNanos * (double) count);
       loop.observe(
           client.write(TABLE, statements.get((int) (count % statements.size())), null),
@@ -290,6 +294,20 @@ final class LogLoadBenchmark {
             List.of(3, 6, 8));
     return SimulatedLog.createScan(
         columns.get(shape), conjuncts.isEmpty() ? null : Expressions.joinConjuncts(conjuncts));
+  }
+
+  private static int findLeader(EventLoop loop) {
+    CompletableFuture<Integer> leader = new CompletableFuture<>();
+    loop.execute(
+        () ->
+            SERVERS.forEach(
+                address ->
+                    loop.observe(
+                        loop.connect(address, Connection.Handler.NONE)
+                            .call(new GetLogProgress(), 5_000),
+                        _ -> leader.complete(SERVERS.indexOf(address)),
+                        _ -> {})));
+    return leader.orTimeout(5, TimeUnit.SECONDS).join();
   }
 
   private void countFailure(TermflowException failure) {

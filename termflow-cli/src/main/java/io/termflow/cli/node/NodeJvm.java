@@ -142,6 +142,10 @@ public final class NodeJvm {
               "-XX:+UseParallelGC",
               "-XX:ParallelGCThreads=" + Math.min(processorCount, 4),
               "-XX:CICompilerCount=3"));
+      if (role == Role.LOG && System.getProperty("os.name").equals("Linux")) {
+        // The block cache keeps moving into fresh memory (journal/log-fetch-path.md).
+        options.add("-XX:+UseTransparentHugePages");
+      }
     }
     options.addAll(
         List.of(

@@ -34,6 +34,7 @@ public final class RemoteLogClient implements LogClient {
 
   private final EventLoop loop;
   private final ServerDirectory servers;
+  private final WriteWindow window;
 
   /**
    * The next id of each generated producer that has no write in progress. There are only as many
@@ -46,6 +47,7 @@ public final class RemoteLogClient implements LogClient {
   public RemoteLogClient(EventLoop loop, CoordinatorClient coordinator) {
     this.loop = loop;
     servers = new ServerDirectory(loop, coordinator);
+    window = new WriteWindow(loop);
   }
 
   @Override
@@ -70,6 +72,12 @@ public final class RemoteLogClient implements LogClient {
         mutation instanceof InsertRows insert
             ? new InsertRows(List.of(), insert.onConflict(), insert.timeZone())
             : mutation;
+    return window.submitWrite(
+        payload.length, () -> startWrite(table, withoutRows, payload, writeId));
+  }
+
+  private CompletableFuture<WriteResult> startWrite(
+      Relation.Table table, Mutation withoutRows, byte[] payload, @Nullable WriteId writeId) {
     if (writeId != null) {
       int partition = Math.floorMod(writeId.producer().hashCode(), table.partitionCount());
       return new WriteCall(loop, servers, table, partition, writeId, false, withoutRows, payload)

@@ -1,0 +1,61 @@
+package io.termflow.log.client;
+
+import io.termflow.protocol.message.LogMessage.WriteResult;
+import io.termflow.protocol.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Bounds a client's writes in progress, and starts the others in order. Without it, a slow server's
+ * ping would queue behind the writes and time out, and every one of them would be sent again.
+ */
+final class WriteWindow {
+  private static final int MAX_WRITE_COUNT = 1024;
+  private static final long MAX_BYTES = 16 << 20;
+
+  /** A larger statement is sent one piece at a time, and counts as this much. */
+  private static final long MAX_BYTES_PER_WRITE = 1 << 20;
+
+  private final EventLoop loop;
+  private final Deque<Runnable> waiting = new ArrayDeque<>();
+  private int writeCount;
+  private long byteCount;
+
+  WriteWindow(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  CompletableFuture<WriteResult> submitWrite(
+      long payloadBytes, Supplier<CompletableFuture<WriteResult>> write) {
+    long writeBytes = Math.min(payloadBytes, MAX_BYTES_PER_WRITE);
+    CompletableFuture<WriteResult> result = new CompletableFuture<>();
+    waiting.add(
+        () -> {
+          writeCount++;
+          byteCount += writeBytes;
+          loop.observe(
+              write
+                  .get()
+                  .whenComplete(
+                      (_, _) -> {
+                        writeCount--;
+                        byteCount -= writeBytes;
+                        if (!waiting.isEmpty()) {
+                          loop.execute(this::startWrites);
+                        }
+                      }),
+              result::complete,
+              result::completeExceptionally);
+        });
+    startWrites();
+    return result;
+  }
+
+  private void startWrites() {
+    while (!waiting.isEmpty() && writeCount < MAX_WRITE_COUNT && byteCount < MAX_BYTES) {
+      waiting.remove().run();
+    }
+  }
+}
