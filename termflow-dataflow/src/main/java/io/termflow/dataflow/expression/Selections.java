@@ -23,11 +23,18 @@ final class Selections {
     return selected;
   }
 
+  /**
+   * Tests in a loop of its own, which the JIT compiler can vectorize, and then compacts in place.
+   */
   static int selectRange(long[] values, LongRange range, int count, int[] output) {
+    for (int row = 0; row < count; row++) {
+      output[row] = (int) range.matchValue(values[row]);
+    }
     int selected = 0;
     for (int row = 0; row < count; row++) {
+      int match = output[row];
       output[selected] = row;
-      selected += (int) range.matchValue(values[row]);
+      selected += match;
     }
     return selected;
   }

@@ -7,9 +7,11 @@ import static io.termflow.core.type.TypeKind.NUMERIC;
 import static io.termflow.core.type.TypeKind.REAL;
 import static io.termflow.core.type.TypeKind.SMALLINT;
 
+import io.termflow.core.batch.BytesVectorBuilder;
 import io.termflow.core.batch.LongVector;
 import io.termflow.core.batch.Value;
 import io.termflow.core.batch.Vector;
+import io.termflow.core.codec.ByteWriter;
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.plan.Expression.Call;
@@ -193,6 +195,20 @@ final class ArithmeticOperators {
     DataType type = arguments.getResultType();
     if (type.isLong() && operator == '*') {
       return new LongVector(LongKernels.multiplyWrapping(arguments), null);
+    }
+    if (operator == '*' && arguments.getType(0).isLong() && arguments.getType(1).isLong()) {
+      ByteWriter encoded = new ByteWriter(32);
+      return RowKernels.appendRows(
+          arguments,
+          (row, builder) -> {
+            encoded.truncate(0);
+            Numerics.encode(
+                Math.multiplyHigh(row.getLong(0), row.getLong(1)),
+                row.getLong(0) * row.getLong(1),
+                type.scale(),
+                encoded);
+            ((BytesVectorBuilder) builder).appendBytes(encoded.getBuffer(), 0, encoded.getLength());
+          });
     }
     if (type.isLong() && (operator == '+' || operator == '-')) {
       long rightFactor = Numerics.getPowerOfTen(type.scale() - arguments.getType(1).scale());
