@@ -25,3 +25,8 @@ Relocation writes to the mapped cache, which makes those pages private. Turning 
 address randomization for the cache, so only the loopback launcher does it. Training takes 5.8 s,
 and is done from 16 workers on. It records no method profiles, because it processes no rows. Its
 effect on recovery time has not been measured.
+
+**Short runs.** The demo's 9 JVMs spend much of their 24 s compiling. With only the C1 compiler
+(`-Dtermflow.short.run=true` in the launching JVM) the same load took 1.4 cores instead of 2.9, in
+one run each. Pinned to 2 cores of a busy machine, the demo's worst staleness fell from 19 s to 1 s.
+The demo and the multi-process tests set it; the benchmark and `cluster start` do not.

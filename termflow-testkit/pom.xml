@@ -11,6 +11,7 @@
   <properties>
     <!-- google-java-format uses javac's parser. -->
     <test.jvm.options>
+      -Dtermflow.short.run=true
       --enable-native-access=ALL-UNNAMED
       --add-exports=jdk.compiler/com.sun.tools.javac.api=ALL-UNNAMED
       --add-exports=jdk.compiler/com.sun.tools.javac.code=ALL-UNNAMED

@@ -7,6 +7,7 @@ import io.termflow.benchmark.history.LoadClock;
 import io.termflow.benchmark.report.Report;
 import io.termflow.benchmark.report.ReportWriter;
 import io.termflow.cli.Commands;
+import io.termflow.cli.node.NodeJvm;
 import io.termflow.protocol.runtime.Address;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -47,6 +48,7 @@ public final class DemoCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, SQLException {
+    System.setProperty(NodeJvm.SHORT_RUN_PROPERTY, "true");
     BenchmarkOptions options =
         BenchmarkOptions.parse(
             "--workers=" + workerCount,

@@ -47,12 +47,13 @@ final class Workspace implements AutoCloseable {
 
   /** Kills the nodes and deletes their data, which frees the machine for checking answers. */
   synchronized void removeCluster() throws IOException {
-    if (cluster != null) {
-      synchronized (cluster) {
+    LocalCluster running = cluster;
+    if (running != null) {
+      synchronized (running) {
         // Without its libraries, no node can be restarted by a fault that is still in progress.
         Directories.deleteTree(directory.resolve("runtime"));
       }
-      cluster.killAll();
+      running.killAll();
       cluster = null;
     }
     Directories.deleteTree(directory.resolve("nodes"));

@@ -41,7 +41,8 @@ final class FormattingTest {
       String source = Files.readString(file);
       String formatted = formatSource(source);
       if (!formatted.equals(source) && Boolean.getBoolean("format.rewrite")) {
-        Files.writeString(file, formatted);
+        // A first pass can leave blank lines or Javadoc that a second one changes.
+        Files.writeString(file, formatSource(formatted));
         return true;
       }
       return formatted.equals(source);

@@ -1,10 +1,14 @@
 package io.termflow.benchmark.client;
 
 import io.termflow.protocol.runtime.Address;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 
 /** Typed queries on the system tables, and statements that control the cluster. Thread-safe. */
@@ -72,6 +76,20 @@ public final class SystemTables implements AutoCloseable {
             row -> Map.entry(row.getString(1), row.getLong(2)))
         .stream()
         .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Long::sum));
+  }
+
+  /** Returns when each view's latest finished reset ended. */
+  public synchronized Map<String, Instant> getResetEndTimes() {
+    return client
+        .queryRows(
+            "SELECT view_name, finished_at FROM termflow.resets WHERE outcome = 'FINISHED'",
+            row -> Map.entry(row.getString(1), row.getObject(2, OffsetDateTime.class).toInstant()))
+        .stream()
+        .collect(
+            Collectors.toMap(
+                Map.Entry::getKey,
+                Map.Entry::getValue,
+                BinaryOperator.maxBy(Comparator.naturalOrder())));
   }
 
   public synchronized void execute(String sql) {

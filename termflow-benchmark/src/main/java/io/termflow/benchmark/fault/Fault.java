@@ -12,7 +12,7 @@ import java.util.Set;
  *
  * @param lastFailureNanos when the last of its failures was injected
  * @param affectedViews the views that had a task on a failed node, or whose channels were held
- * @param runningNanos when each reset view was first seen running in its last term
+ * @param runningNanos when each reset view first committed in its last term
  * @param criteria those that were evaluated while the fault was injected
  */
 public record Fault(

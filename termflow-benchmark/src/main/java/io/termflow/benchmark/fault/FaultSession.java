@@ -164,7 +164,14 @@ final class FaultSession implements AutoCloseable {
     Waiting.sleepFor(SETTLE_TIME);
     long endNanos = context.clock().getNanos();
     Map<String, ViewStatus> viewsAfter = tables.getViews();
-    Map<String, Long> runningNanos = prober.finish();
+    Map<String, Long> runningNanos = new HashMap<>();
+    tables
+        .getResetEndTimes()
+        .forEach(
+            (view, time) ->
+                runningNanos.put(view, Duration.between(context.clock().start(), time).toNanos()));
+    runningNanos.values().removeIf(nanos -> nanos < startNanos);
+    prober.finish();
     restoreNodes();
     return new Fault(
         scenario,

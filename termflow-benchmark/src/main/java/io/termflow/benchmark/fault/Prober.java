@@ -45,7 +45,6 @@ final class Prober implements AutoCloseable {
   private final FaultContext context;
   private final Map<String, ViewStatus> viewsBefore;
   private final Map<String, Target> targets = new ConcurrentHashMap<>();
-  private final Map<String, Long> runningNanos = new ConcurrentHashMap<>();
   private final Deque<SqlClient> idleClients = new ConcurrentLinkedDeque<>();
   private final AtomicInteger clientCount = new AtomicInteger();
   private final TaskGroup timers = new TaskGroup("probe-timer", 2);
@@ -76,16 +75,12 @@ final class Prober implements AutoCloseable {
                 context.history().getView(view), requireNonNull(viewsBefore.get(view)).term()));
   }
 
-  /**
-   * Stops probing, waits for the samples, and returns when each reset view first committed in its
-   * last term.
-   */
-  Map<String, Long> finish() {
+  /** Stops probing, and waits for the samples. */
+  void finish() {
     isStopped = true;
     timers.awaitAll();
     probes.awaitAll();
     samplers.awaitAll();
-    return runningNanos;
   }
 
   private void repeatUntilStopped(Runnable action) {
@@ -122,7 +117,6 @@ final class Prober implements AutoCloseable {
       target.view.addRead(new Read(scheduledNanos, responseNanos, epoch, true));
       if (hasNewTerm && (status.isRunning() || epoch.number() > status.epoch())) {
         target.sampledTerm = status.term();
-        runningNanos.put(view, responseNanos);
         samplers.submit(
             () -> readSample(client, target.view, epoch, responseNanos + SAMPLE_DELAY.toNanos()));
         return;

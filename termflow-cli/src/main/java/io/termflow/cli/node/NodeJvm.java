@@ -18,6 +18,13 @@ import org.jspecify.annotations.Nullable;
  * Builds the command line of a node's JVM: its class path, heap, collector and the user's options.
  */
 public final class NodeJvm {
+  /**
+   * A system property that keeps the nodes from using the optimizing compiler. It saves CPU time in
+   * a run of under a minute, such as the demo or a test, and lowers peak speed, so it is off by
+   * default. See journal/local-cluster-launcher.md.
+   */
+  public static final String SHORT_RUN_PROPERTY = "termflow.short.run";
+
   private static final Pattern TOOL_LIBRARIES =
       Pattern.compile(
           "(duckdb|picocli|postgresql|checker-qual|HdrHistogram|google-java-format|junit|termflow-benchmark).*");
@@ -103,6 +110,9 @@ public final class NodeJvm {
     }
     if (userOptions.stream().anyMatch(option -> option.startsWith("-Xmx"))) {
       command.removeIf(option -> option.startsWith("-Xms") || option.startsWith("-Xmn"));
+    }
+    if (Boolean.getBoolean(SHORT_RUN_PROPERTY)) {
+      command.add("-XX:TieredStopAtLevel=1");
     }
     command.addAll(cacheOptions);
     command.addAll(userOptions);
