@@ -22,6 +22,7 @@ final class KeyIndex {
     for (int index = 0; index < count; index++) {
       rows[index] = hashIndex.findFirst(hashes[index]);
     }
+    store.prefetchRows(rows, count);
     for (int position = 0; position < columns.length; position++) {
       long[] words = keys.words[position];
       int column = columns[position];

@@ -25,6 +25,7 @@ public sealed class RowStore permits StateTable {
 
   static final int PAGE_BITS = 10;
   static final int PAGE_ROW_COUNT = 1 << PAGE_BITS;
+  private static final int MIN_PREFETCH_PAGE_COUNT = 4;
 
   final List<DataType> types;
   final BytesPool pool;
@@ -35,6 +36,10 @@ public sealed class RowStore permits StateTable {
   private final Set<Long> literalCells = new HashSet<>();
   private long[][] pages = new long[4][];
   private int pageCount;
+
+  /** Keeps the compiler from eliminating the loads of {@link #prefetchRows}. */
+  @SuppressWarnings("unused")
+  private long prefetchChecksum;
 
   RowStore(List<DataType> types, int derivedWordCount, BytesPool pool) {
     this.types = types;
@@ -199,6 +204,19 @@ public sealed class RowStore permits StateTable {
       columns.add(gatherColumn(column, rows, count));
     }
     return new Batch(count, columns, weights);
+  }
+
+  /** Loads both ends of each row without branching on them, so that the cache misses overlap. */
+  final void prefetchRows(int[] rows, int count) {
+    if (pageCount < MIN_PREFETCH_PAGE_COUNT || stride == 0) {
+      return;
+    }
+    long checksum = 0;
+    for (int index = 0; index < count; index++) {
+      int row = Math.max(0, rows[index]);
+      checksum += getPage(row)[getOffset(row)] + getPage(row)[getOffset(row) + stride - 1];
+    }
+    prefetchChecksum = checksum;
   }
 
   /** Returns which of the gathered {@code words} are NULL, or null if none is. */
