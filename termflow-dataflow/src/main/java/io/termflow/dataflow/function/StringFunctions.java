@@ -87,6 +87,7 @@ final class StringFunctions {
       case "initcap" -> defineUnary(functions, StringFunctions::capitalizeWords);
       case "reverse" ->
           defineUnary(functions, text -> new StringBuilder(text).reverse().toString());
+      case "quote_ident" -> defineUnary(functions, Identifiers::quoteIfNeeded);
       case "md5" -> defineUnary(functions, StringFunctions::computeMd5);
       case "quote_literal" -> {
         defineUnary(functions, StringFunctions::quoteLiteral);

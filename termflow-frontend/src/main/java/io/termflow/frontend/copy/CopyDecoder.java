@@ -157,8 +157,21 @@ public final class CopyDecoder {
     }
     if (splitter.fieldCount < columns.size()) {
       throw RowSplitter.createFormatError(
-          "missing data for column \"" + columns.get(splitter.fieldCount).name() + "\"");
+          "missing data for column \""
+              + columns.get(splitter.fieldCount).name()
+              + "\""
+              + (splitter.fieldCount == 1 ? explainSingleField() : ""));
     }
+  }
+
+  private String explainSingleField() {
+    int start = splitter.fieldStarts[0];
+    if (start == RowSplitter.NULL_FIELD || start == splitter.fieldEnds[0]) {
+      return ": the line has no values";
+    }
+    return ": the line has no delimiter \""
+        + (options.delimiter() == '\t' ? "\\t" : Character.toString(options.delimiter()))
+        + "\"; check the FORMAT and DELIMITER options";
   }
 
   public static TermflowException createNotNullViolation(String tableName, String columnName) {

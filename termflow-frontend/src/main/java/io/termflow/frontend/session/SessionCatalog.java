@@ -70,6 +70,7 @@ final class SessionCatalog implements Catalog {
       case "current_schema/0" -> Expressions.createText(USER_SCHEMA);
       case "current_user/0", "current_role/0", "session_user/0", "user/0", "pg_get_userbyid/1" ->
           USER;
+      case "pg_type_is_visible/1" -> Expressions.TRUE;
       case "pg_is_in_recovery/0" -> Expressions.FALSE;
       case "obj_description/1", "obj_description/2", "col_description/2", "shobj_description/2" ->
           Expressions.createNull(DataType.TEXT);

@@ -1,0 +1,298 @@
+package io.termflow.frontend;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.core.type.DataType;
+import io.termflow.frontend.wire.SqlServer;
+import io.termflow.protocol.message.CatalogMessage.CreateRelation;
+import io.termflow.protocol.message.CatalogMessage.DropRelations;
+import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.runtime.Address;
+import java.io.StringReader;
+import java.io.StringWriter;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DatabaseMetaData;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
+
+@Timeout(60)
+class JdbcClientTest {
+  private FrontendFixture frontend;
+  private Connection connection;
+
+  @BeforeEach
+  void startFrontend(@TempDir Path directory) throws Exception {
+    frontend = new FrontendFixture(directory);
+    connection = frontend.connect();
+    execute(
+        "CREATE TABLE t (a integer NOT NULL, b text DEFAULT 'x', c numeric(9,2)); CREATE TABLE u (a bigint)");
+  }
+
+  @AfterEach
+  void stopFrontend() throws Exception {
+    connection.close();
+    frontend.close();
+  }
+
+  private void execute(String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+
+  private String query(String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      return formatRows(statement.executeQuery(sql));
+    }
+  }
+
+  /** Formats the named columns, or all of them. */
+  private static String formatRows(ResultSet rows, String... columns) throws SQLException {
+    StringJoiner text = new StringJoiner(";");
+    while (rows.next()) {
+      StringJoiner row = new StringJoiner("|");
+      for (int index = 0;
+          index < (columns.length > 0 ? columns.length : rows.getMetaData().getColumnCount());
+          index++) {
+        row.add(columns.length > 0 ? rows.getString(columns[index]) : rows.getString(index + 1));
+      }
+      text.add(row.toString());
+    }
+    return text.toString();
+  }
+
+  private void assertFails(String sqlState, String sql) {
+    SQLException failure = assertThrows(SQLException.class, () -> execute(sql));
+    assertEquals(sqlState, failure.getSQLState(), failure.getMessage());
+  }
+
+  private CopyManager getCopyManager() throws SQLException {
+    return connection.unwrap(PGConnection.class).getCopyAPI();
+  }
+
+  @Test
+  void runsPreparedStatementsInTextAndBinary() throws SQLException {
+    try (PreparedStatement insert = connection.prepareStatement("INSERT INTO t VALUES (?, ?, ?)");
+        PreparedStatement select =
+            connection.prepareStatement("SELECT a * 2, b, c FROM t WHERE a = ?")) {
+      for (int value = 0; value < 10; value++) {
+        insert.setInt(1, value);
+        insert.setString(2, value % 2 == 0 ? null : "é");
+        insert.setBigDecimal(3, new BigDecimal(value + ".505"));
+        assertEquals(1, insert.executeUpdate());
+        select.setLong(1, value);
+        assertEquals(
+            2 * value + (value % 2 == 0 ? "|null|" : "|é|") + value + ".51",
+            formatRows(select.executeQuery()));
+      }
+    }
+    assertEquals(
+        "null|8;null|6;é|9;é|7",
+        query("SELECT b, a FROM t WHERE a > 5 ORDER BY b NULLS FIRST, a DESC LIMIT 9"));
+    assertEquals("é|5;null|5", query("SELECT b, count(*) FROM t GROUP BY b ORDER BY b"));
+    assertEquals("é;null", query("SELECT b FROM t ORDER BY 1 LIMIT 2 OFFSET 4"));
+    assertEquals(0, frontend.getReservedBytes());
+  }
+
+  @Test
+  void commitsABatchAsOneWriteAndFetchesInParts() throws SQLException {
+    connection.setAutoCommit(false);
+    execute("SET termflow.write_id = 'p:1'");
+    try (PreparedStatement insert = connection.prepareStatement("INSERT INTO u VALUES (?)")) {
+      for (int value = 0; value < 100; value++) {
+        insert.setInt(1, value);
+        insert.addBatch();
+      }
+      assertEquals(100, IntStream.of(insert.executeBatch()).sum());
+    }
+    assertEquals("100", query("SELECT count(*) FROM u"));
+    assertEquals(List.of(), frontend.getLog().writeIds);
+    connection.commit();
+    assertEquals(List.of("p:1"), frontend.getLog().writeIds);
+    assertEquals("0:100", query("SHOW termflow.last_write"));
+    try (Statement select = connection.createStatement()) {
+      select.setFetchSize(7);
+      assertEquals(
+          IntStream.range(0, 100).mapToObj(String::valueOf).collect(Collectors.joining(";")),
+          formatRows(select.executeQuery("SELECT a FROM u ORDER BY a")));
+    }
+  }
+
+  @Test
+  void rollsBackEverythingThatATransactionAccepted() throws SQLException {
+    execute("CREATE TABLE k (a integer PRIMARY KEY)");
+    Map<String, String> refusals =
+        Map.of(
+            "INSERT INTO u VALUES (1)",
+            "0A000",
+            "DELETE FROM k",
+            "25001",
+            "DROP TABLE u",
+            "25001",
+            "INSERT INTO t VALUES (NULL)",
+            "23502");
+    for (Map.Entry<String, String> refusal : refusals.entrySet()) {
+      execute("BEGIN; SET application_name = 'changed'; INSERT INTO t VALUES (1)");
+      assertFails(refusal.getValue(), refusal.getKey());
+      assertFails("25P02", "SELECT 1");
+      execute("ROLLBACK");
+    }
+    execute("BEGIN READ ONLY");
+    assertFails("25006", "INSERT INTO t VALUES (1)");
+    execute("ROLLBACK");
+    assertNotEquals("changed", query("SHOW application_name"));
+    assertEquals(List.of(), frontend.getLog().writeIds);
+    assertEquals(0, frontend.getReservedBytes());
+  }
+
+  @Test
+  void copiesAtomically() throws Exception {
+    String rows = "1,2.5\n".repeat(10_000);
+    SQLException failure =
+        assertThrows(
+            SQLException.class,
+            () ->
+                getCopyManager()
+                    .copyIn(
+                        "COPY t (a, c) FROM STDIN (FORMAT csv)",
+                        new StringReader(rows + "1,x\n" + rows)));
+    assertTrue(failure.getMessage().contains("line 10001, column c"), failure.getMessage());
+    assertEquals(
+        2,
+        getCopyManager()
+            .copyIn(
+                "COPY t (c, a) FROM STDIN (FORMAT csv, HEADER)",
+                new StringReader("c,a\n,1\n2.5,2\n")));
+    StringWriter output = new StringWriter();
+    assertEquals(
+        2,
+        getCopyManager().copyOut("COPY t TO STDOUT (FORMAT csv, HEADER, FORCE_QUOTE (b))", output));
+    assertEquals("a,b,c\n1,\"x\",\n2,\"x\",2.50\n", output.toString());
+  }
+
+  @Test
+  void seesCatalogChangesOfAnotherFrontendAtOnce() throws SQLException {
+    for (DataType type : List.of(DataType.INTEGER, DataType.TEXT, DataType.BOOLEAN)) {
+      assertFails("42P01", "SELECT * FROM other");
+      for (int count = 0; count < 2; count++) {
+        long id =
+            frontend
+                .changeCatalog(
+                    new CreateRelation(
+                        new Relation.Table(
+                            0,
+                            "other",
+                            List.of(new Relation.ColumnDefinition("c" + count, type, false, null)),
+                            List.of(),
+                            1,
+                            -1),
+                        0))
+                .relationId();
+        execute("INSERT INTO other VALUES ('1')");
+        try (Statement select = connection.createStatement()) {
+          assertEquals(
+              type.equals(DataType.BOOLEAN) ? "t" : "1",
+              formatRows(select.executeQuery("SELECT * FROM other"), "c" + count));
+        }
+        frontend.changeCatalog(new DropRelations(List.of(id), false));
+      }
+    }
+  }
+
+  @Test
+  void cancelsAndTimesOutBlockedStatements() throws Exception {
+    execute("INSERT INTO u VALUES (1)");
+    CountDownLatch fetchBlocked = new CountDownLatch(1);
+    frontend.getLog().fetchBlocked = fetchBlocked;
+    CompletableFuture<Void> canceled =
+        CompletableFuture.runAsync(() -> assertFails("57014", "SELECT * FROM u"));
+    fetchBlocked.await();
+    connection.unwrap(PGConnection.class).cancelQuery();
+    canceled.join();
+    assertEquals("1", query("SELECT * FROM u"));
+    frontend.getLog().fetchBlocked = fetchBlocked;
+    assertFails("57014", "SET statement_timeout = '20ms'; SELECT * FROM u");
+  }
+
+  @Test
+  void refusesWhatExceedsALimit() throws Exception {
+    assertFails("54000", "SELECT '" + "x".repeat(Limits.MAX_MESSAGE_BYTES) + "'");
+    getCopyManager().copyIn("COPY u FROM STDIN", new StringReader("1\n".repeat(1 << 20)));
+    assertFails("53200", "SELECT a, a + 1, a + 2, a + 3, a + 4 FROM u");
+    assertEquals("1", query("SELECT a FROM u ORDER BY a + 1 LIMIT 1"));
+    assertEquals(0, frontend.getReservedBytes());
+    assertEquals(
+        SqlState.CONFIG_FILE_ERROR,
+        assertThrows(
+                TermflowException.class, () -> SqlServer.resolveAddress(new Address("0.0.0.0", 0)))
+            .getSqlState());
+  }
+
+  @Test
+  void resolvesTypesThatTheDriverLooksUp() throws SQLException {
+    try (Statement statement = connection.createStatement();
+        ResultSet rows = statement.executeQuery("SELECT interval '1 day', '[1]'::jsonb")) {
+      assertTrue(rows.next());
+      assertEquals("interval", rows.getMetaData().getColumnTypeName(1));
+      assertEquals("jsonb", rows.getMetaData().getColumnTypeName(2));
+      assertEquals(1, rows.getObject(1, org.postgresql.util.PGInterval.class).getDays());
+      assertEquals("[1]", rows.getObject(2).toString());
+    }
+    assertEquals(
+        "a_1|\"order\"|\"A\"\"b\"",
+        query("SELECT quote_ident('a_1'), quote_ident('order'), quote_ident('A\"b')"));
+  }
+
+  @Test
+  void answersMetadataQueries() throws SQLException {
+    execute("CREATE TABLE k (a integer, b varchar(5), PRIMARY KEY (b, a))");
+    DatabaseMetaData metadata = connection.getMetaData();
+    assertEquals(
+        "k;t;u",
+        formatRows(metadata.getTables(null, "public", "%", new String[] {"TABLE"}), "TABLE_NAME"));
+    assertEquals(
+        "a|int4|10|NO;b|text|2147483647|YES;c|numeric|9|YES",
+        formatRows(
+            metadata.getColumns(null, "public", "t", "%"),
+            "COLUMN_NAME",
+            "TYPE_NAME",
+            "COLUMN_SIZE",
+            "IS_NULLABLE"));
+    assertEquals(
+        "b|1;a|2",
+        formatRows(metadata.getPrimaryKeys(null, "public", "k"), "COLUMN_NAME", "KEY_SEQ"));
+    assertEquals(
+        "b;a", formatRows(metadata.getIndexInfo(null, "public", "k", true, false), "COLUMN_NAME"));
+    assertEquals("", formatRows(metadata.getImportedKeys(null, "public", "k")));
+    assertEquals(
+        "information_schema;pg_catalog;public;termflow",
+        formatRows(metadata.getSchemas(), "TABLE_SCHEM"));
+    assertEquals("termflow", formatRows(metadata.getCatalogs()));
+    assertTrue(formatRows(metadata.getTypeInfo(), "TYPE_NAME").contains("timestamptz"));
+    assertEquals("public", connection.getSchema());
+    assertTrue(connection.isValid(0));
+  }
+}
