@@ -1,6 +1,7 @@
 package io.termflow.sql.binder;
 
 import static io.termflow.sql.binder.Errors.createError;
+import static io.termflow.sql.binder.Errors.quoteName;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
@@ -31,7 +32,7 @@ final class CallBinder {
           Expressions.IN,
           Expressions.IS_NULL,
           Expressions.IS_NOT_DISTINCT,
-          "check_single_row");
+          Expressions.CHECK_SINGLE_ROW);
 
   private static final Set<String> SYSTEM_SCHEMAS =
       Set.of("pg_catalog", "information_schema", "termflow");
@@ -51,8 +52,12 @@ final class CallBinder {
   }
 
   static void checkSchema(QualifiedName name) {
-    if ((name.getQualifier() != null && !isSystemSchema(name.getQualifier()))
-        || INTERNAL_NAMES.contains(name.getName())) {
+    String schema = name.getQualifier();
+    if (schema != null && !isSystemSchema(schema) && !schema.equals(Catalog.USER_SCHEMA)) {
+      throw createError(
+          SqlState.INVALID_SCHEMA_NAME, "schema " + quoteName(schema) + " does not exist");
+    }
+    if (Catalog.USER_SCHEMA.equals(schema) || INTERNAL_NAMES.contains(name.getName())) {
       throw createError(SqlState.UNDEFINED_FUNCTION, "function " + name + " does not exist");
     }
   }
@@ -136,6 +141,13 @@ final class CallBinder {
     ExpressionBinder input = grouping.createInputBinder();
     String name = call.name().getName();
     CallModifiers modifiers = call.modifiers();
+    if (call.arguments().stream()
+        .anyMatch(
+            argument ->
+                argument instanceof FunctionCall inner && inner.modifiers().window() != null)) {
+      throw createError(
+          SqlState.GROUPING_ERROR, "aggregate function calls cannot contain window function calls");
+    }
     List<Expression> arguments = input.bindAll(call.arguments());
     List<OrderKey> order = input.bindOrder(modifiers.order());
     if (modifiers.isDistinct()

@@ -112,7 +112,7 @@ final class CopyOptionsBinder {
     if (names == null) {
       return List.of();
     }
-    checkAvailable(name, isDirectionValid && format == Format.CSV);
+    checkAvailable(name, isDirectionValid && format == Format.CSV && !columnNames.isEmpty());
     if (names.equals(List.of("*"))) {
       return IntStream.range(0, columnNames.size()).boxed().toList();
     }

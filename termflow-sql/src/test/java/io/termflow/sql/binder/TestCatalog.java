@@ -5,6 +5,10 @@ import io.termflow.protocol.model.Relation;
 import io.termflow.sql.ast.StatementNode;
 import io.termflow.sql.optimizer.Planner;
 import io.termflow.sql.parser.SqlParser;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.time.ZoneOffset;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -15,6 +19,18 @@ import org.jspecify.annotations.Nullable;
 /** An in-memory catalog that is filled by CREATE statements. */
 public final class TestCatalog implements Catalog {
   private final Map<String, Relation> relations = new LinkedHashMap<>();
+
+  static TestCatalog createWithTestSchema() {
+    return new TestCatalog().executeScript(readResource("schema.sql"));
+  }
+
+  static String readResource(String name) {
+    try (InputStream input = TestCatalog.class.getResourceAsStream("/binder/" + name)) {
+      return new String(input.readAllBytes(), StandardCharsets.UTF_8);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
 
   /** Creates the tables and views of {@code script}. */
   public TestCatalog executeScript(String script) {
