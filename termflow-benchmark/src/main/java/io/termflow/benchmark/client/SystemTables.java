@@ -3,12 +3,10 @@ package io.termflow.benchmark.client;
 import io.termflow.protocol.runtime.Address;
 import java.time.Instant;
 import java.time.OffsetDateTime;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 
 /** Typed queries on the system tables, and statements that control the cluster. Thread-safe. */
@@ -89,7 +87,7 @@ public final class SystemTables implements AutoCloseable {
             Collectors.toMap(
                 Map.Entry::getKey,
                 Map.Entry::getValue,
-                BinaryOperator.maxBy(Comparator.naturalOrder())));
+                (first, second) -> first.isAfter(second) ? first : second));
   }
 
   public synchronized void execute(String sql) {
