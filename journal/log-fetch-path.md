@@ -29,6 +29,8 @@ All figures come from `LogLoadBenchmark` (one server process, real sockets and d
 | ZGC; G1 | up to 42 | | Both fell behind; inconclusive because of the load |
 | Three replicas, 100,000 rows/s, leader frozen | 61 | 1.0 | Slowest write 0.91 s, slowest fetch 0.88 s, no failure |
 | Three replicas, 500,000 rows/s, leader killed | 111 | | No failure, but writes were up to 18 s late; not separated from the machine's overload |
+| The same again | 53 to 71 | | Slowest write 0.70 s, slowest fetch 0.14 s, no failure |
+| One server at full load, with the window on writes in progress | 34 to 53 | 2.66 | Full rate. Write p50 30 ms, p99 355 ms; fetch p50 41 ms |
 
 Of the 2.6 cores, request loops took 1.4 in user code and 0.55 in the kernel, disk threads 0.3, the
 collector 0.2 and the main loop 0.1.

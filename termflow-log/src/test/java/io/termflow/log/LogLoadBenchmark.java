@@ -187,7 +187,7 @@ final class LogLoadBenchmark {
     Thread.sleep(SECONDS * 500L);
     System.out.printf(
         "server cores %.2f; rows/s: written %d, scanned %d, returned %d (%d per batch); failures %d%nwrite %s; fetch %s%n",
-        (getCpuSeconds(servers) - startCpuSeconds) / SECONDS,
+        signal == null ? (getCpuSeconds(servers) - startCpuSeconds) / SECONDS : Double.NaN,
         (long) writeMicros.size() * STATEMENT_ROWS / SECONDS,
         scannedRowCount.get() / SECONDS,
         returnedRowCount.get() / SECONDS,
