@@ -6,13 +6,11 @@ import io.termflow.core.Checks;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
-import java.lang.reflect.Constructor;
-import java.lang.reflect.Field;
 import java.lang.reflect.ParameterizedType;
-import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,9 +27,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RecordCodec {
   private interface Codec {
-    void write(ByteWriter output, Object value) throws ReflectiveOperationException;
+    void write(ByteWriter output, Object value);
 
-    Object read(ByteReader input) throws ReflectiveOperationException;
+    Object read(ByteReader input);
   }
 
   private static final ClassValue<Codec> CODECS =
@@ -60,23 +58,21 @@ public final class RecordCodec {
   }
 
   public static <T> void write(ByteWriter output, Class<T> type, T value) {
-    try {
-      CODECS.get(type).write(output, value);
-    } catch (ReflectiveOperationException failure) {
-      throw TermflowException.from(failure);
-    }
+    CODECS.get(type).write(output, value);
   }
 
   public static <T> T read(ByteReader input, Class<T> type) {
     try {
       return type.cast(CODECS.get(type).read(input));
-    } catch (ReflectiveOperationException failure) {
+    } catch (TermflowException failure) {
+      throw failure;
+    } catch (RuntimeException malformed) {
       throw new TermflowException(
-          SqlState.DATA_CORRUPTED, "cannot decode " + type.getSimpleName(), failure);
+          SqlState.DATA_CORRUPTED, "cannot decode " + type.getSimpleName(), malformed);
     }
   }
 
-  /** Resolves classes on use, because types may be recursive. */
+  /** Terminates for recursive types, because records and subtypes resolve their parts on use. */
   private static Codec getCodec(Type type) {
     if (type instanceof ParameterizedType generic) {
       Type[] arguments = generic.getActualTypeArguments();
@@ -87,7 +83,7 @@ public final class RecordCodec {
       }
       return getCodec(generic.getRawType());
     }
-    return new LazyCodec((Class<?>) type);
+    return CODECS.get((Class<?>) type);
   }
 
   private static <T> T lookUpTag(Map<Integer, T> targets, int tag) {
@@ -96,24 +92,6 @@ public final class RecordCodec {
       throw new TermflowException(SqlState.DATA_CORRUPTED, "encoded data has unknown tag " + tag);
     }
     return target;
-  }
-
-  private static final class LazyCodec implements Codec {
-    private final Class<?> type;
-
-    LazyCodec(Class<?> type) {
-      this.type = type;
-    }
-
-    @Override
-    public void write(ByteWriter output, Object value) throws ReflectiveOperationException {
-      CODECS.get(type).write(output, value);
-    }
-
-    @Override
-    public Object read(ByteReader input) throws ReflectiveOperationException {
-      return CODECS.get(type).read(input);
-    }
   }
 
   private enum Scalar implements Codec {
@@ -174,7 +152,7 @@ public final class RecordCodec {
 
   private record ListCodec(Codec elementCodec) implements Codec {
     @Override
-    public void write(ByteWriter output, Object value) throws ReflectiveOperationException {
+    public void write(ByteWriter output, Object value) {
       List<?> elements = (List<?>) value;
       output.writeVarLong(elements.size());
       for (Object element : elements) {
@@ -183,7 +161,7 @@ public final class RecordCodec {
     }
 
     @Override
-    public Object read(ByteReader input) throws ReflectiveOperationException {
+    public Object read(ByteReader input) {
       int size = input.readVarInt();
       List<Object> elements = new ArrayList<>(Math.min(size, input.getRemaining()));
       for (int index = 0; index < size; index++) {
@@ -195,7 +173,7 @@ public final class RecordCodec {
 
   private record MapCodec(Codec keyCodec, Codec valueCodec) implements Codec {
     @Override
-    public void write(ByteWriter output, Object value) throws ReflectiveOperationException {
+    public void write(ByteWriter output, Object value) {
       Map<?, ?> entries = (Map<?, ?>) value;
       output.writeVarLong(entries.size());
       for (Map.Entry<?, ?> entry : entries.entrySet()) {
@@ -205,7 +183,7 @@ public final class RecordCodec {
     }
 
     @Override
-    public Object read(ByteReader input) throws ReflectiveOperationException {
+    public Object read(ByteReader input) {
       Map<Object, Object> entries = new LinkedHashMap<>();
       for (int remaining = input.readVarInt(); remaining > 0; remaining--) {
         entries.put(keyCodec.read(input), valueCodec.read(input));
@@ -237,7 +215,8 @@ public final class RecordCodec {
   }
 
   private static final class SubtypeCodec implements Codec {
-    private final Map<Integer, Class<?>> subtypes = new HashMap<>();
+    private final Map<Integer, ComponentCodec> codecsByTag = new HashMap<>();
+    private final Map<Class<?>, ComponentCodec> codecsByClass = new HashMap<>();
 
     SubtypeCodec(Class<?> type) {
       addSubtypes(type);
@@ -248,76 +227,83 @@ public final class RecordCodec {
         for (Class<?> subtype : type.getPermittedSubclasses()) {
           addSubtypes(subtype);
         }
-      } else {
-        Class<?> previous = subtypes.put(type.getSimpleName().hashCode(), type);
-        Checks.checkState(previous == null || previous == type, "duplicate tag of " + type);
+      } else if (!codecsByClass.containsKey(type)) {
+        ComponentCodec codec = (ComponentCodec) CODECS.get(type);
+        codecsByClass.put(type, codec);
+        Checks.checkState(
+            codecsByTag.put(codec.tag, codec) == null, "two subtypes have the same tag");
       }
     }
 
     @Override
-    public void write(ByteWriter output, Object value) throws ReflectiveOperationException {
-      output.writeInt(value.getClass().getSimpleName().hashCode());
-      CODECS.get(value.getClass()).write(output, value);
+    public void write(ByteWriter output, Object value) {
+      ComponentCodec codec = requireNonNull(codecsByClass.get(value.getClass()));
+      output.writeInt(codec.tag);
+      codec.write(output, value);
     }
 
     @Override
-    public Object read(ByteReader input) throws ReflectiveOperationException {
-      return CODECS.get(lookUpTag(subtypes, input.readInt())).read(input);
+    public Object read(ByteReader input) {
+      return lookUpTag(codecsByTag, input.readInt()).read(input);
     }
   }
 
   /** Encodes a record as a bit mask of its null components, followed by the others. */
   private static final class ComponentCodec implements Codec {
-    private final Constructor<?> constructor;
-    private final Field[] fields;
-    private final Codec[] codecs;
+    private record Layout(RecordAccessor accessor, Codec[] codecs) {}
+
+    private final Class<?> type;
+    private final int tag;
+
+    /** Immutable, so a race only creates it twice. */
+    private @Nullable Layout cachedLayout;
 
     ComponentCodec(Class<?> type) {
-      RecordComponent[] components = type.getRecordComponents();
-      Class<?>[] parameterTypes = new Class<?>[components.length];
-      fields = new Field[components.length];
-      codecs = new Codec[components.length];
-      try {
-        for (int index = 0; index < components.length; index++) {
-          parameterTypes[index] = components[index].getType();
-          fields[index] = type.getDeclaredField(components[index].getName());
-          fields[index].setAccessible(true);
-          codecs[index] = getCodec(components[index].getGenericType());
-        }
-        constructor = type.getDeclaredConstructor(parameterTypes);
-      } catch (ReflectiveOperationException failure) {
-        throw TermflowException.from(failure);
+      this.type = type;
+      tag = type.getSimpleName().hashCode();
+    }
+
+    private Layout getLayout() {
+      Layout layout = cachedLayout;
+      if (layout == null) {
+        Codec[] codecs =
+            Arrays.stream(type.getRecordComponents())
+                .map(component -> getCodec(component.getGenericType()))
+                .toArray(Codec[]::new);
+        cachedLayout = layout = new Layout(RecordAccessor.generateAccessor(type), codecs);
       }
-      constructor.setAccessible(true);
+      return layout;
     }
 
     @Override
-    public void write(ByteWriter output, Object value) throws ReflectiveOperationException {
-      @Nullable Object[] components = new @Nullable Object[fields.length];
+    public void write(ByteWriter output, Object value) {
+      Layout layout = getLayout();
+      @Nullable Object[] components = new @Nullable Object[layout.codecs.length];
+      layout.accessor.copyComponents(value, components);
       long nullMask = 0;
-      for (int index = 0; index < fields.length; index++) {
-        components[index] = fields[index].get(value);
+      for (int index = 0; index < components.length; index++) {
         nullMask |= components[index] == null ? 1L << index : 0;
       }
       output.writeVarLong(nullMask);
-      for (int index = 0; index < fields.length; index++) {
+      for (int index = 0; index < components.length; index++) {
         Object component = components[index];
         if (component != null) {
-          codecs[index].write(output, component);
+          layout.codecs[index].write(output, component);
         }
       }
     }
 
     @Override
-    public Object read(ByteReader input) throws ReflectiveOperationException {
+    public Object read(ByteReader input) {
+      Layout layout = getLayout();
       long nullMask = input.readVarLong();
-      Object[] components = new Object[fields.length];
-      for (int index = 0; index < fields.length; index++) {
+      @Nullable Object[] components = new @Nullable Object[layout.codecs.length];
+      for (int index = 0; index < components.length; index++) {
         if ((nullMask >> index & 1) == 0) {
-          components[index] = codecs[index].read(input);
+          components[index] = layout.codecs[index].read(input);
         }
       }
-      return constructor.newInstance(components);
+      return layout.accessor.createRecord(components);
     }
   }
 }

@@ -31,6 +31,7 @@ public final class TaskManager {
   /** For how long a fenced task answers reads of its committed epochs from memory. */
   private static final long RETIREMENT_MILLIS = 3000;
 
+  private static final long MEMORY_CHECK_INTERVAL_MILLIS = 20;
   private static final double MAX_TASK_HEAP_SHARE = 0.5;
   private static final double MAX_TOTAL_HEAP_SHARE = 0.65;
 
@@ -44,6 +45,8 @@ public final class TaskManager {
 
   /** Failures of tasks that could not be created, by view. */
   private final Map<Long, TaskFailed> deploymentFailures = new TreeMap<>();
+
+  private long nextMemoryCheckMillis = Long.MIN_VALUE;
 
   public TaskManager(WorkerServices services, ChannelGate gate, long heapBytes) {
     this.services = services;
@@ -155,6 +158,11 @@ public final class TaskManager {
   }
 
   private void enforceMemoryLimits() {
+    long nowMillis = services.loop().getMonotonicMillis();
+    if (nowMillis < nextMemoryCheckMillis) {
+      return;
+    }
+    nextMemoryCheckMillis = nowMillis + MEMORY_CHECK_INTERVAL_MILLIS;
     Task largest = null;
     long largestBytes = 0;
     long totalBytes = 0;
