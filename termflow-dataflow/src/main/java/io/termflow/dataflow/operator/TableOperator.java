@@ -126,6 +126,7 @@ public abstract class TableOperator implements Operator {
       rows[liveCount] = undoLog.getRow(undoLog.getImage(change));
       liveCount += table.isLive(rows[liveCount]) ? 1 : 0;
     }
+    table.prefetchRows(rows, liveCount);
     finishRows(liveCount);
     emitChanges(undoLog, endChange);
     nextChange = endChange == undoLog.getChangeCount() ? -1 : endChange;

@@ -25,7 +25,7 @@ public sealed class RowStore permits StateTable {
 
   static final int PAGE_BITS = 10;
   static final int PAGE_ROW_COUNT = 1 << PAGE_BITS;
-  private static final int MIN_PREFETCH_PAGE_COUNT = 4;
+  private static final int MIN_PREFETCH_PAGE_COUNT = 16;
 
   final List<DataType> types;
   final BytesPool pool;
@@ -207,7 +207,7 @@ public sealed class RowStore permits StateTable {
   }
 
   /** Loads both ends of each row without branching on them, so that the cache misses overlap. */
-  final void prefetchRows(int[] rows, int count) {
+  public final void prefetchRows(int[] rows, int count) {
     if (pageCount < MIN_PREFETCH_PAGE_COUNT || stride == 0) {
       return;
     }
