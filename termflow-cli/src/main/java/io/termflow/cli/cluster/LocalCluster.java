@@ -236,8 +236,11 @@ public final class LocalCluster {
   }
 
   private NodeProcess launchNode(Node node) throws IOException {
-    // A new session keeps the terminal's signals away from the node.
-    List<String> command = new ArrayList<>(List.of("setsid"));
+    // Linux shares the CPU equally between sessions. With a session each, many busy workers would
+    // starve the frontends and log servers, so workers stay in this process's, at a low priority.
+    List<String> command =
+        new ArrayList<>(
+            node.role() == Role.WORKER ? List.of("nice", "-n", "10") : List.of("setsid"));
     command.addAll(
         NodeJvm.buildCommand(
             createConfig(node),

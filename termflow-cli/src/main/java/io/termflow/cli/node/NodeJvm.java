@@ -95,8 +95,11 @@ public final class NodeJvm {
                 "-Dorg.slf4j.simpleLogger.dateTimeFormat=yyyy-MM-dd HH:mm:ss.SSS",
                 "-Dorg.slf4j.simpleLogger.showShortLogName=true",
                 "-Dorg.slf4j.simpleLogger.log.org.apache.ratis=warn"));
-    if (role == Role.COORDINATOR || role == Role.LOG) {
-      command.add("--sun-misc-unsafe-memory-access=allow");
+    // Netty's buffers otherwise go through variable handles, which are slow until fully compiled.
+    command.add("--sun-misc-unsafe-memory-access=allow");
+    command.add("-Dio.netty.leakDetection.level=disabled");
+    if (System.getProperty("os.name").equals("Linux")) {
+      command.add("-XX:+UseTransparentHugePages");
     }
     command.addAll(getResourceOptions(role, workerCount));
     List<String> userOptions =
@@ -152,10 +155,6 @@ public final class NodeJvm {
               "-XX:+UseParallelGC",
               "-XX:ParallelGCThreads=" + Math.min(processorCount, 4),
               "-XX:CICompilerCount=3"));
-      if (role == Role.LOG && System.getProperty("os.name").equals("Linux")) {
-        // The block cache keeps moving into fresh memory (journal/log-fetch-path.md).
-        options.add("-XX:+UseTransparentHugePages");
-      }
     }
     options.addAll(
         List.of(

@@ -67,20 +67,25 @@ public final class HolderSelector {
   /**
    * Returns the policy of a task that runs on {@code owner}.
    *
-   * @param preferredIds the current holders and candidates, which keep their order
-   * @param memberIds the view's workers, which come last because none can replace the owner
+   * @param preferredIds the current holders
+   * @param memberIds the view's workers. Tasks form pairs that hold each other's checkpoints and
+   *     share a third holder, which can replace either. Their deltas are ready at the same moment,
+   *     so three workers wake up and sync once per epoch, instead of six. Other members come last.
    */
   public HolderPolicy createPolicy(
       TaskId task, NodeRecord owner, List<String> preferredIds, List<String> memberIds) {
-    long key = task.viewId() * ClusterState.MAX_PARALLELISM + task.taskIndex();
+    long key = task.viewId() * ClusterState.MAX_PARALLELISM + task.taskIndex() / 2;
+    int partnerIndex = task.taskIndex() ^ 1;
+    String partnerId = partnerIndex < memberIds.size() ? memberIds.get(partnerIndex) : "";
     Map<String, RankedWorker> bestByDomain = new HashMap<>();
     for (NodeRecord worker : liveWorkers.values()) {
       String nodeId = worker.getNodeId();
-      int preferredIndex = preferredIds.indexOf(nodeId);
+
       double rank =
-          preferredIndex >= 0
-              ? preferredIndex - preferredIds.size()
-              : Rendezvous.computeRank(key, nodeId) + (memberIds.contains(nodeId) ? 1 : 0);
+          nodeId.equals(partnerId)
+              ? -2
+              : Rendezvous.computeRank(key, nodeId)
+                  + (memberIds.contains(nodeId) ? 1 : preferredIds.contains(nodeId) ? -1 : 0);
       RankedWorker ranked =
           new RankedWorker(worker, undesirableIds.contains(nodeId) ? rank + 1e6 : rank);
       bestByDomain.merge(

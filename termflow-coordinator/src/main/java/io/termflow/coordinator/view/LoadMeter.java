@@ -11,6 +11,7 @@ final class LoadMeter {
   private final long startMillis;
   private long lastEpochMillis;
   private long freshMicros;
+  private long latencyMillis;
 
   LoadMeter(int taskCount, long nowMillis, long lastEpochMillis, long freshMicros) {
     this.freshMicros = freshMicros;
@@ -24,7 +25,10 @@ final class LoadMeter {
     return new LoadMeter(taskCount, nowMillis, lastEpochMillis, freshMicros);
   }
 
-  void recordEpoch(TermAction.ProposeCommit epoch, long nowMillis) {
+  void recordEpoch(TermAction.ProposeCommit epoch, long nowMillis, long wallMicros) {
+    long epochMillis =
+        Math.clamp((wallMicros - epoch.startMicros()) / 1000, 0, EpochTimer.MAX_INTERVAL_MILLIS);
+    latencyMillis += (epochMillis - latencyMillis) / 8;
     double elapsedMillis = Math.max(1e-3, (double) (nowMillis - lastEpochMillis));
     double weight = 1 - Math.exp(-elapsedMillis / SMOOTHING_MILLIS);
     lastEpochMillis = nowMillis;
@@ -52,6 +56,11 @@ final class LoadMeter {
 
   double getTotalBusyFraction() {
     return Arrays.stream(busyFractions).sum();
+  }
+
+  /** Returns the smoothed time from a barrier to its commit. */
+  long getLatencyMillis() {
+    return latencyMillis;
   }
 
   long getAgeMillis(long nowMillis) {

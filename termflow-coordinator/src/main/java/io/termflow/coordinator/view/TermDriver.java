@@ -16,7 +16,6 @@ import io.termflow.protocol.message.TaskMessage.TaskId;
 import io.termflow.protocol.message.TaskMessage.UpdateHolders;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.WorkerEndpoint;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -132,7 +131,8 @@ final class TermDriver {
                   context.clock().getMillis() < urgencyEndMillis,
                   outcome -> {
                     if (outcome.isApplied()) {
-                      meter.recordEpoch(proposal, context.clock().getMillis());
+                      meter.recordEpoch(
+                          proposal, context.clock().getMillis(), context.loop().getWallMicros());
                       services.handleViewChange(initialView.viewId());
                     }
                     handleEvent(new TermEvent.CommitDecided(outcome.isApplied()));
@@ -175,12 +175,7 @@ final class TermDriver {
   private HolderPolicy chooseHolders(int taskIndex) {
     NodeTable nodes = context.state().getNodes();
     ViewRecord view = requireNonNull(context.state().findView(initialView.viewId()));
-    List<String> preferredIds =
-        new ArrayList<>(CheckpointLocations.listHolders(nodes, view, taskIndex));
-    HolderPolicy previous = sentPolicies.get(taskIndex);
-    if (previous != null) {
-      previous.candidates().forEach(candidate -> preferredIds.add(candidate.nodeId()));
-    }
+    List<String> preferredIds = CheckpointLocations.listHolders(nodes, view, taskIndex);
     NodeRecord owner = nodes.getNode(getMembers().get(taskIndex).nodeId());
     HolderPolicy policy =
         services

@@ -23,9 +23,6 @@ import io.termflow.protocol.message.TaskMessage.RunningTask;
 import io.termflow.protocol.message.TaskMessage.TaskFailed;
 import io.termflow.protocol.message.TaskMessage.TaskId;
 import io.termflow.protocol.message.TaskMessage.TaskProgress;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,10 +31,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The leader's views: routes events to their supervisors, and runs their timers and placements. */
 public final class ViewRegistry implements Membership.Listener {
-  /** Each tick starts the epochs of one phase. */
+  /** Each tick starts the epochs that are due. */
   public static final long TICK_MILLIS = 25;
 
-  private static final int PHASE_COUNT = 10;
+  private static final long MAINTENANCE_INTERVAL_MILLIS = 1000;
 
   /** What a supervisor needs from the registry. */
   interface Services {
@@ -53,14 +50,14 @@ public final class ViewRegistry implements Membership.Listener {
   private final LeaderContext context;
   private final Consumer<Long> changeListener;
   private final Map<Long, ViewSupervisor> supervisors = new LinkedHashMap<>();
-  private final List<List<ViewSupervisor>> phases = new ArrayList<>();
+
   private final Services services = new RegistryServices();
   private final TaskMover mover;
   private @Nullable HolderSelector holderSelector;
   private boolean areHoldersOutdated;
   private boolean isPlacementScheduled;
   private boolean isStopped;
-  private long nextTick;
+  private long nextMaintenanceMillis;
 
   /**
    * {@code changeListener} receives the id of a view that committed, or was suspended or dropped.
@@ -69,9 +66,6 @@ public final class ViewRegistry implements Membership.Listener {
     this.context = context;
     this.changeListener = changeListener;
     mover = new TaskMover(context, supervisors, this::createPlacer);
-    for (int phase = 0; phase < PHASE_COUNT; phase++) {
-      phases.add(new ArrayList<>());
-    }
   }
 
   /** Takes over the views from the previous leader, whose workers still run their terms. */
@@ -87,7 +81,7 @@ public final class ViewRegistry implements Membership.Listener {
   private ViewSupervisor addSupervisor(ViewRecord view) {
     ViewSupervisor supervisor = new ViewSupervisor(context, services, view);
     supervisors.put(view.viewId(), supervisor);
-    Collections.min(phases, Comparator.comparingInt(List::size)).add(supervisor);
+
     return supervisor;
   }
 
@@ -115,7 +109,7 @@ public final class ViewRegistry implements Membership.Listener {
   private void removeSupervisor(long viewId) {
     ViewSupervisor supervisor = requireNonNull(supervisors.remove(viewId));
     supervisor.stopDriver();
-    phases.forEach(phase -> phase.remove(supervisor));
+
     // Any worker may hold copies of the view's checkpoints.
     for (NodeRecord worker : context.state().getNodes().listWorkers()) {
       context.membership().sendMessage(worker.toMember(), new FenceView(viewId, Long.MAX_VALUE));
@@ -225,25 +219,24 @@ public final class ViewRegistry implements Membership.Listener {
     areHoldersOutdated = true;
   }
 
-  /**
-   * Called about every {@link #TICK_MILLIS}; a late call makes up for the phases that it missed.
-   */
+  /** Called about every {@link #TICK_MILLIS}. */
   public void handleTick() {
-    long currentTick = context.clock().getMillis() / TICK_MILLIS;
-    for (; nextTick <= currentTick; nextTick++) {
-      for (ViewSupervisor supervisor : phases.get((int) (nextTick % PHASE_COUNT))) {
+    long nowMillis = context.clock().getMillis();
+    for (ViewSupervisor supervisor : supervisors.values()) {
+      if (supervisor.getTimer().pollDue(nowMillis, supervisor.getMeter().getLatencyMillis())) {
         supervisor.handleEvent(new TermEvent.EpochDue());
         if (supervisor.needsPlacement()) {
           services.schedulePlacement();
         }
       }
-      if (nextTick % (4 * PHASE_COUNT) == 0) {
-        // Quarantines and broken links expire without an event.
-        context.brokenLinks().removeExpiredLinks(context.clock().getMillis());
-        invalidateHolders();
-        mover.startMoves();
-        services.schedulePlacement();
-      }
+    }
+    if (nowMillis >= nextMaintenanceMillis) {
+      nextMaintenanceMillis = nowMillis + MAINTENANCE_INTERVAL_MILLIS;
+      // Quarantines and broken links expire without an event.
+      context.brokenLinks().removeExpiredLinks(nowMillis);
+      invalidateHolders();
+      mover.startMoves();
+      services.schedulePlacement();
     }
   }
 

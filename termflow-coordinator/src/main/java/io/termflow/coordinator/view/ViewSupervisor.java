@@ -45,6 +45,7 @@ final class ViewSupervisor {
   private final LeaderContext context;
   private final ViewRegistry.Services services;
   private final long viewId;
+  private final EpochTimer timer;
   private final Set<String> avoidedIds = new HashSet<>();
   private @Nullable TermDriver driver;
   private LoadMeter meter;
@@ -67,6 +68,7 @@ final class ViewSupervisor {
     this.context = context;
     this.services = services;
     viewId = view.viewId();
+    timer = new EpochTimer(context.clock().getMillis(), context.loop().getRandom());
     loggedTerm = view.term();
     CommittedEpoch committed = view.committed();
     meter =
@@ -79,6 +81,10 @@ final class ViewSupervisor {
 
   ViewRecord getView() {
     return requireNonNull(context.state().findView(viewId));
+  }
+
+  EpochTimer getTimer() {
+    return timer;
   }
 
   LoadMeter getMeter() {

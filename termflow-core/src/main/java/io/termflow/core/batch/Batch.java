@@ -2,8 +2,8 @@ package io.termflow.core.batch;
 
 import io.termflow.core.type.DataType;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,9 +88,26 @@ public record Batch(int rowCount, List<Vector> columns, long @Nullable [] weight
 
   /** Returns the rows {@code [startRow, endRow)}, with their weights. */
   public Batch slice(int startRow, int endRow) {
-    return startRow == 0
-        ? new Batch(endRow, columns, weights)
-        : gather(IntStream.range(startRow, endRow).toArray(), endRow - startRow);
+    if (startRow == 0) {
+      return new Batch(endRow, columns, weights);
+    }
+    List<Vector> sliced = new ArrayList<>(columns.size());
+    for (Vector column : columns) {
+      boolean[] allNulls = column.nulls();
+      boolean[] nulls = allNulls == null ? null : Arrays.copyOfRange(allNulls, startRow, endRow);
+      sliced.add(
+          switch (column) {
+            case LongVector longs ->
+                new LongVector(Arrays.copyOfRange(longs.values(), startRow, endRow), nulls);
+            case BytesVector bytes ->
+                new BytesVector(
+                    Arrays.copyOfRange(bytes.codes(), startRow, endRow), bytes.dictionary(), nulls);
+          });
+    }
+    return new Batch(
+        endRow - startRow,
+        sliced,
+        weights == null ? null : Arrays.copyOfRange(weights, startRow, endRow));
   }
 
   public Batch selectColumns(List<Integer> columnIndexes) {

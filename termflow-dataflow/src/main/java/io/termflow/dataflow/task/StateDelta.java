@@ -18,4 +18,12 @@ public record StateDelta(List<Chunk> chunks, long chainLength) {
    * @param isResult whether a {@link ResultStore.Loader} needs this chunk
    */
   public record Chunk(boolean isResult, byte[] bytes) {}
+
+  public long countBytes() {
+    long byteCount = 0;
+    for (Chunk chunk : chunks) {
+      byteCount += chunk.bytes().length;
+    }
+    return byteCount;
+  }
 }

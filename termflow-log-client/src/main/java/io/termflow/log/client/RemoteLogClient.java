@@ -17,6 +17,7 @@ import io.termflow.protocol.message.LogMessage.WriteResult;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.runtime.EventLoop;
+import java.util.AbstractList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -140,14 +141,29 @@ public final class RemoteLogClient implements LogClient {
         (_, last) -> last == null ? loop.getRandom().nextInt(count) : (last + 1) % count);
   }
 
+  /** Decodes a batch on access, so that it is still in the processor's cache when it is used. */
+  private static final class DecodingList extends AbstractList<Batch> {
+    private final List<EncodedBatch> encoded;
+
+    DecodingList(List<EncodedBatch> encoded) {
+      this.encoded = encoded;
+    }
+
+    @Override
+    public Batch get(int index) {
+      return EncodedBatches.decodeBatch(encoded.get(index));
+    }
+
+    @Override
+    public int size() {
+      return encoded.size();
+    }
+  }
+
   private static PartitionData decodePartition(EncodedPartitionData data) {
     List<List<Batch>> batchesByScan = new ArrayList<>(data.batches().size());
     for (List<EncodedBatch> encoded : data.batches()) {
-      List<Batch> batches = new ArrayList<>(encoded.size());
-      for (EncodedBatch batch : encoded) {
-        batches.add(EncodedBatches.decodeBatch(batch));
-      }
-      batchesByScan.add(batches);
+      batchesByScan.add(new DecodingList(encoded));
     }
     return new PartitionData(
         data.startOffset(),

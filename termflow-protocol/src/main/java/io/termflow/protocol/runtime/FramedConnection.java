@@ -35,7 +35,8 @@ public abstract class FramedConnection implements Connection {
 
   private record RemoteError(SqlState sqlState, String message) {}
 
-  private record PendingCall(CompletableFuture<Message> future, EventLoop.Timer timeout) {}
+  private record PendingCall(
+      CompletableFuture<Message> future, long deadlineMillis, long timeoutMillis) {}
 
   private final EventLoop loop;
   private final Handler handler;
@@ -43,6 +44,8 @@ public abstract class FramedConnection implements Connection {
   private final String peerName;
   private final Map<Long, PendingCall> pendingCalls = new LinkedHashMap<>();
   private long lastCallId;
+  private EventLoop.@Nullable Timer expiryTimer;
+  private long expiryMillis;
   private boolean isPeerAccepted;
   private @Nullable String closeReason;
 
@@ -80,14 +83,11 @@ public abstract class FramedConnection implements Connection {
     long callId = ++lastCallId;
     CompletableFuture<Message> future = new CompletableFuture<>();
     sendFrame(REQUEST, callId, Message.class, (Message) request);
-    Runnable expire =
-        () ->
-            failCall(
-                callId,
-                createFailure(
-                    closeReason != null ? closeReason : "no response in " + timeoutMillis + " ms"));
-    pendingCalls.put(
-        callId, new PendingCall(future, loop.schedule(isOpen() ? timeoutMillis : 0, expire)));
+    PendingCall call =
+        new PendingCall(
+            future, loop.getMonotonicMillis() + (isOpen() ? timeoutMillis : 0), timeoutMillis);
+    pendingCalls.put(callId, call);
+    scheduleExpiry(call.deadlineMillis());
     return (CompletableFuture<R>) future;
   }
 
@@ -236,11 +236,37 @@ public abstract class FramedConnection implements Connection {
 
   private @Nullable CompletableFuture<Message> removeCall(long callId) {
     PendingCall call = pendingCalls.remove(callId);
-    if (call == null) {
-      return null;
+    return call == null ? null : call.future();
+  }
+
+  /** One timer serves all calls and outlives them, because nearly all are answered in time. */
+  private void scheduleExpiry(long deadlineMillis) {
+    if (expiryTimer == null || deadlineMillis < expiryMillis) {
+      if (expiryTimer != null) {
+        expiryTimer.cancel();
+      }
+      expiryMillis = deadlineMillis;
+      expiryTimer = loop.schedule(deadlineMillis - loop.getMonotonicMillis(), this::expireCalls);
     }
-    call.timeout().cancel();
-    return call.future();
+  }
+
+  private void expireCalls() {
+    expiryTimer = null;
+    long nowMillis = loop.getMonotonicMillis();
+    new LinkedHashMap<>(pendingCalls)
+        .forEach(
+            (callId, call) -> {
+              if (call.deadlineMillis() > nowMillis) {
+                scheduleExpiry(call.deadlineMillis());
+              } else {
+                failCall(
+                    callId,
+                    createFailure(
+                        closeReason != null
+                            ? closeReason
+                            : "no response in " + call.timeoutMillis() + " ms"));
+              }
+            });
   }
 
   private void failCall(long callId, TermflowException failure) {

@@ -19,7 +19,6 @@ final class NettyConnection extends FramedConnection {
   private final List<ByteBuf> unsentFrames = new ArrayList<>();
   private @Nullable Channel channel;
   private boolean isActive;
-  private boolean isFlushPending;
 
   private int headerByteCount;
   private int frameLength;
@@ -46,29 +45,25 @@ final class NettyConnection extends FramedConnection {
 
   @Override
   protected void transmitFrame(ByteWriter frame) {
-    ByteBuf buffer = NettyEventLoop.ALLOCATOR.directBuffer(Integer.BYTES + frame.getLength());
-    buffer.writeInt(frame.getLength()).writeBytes(frame.getBuffer(), 0, frame.getLength());
+    loop.getOutputBuffer().appendFrame(this, frame);
+  }
+
+  /** Sends whole frames, and releases {@code frames} when they are written. */
+  void writeFrames(ByteBuf frames) {
     if (!isActive) {
-      unsentFrames.add(buffer);
+      unsentFrames.add(frames);
       return;
     }
     Channel target = requireNonNull(channel);
-    target.write(buffer, target.voidPromise());
+    target.writeAndFlush(frames, target.voidPromise());
     if (!target.isWritable()) {
       closeWithReason("the peer does not read");
-    } else if (!isFlushPending) {
-      // One system call carries all frames that the current callback sends.
-      isFlushPending = true;
-      loop.execute(
-          () -> {
-            isFlushPending = false;
-            target.flush();
-          });
     }
   }
 
   @Override
   protected void closeTransport() {
+    loop.getOutputBuffer().flushFrames();
     unsentFrames.forEach(ByteBuf::release);
     unsentFrames.clear();
     if (channel != null) {

@@ -43,7 +43,7 @@ final class NettyEventLoop implements EventLoop {
 
   private static final int CONNECT_TIMEOUT_MILLIS = 3000;
   private static final int MAX_UNSENT_BYTES = 2 * FramedConnection.MAX_FRAME_BYTES;
-  private static final int MAX_REUSED_BUFFER_BYTES = 16 << 20;
+  static final int MAX_REUSED_BUFFER_BYTES = 16 << 20;
   private static final int MAX_REUSED_BUFFER_COUNT = 4;
 
   private final SystemEnvironment environment;
@@ -51,6 +51,7 @@ final class NettyEventLoop implements EventLoop {
   private final io.netty.channel.EventLoop nettyLoop;
   private final RandomGenerator random;
   private final Deque<ByteWriter> receiveBuffers = new ArrayDeque<>();
+  private final OutputBuffer outputBuffer = new OutputBuffer(this);
   private ByteWriter sendBuffer = new ByteWriter(1024);
 
   NettyEventLoop(SystemEnvironment environment, String name) {
@@ -180,6 +181,10 @@ final class NettyEventLoop implements EventLoop {
     }
     sendBuffer.truncate(0);
     return sendBuffer;
+  }
+
+  OutputBuffer getOutputBuffer() {
+    return outputBuffer;
   }
 
   ByteWriter acquireReceiveBuffer() {

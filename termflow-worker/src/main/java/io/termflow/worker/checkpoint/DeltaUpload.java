@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Stores one epoch's chunks on this worker and on enough holders in other failure domains. */
@@ -29,6 +28,7 @@ final class DeltaUpload {
   private final Runnable onStored;
   private final Consumer<TermflowException> onLocalFailure;
   private final Set<WorkerEndpoint> storedWorkers = new LinkedHashSet<>();
+  private final Set<String> storedDomains = new HashSet<>();
   private final Set<WorkerEndpoint> pendingWorkers = new LinkedHashSet<>();
   private final Set<WorkerEndpoint> bypassedWorkers = new HashSet<>();
   private final Set<WorkerEndpoint> failedWorkers = new HashSet<>();
@@ -79,8 +79,7 @@ final class DeltaUpload {
 
   boolean isStored() {
     return requests.isEmpty()
-        || (storedWorkers.contains(self)
-            && countOtherDomains(storedWorkers.stream()) >= getRequiredRemoteCount());
+        || (storedWorkers.contains(self) && storedDomains.size() - 1 >= getRequiredRemoteCount());
   }
 
   /**
@@ -111,18 +110,25 @@ final class DeltaUpload {
     if (isCancelled || isStored()) {
       return;
     }
-    while (countOtherDomains(getExpectedWorkers()) < holders.getRemoteCopyCount()) {
+    Set<String> expectedDomains = new HashSet<>(storedDomains);
+    expectedDomains.add(getDomain(self));
+    for (WorkerEndpoint worker : pendingWorkers) {
+      if (!bypassedWorkers.contains(worker)) {
+        expectedDomains.add(getDomain(worker));
+      }
+    }
+    while (expectedDomains.size() - 1 < holders.getRemoteCopyCount()) {
       WorkerEndpoint target =
           holders.selectTarget(
               worker ->
                   pendingWorkers.contains(worker)
                       || failedWorkers.contains(worker)
-                      || getExpectedWorkers()
-                          .anyMatch(other -> getDomain(other).equals(getDomain(worker))));
+                      || expectedDomains.contains(getDomain(worker)));
       if (target == null) {
         break;
       }
       pendingWorkers.add(target);
+      expectedDomains.add(getDomain(target));
       loop.observe(
           storeOn(target, 0),
           _ -> handleStored(target),
@@ -138,19 +144,11 @@ final class DeltaUpload {
     }
   }
 
-  private Stream<WorkerEndpoint> getExpectedWorkers() {
-    return Stream.concat(
-        storedWorkers.stream(),
-        pendingWorkers.stream().filter(worker -> !bypassedWorkers.contains(worker)));
-  }
-
-  private long countOtherDomains(Stream<WorkerEndpoint> workers) {
-    return workers.filter(worker -> worker != self).map(this::getDomain).distinct().count();
-  }
-
   /** Candidates share the task's host only in a cluster of one host, where each is a domain. */
   private String getDomain(WorkerEndpoint worker) {
-    return worker.hostId().equals(self.hostId()) ? "worker " + worker.nodeId() : worker.hostId();
+    return worker != self && worker.hostId().equals(self.hostId())
+        ? "worker " + worker.nodeId()
+        : worker.hostId();
   }
 
   private void bypassSlowHolders() {
@@ -165,6 +163,7 @@ final class DeltaUpload {
   private void handleStored(WorkerEndpoint worker) {
     pendingWorkers.remove(worker);
     storedWorkers.add(worker);
+    storedDomains.add(getDomain(worker));
     continueUpload();
   }
 

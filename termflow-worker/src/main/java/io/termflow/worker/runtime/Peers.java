@@ -36,11 +36,11 @@ public final class Peers {
         : connections.getConnection(worker.address());
   }
 
-  /** Never closes, so its calls need no timeout. */
+  /** Never closes, so its calls need no timeout. One-way messages are handled within the send. */
   private record LoopbackConnection(EventLoop loop, Handler handler) implements Connection {
     @Override
     public void send(Message message) {
-      loop.execute(() -> handler.handleMessage(this, message));
+      handler.handleMessage(this, message);
     }
 
     @Override

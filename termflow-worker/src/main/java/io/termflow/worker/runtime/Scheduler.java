@@ -18,6 +18,7 @@ public final class Scheduler {
 
   private final EventLoop loop;
   private final LinkedHashSet<Job> readyJobs = new LinkedHashSet<>();
+  private long microsSinceYield;
   private boolean isScheduled;
 
   public Scheduler(EventLoop loop) {
@@ -41,21 +42,28 @@ public final class Scheduler {
       elapsedMicros = Math.abs(loop.getWallMicros() - startMicros);
     }
     job.finishSlice(elapsedMicros);
+    microsSinceYield += hasWork ? SLICE_MICROS : elapsedMicros;
     if (hasWork) {
       wakeJob(job);
     }
   }
 
   private void scheduleSlice() {
-    if (!isScheduled && !readyJobs.isEmpty()) {
-      isScheduled = true;
-      loop.schedule(
-          0,
-          () -> {
-            isScheduled = false;
-            runSlice(readyJobs.removeFirst());
-            scheduleSlice();
-          });
+    if (isScheduled || readyJobs.isEmpty()) {
+      return;
     }
+    isScheduled = true;
+    if (microsSinceYield < SLICE_MICROS) {
+      loop.execute(this::runNextSlice);
+    } else {
+      microsSinceYield = 0;
+      loop.schedule(0, this::runNextSlice);
+    }
+  }
+
+  private void runNextSlice() {
+    runSlice(readyJobs.removeFirst());
+    isScheduled = false;
+    scheduleSlice();
   }
 }

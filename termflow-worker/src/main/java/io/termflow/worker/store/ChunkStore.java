@@ -41,6 +41,10 @@ public final class ChunkStore {
   private static final long SEGMENT_BYTES = 8 << 20;
   private static final long MAX_BATCH_BYTES = 4 << 20;
   private static final int MAX_SPARE_SEGMENTS = 32;
+
+  /** The deltas of a view's tasks arrive almost together, and this wait lets them share a sync. */
+  private static final long LINGER_MILLIS = 4;
+
   private static final Comparator<TaskId> WRITER_ORDER =
       Comparator.comparingLong(TaskId::viewId)
           .thenComparingLong(TaskId::term)
@@ -224,7 +228,10 @@ public final class ChunkStore {
   private CompletableFuture<Message.Done> enqueueWrite(List<NamedChunk> chunks) {
     PendingWrite write = new PendingWrite(chunks, new CompletableFuture<>());
     pendingWrites.add(write);
-    startWrite();
+    if (!isWriting) {
+      isWriting = true;
+      loop.schedule(LINGER_MILLIS, this::finishWrite);
+    }
     return write.future();
   }
 

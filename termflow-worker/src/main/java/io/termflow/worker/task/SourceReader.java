@@ -15,6 +15,7 @@ import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -26,7 +27,7 @@ import java.util.stream.IntStream;
  */
 final class SourceReader {
   private static final long MAX_EPOCH_MILLIS = 1000;
-  private static final long READ_AHEAD_BYTES = 8 << 20;
+  private static final int READ_AHEAD_RESPONSE_COUNT = 2;
   private static final long RETRY_MILLIS = 100;
 
   private static final class Partition {
@@ -51,7 +52,8 @@ final class SourceReader {
     }
   }
 
-  private record Input(int sourceIndex, Batch batch) {}
+  /** {@code fetchNumber} counts the requests. */
+  private record Input(int fetchNumber, int sourceIndex, Iterator<Batch> batches) {}
 
   private final EventLoop loop;
   private final LogClient log;
@@ -60,7 +62,7 @@ final class SourceReader {
   private final Consumer<TermflowException> onFailure;
   private final List<Partition> partitions = new ArrayList<>();
   private final Queue<Input> inputs = new ArrayDeque<>();
-  private long bufferedBytes;
+
   private long epochStartMillis;
   private int fetchCount;
   private int finishedSourceCount;
@@ -138,10 +140,12 @@ final class SourceReader {
     if (!program.canAcceptInput(input.sourceIndex())) {
       return false;
     }
-    inputs.remove();
-    bufferedBytes -= input.batch().estimateBytes();
-    fetchAhead();
-    program.addInput(input.sourceIndex(), input.batch());
+    Batch batch = input.batches().next();
+    if (!input.batches().hasNext()) {
+      inputs.remove();
+      fetchAhead();
+    }
+    program.addInput(input.sourceIndex(), batch);
     return true;
   }
 
@@ -156,7 +160,12 @@ final class SourceReader {
   }
 
   boolean hasBacklog() {
-    return !partitions.stream().allMatch(Partition::hasReachedTarget);
+    for (Partition partition : partitions) {
+      if (!partition.hasReachedTarget()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   boolean isFetching() {
@@ -169,7 +178,11 @@ final class SourceReader {
   }
 
   private void fetchAhead() {
-    if (isFetching || isEpochFetched || isClosed || bufferedBytes >= READ_AHEAD_BYTES) {
+    if (isFetching
+        || isEpochFetched
+        || isClosed
+        || (!inputs.isEmpty()
+            && fetchCount - inputs.element().fetchNumber() + 1 >= READ_AHEAD_RESPONSE_COUNT)) {
       return;
     }
     boolean isOverdue = loop.getMonotonicMillis() - epochStartMillis >= MAX_EPOCH_MILLIS;
@@ -219,9 +232,12 @@ final class SourceReader {
         partition.targetOffset = data.endOffset();
       }
       for (int scan = 0; scan < data.batches().size(); scan++) {
-        for (Batch batch : data.batches().get(scan)) {
-          inputs.add(new Input(partition.sourceIndexes.get(scan), batch));
-          bufferedBytes += batch.estimateBytes();
+        if (!data.batches().get(scan).isEmpty()) {
+          inputs.add(
+              new Input(
+                  fetchCount,
+                  partition.sourceIndexes.get(scan),
+                  data.batches().get(scan).iterator()));
         }
       }
     }

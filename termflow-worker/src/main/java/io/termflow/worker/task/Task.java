@@ -258,7 +258,7 @@ final class Task implements Scheduler.Job {
     StateDelta delta = program.takeDelta();
     List<PartitionRange> offsets = sources.getOffsets();
     boolean hasBacklog = sources.hasBacklog();
-    long deltaBytes = delta.chunks().stream().mapToLong(chunk -> chunk.bytes().length).sum();
+    long deltaBytes = delta.countBytes();
     long epochBusyMicros = busyMicros;
     busyMicros = 0;
     checkpoints.writeDelta(
