@@ -1,0 +1,177 @@
+package io.termflow.testkit.differential;
+
+import io.termflow.core.Checks;
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Batch;
+import io.termflow.core.codec.RecordCodec;
+import io.termflow.dataflow.plan.DataflowPlan;
+import io.termflow.dataflow.plan.ScanSpec;
+import io.termflow.dataflow.task.ResultStore;
+import io.termflow.dataflow.task.StateDelta;
+import io.termflow.dataflow.task.TaskProgram;
+import io.termflow.dataflow.task.TaskPrograms;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+
+/** Runs the tasks of a plan on one thread, with steps and batches interleaved at random. */
+final class InProcessTasks {
+  private static final int EXCHANGE_CAPACITY = 4;
+  private static final int MAX_IDLE_STEP_COUNT = 100_000;
+  private static final long MAX_STATE_BYTES = 256 << 20;
+
+  private final DataflowPlan plan;
+  private final Random random;
+  private List<Task> tasks = List.of();
+  private long epoch;
+  private long timeMicros;
+
+  private final class Task implements TaskProgram.ExchangeOutput {
+    final TaskProgram program;
+    final List<StateDelta.Chunk> chain = new ArrayList<>();
+    final List<ArrayDeque<Batch>> inputs = new ArrayList<>();
+
+    /** The barriers that each input still awaits; -1 once it is finished. */
+    final int[] missingBarrierCounts;
+
+    Task(int index, int count) {
+      program = new TaskPrograms().createProgram(plan, index, count, this);
+      missingBarrierCounts = new int[plan.sources().size() + program.getExchangeCount()];
+      Arrays.stream(missingBarrierCounts).forEach(_ -> inputs.add(new ArrayDeque<>()));
+    }
+
+    @Override
+    public boolean hasCapacity(int exchangeIndex) {
+      return tasks.stream()
+          .allMatch(
+              task ->
+                  task.inputs.get(plan.sources().size() + exchangeIndex).size()
+                      < EXCHANGE_CAPACITY);
+    }
+
+    @Override
+    public void sendBatch(int exchangeIndex, int targetTask, Batch batch) {
+      tasks
+          .get(targetTask)
+          .inputs
+          .get(plan.sources().size() + exchangeIndex)
+          .add(RecordCodec.decode(Batch.class, RecordCodec.encode(Batch.class, batch)));
+    }
+
+    @Override
+    public void sendBarrier(int exchangeIndex) {
+      tasks.forEach(task -> task.missingBarrierCounts[plan.sources().size() + exchangeIndex]--);
+    }
+
+    boolean runStep() {
+      for (int input = 0; input < inputs.size(); input++) {
+        if (random.nextBoolean()) {
+          continue;
+        }
+        if (!inputs.get(input).isEmpty()) {
+          if (program.canAcceptInput(input)) {
+            program.addInput(input, inputs.get(input).poll());
+          }
+        } else if (missingBarrierCounts[input] == 0) {
+          missingBarrierCounts[input] = -1;
+          program.finishInput(input);
+        }
+      }
+      return program.runStep();
+    }
+  }
+
+  InProcessTasks(DataflowPlan plan, int taskCount, Random random) {
+    this.plan = plan;
+    this.random = random;
+    restoreTasks(taskCount);
+  }
+
+  /** Replaces the tasks by restored ones; an epoch must run before the next restore. */
+  void restoreTasks(int taskCount) {
+    List<Task> writers = tasks;
+    tasks = IntStream.range(0, taskCount).mapToObj(index -> new Task(index, taskCount)).toList();
+    for (int index = 0; index < taskCount; index++) {
+      Task task = tasks.get(index);
+      for (int writer = 0; writer < writers.size(); writer++) {
+        if (writers.size() != taskCount || writer == index) {
+          for (StateDelta.Chunk chunk : writers.get(writer).chain) {
+            task.program.restoreChunk(writer, writers.size(), chunk.bytes());
+          }
+        }
+      }
+      if (writers.size() == taskCount) {
+        task.chain.addAll(writers.get(index).chain);
+      }
+      for (boolean isRestored = false; !isRestored; ) {
+        isRestored = task.program.finishRestore(epoch, timeMicros);
+      }
+    }
+  }
+
+  /** Queues the rows of a source's partition for the next epoch. */
+  void addBatch(int sourceIndex, int partition, Batch batch) {
+    tasks.get(partition % tasks.size()).inputs.get(sourceIndex).add(batch);
+  }
+
+  void runEpoch(long newTimeMicros) {
+    timeMicros = newTimeMicros;
+    epoch++;
+    for (Task task : tasks) {
+      task.program.beginEpoch(epoch, timeMicros);
+      Arrays.setAll(
+          task.missingBarrierCounts, input -> input < plan.sources().size() ? 0 : tasks.size());
+    }
+    for (int idleStepCount = 0;
+        !tasks.stream().allMatch(task -> task.program.isEpochComplete()); ) {
+      Task task = tasks.get(random.nextInt(tasks.size()));
+      idleStepCount = task.runStep() ? 0 : idleStepCount + 1;
+      Checks.checkState(idleStepCount < MAX_IDLE_STEP_COUNT, "the tasks make no progress");
+      if (random.nextInt(64) == 0 && task.program.getStateBytes() > MAX_STATE_BYTES) {
+        throw new TermflowException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "the state of a task exceeds the test's limit of " + MAX_STATE_BYTES + " bytes");
+      }
+    }
+    for (Task task : tasks) {
+      StateDelta delta = task.program.takeDelta();
+      task.chain.addAll(delta.chunks());
+      task.chain.subList(0, task.chain.size() - (int) delta.chainLength()).clear();
+      task.program.getResult().releaseEpochsBefore(epoch);
+    }
+  }
+
+  /** Reads each task's result from its program or, as a checkpoint holder does, from its chain. */
+  List<Batch> readResult() {
+    ScanSpec scan =
+        new ScanSpec(
+            IntStream.range(0, plan.root().getOutputTypes().size()).boxed().toList(),
+            null,
+            List.of(),
+            -1,
+            plan.timeZone());
+    List<Batch> batches = new ArrayList<>();
+    for (Task task : tasks) {
+      ResultStore result =
+          random.nextInt(4) == 0 ? loadResult(task.chain) : task.program.getResult();
+      try (ResultStore.Cursor cursor = result.openCursor(epoch, scan)) {
+        for (Batch batch = cursor.readBatch(); batch != null; batch = cursor.readBatch()) {
+          batches.add(batch);
+        }
+      }
+    }
+    return batches;
+  }
+
+  private ResultStore loadResult(List<StateDelta.Chunk> chain) {
+    ResultStore.Loader loader = new TaskPrograms().createResultLoader(plan);
+    chain.stream()
+        .filter(StateDelta.Chunk::isResult)
+        .forEach(chunk -> loader.loadChunk(chunk.bytes()));
+    return loader.finishLoad(epoch);
+  }
+}
