@@ -17,6 +17,7 @@
         <include>docs/**</include>
         <include>workloads/**</include>
         <include>packaging/*.service</include>
+        <include>packaging/alert-rules.yml</include>
       </includes>
     </fileSet>
   </fileSets>

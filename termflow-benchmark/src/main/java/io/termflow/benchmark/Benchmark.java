@@ -183,6 +183,7 @@ public final class Benchmark {
         "starting " + layout.nodes().size() + " nodes, with SQL on port " + layout.sqlPort());
     LocalCluster cluster = workspace.startCluster(layout);
     progress.accept("the nodes log to " + cluster.getLogDirectory());
+    progress.accept("the dashboard is at " + layout.getDashboardUrl());
     return cluster;
   }
 

@@ -49,6 +49,13 @@ final class ClusterCommand {
         description = "Frontend i accepts SQL on PORT + i. Default: the saved port, or 4566.")
     @Nullable Integer port;
 
+    @Option(
+        names = "--http-port",
+        paramLabel = "PORT",
+        description =
+            "Frontend i serves the dashboard and the metrics on PORT + i. Default: the saved port, or a free one.")
+    @Nullable Integer httpPort;
+
     @Option(names = "--workers", paramLabel = "N", description = "The number of workers.")
     int workerCount = 4;
 
@@ -96,10 +103,14 @@ final class ClusterCommand {
         layout =
             ClusterLayout.create(size, port == null ? DEFAULT_PORT : port, isFaultInjectionEnabled);
       }
+      if (httpPort != null) {
+        layout = layout.withHttpPort(httpPort);
+      }
       LocalCluster.start(directory.path, layout);
       System.out.printf(
           "%d nodes are running. Connect with: psql -h %s -p %d -U termflow termflow%n",
           layout.nodes().size(), Ports.LOOPBACK, layout.sqlPort());
+      System.out.println("Dashboard: " + layout.getDashboardUrl());
       return 0;
     }
   }
@@ -117,8 +128,8 @@ final class ClusterCommand {
   @Command(name = "status", description = "Show each node and its process.")
   void printStatus(@Mixin DataDirectory directory) throws IOException {
     LocalCluster cluster = LocalCluster.open(directory.path);
-    String format = "%-15s %-12s %-10s %-8s %-8s %s%n";
-    System.out.printf(format, "NODE", "ROLE", "HOST", "STATE", "PID", "SQL PORT");
+    String format = "%-15s %-12s %-10s %-8s %-8s %-9s %s%n";
+    System.out.printf(format, "NODE", "ROLE", "HOST", "STATE", "PID", "SQL PORT", "DASHBOARD");
     for (ClusterLayout.Node node : cluster.getLayout().nodes()) {
       Optional<NodeProcess> process = cluster.findProcess(node.id());
       System.out.printf(
@@ -128,7 +139,8 @@ final class ClusterCommand {
           node.hostId(),
           process.map(running -> running.isFrozen() ? "frozen" : "running").orElse("stopped"),
           process.map(running -> Long.toString(running.id())).orElse("-"),
-          node.role() == Role.FRONTEND ? cluster.getLayout().getSqlAddress(node).port() : "-");
+          node.role() == Role.FRONTEND ? cluster.getLayout().getSqlAddress(node).port() : "-",
+          node.role() == Role.FRONTEND ? cluster.getLayout().getDashboardUrl(node) : "-");
     }
   }
 

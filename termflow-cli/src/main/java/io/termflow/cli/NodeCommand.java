@@ -95,6 +95,13 @@ final class NodeCommand implements Callable<Integer> {
   Address sqlAddress = new Address(Ports.LOOPBACK, 4566);
 
   @Option(
+      names = "--http-listen",
+      paramLabel = "HOST:PORT",
+      description =
+          "The address on which a frontend serves the dashboard and the metrics. Default: none.")
+  @Nullable Address httpAddress;
+
+  @Option(
       names = "--fault-injection",
       description = "Enable termflow.hold_channels and termflow.release_channels.")
   boolean isFaultInjectionEnabled;
@@ -125,7 +132,8 @@ final class NodeCommand implements Callable<Integer> {
             role == Role.FRONTEND ? sqlAddress : null,
             coordinators,
             logServers,
-            isFaultInjectionEnabled);
+            isFaultInjectionEnabled,
+            role == Role.FRONTEND ? httpAddress : null);
     Ports.checkAvailable(config);
     String commandFile = System.getProperty("termflow.command.file");
     if (commandFile == null) {

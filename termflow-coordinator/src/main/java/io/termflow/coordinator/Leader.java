@@ -33,6 +33,7 @@ import io.termflow.protocol.message.MembershipMessage.Register;
 import io.termflow.protocol.message.MembershipMessage.Registered;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Request;
+import io.termflow.protocol.message.StatusMessage.GetClusterProgress;
 import io.termflow.protocol.message.TaskMessage;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.ConsensusGroup;
@@ -138,6 +139,8 @@ final class Leader {
       case GetRetention _ -> readState(queries::getRetention);
       case GetClusterStatus _ ->
           readState(() -> queries.getClusterStatus(config.nodeId(), loop.getWallMicros()));
+      case GetClusterProgress _ ->
+          readState(() -> queries.getClusterProgress(config.nodeId(), loop.getWallMicros()));
       case AwaitOffsets await ->
           proposer
               .confirmLeadership()

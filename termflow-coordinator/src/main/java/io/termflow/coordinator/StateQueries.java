@@ -13,6 +13,7 @@ import io.termflow.protocol.message.MembershipMessage.ClusterStatus;
 import io.termflow.protocol.message.MembershipMessage.NodeState;
 import io.termflow.protocol.message.MembershipMessage.NodeStatus;
 import io.termflow.protocol.message.MembershipMessage.ViewStatus;
+import io.termflow.protocol.message.StatusMessage.ClusterProgress;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.ViewState;
@@ -118,6 +119,14 @@ final class StateQueries {
                         view.getMemberIds()))
             .toList();
     return new ClusterStatus(nodes, viewStatuses, state.listResets());
+  }
+
+  ClusterProgress getClusterProgress(String leaderId, long wallMicros) {
+    return new ClusterProgress(
+        wallMicros,
+        state.getCatalog().getVersion(),
+        getClusterStatus(leaderId, wallMicros),
+        state.getViews().stream().map(views::describeProgress).toList());
   }
 
   private NodeState getNodeState(NodeRecord node) {

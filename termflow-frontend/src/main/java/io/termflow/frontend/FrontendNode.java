@@ -3,6 +3,7 @@ package io.termflow.frontend;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.frontend.cluster.ClusterGateway;
+import io.termflow.frontend.monitoring.MonitoringServer;
 import io.termflow.frontend.session.Services;
 import io.termflow.frontend.wire.SqlServer;
 import io.termflow.log.client.RemoteLogClient;
@@ -13,6 +14,7 @@ import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeEnvironment;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +37,11 @@ public final class FrontendNode {
         Services.create(
             new ClusterGateway(environment, RemoteLogClient::new),
             environment.getMemoryBytes() / 2);
+    AtomicBoolean isServing = new AtomicBoolean();
+    Address httpAddress = environment.getConfig().httpAddress();
+    if (httpAddress != null) {
+      MonitoringServer.start(httpAddress, services, (_, _) -> false, isServing::get, _ -> {});
+    }
     EventLoop loop = environment.createEventLoop("session");
     Address address =
         environment.listen(List.of(new NodeEnvironment.Acceptor(loop, Connection.Handler.NONE)));
@@ -43,13 +50,12 @@ public final class FrontendNode {
         loop,
         address,
         new NodeSession.Listener() {
-          private boolean isServing;
 
           @Override
           public void handleRegistered(NodeSession session) {
-            if (!isServing) {
-              isServing = true;
+            if (!isServing.get()) {
               SqlServer.start(socketAddress, services);
+              isServing.set(true);
               LOGGER.info("accepting SQL clients on {}", sqlAddress);
             }
           }

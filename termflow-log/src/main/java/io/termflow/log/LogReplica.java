@@ -17,6 +17,7 @@ import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.ConnectionPool;
 import io.termflow.protocol.runtime.ConsensusGroup;
+import io.termflow.protocol.runtime.Disk;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeEnvironment;
 import java.util.List;
@@ -76,6 +77,10 @@ final class LogReplica implements ConsensusGroup.StateMachine {
                 : peers.stream()
                     .map(peer -> askProgress(connections.getConnection(peer)))
                     .toList());
+  }
+
+  Disk getDisk() {
+    return environment.getDisk();
   }
 
   LogState getState() {

@@ -18,6 +18,8 @@ import io.termflow.protocol.message.LogMessage.WriteResult;
 import io.termflow.protocol.message.LogMessage.WriteStatement;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Request;
+import io.termflow.protocol.message.StatusMessage.DiskUsage;
+import io.termflow.protocol.message.StatusMessage.GetDiskUsage;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.EventLoop;
 import java.util.List;
@@ -49,6 +51,7 @@ final class RequestHandler implements Connection.Handler {
         yield CompletableFuture.completedFuture(Message.DONE);
       }
       case GetLogOffsets offsets -> replica.callLeader(loop, leader -> leader.getOffsets(offsets));
+      case GetDiskUsage _ -> loop.runBlocking(() -> DiskUsage.measureDisk(replica.getDisk()));
       case GetLogProgress _ -> replica.callLeader(loop, LogLeader::getProgress);
       case CopyBlocks copy ->
           loop.runBlocking(() -> PeerRecovery.readBlocks(replica.getStores(), copy));

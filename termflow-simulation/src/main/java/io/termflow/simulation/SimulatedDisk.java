@@ -58,6 +58,7 @@ public final class SimulatedDisk implements Disk {
     capacityBytes = newCapacityBytes;
   }
 
+  @Override
   public long getUsedBytes() {
     return files.values().stream().mapToLong(MemoryFile::getSize).sum();
   }

@@ -20,6 +20,8 @@ import io.termflow.protocol.message.ReadMessage.GetRefusals;
 import io.termflow.protocol.message.ReadMessage.ReadNextPage;
 import io.termflow.protocol.message.ReadMessage.ReadResult;
 import io.termflow.protocol.message.Request;
+import io.termflow.protocol.message.StatusMessage.GetDiskUsage;
+import io.termflow.protocol.message.StatusMessage.GetTaskActivity;
 import io.termflow.protocol.message.TaskMessage;
 import io.termflow.protocol.message.TaskMessage.RunningTask;
 import io.termflow.protocol.runtime.Address;
@@ -149,6 +151,9 @@ public final class WorkerNode {
         case FetchChunks fetch -> store.fetchChunks(fetch);
         case ReadResult read -> results.readResult(connection, read);
         case ReadNextPage(long cursorId) -> results.readNextPage(connection, cursorId);
+        case GetTaskActivity query ->
+            CompletableFuture.completedFuture(tasks.describeActivity(query.task()));
+        case GetDiskUsage _ -> store.measureDisk();
         case GetRefusals _ -> CompletableFuture.completedFuture(gate.getRefusals());
         default -> Connection.Handler.super.handleRequest(connection, request);
       };

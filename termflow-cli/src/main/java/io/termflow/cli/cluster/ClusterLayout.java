@@ -26,7 +26,9 @@ public record ClusterLayout(
     String clusterId, int sqlPort, boolean isFaultInjectionEnabled, List<Node> nodes) {
   private static final int FORMAT_VERSION = 1;
 
-  /** One node. {@code port} is 0 for a worker or frontend, which selects a free one. */
+  /**
+   * One node. {@code port} is a frontend's HTTP port, and 0 for a worker, which selects a free one.
+   */
   public record Node(String id, Role role, String hostId, int port) {}
 
   public ClusterLayout {
@@ -39,22 +41,22 @@ public record ClusterLayout(
   /** Creates a layout with a new cluster id, and ports that are free now. */
   public static ClusterLayout create(
       ClusterSize size, int sqlPort, boolean isFaultInjectionEnabled) {
-    int portCount = 2 * (size.coordinatorCount() + size.logServerCount());
+    int portCount = 2 * (size.coordinatorCount() + size.logServerCount()) + size.frontendCount();
     int nextPort;
     do {
       nextPort = Ports.findFreeRange(portCount);
     } while (nextPort < sqlPort + size.frontendCount() && sqlPort < nextPort + portCount);
     List<Node> nodes = new ArrayList<>();
     for (Role role : List.of(Role.COORDINATOR, Role.LOG, Role.FRONTEND, Role.WORKER)) {
-      boolean hasFixedPort = role == Role.COORDINATOR || role == Role.LOG;
+      int nodePortCount = role == Role.WORKER ? 0 : role == Role.FRONTEND ? 1 : 2;
       for (int index = 0; index < size.getNodeCount(role); index++) {
         nodes.add(
             new Node(
                 role.name().toLowerCase(Locale.ROOT) + "-" + index,
                 role,
                 "host-" + index % size.hostCount(),
-                hasFixedPort ? nextPort : 0));
-        nextPort += hasFixedPort ? 2 : 0;
+                nodePortCount > 0 ? nextPort : 0));
+        nextPort += nodePortCount;
       }
     }
     return new ClusterLayout(
@@ -130,6 +132,44 @@ public record ClusterLayout(
     return new ClusterLayout(clusterId, newSqlPort, enablesFaultInjection, nodes);
   }
 
+  /** Returns the same nodes, with frontend {@code i} serving HTTP on {@code httpPort + i}. */
+  public ClusterLayout withHttpPort(int httpPort) {
+    List<Node> frontends = getNodes(Role.FRONTEND);
+    CommandException.check(
+        httpPort >= 1
+            && httpPort <= 65536 - frontends.size()
+            && Math.abs(httpPort - sqlPort) >= frontends.size(),
+        "--http-port is "
+            + httpPort
+            + "; it must be between 1 and "
+            + (65536 - frontends.size())
+            + ", and must not overlap the SQL ports");
+    return new ClusterLayout(
+        clusterId,
+        sqlPort,
+        isFaultInjectionEnabled,
+        nodes.stream()
+            .map(
+                node ->
+                    node.role() == Role.FRONTEND
+                        ? new Node(
+                            node.id(),
+                            node.role(),
+                            node.hostId(),
+                            httpPort + frontends.indexOf(node))
+                        : node)
+            .toList());
+  }
+
+  public String getDashboardUrl(Node frontend) {
+    return "http://" + Ports.LOOPBACK + ":" + frontend.port() + "/";
+  }
+
+  /** Returns the dashboard of the first frontend. */
+  public String getDashboardUrl() {
+    return getDashboardUrl(getNodes(Role.FRONTEND).getFirst());
+  }
+
   public List<Node> getNodes(Role role) {
     return nodes.stream().filter(node -> node.role() == role).toList();
   }
@@ -155,18 +195,20 @@ public record ClusterLayout(
   }
 
   NodeConfig createConfig(Node node, Path nodeDirectory) {
+    boolean isFrontend = node.role() == Role.FRONTEND;
     return new NodeConfig(
         clusterId,
         node.id(),
         node.role(),
         node.hostId(),
         nodeDirectory,
-        new Address(Ports.LOOPBACK, node.port()),
+        new Address(Ports.LOOPBACK, isFrontend ? 0 : node.port()),
         Ports.LOOPBACK,
-        node.role() == Role.FRONTEND ? getSqlAddress(node) : null,
+        isFrontend ? getSqlAddress(node) : null,
         getAddresses(Role.COORDINATOR),
         getAddresses(Role.LOG),
-        isFaultInjectionEnabled);
+        isFaultInjectionEnabled,
+        isFrontend ? new Address(Ports.LOOPBACK, node.port()) : null);
   }
 
   private List<Address> getAddresses(Role role) {

@@ -52,6 +52,9 @@ public final class Ports {
     if (config.sqlAddress() != null) {
       checkAvailable(config, config.sqlAddress(), ", or select another SQL port");
     }
+    if (config.httpAddress() != null) {
+      checkAvailable(config, config.httpAddress(), ", or select another HTTP port");
+    }
     if (listen.port() != 0) {
       checkAvailable(config, listen, "");
       if (config.role() == Role.COORDINATOR || config.role() == Role.LOG) {

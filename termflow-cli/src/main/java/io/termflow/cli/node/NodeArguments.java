@@ -28,6 +28,7 @@ public final class NodeArguments {
         "listen=" + config.listenAddress(),
         "advertise-host=" + config.advertiseHost(),
         "sql-listen=" + Objects.toString(config.sqlAddress(), ""),
+        "http-listen=" + Objects.toString(config.httpAddress(), ""),
         "coordinators=" + formatAddresses(config.coordinators()),
         "log-servers=" + formatAddresses(config.logServers()),
         "fault-injection=" + config.isFaultInjectionEnabled());
@@ -41,6 +42,7 @@ public final class NodeArguments {
     }
     UnaryOperator<String> lookup = key -> requireNonNull(values.get(key), key);
     String sqlAddress = lookup.apply("sql-listen");
+    String httpAddress = lookup.apply("http-listen");
     return new NodeConfig(
         lookup.apply("cluster-id"),
         lookup.apply("node-id"),
@@ -52,7 +54,8 @@ public final class NodeArguments {
         sqlAddress.isEmpty() ? null : Address.parse(sqlAddress),
         parseAddresses(lookup.apply("coordinators")),
         parseAddresses(lookup.apply("log-servers")),
-        Boolean.parseBoolean(lookup.apply("fault-injection")));
+        Boolean.parseBoolean(lookup.apply("fault-injection")),
+        httpAddress.isEmpty() ? null : Address.parse(httpAddress));
   }
 
   private static String formatAddresses(List<Address> addresses) {

@@ -30,7 +30,7 @@ public final class NodeJvm {
           "(duckdb|picocli|postgresql|checker-qual|HdrHistogram|google-java-format|junit|termflow-benchmark).*");
   private static final Pattern LIBRARIES_OF_OTHER_ROLES =
       Pattern.compile(
-          "(ratis|antlr|calcite|gson|termflow-(sql|frontend|coordinator|consensus|log-\\d)).*");
+          "(ratis|antlr|calcite|gson|jackson|prometheus|termflow-(sql|frontend|coordinator|consensus|log-\\d)).*");
   private static final Pattern COLLECTOR_OPTION = Pattern.compile("-XX:\\+Use\\w+GC");
 
   private NodeJvm() {}

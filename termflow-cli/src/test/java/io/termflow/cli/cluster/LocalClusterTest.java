@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.cli.node.NodeArguments;
+import io.termflow.protocol.runtime.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,7 +25,10 @@ final class LocalClusterTest {
     assertEquals(
         12,
         layout.nodes().stream()
-            .filter(node -> node.port() != 0)
+            .filter(
+                node ->
+                    node.role() == NodeConfig.Role.COORDINATOR
+                        || node.role() == NodeConfig.Role.LOG)
             .flatMap(node -> Stream.of(node.port(), node.port() + 1))
             .distinct()
             .count());

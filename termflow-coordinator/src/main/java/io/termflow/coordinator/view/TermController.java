@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.termflow.coordinator.state.Change;
 import io.termflow.coordinator.state.ViewRecord;
+import io.termflow.protocol.message.StatusMessage.OpenBarrier;
 import io.termflow.protocol.message.TaskMessage.Acknowledge;
 import io.termflow.protocol.message.TaskMessage.Barrier;
 import io.termflow.protocol.message.TaskMessage.RunningTask;
@@ -19,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Drives one term of one view: a state machine without I/O, clock or knowledge of other views.
@@ -79,6 +82,21 @@ final class TermController {
 
   Phase getPhase() {
     return phase;
+  }
+
+  @Nullable OpenBarrier findOpenBarrier() {
+    Map.Entry<Long, OpenEpoch> oldest = openEpochs.firstEntry();
+    if (oldest == null) {
+      return null;
+    }
+    OpenEpoch epoch = oldest.getValue();
+    return new OpenBarrier(
+        oldest.getKey(),
+        epoch.startMicros(),
+        IntStream.range(0, taskCount)
+            .boxed()
+            .filter(task -> !epoch.acknowledgements().containsKey(task))
+            .toList());
   }
 
   /** {@code activeMillis} measures deadlines; {@code wallMicros} becomes the time of new epochs. */

@@ -7,6 +7,7 @@ import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.NodeTable;
 import io.termflow.coordinator.state.RelationCatalog;
 import io.termflow.coordinator.state.ViewRecord;
+import io.termflow.protocol.message.StatusMessage.ViewProgress;
 import io.termflow.protocol.message.TaskMessage;
 import io.termflow.protocol.message.TaskMessage.Barrier;
 import io.termflow.protocol.message.TaskMessage.Deploy;
@@ -39,6 +40,7 @@ final class TermDriver {
   private final Map<Integer, HolderPolicy> sentPolicies = new HashMap<>();
   private boolean isStopped;
   private long urgencyEndMillis;
+  private long commitMicros;
 
   TermDriver(
       LeaderContext context,
@@ -62,6 +64,11 @@ final class TermDriver {
 
   List<Member> getMembers() {
     return initialView.members();
+  }
+
+  ViewProgress describeProgress(Map<Long, Long> committedOffsets) {
+    return new ViewProgress(
+        commitMicros, meter.getMaxBusyFraction(), committedOffsets, controller.findOpenBarrier());
   }
 
   boolean isActive() {
@@ -133,6 +140,8 @@ final class TermDriver {
                     if (outcome.isApplied()) {
                       meter.recordEpoch(
                           proposal, context.clock().getMillis(), context.loop().getWallMicros());
+                      commitMicros =
+                          Math.max(0, context.loop().getWallMicros() - proposal.startMicros());
                       services.handleViewChange(initialView.viewId());
                     }
                     handleEvent(new TermEvent.CommitDecided(outcome.isApplied()));

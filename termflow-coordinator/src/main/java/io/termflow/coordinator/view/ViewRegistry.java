@@ -16,6 +16,7 @@ import io.termflow.protocol.message.CatalogMessage.ResetView;
 import io.termflow.protocol.message.CatalogMessage.SetDraining;
 import io.termflow.protocol.message.CatalogMessage.SetParallelism;
 import io.termflow.protocol.message.CatalogMessage.SetRetention;
+import io.termflow.protocol.message.StatusMessage.ViewProgress;
 import io.termflow.protocol.message.TaskMessage;
 import io.termflow.protocol.message.TaskMessage.Acknowledge;
 import io.termflow.protocol.message.TaskMessage.FenceView;
@@ -26,6 +27,7 @@ import io.termflow.protocol.message.TaskMessage.TaskProgress;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -150,6 +152,19 @@ public final class ViewRegistry implements Membership.Listener {
   /** Returns the wall time up to which the view's committed epoch contains all input. */
   public long getFreshMicros(long viewId) {
     return requireNonNull(supervisors.get(viewId)).getMeter().getFreshMicros();
+  }
+
+  public ViewProgress describeProgress(ViewRecord view) {
+    Map<Long, Long> offsets = new TreeMap<>();
+    if (view.committed() != null) {
+      view.committed()
+          .offsets()
+          .forEach(range -> offsets.merge(range.relationId(), range.endOffset(), Long::sum));
+    }
+    TermDriver driver = requireNonNull(supervisors.get(view.viewId())).findActiveDriver();
+    return driver == null
+        ? new ViewProgress(0, 0, offsets, null)
+        : driver.describeProgress(offsets);
   }
 
   /** Returns for how long the view has committed nothing. */

@@ -31,12 +31,15 @@ import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeEnvironment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +49,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClusterGateway {
   private static final long COORDINATOR_TIMEOUT_MILLIS = 30_000;
-  private static final long REFUSALS_TIMEOUT_MILLIS = 1000;
+  private static final long STATUS_TIMEOUT_MILLIS = 1000;
   private static final int MAX_LOG_LOOP_COUNT = 2;
 
   private record LogLoop(EventLoop loop, LogClient client) {}
@@ -130,18 +133,28 @@ public final class ClusterGateway {
 
   /** Returns the counts of each worker, in order; none for a worker that does not answer. */
   public List<List<RefusalCount>> getRefusals(List<Address> workers, Cancellation cancellation) {
+    return callNodes(workers, _ -> new GetRefusals(), cancellation).stream()
+        .map(response -> response.map(Refusals::counts).orElse(List.of()))
+        .toList();
+  }
+
+  /**
+   * Sends each node the request for its index. A node that does not answer in time has no response.
+   */
+  public <R extends Message> List<Optional<R>> callNodes(
+      List<Address> nodes, IntFunction<Request<R>> requests, Cancellation cancellation) {
     return call(
         readLoop,
         () -> {
-          List<CompletableFuture<List<RefusalCount>>> calls =
-              workers.stream()
-                  .map(
-                      worker ->
+          List<CompletableFuture<Optional<R>>> calls =
+              IntStream.range(0, nodes.size())
+                  .mapToObj(
+                      index ->
                           statusConnections
-                              .getConnection(worker)
-                              .call(new GetRefusals(), REFUSALS_TIMEOUT_MILLIS)
-                              .thenApply(Refusals::counts)
-                              .exceptionally(_ -> List.of()))
+                              .getConnection(nodes.get(index))
+                              .call(requests.apply(index), STATUS_TIMEOUT_MILLIS)
+                              .thenApply(Optional::of)
+                              .exceptionally(_ -> Optional.empty()))
                   .toList();
           return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
               .thenApply(_ -> calls.stream().map(CompletableFuture::join).toList());

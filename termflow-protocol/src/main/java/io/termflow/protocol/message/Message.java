@@ -13,6 +13,7 @@ public sealed interface Message
         ReadMessage,
         LogMessage,
         ChannelMessage,
+        StatusMessage,
         CheckpointMessage {
   Done DONE = new Done();
 

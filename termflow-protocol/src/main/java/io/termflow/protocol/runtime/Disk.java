@@ -43,6 +43,9 @@ public interface Disk {
 
   long getFreeBytes();
 
+  /** Returns the total size of the files. */
+  long getUsedBytes();
+
   default byte[] readFile(String path) {
     try (File file = openFile(path)) {
       return file.read(0, Math.toIntExact(file.getSize()));

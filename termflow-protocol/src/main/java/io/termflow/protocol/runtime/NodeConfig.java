@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *     server, which also uses the next port for Raft
  * @param advertiseHost the host by which other nodes reach this one
  * @param sqlAddress where a frontend accepts SQL clients
+ * @param httpAddress where a frontend serves the dashboard and the metrics, if it does
  * @param coordinators the advertised addresses of all coordinators
  * @param logServers the advertised addresses of all log servers; required only on a log server
  */
@@ -27,7 +28,36 @@ public record NodeConfig(
     @Nullable Address sqlAddress,
     List<Address> coordinators,
     List<Address> logServers,
-    boolean isFaultInjectionEnabled) {
+    boolean isFaultInjectionEnabled,
+    @Nullable Address httpAddress) {
+  /** The settings of a node without HTTP. */
+  public NodeConfig(
+      String clusterId,
+      String nodeId,
+      Role role,
+      String hostId,
+      Path dataDirectory,
+      Address listenAddress,
+      String advertiseHost,
+      @Nullable Address sqlAddress,
+      List<Address> coordinators,
+      List<Address> logServers,
+      boolean isFaultInjectionEnabled) {
+    this(
+        clusterId,
+        nodeId,
+        role,
+        hostId,
+        dataDirectory,
+        listenAddress,
+        advertiseHost,
+        sqlAddress,
+        coordinators,
+        logServers,
+        isFaultInjectionEnabled,
+        null);
+  }
+
   public enum Role {
     COORDINATOR,
     WORKER,

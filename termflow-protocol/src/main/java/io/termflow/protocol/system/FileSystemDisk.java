@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -87,6 +88,19 @@ public final class FileSystemDisk implements Disk {
   @Override
   public long getFreeBytes() {
     return root.toFile().getUsableSpace();
+  }
+
+  @Override
+  public long getUsedBytes() {
+    return sumFileSizes(root.toFile());
+  }
+
+  /** A file that is deleted meanwhile counts as empty. */
+  private static long sumFileSizes(java.io.File file) {
+    java.io.File[] children = file.listFiles();
+    return children == null
+        ? file.length()
+        : Arrays.stream(children).mapToLong(FileSystemDisk::sumFileSizes).sum();
   }
 
   /** Creates {@code directory} and its missing parents durably. */

@@ -10,6 +10,7 @@ import io.termflow.protocol.message.ChannelMessage.ChannelFeedback;
 import io.termflow.protocol.message.ChannelMessage.ChannelId;
 import io.termflow.protocol.message.ChannelMessage.ChannelRefused;
 import io.termflow.protocol.message.ReadMessage.RefusalReason;
+import io.termflow.protocol.message.StatusMessage.AwaitedExchange;
 import io.termflow.protocol.message.TaskMessage.TaskId;
 import io.termflow.protocol.model.WorkerEndpoint;
 import io.termflow.protocol.runtime.Connection;
@@ -18,6 +19,7 @@ import io.termflow.worker.runtime.Peers;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The channels of one task to and from all tasks of its term, and their barrier alignment: a
@@ -146,5 +148,21 @@ public final class TaskChannels implements TaskProgram.ExchangeOutput {
     } else if (message instanceof ChannelFeedback feedback) {
       outbound.get(feedback.channel().targetTask()).handleFeedback(feedback);
     }
+  }
+
+  /** Returns the first exchange whose barrier some task has not delivered, or null. */
+  public @Nullable AwaitedExchange findAwaitedExchange() {
+    for (int exchange = 0; exchange < awaitedSources.size(); exchange++) {
+      int index = exchange;
+      List<Integer> sources =
+          awaitedSources.get(exchange).stream()
+              .filter(source -> inbound.get(source).peekData(index) == null)
+              .boxed()
+              .toList();
+      if (!sources.isEmpty()) {
+        return new AwaitedExchange(exchange, sources);
+      }
+    }
+    return null;
   }
 }

@@ -9,6 +9,7 @@ import io.termflow.protocol.message.CheckpointMessage.FetchedChunks;
 import io.termflow.protocol.message.CheckpointMessage.Selection;
 import io.termflow.protocol.message.CheckpointMessage.StoreChunks;
 import io.termflow.protocol.message.Message;
+import io.termflow.protocol.message.StatusMessage.DiskUsage;
 import io.termflow.protocol.message.TaskMessage.TaskId;
 import io.termflow.protocol.runtime.Disk;
 import io.termflow.protocol.runtime.EventLoop;
@@ -86,6 +87,10 @@ public final class ChunkStore {
       chunks.add(new NamedChunk(request.writer(), request.firstSequence() + chunks.size(), chunk));
     }
     return enqueueWrite(chunks);
+  }
+
+  public CompletableFuture<DiskUsage> measureDisk() {
+    return loop.runBlocking(() -> DiskUsage.measureDisk(disk));
   }
 
   public CompletableFuture<FetchedChunks> fetchChunks(FetchChunks request) {

@@ -168,6 +168,10 @@ final class SourceReader {
     return false;
   }
 
+  boolean hasFedEpoch() {
+    return finishedSourceCount == sourceCount;
+  }
+
   boolean isFetching() {
     return isFetching;
   }

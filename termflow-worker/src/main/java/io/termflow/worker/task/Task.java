@@ -6,6 +6,9 @@ import io.termflow.dataflow.task.ResultStore;
 import io.termflow.dataflow.task.StateDelta;
 import io.termflow.dataflow.task.TaskProgram;
 import io.termflow.protocol.message.ReadMessage.ReadResult;
+import io.termflow.protocol.message.StatusMessage.AwaitedExchange;
+import io.termflow.protocol.message.StatusMessage.TaskActivity;
+import io.termflow.protocol.message.StatusMessage.TaskPhase;
 import io.termflow.protocol.message.TaskMessage.Acknowledge;
 import io.termflow.protocol.message.TaskMessage.Barrier;
 import io.termflow.protocol.message.TaskMessage.Deploy;
@@ -127,6 +130,26 @@ final class Task implements Scheduler.Job {
   /** Returns whether the task waits for something that a reset would not speed up. */
   boolean isWaitingForStorage() {
     return !restorer.isFinished() || sources.isFetching() || checkpoints.isWriting();
+  }
+
+  TaskActivity describeActivity() {
+    TaskPhase phase;
+    AwaitedExchange exchange = null;
+    if (isStopped) {
+      phase = TaskPhase.STOPPED;
+    } else if (!restorer.isFinished()) {
+      phase = TaskPhase.RESTORING;
+    } else if (checkpoints.isWriting()) {
+      phase = TaskPhase.WRITING_CHECKPOINT;
+    } else if (runningBarrier == null) {
+      phase = TaskPhase.IDLE;
+    } else if (sources.isFetching()) {
+      phase = TaskPhase.READING_LOG;
+    } else {
+      exchange = sources.hasFedEpoch() ? channels.findAwaitedExchange() : null;
+      phase = exchange == null ? TaskPhase.COMPUTING : TaskPhase.AWAITING_EXCHANGE;
+    }
+    return new TaskActivity(phase, exchange);
   }
 
   RunningTask describeTask() {

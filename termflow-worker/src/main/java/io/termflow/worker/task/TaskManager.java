@@ -3,6 +3,8 @@ package io.termflow.worker.task;
 import io.termflow.core.TermflowException;
 import io.termflow.dataflow.task.ResultStore;
 import io.termflow.protocol.message.ReadMessage.ReadResult;
+import io.termflow.protocol.message.StatusMessage.TaskActivity;
+import io.termflow.protocol.message.StatusMessage.TaskPhase;
 import io.termflow.protocol.message.TaskMessage;
 import io.termflow.protocol.message.TaskMessage.Barrier;
 import io.termflow.protocol.message.TaskMessage.Deploy;
@@ -75,6 +77,13 @@ public final class TaskManager {
 
   public List<RunningTask> describeTasks() {
     return tasks.values().stream().map(entry -> entry.task().describeTask()).toList();
+  }
+
+  public TaskActivity describeActivity(TaskId id) {
+    MonitoredTask entry = tasks.get(id.viewId());
+    return entry != null && entry.task().getDeployment().task().equals(id)
+        ? entry.task().describeActivity()
+        : new TaskActivity(TaskPhase.ABSENT, null);
   }
 
   public void resendReports() {

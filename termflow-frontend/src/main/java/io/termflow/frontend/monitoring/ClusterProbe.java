@@ -1,0 +1,31 @@
+package io.termflow.frontend.monitoring;
+
+import io.termflow.protocol.message.Message;
+import io.termflow.protocol.message.Request;
+import io.termflow.protocol.message.StatusMessage.ClusterProgress;
+import io.termflow.protocol.runtime.Address;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntFunction;
+
+/** The requests behind the dashboard and the metrics. Each blocks for a few seconds at most. */
+interface ClusterProbe {
+  /** {@code planLines} are those of EXPLAIN, with inputs indented below their operator. */
+  record ViewDefinition(String query, List<String> planLines) {}
+
+  /** {@code endOffset} is the sum over the table's partitions. */
+  record TableEnd(long tableId, String name, long endOffset) {}
+
+  /** Fails unless a coordinator leader answers. */
+  void checkCoordinator();
+
+  ClusterProgress getProgress();
+
+  ViewDefinition getViewDefinition(long catalogVersion, long viewId);
+
+  List<TableEnd> getTableEnds(long catalogVersion);
+
+  /** Sends each node the request for its index. A node that does not answer has no response. */
+  <R extends Message> List<Optional<R>> callNodes(
+      List<Address> nodes, IntFunction<Request<R>> requests);
+}

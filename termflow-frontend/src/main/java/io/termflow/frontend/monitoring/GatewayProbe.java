@@ -1,0 +1,68 @@
+package io.termflow.frontend.monitoring;
+
+import io.termflow.frontend.cluster.Cancellation;
+import io.termflow.frontend.cluster.CatalogCache;
+import io.termflow.frontend.cluster.CatalogVersion;
+import io.termflow.frontend.cluster.ClusterGateway;
+import io.termflow.protocol.message.Message;
+import io.termflow.protocol.message.Request;
+import io.termflow.protocol.message.StatusMessage.ClusterProgress;
+import io.termflow.protocol.message.StatusMessage.GetClusterProgress;
+import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.runtime.Address;
+import io.termflow.sql.optimizer.Planner;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntFunction;
+
+/** Probes the cluster over the frontend's own connections. */
+record GatewayProbe(ClusterGateway cluster, CatalogCache catalogCache) implements ClusterProbe {
+  private static final long TIMEOUT_MILLIS = 3000;
+
+  @Override
+  public void checkCoordinator() {
+    cluster.getEpochs(List.of(), createTimeout());
+  }
+
+  @Override
+  public ClusterProgress getProgress() {
+    return cluster.callCoordinator(new GetClusterProgress(), createTimeout());
+  }
+
+  @Override
+  public ViewDefinition getViewDefinition(long catalogVersion, long viewId) {
+    CatalogVersion catalog = catalogCache.getAtLeast(catalogVersion, createTimeout());
+    Relation.View view = (Relation.View) catalog.getRelation(viewId);
+    return new ViewDefinition(view.query(), Planner.explainPlan(view.plan(), catalog::getRelation));
+  }
+
+  @Override
+  public List<TableEnd> getTableEnds(long catalogVersion) {
+    List<Relation.Table> tables =
+        catalogCache.getAtLeast(catalogVersion, createTimeout()).getRelations().stream()
+            .filter(Relation.Table.class::isInstance)
+            .map(Relation.Table.class::cast)
+            .toList();
+    Map<Long, Long> offsets = new HashMap<>();
+    cluster
+        .getOffsets(tables, createTimeout())
+        .forEach(range -> offsets.merge(range.relationId(), range.endOffset(), Long::sum));
+    return tables.stream()
+        .map(table -> new TableEnd(table.id(), table.name(), offsets.getOrDefault(table.id(), 0L)))
+        .toList();
+  }
+
+  @Override
+  public <R extends Message> List<Optional<R>> callNodes(
+      List<Address> nodes, IntFunction<Request<R>> requests) {
+    return cluster.callNodes(nodes, requests, createTimeout());
+  }
+
+  private static Cancellation createTimeout() {
+    Cancellation cancellation = new Cancellation();
+    cancellation.beginStatement(TIMEOUT_MILLIS);
+    return cancellation;
+  }
+}

@@ -1,0 +1,274 @@
+package io.termflow.frontend.monitoring;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.sun.net.httpserver.Authenticator;
+import com.sun.net.httpserver.BasicAuthenticator;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.frontend.session.Services;
+import io.termflow.protocol.message.StatusMessage.ClusterProgress;
+import io.termflow.protocol.runtime.Address;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Serves the dashboard, the metrics and the health checks over HTTP. No request changes anything.
+ */
+public final class MonitoringServer implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MonitoringServer.class);
+  private static final Duration STATUS_LIFETIME = Duration.ofMillis(500);
+  private static final int MIN_COMPRESSED_BYTES = 8192;
+  private static final Pattern VIEW_PATH = Pattern.compile("/api/views/(\\d{1,18})");
+  private static final Pattern LOOPBACK_HOST =
+      Pattern.compile("(localhost|127(\\.\\d{1,3}){3}|\\[::1])(:\\d+)?", Pattern.CASE_INSENSITIVE);
+
+  /** With Trusted Types, the browser refuses to parse any string as markup. */
+  private static final String CONTENT_SECURITY_POLICY =
+      "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
+
+  private record Response(int status, String contentType, byte[] body) {
+    static Response ofText(int status, String text) {
+      return new Response(
+          status, "text/plain; charset=utf-8", (text + "\n").getBytes(StandardCharsets.UTF_8));
+    }
+  }
+
+  /** Loaded by the first request, so that a frontend starts without it. */
+  private static final class Json {
+    static final ObjectMapper MAPPER = new ObjectMapper();
+  }
+
+  private final HttpServer server;
+  private final ClusterProbe probe;
+  private final @Nullable Authenticator authenticator;
+  private final BooleanSupplier isServingSql;
+  private final CachedValue<ClusterProgress> progress;
+  private final CachedValue<Response> overview;
+  private final CachedValue<Response> metrics;
+  private final CachedValue<Response> readiness;
+
+  /**
+   * {@code passwordCheck} takes a role and its password; with null, only requests for a loopback
+   * host are served.
+   */
+  MonitoringServer(
+      HttpServer server,
+      ClusterProbe probe,
+      @Nullable BiPredicate<String, String> passwordCheck,
+      BooleanSupplier isServingSql,
+      Consumer<MetricSet> localMetrics) {
+    this.server = server;
+    this.probe = probe;
+    this.isServingSql = isServingSql;
+    authenticator =
+        passwordCheck == null
+            ? null
+            : new BasicAuthenticator("Termflow", StandardCharsets.UTF_8) {
+              @Override
+              public boolean checkCredentials(String role, String password) {
+                return passwordCheck.test(role, password);
+              }
+            };
+    progress = new CachedValue<>(STATUS_LIFETIME, probe::getProgress);
+    overview =
+        new CachedValue<>(STATUS_LIFETIME, () -> encodeJson(Overview.create(progress.getValue())));
+    ClusterMetrics clusterMetrics = new ClusterMetrics(probe, progress);
+    metrics =
+        new CachedValue<>(
+            STATUS_LIFETIME,
+            () -> {
+              MetricSet samples = new MetricSet();
+              clusterMetrics.collectMetrics(samples);
+              localMetrics.accept(samples);
+              return new Response(200, MetricSet.CONTENT_TYPE, samples.encodeText());
+            });
+    readiness =
+        new CachedValue<>(
+            STATUS_LIFETIME,
+            () -> {
+              probe.checkCoordinator();
+              return Response.ofText(200, "ready");
+            });
+    server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+    server.createContext("/", this::handleExchange);
+    server.start();
+  }
+
+  /**
+   * {@code passwordCheck} takes a role and its password, and applies unless {@code address} is a
+   * loopback address.
+   */
+  public static MonitoringServer start(
+      Address address,
+      Services services,
+      BiPredicate<String, String> passwordCheck,
+      BooleanSupplier isServingSql,
+      Consumer<MetricSet> localMetrics) {
+    // The JDK's server has no limits by default, and reads them only from system properties.
+    Map.of(
+            "jdk.httpserver.maxConnections",
+            "512",
+            "sun.net.httpserver.maxReqTime",
+            "20",
+            "sun.net.httpserver.maxRspTime",
+            "60",
+            "sun.net.httpserver.nodelay",
+            "true")
+        .forEach(System.getProperties()::putIfAbsent);
+    InetSocketAddress socketAddress = new InetSocketAddress(address.host(), address.port());
+    HttpServer server;
+    try {
+      server = HttpServer.create(socketAddress, 0);
+    } catch (IOException failure) {
+      throw new TermflowException(
+          SqlState.CONFIG_FILE_ERROR,
+          "cannot listen for HTTP on " + address + ": " + failure.getMessage());
+    }
+    LOGGER.info("serving the dashboard on {}", address);
+    return new MonitoringServer(
+        server,
+        new GatewayProbe(services.cluster(), services.catalogCache()),
+        socketAddress.getAddress().isLoopbackAddress() ? null : passwordCheck,
+        isServingSql,
+        localMetrics);
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+  }
+
+  private void handleExchange(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      Response response;
+      try {
+        response = routeRequest(exchange);
+      } catch (TermflowException failure) {
+        response =
+            failure.getSqlState() == SqlState.UNDEFINED_TABLE
+                ? Response.ofText(404, failure.getMessage())
+                : Response.ofText(503, "no coordinator leader answers");
+      } catch (RuntimeException failure) {
+        LOGGER.error("an HTTP request failed", failure);
+        response = Response.ofText(500, "internal error; see the frontend's log");
+      }
+      sendResponse(exchange, response);
+    }
+  }
+
+  private Response routeRequest(HttpExchange exchange) {
+    if (!Set.of("GET", "HEAD").contains(exchange.getRequestMethod())) {
+      exchange.getResponseHeaders().set("Allow", "GET, HEAD");
+      return Response.ofText(405, "only GET and HEAD are allowed");
+    }
+    String path = exchange.getRequestURI().getPath();
+    if (path.equals("/healthz")) {
+      return Response.ofText(200, "ok");
+    } else if (path.equals("/readyz")) {
+      return isServingSql.getAsBoolean()
+          ? readiness.getValue()
+          : Response.ofText(503, "the frontend has not registered with a coordinator");
+    }
+    Response refusal = checkAccess(exchange);
+    if (refusal != null) {
+      return refusal;
+    }
+    Matcher viewPath = VIEW_PATH.matcher(path);
+    return switch (path) {
+      case "/" -> readAsset("index.html", "text/html");
+      case "/dashboard.css" -> readAsset("dashboard.css", "text/css");
+      case "/dashboard.js", "/detail.js", "/elements.js" ->
+          readAsset(path.substring(1), "text/javascript");
+      case "/metrics" -> metrics.getValue();
+      case "/api/overview" -> overview.getValue();
+      default ->
+          viewPath.matches()
+              ? encodeJson(
+                  ViewDetail.create(probe, progress.getValue(), Long.parseLong(viewPath.group(1))))
+              : Response.ofText(404, "not found");
+    };
+  }
+
+  private @Nullable Response checkAccess(HttpExchange exchange) {
+    if (authenticator == null) {
+      // A web page could otherwise read the data through a DNS name that resolves to loopback.
+      String host = exchange.getRequestHeaders().getFirst("Host");
+      return host == null || LOOPBACK_HOST.matcher(host).matches()
+          ? null
+          : Response.ofText(403, "the Host header must be localhost or a loopback address");
+    }
+    try {
+      if (authenticator.authenticate(exchange) instanceof Authenticator.Success) {
+        return null;
+      }
+    } catch (IllegalArgumentException | IndexOutOfBoundsException _) {
+      return Response.ofText(400, "the Authorization header is malformed");
+    }
+    return Response.ofText(401, "sign in with a role and its password");
+  }
+
+  private static void sendResponse(HttpExchange exchange, Response response) throws IOException {
+    var headers = exchange.getResponseHeaders();
+    headers.set("Content-Type", response.contentType());
+    headers.set("Content-Security-Policy", CONTENT_SECURITY_POLICY);
+    headers.set("X-Content-Type-Options", "nosniff");
+    headers.set("Cache-Control", "no-store");
+    if (exchange.getRequestMethod().equals("HEAD")) {
+      exchange.sendResponseHeaders(response.status(), -1);
+      return;
+    }
+    String encodings = exchange.getRequestHeaders().getFirst("Accept-Encoding");
+    boolean isCompressed =
+        response.body().length >= MIN_COMPRESSED_BYTES
+            && encodings != null
+            && encodings.contains("gzip");
+    if (isCompressed) {
+      headers.set("Content-Encoding", "gzip");
+    }
+    exchange.sendResponseHeaders(response.status(), isCompressed ? 0 : response.body().length);
+    try (OutputStream body =
+        isCompressed
+            ? new GZIPOutputStream(exchange.getResponseBody(), MIN_COMPRESSED_BYTES)
+            : exchange.getResponseBody()) {
+      body.write(response.body());
+    }
+  }
+
+  private static Response readAsset(String name, String contentType) {
+    try (InputStream input =
+        Objects.requireNonNull(MonitoringServer.class.getResourceAsStream(name))) {
+      return new Response(200, contentType + "; charset=utf-8", input.readAllBytes());
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private static Response encodeJson(Record document) {
+    try {
+      return new Response(200, "application/json", Json.MAPPER.writeValueAsBytes(document));
+    } catch (JsonProcessingException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package io.termflow.frontend.monitoring;
+
+import io.termflow.protocol.message.MembershipMessage.ClusterStatus;
+import io.termflow.protocol.message.MembershipMessage.NodeState;
+import io.termflow.protocol.message.MembershipMessage.ViewStatus;
+import io.termflow.protocol.message.StatusMessage.ClusterProgress;
+import io.termflow.protocol.message.StatusMessage.OpenBarrier;
+import io.termflow.protocol.model.ViewState;
+import io.termflow.protocol.runtime.NodeConfig;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The JSON document behind the dashboard. Times are milliseconds of the coordinator's clock. */
+record Overview(
+    long timeMillis,
+    List<View> views,
+    List<Node> nodes,
+    List<ResetTimeline.Group> resets,
+    ResetTimeline.@Nullable Incident incident) {
+  /** Healthy views commit every second. */
+  static final long STALE_MILLIS = 3000;
+
+  /** {@code reason} is null for a view that is running and fresh. */
+  record View(
+      long id,
+      String name,
+      ViewState state,
+      long term,
+      long epoch,
+      long stalenessMillis,
+      long stateBytes,
+      List<String> workers,
+      @Nullable String reason) {}
+
+  record Node(String id, NodeConfig.Role role, String host, NodeState state, boolean isLeader) {}
+
+  static Overview create(ClusterProgress progress) {
+    ClusterStatus status = progress.status();
+    Map<String, String> resetCauses = new HashMap<>();
+    status.resets().stream()
+        .filter(reset -> reset.finishedMicros() == null)
+        .forEach(reset -> resetCauses.put(reset.viewName(), reset.cause()));
+    List<View> views = new ArrayList<>();
+    for (int index = 0; index < status.views().size(); index++) {
+      ViewStatus view = status.views().get(index);
+      views.add(
+          new View(
+              view.viewId(),
+              view.name(),
+              view.state(),
+              view.term(),
+              view.committedEpoch(),
+              view.stalenessMillis(),
+              view.stateBytes(),
+              view.taskNodeIds(),
+              explainStaleness(
+                  view,
+                  progress.views().get(index).barrier(),
+                  resetCauses.get(view.name()),
+                  progress.wallMicros())));
+    }
+    ResetTimeline timeline = new ResetTimeline(status.resets(), progress.wallMicros());
+    return new Overview(
+        progress.wallMicros() / 1000,
+        views,
+        status.nodes().stream()
+            .map(
+                node ->
+                    new Node(
+                        node.node().nodeId(),
+                        node.node().role(),
+                        node.node().hostId(),
+                        node.state(),
+                        node.isLeader()))
+            .toList(),
+        timeline.listGroups(),
+        timeline.findLatestIncident());
+  }
+
+  private static @Nullable String explainStaleness(
+      ViewStatus view, @Nullable OpenBarrier barrier, @Nullable String resetCause, long nowMicros) {
+    if (view.state() != ViewState.RUNNING) {
+      String reason =
+          Stream.of(resetCause, view.lastError())
+              .filter(text -> text != null && !text.isEmpty())
+              .distinct()
+              .collect(Collectors.joining("; "));
+      return reason.isEmpty() ? "no epoch has committed in this term" : reason;
+    } else if (view.stalenessMillis() < STALE_MILLIS) {
+      return null;
+    } else if (barrier == null || nowMicros - barrier.startMicros() < STALE_MILLIS * 1000 / 2) {
+      return "it commits, but has a backlog of input";
+    } else if (barrier.pendingTasks().isEmpty()) {
+      return "epoch " + barrier.epoch() + " waits for the coordinator's log";
+    }
+    return "epoch "
+        + barrier.epoch()
+        + " waits for "
+        + barrier.pendingTasks().stream()
+            .map(view.taskNodeIds()::get)
+            .collect(Collectors.joining(", "));
+  }
+}

@@ -1,0 +1,103 @@
+package io.termflow.frontend.monitoring;
+
+import io.termflow.protocol.message.MembershipMessage.ResetStatus;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Condenses the resets, of which a storm has thousands, into one entry per cause. */
+final class ResetTimeline {
+  /** Resets that follow each other within this time belong together. */
+  private static final long GAP_MICROS = 10_000_000;
+
+  private static final int MAX_GROUP_COUNT = 100;
+  private static final int MAX_NAME_COUNT = 5;
+
+  /** Resets with one cause. {@code endMillis} is the present while some are in progress. */
+  record Group(
+      String cause,
+      long startMillis,
+      long endMillis,
+      int resetCount,
+      int inProgressCount,
+      List<String> firstViewNames) {}
+
+  /** The latest series of resets without a gap; {@code first} is its earliest. */
+  record Incident(
+      Group first, long endMillis, int resetCount, int viewCount, int inProgressCount) {}
+
+  private final long nowMicros;
+  private final List<ResetStatus> resets;
+
+  ResetTimeline(List<ResetStatus> resets, long nowMicros) {
+    this.nowMicros = nowMicros;
+    this.resets =
+        resets.stream().sorted(Comparator.comparingLong(ResetStatus::startedMicros)).toList();
+  }
+
+  /** Returns the latest groups, newest first. */
+  List<Group> listGroups() {
+    return groupResets(resets).reversed().stream()
+        .limit(MAX_GROUP_COUNT)
+        .map(this::summarizeResets)
+        .toList();
+  }
+
+  @Nullable Incident findLatestIncident() {
+    if (resets.isEmpty()) {
+      return null;
+    }
+    int firstIndex = 0;
+    long endMicros = getEndMicros(resets.getFirst());
+    for (int index = 1; index < resets.size(); index++) {
+      if (resets.get(index).startedMicros() > endMicros + GAP_MICROS) {
+        firstIndex = index;
+      }
+      endMicros = Math.max(endMicros, getEndMicros(resets.get(index)));
+    }
+    List<ResetStatus> series = resets.subList(firstIndex, resets.size());
+    return new Incident(
+        summarizeResets(groupResets(series).getFirst()),
+        endMicros / 1000,
+        series.size(),
+        (int) series.stream().map(ResetStatus::viewName).distinct().count(),
+        countInProgress(series));
+  }
+
+  private static List<List<ResetStatus>> groupResets(List<ResetStatus> sortedResets) {
+    List<List<ResetStatus>> groups = new ArrayList<>();
+    Map<String, List<ResetStatus>> latestByCause = new HashMap<>();
+    for (ResetStatus reset : sortedResets) {
+      List<ResetStatus> group = latestByCause.get(reset.cause());
+      if (group == null || reset.startedMicros() > group.getLast().startedMicros() + GAP_MICROS) {
+        group = new ArrayList<>();
+        groups.add(group);
+        latestByCause.put(reset.cause(), group);
+      }
+      group.add(reset);
+    }
+    return groups;
+  }
+
+  private Group summarizeResets(List<ResetStatus> group) {
+    return new Group(
+        group.getFirst().cause(),
+        group.getFirst().startedMicros() / 1000,
+        group.stream().mapToLong(this::getEndMicros).max().orElseThrow() / 1000,
+        group.size(),
+        countInProgress(group),
+        group.stream().map(ResetStatus::viewName).distinct().limit(MAX_NAME_COUNT).toList());
+  }
+
+  private static int countInProgress(List<ResetStatus> resets) {
+    return (int) resets.stream().filter(reset -> reset.finishedMicros() == null).count();
+  }
+
+  private long getEndMicros(ResetStatus reset) {
+    return Objects.requireNonNullElse(reset.finishedMicros(), nowMicros);
+  }
+}

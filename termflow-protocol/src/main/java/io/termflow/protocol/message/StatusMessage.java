@@ -1,0 +1,67 @@
+package io.termflow.protocol.message;
+
+import io.termflow.protocol.runtime.Disk;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Requests for the dashboard and the metrics. Nodes send nothing of this unless they are asked. */
+public sealed interface StatusMessage extends Message {
+  /** To the coordinator leader. */
+  record GetClusterProgress() implements StatusMessage, Request<ClusterProgress> {}
+
+  /**
+   * {@code views} is in the order of {@code status.views()}; {@code wallMicros} is the leader's.
+   */
+  record ClusterProgress(
+      long wallMicros,
+      long catalogVersion,
+      MembershipMessage.ClusterStatus status,
+      List<ViewProgress> views)
+      implements StatusMessage {}
+
+  /**
+   * @param commitMicros from the barrier to the commit of the latest epoch; 0 if it is unknown
+   * @param busyFraction the share of time in which the busiest task computes
+   * @param committedOffsets by input, the sum of the committed end offsets of its partitions
+   */
+  record ViewProgress(
+      long commitMicros,
+      double busyFraction,
+      Map<Long, Long> committedOffsets,
+      @Nullable OpenBarrier barrier) {}
+
+  /** The oldest uncommitted epoch; {@code pendingTasks} have not acknowledged it. */
+  record OpenBarrier(long epoch, long startMicros, List<Integer> pendingTasks) {}
+
+  /** To a worker. */
+  record GetTaskActivity(TaskMessage.TaskId task) implements StatusMessage, Request<TaskActivity> {}
+
+  enum TaskPhase {
+    ABSENT,
+    STOPPED,
+    RESTORING,
+    READING_LOG,
+    AWAITING_EXCHANGE,
+    COMPUTING,
+    WRITING_CHECKPOINT,
+    IDLE
+  }
+
+  /** What a task does for its oldest unacknowledged epoch. */
+  record TaskActivity(TaskPhase phase, @Nullable AwaitedExchange exchange)
+      implements StatusMessage {}
+
+  /** Exchanges are numbered in the plan's post-order. {@code sourceTasks} owe their barriers. */
+  record AwaitedExchange(int exchangeIndex, List<Integer> sourceTasks) {}
+
+  /** To a worker or log server. */
+  record GetDiskUsage() implements StatusMessage, Request<DiskUsage> {}
+
+  record DiskUsage(long usedBytes, long freeBytes) implements StatusMessage {
+    /** Blocks while it lists the node's files. */
+    public static DiskUsage measureDisk(Disk disk) {
+      return new DiskUsage(disk.getUsedBytes(), disk.getFreeBytes());
+    }
+  }
+}
