@@ -10,6 +10,11 @@
 
   <dependencies>
     <dependency>
+      <groupId>org.bouncycastle</groupId>
+      <artifactId>bcpkix-jdk18on</artifactId>
+      <version>1.87</version>
+    </dependency>
+    <dependency>
       <groupId>io.termflow</groupId>
       <artifactId>termflow-frontend</artifactId>
       <version>${project.version}</version>

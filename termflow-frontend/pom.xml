@@ -10,6 +10,11 @@
 
   <dependencies>
     <dependency>
+      <groupId>com.ongres.scram</groupId>
+      <artifactId>scram-common</artifactId>
+      <version>3.4</version>
+    </dependency>
+    <dependency>
       <groupId>io.termflow</groupId>
       <artifactId>termflow-sql</artifactId>
       <version>${project.version}</version>

@@ -5,6 +5,7 @@ import io.termflow.cli.node.NodeJvm;
 import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.protocol.runtime.NodeConfig.Role;
+import io.termflow.protocol.system.Credentials;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -102,6 +103,19 @@ final class NodeCommand implements Callable<Integer> {
   @Nullable Address httpAddress;
 
   @Option(
+      names = "--credentials",
+      paramLabel = "DIRECTORY",
+      description =
+          "The output of termflow credentials create. Required to listen on a non-loopback address. Enables mutual TLS between nodes, and passwords and TLS for SQL.")
+  @Nullable Path credentialsDirectory;
+
+  @Option(
+      names = "--allow-plaintext-clients",
+      description =
+          "With --credentials, also accept SQL clients without TLS, and serve HTTP instead of HTTPS. They still need a password.")
+  boolean isPlaintextAllowed;
+
+  @Option(
       names = "--fault-injection",
       description = "Enable termflow.hold_channels and termflow.release_channels.")
   boolean isFaultInjectionEnabled;
@@ -109,6 +123,9 @@ final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     String host = advertiseHost == null ? listenAddress.host() : advertiseHost;
+    CommandException.check(
+        !host.matches("0\\.0\\.0\\.0|\\[?::]?"),
+        "other nodes cannot reach this one at " + host + "; set --advertise-host");
     Address advertised = new Address(host, listenAddress.port());
     CommandException.check(
         role != Role.COORDINATOR || coordinators.contains(advertised),
@@ -133,7 +150,14 @@ final class NodeCommand implements Callable<Integer> {
             coordinators,
             logServers,
             isFaultInjectionEnabled,
-            role == Role.FRONTEND ? httpAddress : null);
+            role == Role.FRONTEND ? httpAddress : null,
+            credentialsDirectory == null
+                ? null
+                : new NodeConfig.Security(
+                    credentialsDirectory.toAbsolutePath(), !isPlaintextAllowed));
+    Credentials.checkListenAddress(config, config.listenAddress());
+    Credentials.checkListenAddress(config, config.sqlAddress());
+    Credentials.checkListenAddress(config, config.httpAddress());
     Ports.checkAvailable(config);
     String commandFile = System.getProperty("termflow.command.file");
     if (commandFile == null) {

@@ -15,7 +15,12 @@ import picocli.CommandLine.ScopeType;
     showDefaultValues = true,
     sortOptions = false,
     scope = ScopeType.INHERIT,
-    subcommands = {TermflowCommand.DemoEntry.class, ClusterCommand.class, NodeCommand.class})
+    subcommands = {
+      TermflowCommand.DemoEntry.class,
+      ClusterCommand.class,
+      NodeCommand.class,
+      CredentialsCommand.class
+    })
 public final class TermflowCommand {
   /** Lists the demo in the help text. */
   @Command(

@@ -4,6 +4,7 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.NodeConfig;
+import io.termflow.protocol.system.NodeTls;
 import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.List;
@@ -13,15 +14,21 @@ import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The members of a group.
  *
  * @param groupId derived from the cluster id, the role and the member count
  * @param raftAddresses by member index
+ * @param tls null if the node has no credentials
  */
 record GroupLayout(
-    UUID groupId, List<Address> raftAddresses, int selfIndex, Address listenAddress) {
+    UUID groupId,
+    List<Address> raftAddresses,
+    int selfIndex,
+    Address listenAddress,
+    @Nullable NodeTls tls) {
   private static final String PEER_ID_PREFIX = "member";
 
   static GroupLayout create(NodeConfig config, List<Address> members) {
@@ -48,7 +55,8 @@ record GroupLayout(
         UUID.nameUUIDFromBytes(groupName.getBytes(StandardCharsets.UTF_8)),
         members.stream().map(GroupLayout::toRaftAddress).toList(),
         members.indexOf(self),
-        toRaftAddress(config.listenAddress()));
+        toRaftAddress(config.listenAddress()),
+        NodeTls.load(config));
   }
 
   private static Address toRaftAddress(Address address) {

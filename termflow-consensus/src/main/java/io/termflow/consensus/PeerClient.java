@@ -3,6 +3,7 @@ package io.termflow.consensus;
 import io.termflow.consensus.PeerSocket.Frame;
 import io.termflow.consensus.PeerSocket.FrameKind;
 import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.system.NodeTls;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.SocketTimeoutException;
@@ -12,18 +13,22 @@ import java.util.Deque;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import org.jspecify.annotations.Nullable;
 
 /** Blocking, interruptible calls to one peer. Concurrent calls use separate connections. */
 final class PeerClient {
   private static final int CONNECT_TIMEOUT_MILLIS = 1000;
+  private static final int TLS_TIMEOUT_MILLIS = 2000;
 
   private final Address address;
   private final byte[] handshake;
+  private final @Nullable NodeTls tls;
   private final Deque<PeerSocket> idleSockets = new ConcurrentLinkedDeque<>();
   private final Set<PeerSocket> openSockets = ConcurrentHashMap.newKeySet();
 
   PeerClient(GroupLayout layout, int peerIndex) {
     address = layout.raftAddresses().get(peerIndex);
+    tls = layout.tls();
     handshake = PeerSocket.encodeHandshake(layout, peerIndex);
   }
 
@@ -83,6 +88,9 @@ final class PeerClient {
           .socket()
           .connect(new InetSocketAddress(address.host(), address.port()), CONNECT_TIMEOUT_MILLIS);
       PeerSocket socket = new PeerSocket(channel.socket());
+      if (tls != null) {
+        socket.startTls(tls, true, TLS_TIMEOUT_MILLIS);
+      }
       socket.writeFrame(FrameKind.HANDSHAKE, handshake);
       openSockets.add(socket);
       return socket;

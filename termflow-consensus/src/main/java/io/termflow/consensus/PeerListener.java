@@ -3,6 +3,7 @@ package io.termflow.consensus;
 import io.termflow.consensus.PeerSocket.Frame;
 import io.termflow.consensus.PeerSocket.FrameKind;
 import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.system.NodeTls;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -12,6 +13,7 @@ import java.util.Arrays;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,10 +29,12 @@ final class PeerListener {
 
   private final ServerSocket serverSocket = new ServerSocket();
   private final byte[] expectedHandshake;
+  private final @Nullable NodeTls tls;
   private final Set<PeerSocket> openSockets = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean hasLoggedMismatch = new AtomicBoolean();
 
   PeerListener(GroupLayout layout) throws IOException {
+    tls = layout.tls();
     expectedHandshake = PeerSocket.encodeHandshake(layout, layout.selfIndex());
     Address address = layout.listenAddress();
     try {
@@ -74,6 +78,9 @@ final class PeerListener {
 
   private void serveConnection(PeerSocket socket, RequestHandler handler) {
     try (socket) {
+      if (tls != null) {
+        socket.startTls(tls, false, HANDSHAKE_TIMEOUT_MILLIS);
+      }
       if (!Arrays.equals(socket.readFrame(HANDSHAKE_TIMEOUT_MILLIS).body(), expectedHandshake)) {
         if (!hasLoggedMismatch.getAndSet(true)) {
           LOG.warn(

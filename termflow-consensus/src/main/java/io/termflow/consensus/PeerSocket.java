@@ -1,5 +1,6 @@
 package io.termflow.consensus;
 
+import io.termflow.protocol.system.NodeTls;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -39,14 +40,25 @@ final class PeerSocket implements AutoCloseable {
   record Frame(FrameKind kind, byte[] body) {}
 
   private final Socket socket;
-  private final DataInputStream input;
-  private final DataOutputStream output;
+  private DataInputStream input;
+  private DataOutputStream output;
 
   PeerSocket(Socket socket) throws IOException {
     this.socket = socket;
     socket.setTcpNoDelay(true);
     input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
     output = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
+  }
+
+  /**
+   * Switches to mutual TLS before the first frame. {@link #close} still closes the plain socket,
+   * which never blocks.
+   */
+  void startTls(NodeTls tls, boolean isClient, int timeoutMillis) throws IOException {
+    socket.setSoTimeout(timeoutMillis);
+    Socket secured = tls.secureSocket(socket, isClient);
+    input = new DataInputStream(new BufferedInputStream(secured.getInputStream()));
+    output = new DataOutputStream(new BufferedOutputStream(secured.getOutputStream()));
   }
 
   /** Returns the first frame's body, which names the member that the client expects to reach. */

@@ -4,6 +4,7 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.frontend.cluster.ClusterGateway;
 import io.termflow.frontend.monitoring.MonitoringServer;
+import io.termflow.frontend.security.ClientSecurity;
 import io.termflow.frontend.session.Services;
 import io.termflow.frontend.wire.SqlServer;
 import io.termflow.log.client.RemoteLogClient;
@@ -12,6 +13,7 @@ import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeEnvironment;
+import io.termflow.protocol.system.Credentials;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -32,15 +34,18 @@ public final class FrontendNode {
           SqlState.CONFIG_FILE_ERROR,
           "frontend " + environment.getConfig().nodeId() + " has no SQL address");
     }
+    Credentials.checkListenAddress(environment.getConfig(), sqlAddress);
     InetSocketAddress socketAddress = SqlServer.resolveAddress(sqlAddress);
     Services services =
         Services.create(
             new ClusterGateway(environment, RemoteLogClient::new),
-            environment.getMemoryBytes() / 2);
+            environment.getMemoryBytes() / 2,
+            ClientSecurity.load(environment.getConfig()));
     AtomicBoolean isServing = new AtomicBoolean();
     Address httpAddress = environment.getConfig().httpAddress();
     if (httpAddress != null) {
-      MonitoringServer.start(httpAddress, services, (_, _) -> false, isServing::get, _ -> {});
+      Credentials.checkListenAddress(environment.getConfig(), httpAddress);
+      MonitoringServer.start(httpAddress, services, isServing::get, _ -> {});
     }
     EventLoop loop = environment.createEventLoop("session");
     Address address =

@@ -8,11 +8,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.type.DataType;
-import io.termflow.frontend.wire.SqlServer;
 import io.termflow.protocol.message.CatalogMessage.CreateRelation;
 import io.termflow.protocol.message.CatalogMessage.DropRelations;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.runtime.NodeConfig;
+import io.termflow.protocol.system.Credentials;
 import java.io.StringReader;
 import java.io.StringWriter;
 import java.math.BigDecimal;
@@ -247,7 +248,22 @@ class JdbcClientTest {
     assertEquals(
         SqlState.CONFIG_FILE_ERROR,
         assertThrows(
-                TermflowException.class, () -> SqlServer.resolveAddress(new Address("0.0.0.0", 0)))
+                TermflowException.class,
+                () ->
+                    Credentials.checkListenAddress(
+                        new NodeConfig(
+                            "cluster",
+                            "frontend",
+                            NodeConfig.Role.FRONTEND,
+                            "host",
+                            Path.of("data"),
+                            new Address("127.0.0.1", 0),
+                            "127.0.0.1",
+                            null,
+                            List.of(),
+                            List.of(),
+                            false),
+                        new Address("0.0.0.0", 0)))
             .getSqlState());
   }
 

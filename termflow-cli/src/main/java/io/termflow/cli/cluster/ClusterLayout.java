@@ -208,7 +208,8 @@ public record ClusterLayout(
         getAddresses(Role.COORDINATOR),
         getAddresses(Role.LOG),
         isFaultInjectionEnabled,
-        isFrontend ? new Address(Ports.LOOPBACK, node.port()) : null);
+        isFrontend ? new Address(Ports.LOOPBACK, node.port()) : null,
+        null);
   }
 
   private List<Address> getAddresses(Role role) {

@@ -19,6 +19,7 @@ public final class NodeArguments {
   private NodeArguments() {}
 
   public static List<String> format(NodeConfig config) {
+    NodeConfig.Security security = config.security();
     return List.of(
         "node-id=" + config.nodeId(),
         "cluster-id=" + config.clusterId(),
@@ -31,6 +32,8 @@ public final class NodeArguments {
         "http-listen=" + Objects.toString(config.httpAddress(), ""),
         "coordinators=" + formatAddresses(config.coordinators()),
         "log-servers=" + formatAddresses(config.logServers()),
+        "credentials=" + (security == null ? "" : security.credentialsDirectory()),
+        "sql-tls-required=" + (security != null && security.isSqlTlsRequired()),
         "fault-injection=" + config.isFaultInjectionEnabled());
   }
 
@@ -43,6 +46,7 @@ public final class NodeArguments {
     UnaryOperator<String> lookup = key -> requireNonNull(values.get(key), key);
     String sqlAddress = lookup.apply("sql-listen");
     String httpAddress = lookup.apply("http-listen");
+    String credentials = lookup.apply("credentials");
     return new NodeConfig(
         lookup.apply("cluster-id"),
         lookup.apply("node-id"),
@@ -55,7 +59,11 @@ public final class NodeArguments {
         parseAddresses(lookup.apply("coordinators")),
         parseAddresses(lookup.apply("log-servers")),
         Boolean.parseBoolean(lookup.apply("fault-injection")),
-        httpAddress.isEmpty() ? null : Address.parse(httpAddress));
+        httpAddress.isEmpty() ? null : Address.parse(httpAddress),
+        credentials.isEmpty()
+            ? null
+            : new NodeConfig.Security(
+                Path.of(credentials), Boolean.parseBoolean(lookup.apply("sql-tls-required"))));
   }
 
   private static String formatAddresses(List<Address> addresses) {

@@ -27,10 +27,10 @@ public final class NodeJvm {
 
   private static final Pattern TOOL_LIBRARIES =
       Pattern.compile(
-          "(duckdb|picocli|postgresql|checker-qual|HdrHistogram|google-java-format|junit|termflow-benchmark).*");
+          "(duckdb|bcpkix|bcprov|bcutil|picocli|postgresql|checker-qual|HdrHistogram|google-java-format|junit|termflow-benchmark).*");
   private static final Pattern LIBRARIES_OF_OTHER_ROLES =
       Pattern.compile(
-          "(ratis|antlr|calcite|gson|jackson|prometheus|termflow-(sql|frontend|coordinator|consensus|log-\\d)).*");
+          "(ratis|scram|saslprep|stringprep|antlr|calcite|gson|jackson|prometheus|termflow-(sql|frontend|coordinator|consensus|log-\\d)).*");
   private static final Pattern COLLECTOR_OPTION = Pattern.compile("-XX:\\+Use\\w+GC");
 
   private NodeJvm() {}

@@ -6,8 +6,11 @@ import com.sun.net.httpserver.Authenticator;
 import com.sun.net.httpserver.BasicAuthenticator;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.frontend.security.ClientSecurity;
 import io.termflow.frontend.session.Services;
 import io.termflow.protocol.message.StatusMessage.ClusterProgress;
 import io.termflow.protocol.runtime.Address;
@@ -116,13 +119,12 @@ public final class MonitoringServer implements AutoCloseable {
   }
 
   /**
-   * {@code passwordCheck} takes a role and its password, and applies unless {@code address} is a
-   * loopback address.
+   * With credentials, requests need a role and its password, and use TLS if SQL clients have to.
+   * Without, {@code address} must be a loopback address.
    */
   public static MonitoringServer start(
       Address address,
       Services services,
-      BiPredicate<String, String> passwordCheck,
       BooleanSupplier isServingSql,
       Consumer<MetricSet> localMetrics) {
     // The JDK's server has no limits by default, and reads them only from system properties.
@@ -137,9 +139,16 @@ public final class MonitoringServer implements AutoCloseable {
             "true")
         .forEach(System.getProperties()::putIfAbsent);
     InetSocketAddress socketAddress = new InetSocketAddress(address.host(), address.port());
+    ClientSecurity security = services.accessControl().getSecurity();
     HttpServer server;
     try {
-      server = HttpServer.create(socketAddress, 0);
+      if (security != null && security.isTlsRequired()) {
+        HttpsServer secured = HttpsServer.create(socketAddress, 0);
+        secured.setHttpsConfigurator(new HttpsConfigurator(security.tlsContext()));
+        server = secured;
+      } else {
+        server = HttpServer.create(socketAddress, 0);
+      }
     } catch (IOException failure) {
       throw new TermflowException(
           SqlState.CONFIG_FILE_ERROR,
@@ -149,7 +158,7 @@ public final class MonitoringServer implements AutoCloseable {
     return new MonitoringServer(
         server,
         new GatewayProbe(services.cluster(), services.catalogCache()),
-        socketAddress.getAddress().isLoopbackAddress() ? null : passwordCheck,
+        security == null ? null : services.accessControl()::checkPassword,
         isServingSql,
         localMetrics);
   }

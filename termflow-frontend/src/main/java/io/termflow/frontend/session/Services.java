@@ -5,6 +5,9 @@ import io.termflow.dataflow.task.TaskPrograms;
 import io.termflow.frontend.cluster.CatalogCache;
 import io.termflow.frontend.cluster.ClusterGateway;
 import io.termflow.frontend.memory.MemoryPool;
+import io.termflow.frontend.security.AccessControl;
+import io.termflow.frontend.security.ClientSecurity;
+import org.jspecify.annotations.Nullable;
 
 /** What all sessions of a frontend share. Every component is thread-safe. */
 public record Services(
@@ -12,14 +15,22 @@ public record Services(
     CatalogCache catalogCache,
     StatementCache statementCache,
     MemoryPool memoryPool,
-    TaskProgram.Factory programs) {
-  /** {@code memoryBytes} bounds the rows and query state of all running statements. */
+    TaskProgram.Factory programs,
+    AccessControl accessControl) {
+  /** Creates the services of a frontend without credentials. */
   public static Services create(ClusterGateway cluster, long memoryBytes) {
+    return create(cluster, memoryBytes, null);
+  }
+
+  /** {@code memoryBytes} bounds the rows and query state of all running statements. */
+  public static Services create(
+      ClusterGateway cluster, long memoryBytes, @Nullable ClientSecurity security) {
     return new Services(
         cluster,
         new CatalogCache(cluster),
         new StatementCache(),
         new MemoryPool(memoryBytes),
-        new TaskPrograms());
+        new TaskPrograms(),
+        new AccessControl(security));
   }
 }

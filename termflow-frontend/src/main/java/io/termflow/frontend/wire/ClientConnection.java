@@ -4,13 +4,19 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.frontend.Limits;
 import io.termflow.frontend.cluster.Cancellation;
+import io.termflow.frontend.security.AccessControl;
+import io.termflow.frontend.security.ClientSecurity;
+import io.termflow.frontend.security.ScramExchange;
+import io.termflow.frontend.security.ScramVerifier;
 import io.termflow.frontend.session.Session;
 import io.termflow.frontend.session.Settings;
 import java.io.IOException;
 import java.net.Socket;
+import java.security.cert.X509Certificate;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,8 +32,12 @@ final class ClientConnection implements Runnable {
   private final SqlServer server;
   private final Socket socket;
   private final long cancelKey;
-  private final MessageReader reader;
-  private final MessageWriter writer;
+  private MessageReader reader;
+  private volatile MessageWriter writer;
+
+  /** The certificate that the server presented; null without TLS. */
+  private @Nullable X509Certificate certificate;
+
   private final Cancellation cancellation = new Cancellation();
   private final long startNanos = System.nanoTime();
   private volatile boolean isStarted;
@@ -47,6 +57,7 @@ final class ClientConnection implements Runnable {
     try {
       Map<String, String> parameters = readStartup();
       if (parameters != null) {
+        authenticateClient(parameters.getOrDefault("user", ""));
         serveSession(parameters);
       }
     } catch (RuntimeException failure) {
@@ -82,7 +93,12 @@ final class ClientConnection implements Runnable {
     MessageBody body = reader.readStartupMessage();
     int version = body.readInt();
     while (version == TLS_REQUEST || version == GSS_REQUEST) {
-      writer.sendEncryptionRefusal();
+      ClientSecurity security = server.getServices().accessControl().getSecurity();
+      if (version == TLS_REQUEST && security != null && certificate == null) {
+        startTls(security);
+      } else {
+        writer.sendEncryptionAnswer(false);
+      }
       body = reader.readStartupMessage();
       version = body.readInt();
     }
@@ -107,6 +123,42 @@ final class ClientConnection implements Runnable {
       extensions.forEach(parameters::remove);
     }
     return parameters;
+  }
+
+  /** Replaces the reader, which discards any plaintext that arrived after the TLS request. */
+  private void startTls(ClientSecurity security) {
+    writer.sendEncryptionAnswer(true);
+    try {
+      SSLSocket secured =
+          (SSLSocket) security.tlsContext().getSocketFactory().createSocket(socket, null, true);
+      reader = new MessageReader(secured.getInputStream());
+      writer = new MessageWriter(secured.getOutputStream());
+      secured.startHandshake();
+      certificate = (X509Certificate) secured.getSession().getLocalCertificates()[0];
+    } catch (IOException failure) {
+      throw new FatalException(
+          SqlState.CONNECTION_FAILURE, "TLS handshake failed: " + failure.getMessage());
+    }
+  }
+
+  private void authenticateClient(String roleName) {
+    AccessControl accessControl = server.getServices().accessControl();
+    ClientSecurity security = accessControl.getSecurity();
+    if (security != null && security.isTlsRequired() && certificate == null) {
+      throw new FatalException(
+          SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+          "this frontend requires TLS; connect with sslmode=verify-full or sslmode=require");
+    }
+    ScramVerifier verifier = accessControl.findVerifier(roleName);
+    if (verifier != null
+        && !SaslAuthentication.runExchange(
+            new ScramExchange(verifier, certificate), reader, writer)) {
+      LOGGER.warn(
+          "password authentication failed for a client at {}", socket.getRemoteSocketAddress());
+      throw new FatalException(
+          SqlState.INVALID_PASSWORD,
+          "password authentication failed for user \"" + roleName + "\"");
+    }
   }
 
   private void serveSession(Map<String, String> parameters) {

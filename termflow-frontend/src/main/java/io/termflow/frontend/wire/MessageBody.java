@@ -64,6 +64,11 @@ final class MessageBody {
     }
   }
 
+  /** Reads the rest of the message as UTF-8 without a terminator. */
+  String readRemainingText() {
+    return StandardCharsets.UTF_8.decode(buffer).toString();
+  }
+
   private void checkRemaining(int byteCount) {
     if (byteCount < 0 || byteCount > buffer.remaining()) {
       throw new TermflowException(

@@ -31,6 +31,16 @@ final class MessageReader {
     return readBody();
   }
 
+  /** Reads a client's response during authentication, which has the startup phase's size limit. */
+  MessageBody readAuthenticationMessage() {
+    int type = readByte();
+    if (type != 'p') {
+      throw new FatalException(
+          SqlState.PROTOCOL_VIOLATION, "expected a SASL response, got message type " + type);
+    }
+    return readStartupMessage();
+  }
+
   /** Skips the rest of the current message, and returns the type of the next one. */
   char readMessageType() {
     while (remainingBytes > 0) {

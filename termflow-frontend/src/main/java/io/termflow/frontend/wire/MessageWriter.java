@@ -82,9 +82,9 @@ final class MessageWriter {
     beginMessage(type).finishMessage();
   }
 
-  /** Sends the single byte that declines TLS or GSS encryption. */
-  void sendEncryptionRefusal() {
-    buffer.writeByte('N');
+  /** Sends the single byte that accepts or declines TLS or GSS encryption. */
+  void sendEncryptionAnswer(boolean isAccepted) {
+    buffer.writeByte(isAccepted ? 'S' : 'N');
     finishedLength = buffer.getLength();
     flush();
   }

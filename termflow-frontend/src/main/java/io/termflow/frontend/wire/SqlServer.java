@@ -39,15 +39,11 @@ public final class SqlServer implements AutoCloseable {
     this.listener = listener;
   }
 
-  /** Resolves {@code address}, and refuses it unless it is a loopback address. */
   public static InetSocketAddress resolveAddress(Address address) {
     InetSocketAddress resolved = new InetSocketAddress(address.host(), address.port());
-    if (resolved.isUnresolved() || !resolved.getAddress().isLoopbackAddress()) {
+    if (resolved.isUnresolved()) {
       throw new TermflowException(
-          SqlState.CONFIG_FILE_ERROR,
-          "SQL address "
-              + address
-              + " is not a loopback address, and no authentication is configured");
+          SqlState.CONFIG_FILE_ERROR, "SQL address " + address + " has an unknown host");
     }
     return resolved;
   }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param httpAddress where a frontend serves the dashboard and the metrics, if it does
  * @param coordinators the advertised addresses of all coordinators
  * @param logServers the advertised addresses of all log servers; required only on a log server
+ * @param security null on a node without credentials, which listens only on loopback
  */
 public record NodeConfig(
     String clusterId,
@@ -29,8 +30,14 @@ public record NodeConfig(
     List<Address> coordinators,
     List<Address> logServers,
     boolean isFaultInjectionEnabled,
-    @Nullable Address httpAddress) {
-  /** The settings of a node without HTTP. */
+    @Nullable Address httpAddress,
+    @Nullable Security security) {
+  /**
+   * @param isSqlTlsRequired whether a frontend refuses clients that do not use TLS
+   */
+  public record Security(Path credentialsDirectory, boolean isSqlTlsRequired) {}
+
+  /** Creates the settings of a node without HTTP and credentials. */
   public NodeConfig(
       String clusterId,
       String nodeId,
@@ -55,6 +62,7 @@ public record NodeConfig(
         coordinators,
         logServers,
         isFaultInjectionEnabled,
+        null,
         null);
   }
 

@@ -138,6 +138,7 @@ final class NettyEventLoop implements EventLoop {
             new ChannelInitializer<>() {
               @Override
               protected void initChannel(Channel channel) {
+                environment.secureChannel(channel, true);
                 configureChannel(channel, connection);
               }
             })
@@ -153,6 +154,7 @@ final class NettyEventLoop implements EventLoop {
 
   /** Takes over a channel that a server socket accepted. */
   void acceptChannel(Channel channel, Connection.Handler handler) {
+    environment.secureChannel(channel, false);
     configureChannel(
         channel,
         new NettyConnection(

@@ -26,6 +26,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +36,7 @@ public final class SystemEnvironment implements NodeEnvironment, AutoCloseable {
 
   private final NodeConfig config;
   private final Disk disk;
+  private final @Nullable NodeTls tls;
   private final FileChannel lockFile;
   private final List<NettyEventLoop> loops = new CopyOnWriteArrayList<>();
   private final ExecutorService blockingExecutor =
@@ -42,14 +44,17 @@ public final class SystemEnvironment implements NodeEnvironment, AutoCloseable {
   private final RandomGenerator seedSource = new SecureRandom();
   private volatile boolean isClosed;
 
-  private SystemEnvironment(NodeConfig config, FileChannel lockFile) {
+  private SystemEnvironment(NodeConfig config, FileChannel lockFile, @Nullable NodeTls tls) {
     this.config = config;
+    this.tls = tls;
     this.disk = new FileSystemDisk(config.dataDirectory().toAbsolutePath());
     this.lockFile = lockFile;
   }
 
   /** Creates the data directory if it is missing, and locks it. */
   public static SystemEnvironment open(NodeConfig config) {
+    Credentials.checkListenAddress(config, config.listenAddress());
+    NodeTls tls = config.security() == null ? null : NodeTls.load(config);
     try {
       FileSystemDisk.createDirectory(config.dataDirectory());
       FileChannel lockFile =
@@ -65,7 +70,7 @@ public final class SystemEnvironment implements NodeEnvironment, AutoCloseable {
                 + config.dataDirectory()
                 + " is locked by another node; stop that node or choose another directory");
       }
-      return new SystemEnvironment(config, lockFile);
+      return new SystemEnvironment(config, lockFile, tls);
     } catch (IOException failure) {
       throw new TermflowException(
           SqlState.IO_ERROR,
@@ -171,6 +176,13 @@ public final class SystemEnvironment implements NodeEnvironment, AutoCloseable {
     }
     LOGGER.error("node {} stops: {}", config.nodeId(), failure.getMessage());
     Runtime.getRuntime().halt(1);
+  }
+
+  /** Adds mutual TLS to {@code channel} if the node has credentials. */
+  void secureChannel(Channel channel, boolean isClient) {
+    if (tls != null) {
+      tls.secureChannel(channel, isClient);
+    }
   }
 
   void executeBlocking(Runnable operation) {

@@ -1,0 +1,92 @@
+package io.termflow.protocol.system;
+
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeTimeoutException;
+import io.termflow.protocol.runtime.NodeConfig;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.SocketAddress;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocket;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Mutual TLS 1.3 between nodes. A certificate proves membership of the cluster, not a host name, so
+ * nodes can change their addresses.
+ */
+public final class NodeTls {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeTls.class);
+  private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final SSLContext context;
+  private final AtomicLong nextWarningNanos = new AtomicLong(System.nanoTime());
+
+  private NodeTls(SSLContext context) {
+    this.context = context;
+  }
+
+  /** Returns null if the node has no credentials. */
+  public static @Nullable NodeTls load(NodeConfig config) {
+    Credentials credentials = Credentials.findForNode(config);
+    return credentials == null ? null : new NodeTls(credentials.createNodeContext());
+  }
+
+  /** Runs the handshake on a connected socket, within the socket's read timeout. */
+  public Socket secureSocket(Socket socket, boolean isClient) throws IOException {
+    SSLSocket secured =
+        (SSLSocket) context.getSocketFactory().createSocket(socket, null, socket.getPort(), true);
+    secured.setUseClientMode(isClient);
+    secured.setSSLParameters(createParameters());
+    try {
+      secured.startHandshake();
+    } catch (SSLException failure) {
+      logFailure(socket.getRemoteSocketAddress(), failure);
+      throw failure;
+    }
+    return secured;
+  }
+
+  /** Adds TLS to a channel that is not active yet. Writes wait for the handshake. */
+  void secureChannel(Channel channel, boolean isClient) {
+    SSLEngine engine = context.createSSLEngine();
+    engine.setUseClientMode(isClient);
+    engine.setSSLParameters(createParameters());
+    SslHandler handler = new SslHandler(engine);
+    handler
+        .handshakeFuture()
+        .addListener(
+            result -> {
+              if (result.cause() instanceof SSLException failure
+                  && !(failure instanceof SslHandshakeTimeoutException)) {
+                logFailure(channel.remoteAddress(), failure);
+              }
+            });
+    channel.pipeline().addFirst(handler);
+  }
+
+  private static SSLParameters createParameters() {
+    SSLParameters parameters =
+        new SSLParameters(new String[] {"TLS_AES_128_GCM_SHA256"}, new String[] {"TLSv1.3"});
+    parameters.setNeedClientAuth(true);
+    return parameters;
+  }
+
+  private void logFailure(@Nullable SocketAddress peer, SSLException failure) {
+    long now = System.nanoTime();
+    long next = nextWarningNanos.get();
+    if (now - next >= 0 && nextWarningNanos.compareAndSet(next, now + WARNING_INTERVAL_NANOS)) {
+      LOGGER.warn(
+          "TLS handshake with {} failed; check that both nodes use the same --credentials: {}",
+          peer,
+          failure.getMessage());
+    }
+  }
+}
