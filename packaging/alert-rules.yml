@@ -7,12 +7,12 @@ groups:
         expr: max(termflow_coordinator_up) == 0 or absent(termflow_coordinator_up)
         for: 30s
         labels: {severity: page}
-        annotations: {summary: No frontend reaches a coordinator leader, so views neither commit nor answer.}
+        annotations: {summary: "No frontend reaches a coordinator leader, so views neither commit nor answer."}
       - alert: TermflowNoLog
         expr: max(termflow_log_up) == 0
         for: 30s
         labels: {severity: page}
-        annotations: {summary: No frontend reaches the log's leader, so writes fail.}
+        annotations: {summary: "No frontend reaches the log's leader, so writes fail."}
       - alert: TermflowViewSuspended
         expr: max by (view) (termflow_view_state{state="suspended"})
         labels: {severity: page}
@@ -41,3 +41,12 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "The disk of node {{ $labels.node }} fills within 4 hours."}
+      - alert: TermflowKafkaReaderFailing
+        expr: min by (table) (termflow_kafka_reader_up) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Table {{ $labels.table }} cannot read Kafka; see termflow.kafka_readers."}
+      - alert: TermflowKafkaRecordsNotStored
+        expr: sum by (table) (increase(termflow_kafka_errors_total[10m])) > 0
+        labels: {severity: warning}
+        annotations: {summary: "Table {{ $labels.table }} met malformed or deleted records; see termflow.kafka_errors."}
