@@ -47,7 +47,13 @@ final class StateQueries {
       ViewRecord view = state.findView(viewId);
       if (view != null) {
         epochs.add(
-            new ViewEpoch(viewId, view.state(), view.term(), view.lastError(), view.committed()));
+            new ViewEpoch(
+                viewId,
+                view.state(),
+                view.term(),
+                view.lastError(),
+                view.errorState(),
+                view.committed()));
         if (view.committed() != null) {
           state.getNodes().collectLiveEndpoints(view.committed(), workers);
         }

@@ -79,7 +79,12 @@ class CatalogTest {
     cluster.script.findFailure =
         deploy ->
             deploy.task().viewId() == viewId && deploy.task().term() == 1
-                ? new TaskFailed(deploy.task(), FailureKind.QUERY, "division by zero", null)
+                ? new TaskFailed(
+                    deploy.task(),
+                    FailureKind.QUERY,
+                    SqlState.DIVISION_BY_ZERO,
+                    "division by zero",
+                    null)
                 : null;
     cluster.simulation.runFor(30_000);
     ViewStatus view = cluster.getView(viewId);

@@ -3,6 +3,7 @@ package io.termflow.coordinator;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.termflow.core.SqlState;
 import io.termflow.protocol.message.CatalogMessage.Rebalance;
 import io.termflow.protocol.message.CatalogMessage.SetDraining;
 import io.termflow.protocol.message.MembershipMessage.NodeState;
@@ -64,6 +65,7 @@ class PlacementTest {
                 ? new TaskFailed(
                     deploy.task(),
                     FailureKind.PEER_UNREACHABLE,
+                    SqlState.CONNECTION_FAILURE,
                     "no answer",
                     deploy.members().get(1 - deploy.task().taskIndex()).nodeId())
                 : null;

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.termflow.core.SqlState;
 import io.termflow.protocol.message.MembershipMessage.NodeState;
 import io.termflow.protocol.message.MembershipMessage.ResetOutcome;
 import io.termflow.protocol.message.MembershipMessage.ResetStatus;
@@ -104,7 +105,8 @@ class WorkerFailureTest {
     cluster.script.findFailure =
         deploy ->
             deploy.task().viewId() == viewId && deploy.task().term() == 1
-                ? new TaskFailed(deploy.task(), FailureKind.WORKER, "disk full", null)
+                ? new TaskFailed(
+                    deploy.task(), FailureKind.WORKER, SqlState.DISK_FULL, "disk full", null)
                 : null;
     simulation.runFor(3000);
     cluster.waitUntilRunning();
@@ -122,6 +124,7 @@ class WorkerFailureTest {
                 ? new TaskFailed(
                     deploy.task(),
                     FailureKind.PEER_UNREACHABLE,
+                    SqlState.CONNECTION_FAILURE,
                     "no answer",
                     deploy.members().get(1 - deploy.task().taskIndex()).nodeId())
                 : null;
@@ -144,12 +147,32 @@ class WorkerFailureTest {
   }
 
   @Test
+  void viewThatFitsNoWorkerIsSuspendedWithoutQuarantiningAny() {
+    cluster.script.findFailure =
+        deploy ->
+            deploy.task().viewId() == viewId
+                ? new TaskFailed(
+                    deploy.task(), FailureKind.MEMORY, SqlState.OUT_OF_MEMORY, "heap is full", null)
+                : null;
+    simulation.runFor(10_000);
+    ViewStatus view = cluster.getView(viewId);
+    assertEquals(List.of(ViewState.SUSPENDED, 3L), List.of(view.state(), view.term()));
+    assertTrue(
+        cluster.getStatus().nodes().stream().allMatch(node -> node.state() == NodeState.ALIVE));
+    assertEquals(Set.of(viewId), cluster.findResetViews(initialTerms));
+  }
+
+  @Test
   void viewThatFailsForeverBacksOffAndDisturbsNoOther() {
     cluster.script.findFailure =
         deploy ->
             deploy.task().viewId() == viewId
                 ? new TaskFailed(
-                    deploy.task(), FailureKind.CHECKPOINT_UNAVAILABLE, "chunk 7 is missing", null)
+                    deploy.task(),
+                    FailureKind.CHECKPOINT_UNAVAILABLE,
+                    SqlState.SERIALIZATION_FAILURE,
+                    "chunk 7 is missing",
+                    null)
                 : null;
     simulation.runFor(60_000);
     ViewStatus view = cluster.getView(viewId);
@@ -197,7 +220,11 @@ class WorkerFailureTest {
                     && deploy.task().term() > 1
                     && holderIds.stream().noneMatch(id -> cluster.getMachine(id).isRunning())
                 ? new TaskFailed(
-                    deploy.task(), FailureKind.CHECKPOINT_UNAVAILABLE, "no holder answers", null)
+                    deploy.task(),
+                    FailureKind.CHECKPOINT_UNAVAILABLE,
+                    SqlState.SERIALIZATION_FAILURE,
+                    "no holder answers",
+                    null)
                 : null;
     holderIds.forEach(id -> cluster.getMachine(id).killProcess());
     simulation.runFor(500);

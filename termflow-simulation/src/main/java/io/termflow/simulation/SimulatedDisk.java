@@ -155,6 +155,11 @@ public final class SimulatedDisk implements Disk {
     @Override
     public void write(long position, byte[] bytes, int start, int length) {
       if (capacityBytes < 1L << 40 && position + length - getSize() > getFreeBytes()) {
+        // As with write(2), the bytes that fit are written.
+        int writtenLength = (int) Math.max(0, getSize() + getFreeBytes() - position);
+        if (writtenLength > 0) {
+          write(position, bytes, start, writtenLength);
+        }
         throw new TermflowException(SqlState.DISK_FULL, "No space left on device");
       }
       addChange(

@@ -11,6 +11,7 @@ public final class SimulatedMachine {
   private SimulatedDisk disk = new SimulatedDisk();
   private @Nullable SimulatedProcess process;
   private long clockOffsetMicros;
+  private long memoryBytes = 1 << 30;
   private long maxDiskDelayMicros = 2000;
   private boolean isHaltExpected;
   private @Nullable Throwable haltCause;
@@ -70,6 +71,15 @@ public final class SimulatedMachine {
   public void replaceDisk(SimulatedDisk newDisk) {
     Checks.checkState(process == null, getName() + " is running");
     disk = newDisk;
+  }
+
+  /** Sets the heap size that later processes report; it is not enforced. */
+  public void setMemoryBytes(long byteCount) {
+    memoryBytes = byteCount;
+  }
+
+  long getMemoryBytes() {
+    return memoryBytes;
   }
 
   public void setClockOffsetMicros(long offsetMicros) {

@@ -55,7 +55,7 @@ public final class SimulatedProcess implements NodeEnvironment, EventLoop {
 
   @Override
   public long getMemoryBytes() {
-    return 1 << 30;
+    return machine.getMemoryBytes();
   }
 
   @Override

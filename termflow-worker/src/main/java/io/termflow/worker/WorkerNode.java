@@ -23,6 +23,7 @@ import io.termflow.protocol.message.Request;
 import io.termflow.protocol.message.StatusMessage.GetDiskUsage;
 import io.termflow.protocol.message.StatusMessage.GetTaskActivity;
 import io.termflow.protocol.message.TaskMessage;
+import io.termflow.protocol.message.TaskMessage.FenceView;
 import io.termflow.protocol.message.TaskMessage.RunningTask;
 import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.Connection;
@@ -112,6 +113,10 @@ public final class WorkerNode {
     public void handleMessage(Message message) {
       if (message instanceof TaskMessage command) {
         tasks.handleMessage(command);
+        if (command instanceof FenceView(long viewId, long term) && term == Long.MAX_VALUE) {
+          // Nobody can release the channels of a dropped view.
+          hold.setMaxTerm(viewId, 0);
+        }
       } else if (message instanceof HoldChannels(long viewId, long maxTerm)
           && isFaultInjectionEnabled) {
         hold.setMaxTerm(viewId, maxTerm);

@@ -1,5 +1,6 @@
 package io.termflow.coordinator.state;
 
+import io.termflow.core.SqlState;
 import io.termflow.protocol.message.CatalogMessage.CatalogChange;
 import io.termflow.protocol.message.MembershipMessage.NodeInfo;
 import io.termflow.protocol.model.Checkpoint;
@@ -36,7 +37,7 @@ public sealed interface Change {
       implements Change {}
 
   /** Requires that {@code term} is current. */
-  record SuspendView(long viewId, long term, String error) implements Change {}
+  record SuspendView(long viewId, long term, SqlState sqlState, String error) implements Change {}
 
   /** Requires that {@code term} is current, the next epoch, and a checkpoint of every task. */
   record CommitEpoch(

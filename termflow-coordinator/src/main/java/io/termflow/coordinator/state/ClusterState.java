@@ -196,7 +196,7 @@ public final class ClusterState {
     if (view == null) {
       return false;
     }
-    views.put(view.viewId(), view.withSuspension(suspension.error()));
+    views.put(view.viewId(), view.withSuspension(suspension.sqlState(), suspension.error()));
     resets.endReset(view.viewId(), ResetOutcome.SUPERSEDED, wallMicros);
     return true;
   }

@@ -1,5 +1,6 @@
 package io.termflow.coordinator.state;
 
+import io.termflow.core.SqlState;
 import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.ViewState;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param members by task index; empty while the term waits for its placement
  * @param parallelism the task count to use if there are enough workers
  * @param isParallelismFixed whether the user chose {@code parallelism}
+ * @param errorState the SQLSTATE of {@code lastError} if the view is suspended
  * @param commitIndex the log index of {@code committed}
  */
 public record ViewRecord(
@@ -22,12 +24,13 @@ public record ViewRecord(
     int parallelism,
     boolean isParallelismFixed,
     @Nullable String lastError,
+    @Nullable SqlState errorState,
     @Nullable CommittedEpoch committed,
     long commitIndex) {
   static final int DEFAULT_PARALLELISM = 2;
 
   static ViewRecord create(long viewId, int requestedParallelism) {
-    return new ViewRecord(viewId, ViewState.STARTING, 1, List.of(), 0, false, null, null, 0)
+    return new ViewRecord(viewId, ViewState.STARTING, 1, List.of(), 0, false, null, null, null, 0)
         .withRequestedParallelism(requestedParallelism);
   }
 
@@ -54,6 +57,7 @@ public record ViewRecord(
         requested == 0 ? DEFAULT_PARALLELISM : requested,
         requested != 0,
         lastError,
+        errorState,
         committed,
         commitIndex);
   }
@@ -68,11 +72,12 @@ public record ViewRecord(
         newParallelism,
         isParallelismFixed,
         error,
+        null,
         committed,
         commitIndex);
   }
 
-  ViewRecord withSuspension(String error) {
+  ViewRecord withSuspension(SqlState sqlState, String error) {
     return new ViewRecord(
         viewId,
         ViewState.SUSPENDED,
@@ -81,6 +86,7 @@ public record ViewRecord(
         parallelism,
         isParallelismFixed,
         error,
+        sqlState,
         committed,
         commitIndex);
   }
@@ -93,6 +99,7 @@ public record ViewRecord(
         members,
         parallelism,
         isParallelismFixed,
+        null,
         null,
         epoch,
         index);

@@ -10,6 +10,7 @@ import io.termflow.coordinator.state.Change;
 import io.termflow.coordinator.state.Member;
 import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.ViewRecord;
+import io.termflow.core.SqlState;
 import io.termflow.protocol.message.MembershipMessage.ResetStatus;
 import io.termflow.protocol.message.TaskMessage.FenceView;
 import io.termflow.protocol.message.TaskMessage.TaskFailed;
@@ -40,6 +41,10 @@ final class ViewSupervisor {
   /** A term that commits for this long clears the record of the failures before it. */
   private static final long STABLE_MILLIS = 10_000;
 
+  /** This many memory failures, each within the window of the previous one, suspend the view. */
+  private static final int MAX_MEMORY_FAILURE_COUNT = 3;
+
+  private static final long MEMORY_FAILURE_WINDOW_MILLIS = 600_000;
   private static final int MAX_ERROR_LENGTH = 1000;
 
   private final LeaderContext context;
@@ -62,6 +67,8 @@ final class ViewSupervisor {
   private boolean isMoving;
   private boolean isProposing;
   private int failureCount;
+  private int memoryFailureCount;
+  private long lastMemoryFailureMillis;
   private long backoffEndMillis;
 
   ViewSupervisor(LeaderContext context, ViewRegistry.Services services, ViewRecord view) {
@@ -240,7 +247,8 @@ final class ViewSupervisor {
   private void handleTaskFailure(ViewRecord view, TaskFailed failure) {
     String reporterId = view.members().get(failure.task().taskIndex()).nodeId();
     switch (failure.kind()) {
-      case QUERY -> suspendView(view, truncateText(failure.error()));
+      case QUERY -> suspendView(view, failure.sqlState(), truncateText(failure.error()));
+      case MEMORY -> handleMemoryFailure(view, reporterId, failure);
       case CHECKPOINT_UNAVAILABLE -> {
         resetError =
             truncateText(
@@ -272,9 +280,31 @@ final class ViewSupervisor {
     }
   }
 
-  private void suspendView(ViewRecord view, String error) {
+  /** The worker is not at fault, so this does not count towards its quarantine. */
+  private void handleMemoryFailure(ViewRecord view, String reporterId, TaskFailed failure) {
+    long nowMillis = context.clock().getMillis();
+    memoryFailureCount =
+        nowMillis - lastMemoryFailureMillis < MEMORY_FAILURE_WINDOW_MILLIS
+            ? memoryFailureCount + 1
+            : 1;
+    lastMemoryFailureMillis = nowMillis;
+    avoidedIds.add(reporterId);
+    if (memoryFailureCount >= MAX_MEMORY_FAILURE_COUNT) {
+      memoryFailureCount = 0;
+      suspendView(
+          view,
+          failure.sqlState(),
+          "the view found no worker with enough memory in "
+              + MAX_MEMORY_FAILURE_COUNT
+              + " placements: "
+              + failure.error()
+              + "; add workers or raise the heap size");
+    }
+  }
+
+  private void suspendView(ViewRecord view, SqlState sqlState, String error) {
     LOG.warn("view {} is suspended in term {}: {}", getName(), view.term(), error);
-    proposeChange(new Change.SuspendView(viewId, view.term(), error));
+    proposeChange(new Change.SuspendView(viewId, view.term(), sqlState, error));
   }
 
   /** Proposes the next placement, or records why the view has to wait for one. */
@@ -284,7 +314,7 @@ final class ViewSupervisor {
     List<String> ownerIds = committed == null ? List.of() : committed.owners();
     CheckpointLocations.Loss loss = CheckpointLocations.findLoss(context.state().getNodes(), view);
     if (loss != null && loss.isPermanent()) {
-      suspendView(view, loss.message());
+      suspendView(view, SqlState.DATA_CORRUPTED, loss.message());
     } else if (loss != null) {
       deferPlacement(view, loss.message());
     } else if (context.clock().getMillis() < backoffEndMillis

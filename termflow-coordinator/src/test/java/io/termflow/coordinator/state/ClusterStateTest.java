@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.coordinator.TestRelations;
+import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.protocol.message.MembershipMessage.NodeInfo;
 import io.termflow.protocol.model.Checkpoint;
@@ -80,7 +81,7 @@ class ClusterStateTest {
   void lateCommitOfASupersededTermIsRejected() {
     assertTrue(applyChange(createPlacement(1)));
     assertFalse(applyChange(createCommit(1, 2, 5, 50, 2)));
-    assertFalse(applyChange(new Change.SuspendView(VIEW_ID, 1, "late")));
+    assertFalse(applyChange(new Change.SuspendView(VIEW_ID, 1, SqlState.DIVISION_BY_ZERO, "late")));
     assertEquals(1, state.findView(VIEW_ID).getCommittedEpoch());
   }
 

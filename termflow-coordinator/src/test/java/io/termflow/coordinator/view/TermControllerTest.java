@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
 import io.termflow.coordinator.state.Member;
 import io.termflow.coordinator.state.ViewRecord;
+import io.termflow.core.SqlState;
 import io.termflow.protocol.message.TaskMessage.Acknowledge;
 import io.termflow.protocol.message.TaskMessage.Barrier;
 import io.termflow.protocol.message.TaskMessage.FailureKind;
@@ -27,7 +28,8 @@ class TermControllerTest {
     List<Member> members = List.of(new Member("a", 1), new Member("b", 1));
     TermController controller =
         new TermController(
-            new ViewRecord(VIEW_ID, ViewState.RESETTING, TERM, members, 2, false, null, null, 0),
+            new ViewRecord(
+                VIEW_ID, ViewState.RESETTING, TERM, members, 2, false, null, null, null, 0),
             10_000);
     sendEvent(controller, new TermEvent.MemberReported(0, createRunningTask(0, TIME_MICROS)));
     switch (phase) {
@@ -79,7 +81,8 @@ class TermControllerTest {
         events.add(createAcknowledgement(term, 1, 1, TIME_MICROS));
         events.add(new TermEvent.TaskAdvanced(task));
         events.add(
-            new TermEvent.TaskStopped(new TaskFailed(task, FailureKind.QUERY, "late", null)));
+            new TermEvent.TaskStopped(
+                new TaskFailed(task, FailureKind.QUERY, SqlState.DIVISION_BY_ZERO, "late", null)));
       }
       for (TermEvent event : events) {
         assertEquals(List.of(), sendEvent(controller, event), phase + " " + event);

@@ -26,6 +26,9 @@ final class CheckpointChain {
   /** The cost of storing and fetching one more chunk, which keeps small tables' chains short. */
   private static final int CHUNK_OVERHEAD_CELLS = 2048;
 
+  /** Bounds that cost in bytes, so that the chunks of wide rows do not cause their own rewrite. */
+  private static final int MAX_CHUNK_OVERHEAD_BYTES = 32 * 1024;
+
   final List<TableCheckpoint> tables = new ArrayList<>();
   private final int[] rows = new int[Batch.TARGET_ROW_COUNT];
   private final ByteWriter output = new ByteWriter(1024);
@@ -35,6 +38,8 @@ final class CheckpointChain {
   private long sweepCellCount;
   private long sweepChunkCount;
   private long chainLength;
+  private long earlierSweepCellCount;
+  private long totalChunkBytes;
   private boolean hasChanges;
   private int nextTableIndex;
 
@@ -50,9 +55,16 @@ final class CheckpointChain {
     }
     hasChanges = changedCells > 0;
     nextTableIndex = hasChanges ? 0 : tables.size();
+    long overheadCells =
+        Math.clamp(
+            MAX_CHUNK_OVERHEAD_BYTES
+                * (earlierSweepCellCount + sweepCellCount)
+                / Math.max(1, totalChunkBytes),
+            1,
+            CHUNK_OVERHEAD_CELLS);
     sweepCellCount += changedCells;
     long obsoleteCells =
-        sweepCellCount + (sweepChunkCount + 1) * CHUNK_OVERHEAD_CELLS + unsweptCells - liveCells;
+        sweepCellCount + (sweepChunkCount + 1) * overheadCells + unsweptCells - liveCells;
     long dueCells = Math.min(unsweptCells, unsweptCells + obsoleteCells - liveCells);
     if (hasChanges && dueCells > 0) {
       for (TableCheckpoint table : tables) {
@@ -105,6 +117,7 @@ final class CheckpointChain {
       startSweep(chunkSweepNumber);
     }
     chainLength++;
+    totalChunkBytes += chunk.length;
     sweepChunkCount++;
     while (input.getRemaining() > 0) {
       int tableIndex = input.readVarInt();
@@ -135,6 +148,7 @@ final class CheckpointChain {
 
   private void startSweep(long number) {
     sweepNumber = number;
+    earlierSweepCellCount += sweepCellCount;
     sweepCellCount = sweepChunkCount = 0;
     tables.forEach(TableCheckpoint::restartSweep);
   }
@@ -149,6 +163,7 @@ final class CheckpointChain {
     byte[] bytes = Arrays.copyOf(header.getBuffer(), header.getLength() + output.getLength());
     System.arraycopy(output.getBuffer(), 0, bytes, header.getLength(), output.getLength());
     chunks.add(new StateDelta.Chunk(isResultChunk, bytes));
+    totalChunkBytes += bytes.length;
     output.truncate(0);
   }
 }

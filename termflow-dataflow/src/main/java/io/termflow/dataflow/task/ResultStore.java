@@ -22,6 +22,9 @@ public interface ResultStore {
   interface Loader {
     void loadChunk(byte[] chunk);
 
+    /** Returns the memory that the loaded rows occupy. */
+    long getStateBytes();
+
     ResultStore finishLoad(long epoch);
   }
 

@@ -40,6 +40,11 @@ public final class TaskPrograms implements TaskProgram.Factory {
       }
 
       @Override
+      public long getStateBytes() {
+        return program.getStateBytes();
+      }
+
+      @Override
       public ResultStore finishLoad(long epoch) {
         return program.finishResultRestore(epoch);
       }

@@ -211,7 +211,7 @@ final class CatalogExecutor {
       }
       if (view.state() == ViewState.SUSPENDED) {
         throw new TermflowException(
-            SqlState.DATA_EXCEPTION,
+            requireNonNull(view.errorState()),
             "materialized view \"" + name + "\" failed on its input: " + view.lastError());
       }
     } catch (TermflowException failure) {

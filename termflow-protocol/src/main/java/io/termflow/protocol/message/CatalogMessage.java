@@ -1,6 +1,8 @@
 package io.termflow.protocol.message;
 
+import io.termflow.core.SqlState;
 import io.termflow.dataflow.plan.DataflowPlan;
+import io.termflow.protocol.message.Message.Done;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
@@ -66,6 +68,7 @@ public sealed interface CatalogMessage extends Message {
       ViewState state,
       long term,
       @Nullable String lastError,
+      @Nullable SqlState errorState,
       @Nullable CommittedEpoch committed) {}
 
   record GetViewPlan(long viewId) implements CatalogMessage, Request<ViewPlan> {}

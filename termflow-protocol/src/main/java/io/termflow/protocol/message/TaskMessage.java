@@ -1,5 +1,6 @@
 package io.termflow.protocol.message;
 
+import io.termflow.core.SqlState;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.CommittedEpoch;
@@ -94,12 +95,15 @@ public sealed interface TaskMessage extends Message {
     PEER_UNREACHABLE,
     /** No reachable holder has a chunk of the restored epoch. */
     CHECKPOINT_UNAVAILABLE,
+    /** The states of the worker's tasks exceed its heap together, and this one is the largest. */
+    MEMORY,
     /** A failure of this worker, such as a full disk: reset, preferably elsewhere. */
     WORKER
   }
 
   /** The task has stopped. Sent again after each registration until its term is fenced. */
-  record TaskFailed(TaskId task, FailureKind kind, String error, @Nullable String peerNodeId)
+  record TaskFailed(
+      TaskId task, FailureKind kind, SqlState sqlState, String error, @Nullable String peerNodeId)
       implements TaskMessage {}
 
   /**

@@ -19,6 +19,7 @@ import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.termflow.core.TermflowException;
 import io.termflow.core.codec.ByteWriter;
@@ -26,6 +27,8 @@ import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.FramedConnection;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -129,6 +132,20 @@ final class NettyEventLoop implements EventLoop {
     NettyConnection connection =
         new NettyConnection(this, handler, environment.getConfig().clusterId(), address.toString());
     connection.sendHello();
+    if (NetUtil.isValidIpV4Address(address.host())) {
+      openChannel(new InetSocketAddress(address.host(), address.port()), connection);
+    } else {
+      // Netty's default resolver would block this loop for as long as the name server takes.
+      observe(
+          runBlocking(
+              () -> new InetSocketAddress(InetAddress.getByName(address.host()), address.port())),
+          resolved -> openChannel(resolved, connection),
+          failure -> connection.closeWithReason(String.valueOf(failure.getMessage())));
+    }
+    return connection;
+  }
+
+  private void openChannel(InetSocketAddress address, NettyConnection connection) {
     new Bootstrap()
         .group(nettyLoop)
         .channelFactory(
@@ -142,14 +159,13 @@ final class NettyEventLoop implements EventLoop {
                 configureChannel(channel, connection);
               }
             })
-        .connect(address.host(), address.port())
+        .connect(address)
         .addListener(
             result -> {
               if (!result.isSuccess()) {
                 connection.closeWithReason(String.valueOf(result.cause().getMessage()));
               }
             });
-    return connection;
   }
 
   /** Takes over a channel that a server socket accepted. */

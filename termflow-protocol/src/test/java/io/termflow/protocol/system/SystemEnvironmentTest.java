@@ -97,6 +97,14 @@ class SystemEnvironmentTest {
   }
 
   @Test
+  void connectsToAHostName() {
+    try (SystemEnvironment node = openNode("a", "node")) {
+      Address address = new Address("localhost", listen(node).port());
+      assertEquals(1, requestRows(node, address, 1).batches().getFirst().rowCount());
+    }
+  }
+
+  @Test
   void refusesAnotherCluster() {
     try (SystemEnvironment server = openNode("a", "server");
         SystemEnvironment client = openNode("b", "client")) {

@@ -4,6 +4,7 @@ import io.termflow.protocol.message.CatalogMessage.CatalogChange;
 import io.termflow.protocol.message.CatalogMessage.HoldChannels;
 import io.termflow.protocol.message.CatalogMessage.ResetView;
 import io.termflow.protocol.message.CatalogMessage.SetParallelism;
+import io.termflow.protocol.runtime.Disk;
 import io.termflow.protocol.runtime.NodeConfig.Role;
 import io.termflow.simulation.SimulatedCluster;
 import io.termflow.simulation.SimulatedConnection;
@@ -36,6 +37,8 @@ final class FaultInjector {
     HELD_CHANNELS,
     RESET,
     RESCALE,
+    CORRUPT_CHUNKS,
+    TEMPORARY_VIEW,
     HOST_LOSS,
     TOTAL_POWER_LOSS
   }
@@ -175,8 +178,40 @@ final class FaultInjector {
               random.nextLong(1_000_000), () -> changeCatalog(new ResetView(viewId)));
         }
       }
+      case CORRUPT_CHUNKS -> {
+        if (machine.getConfig().role() == Role.WORKER && rolesWithLostDisk.add(Role.WORKER)) {
+          corruptChunks(machine, random);
+        }
+      }
+      case TEMPORARY_VIEW ->
+          administrator.createView(
+              Workload.SHAPES.get(random.nextInt(Workload.SHAPES.size())),
+              random.nextInt(4),
+              view -> {
+                views.add(view);
+                if (random.nextInt(4) > 0) {
+                  scheduleRepair(
+                      "drop " + view.id(),
+                      () -> {
+                        views.remove(view);
+                        administrator.dropView(view);
+                      });
+                }
+              });
       case RESET -> changeCatalog(new ResetView(viewId));
       case RESCALE -> changeCatalog(new SetParallelism(viewId, 1 + random.nextInt(4)));
+    }
+  }
+
+  /** Inverts the last byte of each checkpoint file, and random ones after its 8-byte header. */
+  static void corruptChunks(SimulatedMachine worker, RandomGenerator random) {
+    for (String name : worker.getDisk().listFiles("checkpoints")) {
+      Disk.File file = worker.getDisk().openFile("checkpoints/" + name);
+      for (int count = 0; count < 20 && file.getSize() > 8; count++) {
+        long position = count == 0 ? file.getSize() - 1 : random.nextLong(8, file.getSize());
+        file.write(position, new byte[] {(byte) ~file.read(position, 1)[0]}, 0, 1);
+      }
+      file.sync();
     }
   }
 

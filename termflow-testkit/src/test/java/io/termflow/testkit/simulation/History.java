@@ -14,9 +14,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -32,7 +34,21 @@ final class History {
 
   private final List<Write> writes = new ArrayList<>();
   private final List<Read> reads = new ArrayList<>();
+  private final Set<Long> droppedViewIds = new HashSet<>();
   private final Map<Long, NavigableMap<Long, CommittedEpoch>> epochsByView = new HashMap<>();
+
+  /** Records that a client is about to drop the view, after which its reads may fail. */
+  void addDrop(long viewId) {
+    droppedViewIds.add(viewId);
+  }
+
+  boolean isDropped(long viewId) {
+    return droppedViewIds.contains(viewId);
+  }
+
+  boolean hasDroppedViews() {
+    return !droppedViewIds.isEmpty();
+  }
 
   void addWrite(Write write) {
     writes.add(write);

@@ -1,5 +1,8 @@
 package io.termflow.testkit.simulation;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.termflow.core.SqlState;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
@@ -16,6 +19,8 @@ import io.termflow.protocol.client.LeaderClient;
 import io.termflow.protocol.message.CatalogMessage.CatalogChange;
 import io.termflow.protocol.message.CatalogMessage.CatalogChanged;
 import io.termflow.protocol.message.CatalogMessage.ChangeCatalog;
+import io.termflow.protocol.message.CatalogMessage.CreateRelation;
+import io.termflow.protocol.message.CatalogMessage.DropRelations;
 import io.termflow.protocol.message.LogMessage.ConflictAction;
 import io.termflow.protocol.message.LogMessage.DeleteRows;
 import io.termflow.protocol.message.LogMessage.InsertRows;
@@ -24,6 +29,10 @@ import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Request;
 import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.runtime.Connection;
+import io.termflow.protocol.runtime.ConnectionPool;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.simulation.SimulatedProcess;
 import io.termflow.testkit.simulation.Workload.Event;
@@ -39,14 +48,21 @@ import java.util.stream.Stream;
 final class SimulatedClient {
   private static final long TIMEOUT_MILLIS = 600_000;
 
+  /** Together they exceed a fetch, a channel's credit, a chunk request and a checkpoint file. */
+  private static final int LARGE_ROW_COUNT = 240;
+
+  private static final int MAX_PADDING_LENGTH = 100_000;
+
   private final EventLoop loop;
   private final History history;
   private final CoordinatorClient coordinator;
   private final LogClient log;
+  private final ConnectionPool connections;
   private final EpochClient epochs;
   private final ViewReader reader;
   private final MemoryPool memory = new MemoryPool(1L << 30);
   private int pendingCount;
+  private int largeStatementCount;
   private boolean isStopping;
 
   SimulatedClient(SimulatedProcess process, History history) {
@@ -54,6 +70,7 @@ final class SimulatedClient {
     loop = process;
     coordinator = new LeaderClient(loop, process.getConfig().coordinators());
     log = new RemoteLogClient(loop, coordinator);
+    connections = new ConnectionPool(loop, Connection.Handler.NONE);
     epochs = new EpochClient(loop, coordinator);
     reader = new ViewReader(loop, epochs);
   }
@@ -64,6 +81,15 @@ final class SimulatedClient {
 
   CompletableFuture<CatalogChanged> changeCatalog(CatalogChange change) {
     return callCoordinator(new ChangeCatalog(loop.getRandom().nextLong(), change));
+  }
+
+  /** Makes {@code count} of the following statements about 12 MB large. */
+  void setLargeStatementCount(int count) {
+    largeStatementCount = count;
+  }
+
+  <R extends Message> CompletableFuture<R> callWorker(Address address, Request<R> request) {
+    return connections.getConnection(address).call(request, TIMEOUT_MILLIS);
   }
 
   void stop() {
@@ -84,6 +110,10 @@ final class SimulatedClient {
           pendingCount--;
         },
         failure -> {
+          if (failure.getSqlState() == SqlState.UNDEFINED_TABLE && history.hasDroppedViews()) {
+            pendingCount--;
+            return;
+          }
           if (!failure.getSqlState().isRetryable()) {
             throw new AssertionError("a client operation failed", failure);
           }
@@ -96,8 +126,30 @@ final class SimulatedClient {
         });
   }
 
+  /** Creates a view in the background. */
+  void createView(Workload.Shape shape, int parallelism, Consumer<History.View> onCreated) {
+    Relation.View view =
+        new Relation.View(
+            0,
+            "view_" + loop.getRandom().nextLong(Long.MAX_VALUE),
+            shape.view().columns(),
+            shape.view().query(),
+            shape.view().plan());
+    runOperation(
+        () -> changeCatalog(new CreateRelation(view, parallelism)),
+        created -> onCreated.accept(new History.View(created.relationId(), view, shape)));
+  }
+
+  /** Drops a view and its dependents in the background. */
+  void dropView(History.View view) {
+    history.addDrop(view.id());
+    runOperation(() -> changeCatalog(new DropRelations(List.of(view.id()), true)), _ -> {});
+  }
+
   void writeEvents(String producer, long sequence, int keyCount, boolean mayPoison) {
     RandomGenerator random = loop.getRandom();
+    boolean isLarge = largeStatementCount > 0 && random.nextInt(20) == 0;
+    largeStatementCount -= isLarge ? 1 : 0;
     List<Event> events =
         Stream.generate(
                 () ->
@@ -106,8 +158,9 @@ final class SimulatedClient {
                         mayPoison && random.nextInt(200) == 0
                             ? Workload.POISON_VALUE
                             : random.nextInt(100),
-                        loop.getWallMicros() - random.nextLong(4_000_000)))
-            .limit(1 + random.nextInt(8))
+                        loop.getWallMicros() - random.nextLong(4_000_000),
+                        random.nextInt(isLarge ? MAX_PADDING_LENGTH : 8)))
+            .limit(isLarge ? LARGE_ROW_COUNT : 1 + random.nextInt(8))
             .toList();
     Batch rows =
         Batch.fromRows(
@@ -118,7 +171,8 @@ final class SimulatedClient {
                         List.of(
                             Value.of(event.key()),
                             Value.of(event.value()),
-                            Value.of(event.timeMicros())))
+                            Value.of(event.timeMicros()),
+                            Value.of("x".repeat(event.paddingLength()))))
                 .toList());
     runOperation(
         () ->
@@ -173,7 +227,14 @@ final class SimulatedClient {
     runOperation(
         () -> epochs.getEpochs(List.of(view.id())),
         response -> {
+          if (history.isDropped(view.id())) {
+            return;
+          }
           CommittedEpoch epoch = EpochClient.findView(response, view.id()).committed();
+          if (epoch == null) {
+            assertEquals(0, earlierEpoch, "P3: a view lost its committed epoch");
+            return;
+          }
           history.addEpoch(view.id(), earlierEpoch, epoch);
           pendingCount++;
           ScanSpec scan =
@@ -201,7 +262,10 @@ final class SimulatedClient {
                         pendingCount--;
                       },
                       failure -> {
-                        throw new AssertionError("P3: a read failed", failure);
+                        if (!history.isDropped(view.id())) {
+                          throw new AssertionError("P3: a read failed", failure);
+                        }
+                        pendingCount--;
                       }));
         });
   }

@@ -23,7 +23,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -32,9 +34,10 @@ import java.util.stream.IntStream;
 /**
  * One seeded run of the production coordinator, log server, worker and operators, under faults.
  *
- * <p>A third of the seeds fail one node at a time and check isolation (P4). The others overlap all
- * kinds of faults. Every run checks its {@link History}, and that every view commits all writes
- * once the faults end (P5). Every thousandth seed has 400 workers and 300 views.
+ * <p>A third of the seeds fail one node at a time and check isolation (P4), a fifth run one of the
+ * {@link FaultScenarios}, and the others overlap all kinds of faults. Every run checks its {@link
+ * History}, and that every view commits all writes once the faults end (P5). Every thousandth seed
+ * has 400 workers and 300 views.
  */
 final class Simulation {
   private static final long MAX_COMMIT_GAP_MILLIS = 250 + 2000;
@@ -44,6 +47,10 @@ final class Simulation {
   private final RandomGenerator random;
   private final boolean isLarge;
   private final boolean isContained;
+  private final boolean hasLargeStatements;
+  private final boolean checksRetention;
+  private final FaultScenarios.Kind scenario;
+  private final Map<String, WorkerNode> workers = new TreeMap<>();
   private final Consumer<String> trace;
   private final History history = new History();
   private final List<SimulatedMachine> machines = new ArrayList<>();
@@ -57,8 +64,15 @@ final class Simulation {
     isContained = seed % 3 == 0;
     int coordinatorCount = layout.nextInt(4) == 0 ? 1 : 3;
     int logServerCount = layout.nextInt(3) == 0 ? 1 : 3;
-    int workerCount = isLarge ? 400 : 3 + layout.nextInt(6);
-    int hostCount = isLarge ? 25 : Math.min(workerCount, 3 + layout.nextInt(6));
+    hasLargeStatements = !isLarge && layout.nextInt(25) == 0;
+    checksRetention = !isLarge && layout.nextInt(12) == 0;
+    scenario =
+        isLarge || isContained || layout.nextInt(10) >= 3
+            ? FaultScenarios.Kind.NONE
+            : FaultScenarios.Kind.values()[1 + layout.nextInt(3)];
+    int minHostCount = scenario == FaultScenarios.Kind.LOST_DISKS ? 5 : 3;
+    int workerCount = isLarge ? 400 : layout.nextInt(minHostCount, 9);
+    int hostCount = isLarge ? 25 : Math.min(workerCount, layout.nextInt(minHostCount, 9));
     SimulatedCluster world = new SimulatedCluster(seed, coordinatorCount, logServerCount);
     cluster = world;
     random = cluster.getRandom();
@@ -82,6 +96,10 @@ final class Simulation {
     simulation.createRelations();
     simulation.runFaults();
     simulation.checkRecovery();
+    if (simulation.checksRetention) {
+      new RetentionCheck(simulation.cluster, simulation.administrator, simulation.views)
+          .checkRetention(simulation.workers);
+    }
     simulation.history.checkHistory();
     return simulation.history;
   }
@@ -98,7 +116,7 @@ final class Simulation {
     switch (machine.getConfig().role()) {
       case COORDINATOR -> CoordinatorNode.start(process, cluster.getConsensus());
       case LOG -> LogNode.start(process, cluster.getConsensus());
-      case WORKER -> WorkerNode.start(process);
+      case WORKER -> workers.put(machine.getName(), WorkerNode.start(process));
       case FRONTEND -> throw new AssertionError("clients are not restarted");
     }
   }
@@ -129,7 +147,10 @@ final class Simulation {
     assertEquals(Workload.EVENTS.id(), createRelation(Workload.EVENTS, 0));
     assertEquals(Workload.LABELS.id(), createRelation(Workload.LABELS, 0));
     for (int index = isLarge ? 300 : 2 + random.nextInt(3); index > 0; index--) {
-      Workload.Shape shape = Workload.SHAPES.get(random.nextInt(Workload.SHAPES.size()));
+      Workload.Shape shape =
+          hasLargeStatements && index == 1
+              ? Workload.PADDED_SHAPE
+              : Workload.SHAPES.get(random.nextInt(Workload.SHAPES.size()));
       Relation.View view =
           new Relation.View(
               0,
@@ -147,8 +168,15 @@ final class Simulation {
   private void runFaults() {
     int keyCount = random.nextBoolean() ? 10 : 200;
     for (int index = 0; index < 3; index++) {
-      clients.get(index % 2).writeEvents("producer-" + index, 1, keyCount, !isContained);
+      clients
+          .get(index % 2)
+          .writeEvents(
+              "producer-" + index,
+              1,
+              keyCount,
+              !isContained && scenario == FaultScenarios.Kind.NONE);
     }
+    administrator.setLargeStatementCount(hasLargeStatements ? 2 : 0);
     clients.getLast().writeLabels(1, keyCount);
     clients.forEach(client -> client.readViews(views));
     cluster.runFor(random.nextLong(1500));
@@ -157,8 +185,11 @@ final class Simulation {
     cluster.runFor(random.nextLong(1500));
     if (isContained) {
       checkIsolation(faults);
+    } else if (scenario != FaultScenarios.Kind.NONE) {
+      trace.accept(scenario.name());
+      new FaultScenarios(cluster, this::startNode, administrator, trace).runScenario(scenario);
     } else {
-      long maxGapMillis = random.nextBoolean() ? 300 : 2000;
+      long maxGapMillis = checksRetention ? 12_000 : random.nextBoolean() ? 300 : 2000;
       for (int count = 2 + random.nextInt(isLarge ? 30 : 8); count > 0; count--) {
         faults.injectAnyFault();
         cluster.runFor(random.nextLong(isLarge ? 500 : maxGapMillis));
@@ -236,7 +267,8 @@ final class Simulation {
       return true;
     }
     return current.state() == ViewState.RUNNING
-        && current.committed().epoch() >= before.committed().epoch() + 3
+        && current.committed().epoch()
+            >= (before.committed() == null ? 0 : before.committed().epoch()) + 3
         && history.containsAllWrites(current.committed());
   }
 }

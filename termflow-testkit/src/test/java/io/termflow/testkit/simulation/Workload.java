@@ -21,16 +21,16 @@ final class Workload {
   static final long WINDOW_MICROS = 3_000_000;
   static final long POISON_VALUE = 1000;
 
-  /** Columns: key, value, time. */
+  /** Columns: key, value, time, padding. */
   static final Relation.Table EVENTS =
       createTable(
           1,
-          "CREATE TABLE events (k bigint NOT NULL, v bigint NOT NULL, t timestamptz NOT NULL) WITH (partitions = 3)");
+          "CREATE TABLE events (k bigint NOT NULL, v bigint NOT NULL, t timestamptz NOT NULL, p text NOT NULL) WITH (partitions = 3)");
 
   static final Relation.Table LABELS =
       createTable(2, "CREATE TABLE labels (k bigint PRIMARY KEY, label bigint NOT NULL)");
 
-  record Event(long key, long value, long timeMicros) {}
+  record Event(long key, long value, long timeMicros, int paddingLength) {}
 
   /** The tables' content at one epoch. */
   record Input(List<Event> events, Map<Long, Long> labels, long nowMicros) {
@@ -41,8 +41,28 @@ final class Workload {
 
   record Shape(Relation.View view, boolean canFail, Function<Input, Stream<List<Long>>> model) {}
 
+  /** Sends the padding through an exchange and keeps it in its state. */
+  static final Shape PADDED_SHAPE =
+      createShape(
+          "SELECT label, sum(length(substr(p, label::int + 1)))::bigint FROM events JOIN labels ON events.k = labels.k GROUP BY label",
+          false,
+          input ->
+              input.events().stream()
+                  .filter(event -> input.labels().containsKey(event.key()))
+                  .collect(
+                      Collectors.groupingBy(
+                          event -> input.labels().get(event.key()),
+                          Collectors.summingLong(
+                              event ->
+                                  Math.max(
+                                      0, event.paddingLength() - input.labels().get(event.key())))))
+                  .entrySet()
+                  .stream()
+                  .map(group -> List.of(group.getKey(), group.getValue())));
+
   static final List<Shape> SHAPES =
       List.of(
+          PADDED_SHAPE,
           createShape(
               "SELECT k, count(*), sum(v)::bigint FROM events GROUP BY k",
               false,
@@ -110,7 +130,10 @@ final class Workload {
                               .map(
                                   event ->
                                       new Event(
-                                          event.key(), 5000 / (POISON_VALUE - event.value()), 0)),
+                                          event.key(),
+                                          5000 / (POISON_VALUE - event.value()),
+                                          0,
+                                          0)),
                           Event::key)
                       .map(group -> List.of(group.getKey(), group.getValue().getSum()))));
 

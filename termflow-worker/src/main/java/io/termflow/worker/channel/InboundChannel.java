@@ -17,7 +17,10 @@ final class InboundChannel {
   private final List<Queue<ChannelData>> queues = new ArrayList<>();
   private final long[] consumedCosts;
   private final long[] creditedCosts;
-  private @Nullable Connection connection;
+
+  /** A delayed request can arrive after its successor, so credit goes to each that is open. */
+  private final List<Connection> connections = new ArrayList<>(1);
+
   private long nextSequence;
 
   InboundChannel(ChannelId channel, int exchangeCount) {
@@ -30,10 +33,8 @@ final class InboundChannel {
   }
 
   ChannelCredit accept(Connection source) {
-    // A delayed request from a connection that has since closed must not divert the credits.
-    if (source.isOpen()) {
-      connection = source;
-    }
+    connections.removeIf(other -> other == source || !other.isOpen());
+    connections.add(source);
     return new ChannelCredit(channel, nextSequence, consumedCosts.clone());
   }
 
@@ -52,11 +53,11 @@ final class InboundChannel {
   void consumeData(int exchangeIndex) {
     if (queues.get(exchangeIndex).remove() instanceof ChannelBatch batch) {
       consumedCosts[exchangeIndex] += batch.cost();
-      if (connection != null
-          && consumedCosts[exchangeIndex] - creditedCosts[exchangeIndex]
-              >= OutboundChannel.CREDIT_WINDOW / 2) {
+      if (consumedCosts[exchangeIndex] - creditedCosts[exchangeIndex]
+          >= OutboundChannel.CREDIT_WINDOW / 2) {
         creditedCosts[exchangeIndex] = consumedCosts[exchangeIndex];
-        connection.send(new ChannelCredit(channel, nextSequence, consumedCosts.clone()));
+        ChannelCredit credit = new ChannelCredit(channel, nextSequence, consumedCosts.clone());
+        connections.forEach(connection -> connection.send(credit));
       }
     }
   }

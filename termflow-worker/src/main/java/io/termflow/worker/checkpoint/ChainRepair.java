@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Copies older chunks, in the background, to each long-term holder that has not confirmed them. */
 final class ChainRepair {
   private static final long DELAY_MILLIS = 500;
+  private static final long CONFIRMATION_LIFETIME_MILLIS = 300_000;
 
   private final EventLoop loop;
   private final TaskId task;
@@ -23,6 +24,7 @@ final class ChainRepair {
   private final HolderSet holders;
   private final WorkerEndpoint self;
   private final ChunkFetcher fetcher;
+  private long confirmationExpiryMillis;
   private boolean isRunning;
   private boolean isCancelled;
 
@@ -39,10 +41,18 @@ final class ChainRepair {
     this.holders = holders;
     this.self = self;
     this.fetcher = fetcher;
+    confirmationExpiryMillis =
+        loop.getMonotonicMillis()
+            + loop.getRandom()
+                .nextLong(CONFIRMATION_LIFETIME_MILLIS / 2, CONFIRMATION_LIFETIME_MILLIS);
   }
 
   /** Starts after a short delay, which leaves the disks to the resets of the same failure. */
   void startIfNeeded() {
+    if (loop.getMonotonicMillis() >= confirmationExpiryMillis) {
+      confirmationExpiryMillis = loop.getMonotonicMillis() + CONFIRMATION_LIFETIME_MILLIS;
+      chain.expireConfirmations();
+    }
     if (!isRunning && findIncompleteHolder() != null) {
       isRunning = true;
       loop.schedule(DELAY_MILLIS, this::copyNextChunks);

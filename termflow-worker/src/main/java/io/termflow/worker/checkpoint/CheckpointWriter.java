@@ -100,6 +100,16 @@ public final class CheckpointWriter {
     return !pendingDeltas.isEmpty();
   }
 
+  /** Returns false if the coordinator knows too few live holders for a write to finish. */
+  public boolean hasEnoughCandidates() {
+    return holders.getCandidates().size() >= holders.getRemoteCopyCount();
+  }
+
+  /** Returns a count that rises whenever a holder, this worker included, answers. */
+  public long getResponseCount() {
+    return holders.getResponseCount();
+  }
+
   public void cancel() {
     repair.cancel();
     pendingDeltas.forEach(pending -> pending.upload().cancel());

@@ -87,6 +87,11 @@ final class ChunkChain {
     }
   }
 
+  /** Makes the repair ask every holder again, because one may have found a copy corrupt. */
+  void expireConfirmations() {
+    ranges.forEach(range -> range.holders().replaceAll((_, _) -> UNVERIFIED));
+  }
+
   /** Forgets the other holders, once {@code workers} have confirmed everything. */
   void retainHolders(List<WorkerEndpoint> workers) {
     List<String> nodeIds = workers.stream().map(WorkerEndpoint::nodeId).toList();

@@ -29,6 +29,7 @@ final class HolderSet {
   private final Map<WorkerEndpoint, Long> failureTimes = new HashMap<>();
   private final Set<WorkerEndpoint> slowWorkers = new HashSet<>();
   private HolderPolicy policy;
+  private long responseCount;
 
   HolderSet(EventLoop loop, Peers peers, HolderPolicy policy) {
     this.loop = loop;
@@ -76,6 +77,11 @@ final class HolderSet {
     return fallback;
   }
 
+  /** Returns the number of calls that have succeeded. */
+  long getResponseCount() {
+    return responseCount;
+  }
+
   boolean isSlow(WorkerEndpoint worker) {
     return slowWorkers.contains(worker);
   }
@@ -95,6 +101,8 @@ final class HolderSet {
               slowWorkers.remove(worker);
               if (failure != null) {
                 failureTimes.put(worker, loop.getMonotonicMillis());
+              } else {
+                responseCount++;
               }
             });
   }

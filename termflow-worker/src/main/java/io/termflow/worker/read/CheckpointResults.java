@@ -1,5 +1,7 @@
 package io.termflow.worker.read;
 
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
 import io.termflow.dataflow.task.ResultStore;
 import io.termflow.protocol.client.CoordinatorClient;
 import io.termflow.protocol.message.CatalogMessage.Epochs;
@@ -12,9 +14,12 @@ import io.termflow.worker.checkpoint.ChainReader;
 import io.termflow.worker.checkpoint.ChunkFetcher;
 import io.termflow.worker.runtime.Scheduler;
 import io.termflow.worker.task.WorkerServices;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,10 +38,22 @@ final class CheckpointResults {
     final ReadResult read;
     ResultStore.@Nullable Loader loader;
     @Nullable ChainReader reader;
+    final long sequence = nextSequence++;
     long lastUseMillis;
+    long stateBytes;
 
     Entry(ReadResult read) {
       this.read = read;
+      services
+          .loop()
+          .observe(
+              result,
+              _ -> {},
+              _ -> {
+                loader = null;
+                reader = null;
+                stateBytes = 0;
+              });
     }
 
     void startLoading(ViewPlan plan) {
@@ -71,6 +88,8 @@ final class CheckpointResults {
         byte[] chunk = reader.pollChunk();
         if (chunk != null) {
           loader.loadChunk(chunk);
+          stateBytes = loader.getStateBytes();
+          enforceMemoryLimit();
         } else if (reader.isFinished()) {
           result.complete(loader.finishLoad(read.epoch()));
         }
@@ -86,7 +105,13 @@ final class CheckpointResults {
   private final CoordinatorClient coordinator;
   private final LinkedHashMap<Key, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
 
-  CheckpointResults(WorkerServices services, CoordinatorClient coordinator) {
+  private final LongSupplier memoryLimit;
+  private long nextSequence;
+
+  /** {@code memoryLimit} supplies the bytes that all results may occupy together. */
+  CheckpointResults(
+      WorkerServices services, CoordinatorClient coordinator, LongSupplier memoryLimit) {
+    this.memoryLimit = memoryLimit;
     this.services = services;
     this.coordinator = coordinator;
   }
@@ -112,6 +137,35 @@ final class CheckpointResults {
     }
     entry.lastUseMillis = services.loop().getMonotonicMillis();
     return entry.result;
+  }
+
+  /**
+   * Evicts the finished results, least recently used first, and then fails the newest loads, which
+   * their readers repeat. The oldest load therefore finishes if it fits alone.
+   */
+  private void enforceMemoryLimit() {
+    long limitBytes = memoryLimit.getAsLong();
+    long totalBytes = entries.values().stream().mapToLong(entry -> entry.stateBytes).sum();
+    if (totalBytes <= limitBytes) {
+      return;
+    }
+    List<Entry> victims = new ArrayList<>(entries.values());
+    victims.sort(
+        Comparator.comparingLong(
+            entry -> entry.result.isDone() ? Long.MIN_VALUE : -entry.sequence));
+    for (int index = 0; totalBytes > limitBytes; index++) {
+      Entry victim = victims.get(index);
+      totalBytes -= victim.stateBytes;
+      entries.values().remove(victim);
+      victim.result.completeExceptionally(
+          new TermflowException(
+              SqlState.OUT_OF_MEMORY,
+              "epoch "
+                  + victim.read.epoch()
+                  + " does not fit the "
+                  + (limitBytes >> 20)
+                  + " MiB that the worker has free for results from checkpoints"));
+    }
   }
 
   void evictIdleResults() {

@@ -35,7 +35,7 @@ public final class ResultServer {
   public ResultServer(WorkerServices services, TaskManager tasks, CoordinatorClient coordinator) {
     this.services = services;
     this.tasks = tasks;
-    checkpointResults = new CheckpointResults(services, coordinator);
+    checkpointResults = new CheckpointResults(services, coordinator, tasks::getFreeBytes);
   }
 
   public void startCleanup() {

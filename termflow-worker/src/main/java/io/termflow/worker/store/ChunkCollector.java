@@ -18,11 +18,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Deletes the chunks that no commit can need any more, after the time for which readers may pin an
  * epoch. It decides from a linearizable read of the committed epochs, so it deletes nothing while a
- * commit's outcome is unknown.
+ * commit's outcome is unknown. It also verifies the stored chunks, at about 1 MiB/s.
  */
 public final class ChunkCollector {
   private static final long INTERVAL_MILLIS = 4000;
   private static final long PIN_MILLIS = 31_000;
+  private static final long VERIFICATION_INTERVAL_MILLIS = 600_000;
 
   /** The sequence numbers {@code [first, end)}. */
   private record Span(long first, long end) {
@@ -35,6 +36,7 @@ public final class ChunkCollector {
   private final CoordinatorClient coordinator;
   private final ChunkStore store;
   private final Queue<Decision> decisions = new ArrayDeque<>();
+  private final Queue<SegmentFile.Location> unverifiedChunks = new ArrayDeque<>();
 
   private ChunkCollector(EventLoop loop, CoordinatorClient coordinator, ChunkStore store) {
     this.loop = loop;
@@ -47,6 +49,13 @@ public final class ChunkCollector {
     loop.schedule(
         loop.getRandom().nextLong(INTERVAL_MILLIS),
         () -> loop.scheduleRepeating(INTERVAL_MILLIS, collector::collectChunks));
+    loop.scheduleRepeating(VERIFICATION_INTERVAL_MILLIS, collector::startVerification);
+  }
+
+  private void startVerification() {
+    if (unverifiedChunks.isEmpty()) {
+      unverifiedChunks.addAll(store.listLocations());
+    }
   }
 
   private void collectChunks() {
@@ -57,6 +66,7 @@ public final class ChunkCollector {
           .neededSpans()
           .forEach((writer, span) -> store.retainChunks(writer, span.first(), span.end()));
     }
+    store.verifyChunks(unverifiedChunks);
     List<TaskId> writers = store.getWriters();
     if (writers.isEmpty()) {
       store.reclaimSpace((_, _) -> false);

@@ -179,14 +179,37 @@ public final class ChunkStore {
     }
   }
 
-  private void moveChunks(Queue<Location> remaining) {
-    isCompacting = !remaining.isEmpty();
+  /** Returns where the stored chunks are. */
+  Queue<Location> listLocations() {
+    return chains.values().stream()
+        .flatMap(chain -> chain.values().stream())
+        .collect(Collectors.toCollection(ArrayDeque::new));
+  }
+
+  /**
+   * Reads a few MiB of {@code remaining}, and forgets the corrupt chunks, which their tasks then
+   * store again.
+   */
+  void verifyChunks(Queue<Location> remaining) {
+    loop.observe(readChunks(removeBatch(remaining)), _ -> {}, _ -> {});
+  }
+
+  /** Skips the locations that were deleted or replaced since they were listed. */
+  private List<Location> removeBatch(Queue<Location> remaining) {
     List<Location> batch = new ArrayList<>();
-    for (long byteCount = 0;
-        byteCount < MAX_BATCH_BYTES && !remaining.isEmpty();
-        byteCount += batch.getLast().length()) {
-      batch.add(remaining.remove());
+    for (long byteCount = 0; byteCount < MAX_BATCH_BYTES && !remaining.isEmpty(); ) {
+      Location location = remaining.remove();
+      if (location == findLocation(location.writer(), location.sequence())) {
+        batch.add(location);
+        byteCount += location.length();
+      }
     }
+    return batch;
+  }
+
+  private void moveChunks(Queue<Location> remaining) {
+    List<Location> batch = removeBatch(remaining);
+    isCompacting = !batch.isEmpty();
     if (isCompacting) {
       loop.observe(
           readChunks(batch).thenCompose(this::enqueueWrite),

@@ -115,8 +115,15 @@ final class SegmentFile {
       buffer.writeRaw(payload, 0, payload.length);
     }
     long position = endPosition;
-    file.write(position, buffer.getBuffer(), 0, buffer.getLength());
-    file.sync();
+    try {
+      file.write(position, buffer.getBuffer(), 0, buffer.getLength());
+      file.sync();
+    } catch (TermflowException failure) {
+      // After a restart, a torn record would hide an intact copy in an earlier segment.
+      file.truncate(position);
+      file.sync();
+      throw failure;
+    }
     endPosition = position + buffer.getLength();
     return locations;
   }

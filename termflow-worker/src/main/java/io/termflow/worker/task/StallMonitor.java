@@ -1,5 +1,7 @@
 package io.termflow.worker.task;
 
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.TaskMessage.FailureKind;
 import io.termflow.protocol.message.TaskMessage.TaskProgress;
@@ -18,6 +20,7 @@ final class StallMonitor {
 
   private static final int STALL_TICK_COUNT = 2;
   private static final int UNREACHABLE_TICK_COUNT = 6;
+  private static final int CHECKPOINT_TIMEOUT_TICK_COUNT = 60;
 
   private final WorkerServices services;
   private final Task task;
@@ -28,6 +31,8 @@ final class StallMonitor {
   private long lastCommittedEpoch = -1;
   private long lastStepCount;
   private int stalledTickCount;
+  private long lastActivityCount;
+  private int checkpointTickCount;
 
   StallMonitor(WorkerServices services, Task task) {
     this.services = services;
@@ -38,6 +43,7 @@ final class StallMonitor {
     if (task.isStopped() || task.getCommittedEpoch() != lastCommittedEpoch) {
       lastCommittedEpoch = task.getCommittedEpoch();
       stalledTickCount = 0;
+      checkpointTickCount = 0;
       silentTickCounts.clear();
       return;
     }
@@ -50,6 +56,27 @@ final class StallMonitor {
       services.coordinatorOutput().accept(new TaskProgress(task.getDeployment().task()));
     }
     task.getDeployment().members().forEach(this::checkMember);
+    checkCheckpointDeadline();
+  }
+
+  /** Moves the task off a worker whose disk hangs, or that reaches none of its holders. */
+  private void checkCheckpointDeadline() {
+    long activityCount = task.getStepCount() + task.getHolderResponseCount();
+    if (activityCount != lastActivityCount || !task.isWaitingForCheckpoint()) {
+      lastActivityCount = activityCount;
+      checkpointTickCount = 0;
+    } else if (++checkpointTickCount >= CHECKPOINT_TIMEOUT_TICK_COUNT) {
+      task.fail(
+          FailureKind.WORKER,
+          new TermflowException(
+              SqlState.IO_ERROR,
+              "the disk or the checkpoint holders of worker "
+                  + services.peers().getOwnNodeId()
+                  + " did not answer for "
+                  + CHECKPOINT_TIMEOUT_TICK_COUNT * TICK_MILLIS
+                  + " ms"),
+          null);
+    }
   }
 
   private void checkMember(WorkerEndpoint member) {
@@ -61,10 +88,12 @@ final class StallMonitor {
       connection.close();
       task.fail(
           FailureKind.PEER_UNREACHABLE,
-          "worker "
-              + member.nodeId()
-              + " does not answer worker "
-              + services.peers().getOwnNodeId(),
+          new TermflowException(
+              SqlState.CONNECTION_FAILURE,
+              "worker "
+                  + member.nodeId()
+                  + " does not answer worker "
+                  + services.peers().getOwnNodeId()),
           member.nodeId());
     } else {
       services

@@ -82,14 +82,18 @@ final class Task implements Scheduler.Job {
             services.log(),
             deployment,
             wake,
-            error -> fail(FailureKind.QUERY, error.getMessage(), null));
+            error -> fail(FailureKind.QUERY, error, null));
     checkpoints =
         new CheckpointWriter(
             services.loop(),
             services.peers(),
             deployment,
             error ->
-                fail(FailureKind.WORKER, "cannot write a checkpoint: " + error.getMessage(), null));
+                fail(
+                    FailureKind.WORKER,
+                    new TermflowException(
+                        error.getSqlState(), "cannot write a checkpoint: " + error.getMessage()),
+                    null));
     restorer =
         new StateRestorer(
             services,
@@ -97,7 +101,7 @@ final class Task implements Scheduler.Job {
             program,
             checkpoints.getFetcher(),
             wake,
-            error -> fail(FailureKind.CHECKPOINT_UNAVAILABLE, error.getMessage(), null));
+            error -> fail(FailureKind.CHECKPOINT_UNAVAILABLE, error, null));
     channels.open(
         services.loop(), services.peers(), deployment.members(), program.getExchangeCount());
     wake.run();
@@ -121,6 +125,10 @@ final class Task implements Scheduler.Job {
 
   long getStateBytes() {
     return program.getStateBytes();
+  }
+
+  @Nullable TaskFailed getFailure() {
+    return failure;
   }
 
   boolean isStopped() {
@@ -150,6 +158,15 @@ final class Task implements Scheduler.Job {
       phase = exchange == null ? TaskPhase.COMPUTING : TaskPhase.AWAITING_EXCHANGE;
     }
     return new TaskActivity(phase, exchange);
+  }
+
+  /** Returns whether the task waits for its disk, or for holders that the coordinator can reach. */
+  boolean isWaitingForCheckpoint() {
+    return !restorer.isFinished() || (checkpoints.isWriting() && checkpoints.hasEnoughCandidates());
+  }
+
+  long getHolderResponseCount() {
+    return checkpoints.getResponseCount();
   }
 
   RunningTask describeTask() {
@@ -213,7 +230,7 @@ final class Task implements Scheduler.Job {
             deployment.task().term(),
             thrown);
       }
-      fail(FailureKind.QUERY, error.getMessage(), null);
+      fail(FailureKind.QUERY, error, null);
       return false;
     }
   }
@@ -224,7 +241,7 @@ final class Task implements Scheduler.Job {
     onSliceEnd.run();
   }
 
-  void fail(FailureKind kind, String error, @Nullable String peerNodeId) {
+  void fail(FailureKind kind, TermflowException error, @Nullable String peerNodeId) {
     if (!isStopped) {
       stop();
       LOGGER.warn(
@@ -232,8 +249,10 @@ final class Task implements Scheduler.Job {
           deployment.viewName(),
           deployment.task().term(),
           deployment.task().taskIndex(),
-          error);
-      failure = new TaskFailed(deployment.task(), kind, error, peerNodeId);
+          error.getMessage());
+      failure =
+          new TaskFailed(
+              deployment.task(), kind, error.getSqlState(), error.getMessage(), peerNodeId);
       services.coordinatorOutput().accept(failure);
     }
   }

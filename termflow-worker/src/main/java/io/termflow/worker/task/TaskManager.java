@@ -1,5 +1,8 @@
 package io.termflow.worker.task;
 
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.dataflow.task.ResultStore;
 import io.termflow.protocol.message.ReadMessage.ReadResult;
@@ -22,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +40,7 @@ public final class TaskManager {
   private static final long MEMORY_CHECK_INTERVAL_MILLIS = 20;
   private static final double MAX_TASK_HEAP_SHARE = 0.5;
   private static final double MAX_TOTAL_HEAP_SHARE = 0.65;
+  private static final double MAX_HEAP_SHARE_WITH_RESULTS = 0.75;
 
   private record MonitoredTask(Task task, StallMonitor monitor) {}
 
@@ -45,8 +50,8 @@ public final class TaskManager {
   private final Map<Long, MonitoredTask> tasks = new TreeMap<>();
   private final Set<Task> retiredTasks = new LinkedHashSet<>();
 
-  /** Failures of tasks that could not be created, by view. */
-  private final Map<Long, TaskFailed> deploymentFailures = new TreeMap<>();
+  /** Failures of tasks that could not be created or were evicted, by view. */
+  private final Map<Long, TaskFailed> removedTaskFailures = new TreeMap<>();
 
   private long nextMemoryCheckMillis = Long.MIN_VALUE;
 
@@ -88,7 +93,7 @@ public final class TaskManager {
 
   public void resendReports() {
     tasks.values().forEach(entry -> entry.task().resendReports());
-    deploymentFailures.values().forEach(services.coordinatorOutput());
+    removedTaskFailures.values().forEach(services.coordinatorOutput());
   }
 
   /** Ends every task for good, after this worker was declared dead. */
@@ -115,6 +120,15 @@ public final class TaskManager {
     return result;
   }
 
+  /** Returns the memory that the tasks leave for results that are loaded from checkpoints. */
+  public long getFreeBytes() {
+    long usedBytes =
+        Stream.concat(tasks.values().stream().map(MonitoredTask::task), retiredTasks.stream())
+            .mapToLong(Task::getStateBytes)
+            .sum();
+    return Math.max(0, (long) (MAX_HEAP_SHARE_WITH_RESULTS * heapBytes) - usedBytes);
+  }
+
   private void deployTask(Deploy deployment) {
     TaskId id = deployment.task();
     fenceView(id.viewId(), id.term());
@@ -127,10 +141,10 @@ public final class TaskManager {
     } catch (RuntimeException | StackOverflowError failure) {
       LOGGER.error(
           "view {} term {}: cannot create the task", deployment.viewName(), id.term(), failure);
-      deploymentFailures.put(
+      TermflowException error = TermflowException.from(failure);
+      removedTaskFailures.put(
           id.viewId(),
-          new TaskFailed(
-              id, FailureKind.QUERY, TermflowException.from(failure).getMessage(), null));
+          new TaskFailed(id, FailureKind.QUERY, error.getSqlState(), error.getMessage(), null));
       resendReports();
       return;
     }
@@ -139,11 +153,12 @@ public final class TaskManager {
   }
 
   private void fenceView(long viewId, long term) {
+    removedTaskFailures.computeIfPresent(
+        viewId, (_, failure) -> failure.task().term() < term ? null : failure);
     if (term <= gate.getTerm(viewId)) {
       return;
     }
     gate.raiseFence(viewId, term);
-    deploymentFailures.remove(viewId);
     MonitoredTask fenced = tasks.remove(viewId);
     if (fenced != null) {
       fenced.task().stop();
@@ -189,23 +204,32 @@ public final class TaskManager {
       retiredTasks.clear();
     }
     if (largest != null && largestBytes > MAX_TASK_HEAP_SHARE * heapBytes) {
-      largest.fail(
+      evictTask(
+          largest,
           FailureKind.QUERY,
           "a task's state of "
               + (largestBytes >> 20)
               + " MiB exceeds the memory limit, which is half of the worker's heap of "
               + (heapBytes >> 20)
-              + " MiB; raise the view's parallelism or the heap size",
-          null);
+              + " MiB; raise the view's parallelism or the heap size");
     } else if (largest != null && totalBytes > MAX_TOTAL_HEAP_SHARE * heapBytes) {
-      largest.fail(
-          FailureKind.WORKER,
+      evictTask(
+          largest,
+          FailureKind.MEMORY,
           "the tasks' state of "
               + (totalBytes >> 20)
               + " MiB does not fit the worker's heap of "
               + (heapBytes >> 20)
-              + " MiB",
-          null);
+              + " MiB");
     }
+  }
+
+  /** Releases the task's memory without waiting for the coordinator, which may have no quorum. */
+  private void evictTask(Task task, FailureKind kind, String message) {
+    task.fail(kind, new TermflowException(SqlState.OUT_OF_MEMORY, message), null);
+    TaskId id = task.getDeployment().task();
+    fenceView(id.viewId(), id.term() + 1);
+    retiredTasks.remove(task);
+    removedTaskFailures.put(id.viewId(), requireNonNull(task.getFailure()));
   }
 }

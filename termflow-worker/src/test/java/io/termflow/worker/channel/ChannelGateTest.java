@@ -4,7 +4,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
+import io.termflow.core.batch.Batch;
 import io.termflow.protocol.message.ChannelMessage.ChannelBarrier;
+import io.termflow.protocol.message.ChannelMessage.ChannelBatch;
 import io.termflow.protocol.message.ChannelMessage.ChannelCredit;
 import io.termflow.protocol.message.ChannelMessage.ChannelFeedback;
 import io.termflow.protocol.message.ChannelMessage.ChannelId;
@@ -113,6 +115,27 @@ class ChannelGateTest {
     assertEquals(
         new ChannelRefused(getChannel(4), RefusalReason.TERM_NOT_READY, 3),
         cluster.await(early, 2 * ChannelGate.PARKING_MILLIS));
+  }
+
+  @Test
+  void sendsCreditOnTheNewConnectionAfterADelayedRequestOnTheOldOne() {
+    InboundChannel channel = new InboundChannel(getChannel(1), 1);
+    channel.accept(peers.getLoopback());
+    Connection oldConnection = loop.connect(new Address("worker-1", 1), Connection.Handler.NONE);
+    channel.accept(oldConnection);
+    oldConnection.close();
+    channel.addData(
+        new ChannelBatch(
+            getChannel(1),
+            0,
+            0,
+            1,
+            OutboundChannel.CREDIT_WINDOW,
+            Batch.fromRows(List.of(), List.of())));
+    channel.consumeData(0);
+    cluster.runFor(1);
+    assertEquals(1, replies.size());
+    assertInstanceOf(ChannelCredit.class, replies.getFirst());
   }
 
   @Test

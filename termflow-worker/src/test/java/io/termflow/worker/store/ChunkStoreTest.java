@@ -120,6 +120,21 @@ class ChunkStoreTest {
   }
 
   @Test
+  void keepsTheIntactCopyOfAChunkWhoseRewriteFilledTheDisk() {
+    createMachine(1);
+    cluster.await(storeChunk(0, 5000), 1000);
+    machine
+        .getDisk()
+        .setCapacityBytes(machine.getDisk().getUsedBytes() + SegmentFile.RECORD_HEADER_BYTES + 1);
+    assertThrows(TermflowException.class, () -> cluster.await(storeChunk(0, 5000), 1000));
+    machine.getDisk().setCapacityBytes(1 << 20);
+    cluster.await(storeChunk(1, 5000), 1000);
+    machine.killProcess();
+    startStore();
+    assertEquals(2, fetchChunks(0, 2, Selection.ALL).nextSequence());
+  }
+
+  @Test
   void resumesAfterAFullDisk() {
     createMachine(1);
     machine.getDisk().setCapacityBytes(20);

@@ -1,0 +1,172 @@
+package io.termflow.testkit.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.termflow.protocol.message.CatalogMessage.HoldChannels;
+import io.termflow.protocol.message.CatalogMessage.ResetView;
+import io.termflow.protocol.message.ChannelMessage.ChannelId;
+import io.termflow.protocol.message.ChannelMessage.ChannelRefused;
+import io.termflow.protocol.message.ChannelMessage.OpenChannel;
+import io.termflow.protocol.message.MembershipMessage.GetClusterStatus;
+import io.termflow.protocol.message.MembershipMessage.ViewStatus;
+import io.termflow.protocol.message.ReadMessage.RefusalReason;
+import io.termflow.protocol.runtime.NodeConfig.Role;
+import io.termflow.simulation.SimulatedCluster;
+import io.termflow.simulation.SimulatedConnection;
+import io.termflow.simulation.SimulatedDisk;
+import io.termflow.simulation.SimulatedMachine;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** Sequences of faults for which the promises say more than that every view recovers. */
+final class FaultScenarios {
+  enum Kind {
+    NONE,
+    STALE_TERMS,
+    RECONNECTS,
+    LOST_DISKS
+  }
+
+  private static final long TIMEOUT_MILLIS = 10_000;
+
+  /** Longer than a repair, and than a client keeps an epoch pinned. */
+  private static final long REPAIR_MILLIS = 10_000;
+
+  private final SimulatedCluster cluster;
+  private final RandomGenerator random;
+  private final Consumer<SimulatedMachine> starter;
+  private final SimulatedClient administrator;
+  private final Consumer<String> trace;
+  private final List<SimulatedMachine> workers;
+
+  FaultScenarios(
+      SimulatedCluster cluster,
+      Consumer<SimulatedMachine> starter,
+      SimulatedClient administrator,
+      Consumer<String> trace) {
+    this.cluster = cluster;
+    this.starter = starter;
+    this.administrator = administrator;
+    this.trace = trace;
+    random = cluster.getRandom();
+    workers =
+        cluster.getMachines().stream()
+            .filter(machine -> machine.getConfig().role() == Role.WORKER)
+            .toList();
+  }
+
+  void runScenario(Kind kind) {
+    switch (kind) {
+      case NONE -> {}
+      case STALE_TERMS -> {
+        for (int round = 0; round < 3; round++) {
+          releaseStaleTerms();
+        }
+      }
+      case RECONNECTS -> breakWorkerConnections();
+      case LOST_DISKS -> {
+        for (int round = 0; round < 2; round++) {
+          loseTwoDisks();
+        }
+      }
+    }
+  }
+
+  /**
+   * Delivers the messages of terms N and N+1 during N+2, which must cause no further reset. Term N
+   * is young, so that its sequence numbers and epochs resemble those of N+2.
+   */
+  private void releaseStaleTerms() {
+    List<ViewStatus> views = listViews();
+    ViewStatus view = views.get(random.nextInt(views.size()));
+    long finalTerm = view.term() + 3;
+    trace.accept("stale terms of view " + view.viewId() + " until term " + finalTerm);
+    resetView(view);
+    cluster.await(
+        administrator.callCoordinator(new HoldChannels(view.viewId(), finalTerm - 1)),
+        TIMEOUT_MILLIS);
+    cluster.runFor(random.nextLong(600));
+    resetView(view);
+    resetView(view);
+    cluster.await(
+        administrator.callCoordinator(new HoldChannels(view.viewId(), 0)), TIMEOUT_MILLIS);
+    cluster.runFor(1000);
+    for (String nodeId : listViews().get(views.indexOf(view)).taskNodeIds()) {
+      for (long term = finalTerm - 2; term < finalTerm; term++) {
+        ChannelId channel = new ChannelId(view.viewId(), term, 0, 0);
+        assertEquals(
+            new ChannelRefused(channel, RefusalReason.STALE_TERM, finalTerm),
+            cluster.await(
+                administrator.callWorker(
+                    cluster.getMachine(nodeId).getConfig().listenAddress(),
+                    new OpenChannel(channel)),
+                TIMEOUT_MILLIS),
+            "P2: a stale request was not refused");
+      }
+    }
+    checkViewsCommit(
+        views.stream()
+            .map(other -> other.viewId() == view.viewId() ? finalTerm : other.term())
+            .toList());
+  }
+
+  /** Channels resume on new connections and repeat their unconfirmed data, without a reset. */
+  private void breakWorkerConnections() {
+    List<Long> terms = listViews().stream().map(ViewStatus::term).toList();
+    for (int count = 0; count < 300; count++) {
+      workers.get(random.nextInt(workers.size())).getProcess().getConnections().stream()
+          .filter(
+              connection -> connection.getPeerName().startsWith("worker-") && random.nextBoolean())
+          .forEach(SimulatedConnection::reset);
+      cluster.runFor(random.nextLong(40));
+    }
+    checkViewsCommit(terms);
+  }
+
+  /** With five failure domains, three copies exist, and the repair replaces those that are lost. */
+  private void loseTwoDisks() {
+    List<SimulatedMachine> victims = new ArrayList<>(workers);
+    Collections.shuffle(victims, random);
+    victims = victims.subList(0, 2);
+    for (SimulatedMachine victim : victims) {
+      trace.accept("lost disk " + victim.getName());
+      victim.losePower();
+      if (random.nextBoolean()) {
+        victim.replaceDisk(new SimulatedDisk());
+      } else {
+        FaultInjector.corruptChunks(victim, random);
+      }
+    }
+    cluster.runFor(random.nextLong(3000));
+    victims.forEach(starter);
+    cluster.runFor(REPAIR_MILLIS);
+  }
+
+  private void resetView(ViewStatus view) {
+    cluster.await(administrator.changeCatalog(new ResetView(view.viewId())), TIMEOUT_MILLIS);
+    cluster.runFor(random.nextLong(random.nextBoolean() ? 50 : 600));
+  }
+
+  private void checkViewsCommit(List<Long> expectedTerms) {
+    List<ViewStatus> before = listViews();
+    cluster.runFor(2000);
+    List<ViewStatus> after = listViews();
+    assertEquals(
+        expectedTerms, after.stream().map(ViewStatus::term).toList(), "P5: a needless reset");
+    for (int index = 0; index < after.size(); index++) {
+      assertTrue(
+          after.get(index).committedEpoch() > before.get(index).committedEpoch(),
+          "P5: a view stopped committing: " + after.get(index));
+    }
+  }
+
+  private List<ViewStatus> listViews() {
+    return cluster
+        .await(administrator.callCoordinator(new GetClusterStatus()), TIMEOUT_MILLIS)
+        .views();
+  }
+}

@@ -1,0 +1,200 @@
+package io.termflow.testkit.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.termflow.coordinator.CoordinatorNode;
+import io.termflow.core.SqlState;
+import io.termflow.dataflow.task.TaskProgram;
+import io.termflow.log.LogNode;
+import io.termflow.protocol.message.CatalogMessage.CreateRelation;
+import io.termflow.protocol.message.CatalogMessage.GetEpochs;
+import io.termflow.protocol.message.CatalogMessage.ResetView;
+import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
+import io.termflow.protocol.message.MembershipMessage.GetClusterStatus;
+import io.termflow.protocol.message.MembershipMessage.ViewStatus;
+import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.ViewState;
+import io.termflow.protocol.runtime.NodeConfig.Role;
+import io.termflow.simulation.SimulatedCluster;
+import io.termflow.simulation.SimulatedMachine;
+import io.termflow.worker.WorkerNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+/** Faults that take too long or need too exact a setup for the random simulation. */
+class WorkerFaultTest {
+  private static final long TIMEOUT_MILLIS = 90_000;
+
+  private final SimulatedCluster cluster = new SimulatedCluster(1, 1, 1);
+  private final History history = new History();
+  private final Map<String, WorkerNode> workers = new TreeMap<>();
+  private final List<History.View> views = new ArrayList<>();
+  private final SimulatedClient administrator = createClient("administrator");
+  private final SimulatedClient writer = createClient("writer");
+
+  private SimulatedClient createClient(String name) {
+    return new SimulatedClient(
+        cluster.addMachine(name, Role.FRONTEND, "clients").startProcess(), history);
+  }
+
+  private void startCluster(int workerCount, Workload.Shape shape) {
+    CoordinatorNode.start(
+        cluster.addMachine("coordinator-0", Role.COORDINATOR, "services").startProcess(),
+        cluster.getConsensus());
+    LogNode.start(
+        cluster.addMachine("log-0", Role.LOG, "services").startProcess(), cluster.getConsensus());
+    for (int index = 0; index < workerCount; index++) {
+      startWorker(cluster.addMachine("worker-" + index, Role.WORKER, "host-" + index));
+    }
+    cluster.runFor(2000);
+    for (Relation table : List.of(Workload.EVENTS, Workload.LABELS)) {
+      cluster.await(administrator.changeCatalog(new CreateRelation(table, 0)), TIMEOUT_MILLIS);
+    }
+    administrator.createView(shape, 1, views::add);
+    writer.writeEvents("producer", 1, 200, shape.canFail());
+    writer.writeLabels(1, 200);
+    cluster.runFor(5000);
+  }
+
+  private void startWorker(SimulatedMachine machine) {
+    workers.put(machine.getName(), WorkerNode.start(machine.startProcess()));
+  }
+
+  private void restartWorkers(long memoryBytes) {
+    for (String name : List.copyOf(workers.keySet())) {
+      SimulatedMachine machine = cluster.getMachine(name);
+      machine.killProcess();
+      machine.setMemoryBytes(memoryBytes);
+      startWorker(machine);
+    }
+  }
+
+  private ViewStatus getStatus() {
+    return cluster
+        .await(administrator.callCoordinator(new GetClusterStatus()), TIMEOUT_MILLIS)
+        .views()
+        .getFirst();
+  }
+
+  private ViewEpoch getEpoch() {
+    return cluster
+        .await(
+            administrator.callCoordinator(new GetEpochs(List.of(views.getFirst().id()))),
+            TIMEOUT_MILLIS)
+        .views()
+        .getFirst();
+  }
+
+  private void checkViewCommitsAndIsCorrect() {
+    long earlierEpoch = getStatus().committedEpoch();
+    writer.stop();
+    cluster.runFor(2000);
+    assertTrue(getStatus().committedEpoch() > earlierEpoch, getStatus().toString());
+    administrator.readView(views.getFirst(), 0);
+    cluster.runUntil(administrator::isIdle, TIMEOUT_MILLIS);
+    history.checkHistory();
+  }
+
+  /** Returns the most memory that the tasks and loaded results of one worker occupy. */
+  private long measureMaxStateBytes() {
+    return workers.values().stream()
+        .mapToLong(
+            worker ->
+                RetentionCheck.listReachableObjects(worker).stream()
+                    .mapToLong(
+                        object ->
+                            object instanceof TaskProgram program ? program.getStateBytes() : 0)
+                    .sum())
+        .max()
+        .orElseThrow();
+  }
+
+  @Test
+  void viewLeavesAWorkerWhoseDiskHangs() {
+    startCluster(4, Workload.PADDED_SHAPE);
+    cluster.getMachine(getStatus().taskNodeIds().getFirst()).setMaxDiskDelayMicros(1L << 50);
+    cluster.runFor(40_000);
+    checkViewCommitsAndIsCorrect();
+  }
+
+  @Test
+  void viewLeavesAWorkerThatReachesNoHolder() {
+    startCluster(4, Workload.PADDED_SHAPE);
+    String ownerId = getStatus().taskNodeIds().getFirst();
+    workers.keySet().forEach(name -> cluster.getNetwork().blockLink(ownerId, name));
+    cluster.runFor(40_000);
+    checkViewCommitsAndIsCorrect();
+  }
+
+  @Test
+  void corruptCopiesOfUnreadChunksAreReplaced() {
+    startCluster(3, Workload.PADDED_SHAPE);
+    writer.stop();
+    for (String name : workers.keySet()) {
+      cluster.runFor(1000);
+      FaultInjector.corruptChunks(cluster.getMachine(name), cluster.getRandom());
+      cluster.runFor(16 * 60_000);
+    }
+    cluster.await(
+        administrator.changeCatalog(new ResetView(views.getFirst().id())), TIMEOUT_MILLIS);
+    checkViewCommitsAndIsCorrect();
+  }
+
+  @Test
+  void smallChangesDoNotRewriteAStateOfWideRows() {
+    startCluster(3, Workload.PADDED_SHAPE);
+    writer.setLargeStatementCount(1);
+    while (getStatus().stateBytes() < 10 << 20) {
+      cluster.runFor(250);
+    }
+    cluster.runFor(10_000);
+    long usedBytes = cluster.getMachine("worker-0").getDisk().getUsedBytes();
+    assertTrue(usedBytes < 50 << 20, "40 epochs with 12 MB of state wrote " + usedBytes + " bytes");
+    checkViewCommitsAndIsCorrect();
+  }
+
+  @Test
+  void readsOfManyOldEpochsStayWithinTheHeap() {
+    startCluster(3, Workload.PADDED_SHAPE);
+    long heapBytes = 4 * getStatus().stateBytes();
+    restartWorkers(heapBytes);
+    cluster.runFor(5000);
+    for (int index = 0; index < 20; index++) {
+      administrator.readView(views.getFirst(), 8000 - 250 * index);
+      cluster.runFor(250);
+    }
+
+    while (!administrator.isIdle()) {
+      cluster.runFor(20);
+      long stateBytes = measureMaxStateBytes();
+      assertTrue(stateBytes <= heapBytes, stateBytes + " bytes in a heap of " + heapBytes);
+    }
+
+    assertEquals(20, history.getReadCount());
+    checkViewCommitsAndIsCorrect();
+  }
+
+  @Test
+  void taskOverItsMemoryLimitIsReleasedAtOnceAndSuspendsItsView() {
+    startCluster(3, Workload.PADDED_SHAPE);
+    restartWorkers(8 << 20);
+    writer.setLargeStatementCount(1);
+    while (getStatus().state() != ViewState.SUSPENDED) {
+      cluster.runFor(50);
+    }
+    assertEquals(0, measureMaxStateBytes());
+    assertEquals(SqlState.OUT_OF_MEMORY, getEpoch().errorState());
+  }
+
+  @Test
+  void suspensionKeepsTheSqlStateOfTheDataError() {
+    startCluster(
+        3, Workload.SHAPES.stream().filter(Workload.Shape::canFail).findFirst().orElseThrow());
+    cluster.runFor(60_000);
+    assertEquals(SqlState.DIVISION_BY_ZERO, getEpoch().errorState());
+  }
+}
