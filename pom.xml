@@ -22,6 +22,7 @@
     <module>termflow-frontend</module>
     <module>termflow-cli</module>
     <module>termflow-benchmark</module>
+    <module>termflow-peer</module>
     <module>termflow-testkit</module>
   </modules>
 

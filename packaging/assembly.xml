@@ -9,6 +9,7 @@
       <excludes>
         <exclude>termflow-audit</exclude>
         <exclude>termflow-simulate</exclude>
+        <exclude>termflow-peer</exclude>
       </excludes>
     </fileSet>
     <fileSet>

@@ -16,6 +16,7 @@ import io.termflow.benchmark.workload.InputFiles;
 import io.termflow.benchmark.workload.Schema;
 import io.termflow.benchmark.workload.Step;
 import io.termflow.benchmark.workload.StepSource;
+import io.termflow.benchmark.workload.WorkloadWriter;
 import io.termflow.cli.CommandException;
 import io.termflow.cli.cluster.ClusterLayout;
 import io.termflow.cli.cluster.LocalCluster;
@@ -73,7 +74,7 @@ public final class Benchmark {
 
   /** Returns the freight workload of the checkout or archive. */
   public static Path getFreightDirectory() {
-    return Path.of(System.getProperty("termflow.root", "."), "workloads", "freight");
+    return WorkloadWriter.getSqlDirectory("freight");
   }
 
   public Report run(Observer observer) throws IOException, SQLException {

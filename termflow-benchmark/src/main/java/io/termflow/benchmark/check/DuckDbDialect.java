@@ -5,8 +5,8 @@ import java.util.List;
 /**
  * Settings, macros and rewrites that make DuckDB evaluate a PostgreSQL query as PostgreSQL does.
  */
-final class DuckDbDialect {
-  static final List<String> SETUP_STATEMENTS =
+public final class DuckDbDialect {
+  public static final List<String> SETUP_STATEMENTS =
       List.of(
           "SET autoinstall_known_extensions = false",
           "SET GLOBAL TimeZone = 'UTC'",
@@ -22,7 +22,7 @@ final class DuckDbDialect {
   private DuckDbDialect() {}
 
   /** Rewrites a query, so that {@code now()} reads the variable {@code epoch_time}. */
-  static String rewriteQuery(String query) {
+  public static String rewriteQuery(String query) {
     return rewriteTypes(query)
         .replaceAll("(?i)\\bnow\\s*\\(\\s*\\)|\\bcurrent_timestamp\\b", "getvariable('epoch_time')")
         .replaceAll(

@@ -1,0 +1,73 @@
+package io.termflow.benchmark;
+
+import io.termflow.benchmark.workload.NexmarkGenerator;
+import io.termflow.benchmark.workload.StepSource;
+import io.termflow.benchmark.workload.StorefrontGenerator;
+import io.termflow.benchmark.workload.WorkloadWriter;
+import io.termflow.cli.CommandException;
+import io.termflow.cli.Commands;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The entry point of {@code bin/termflow-workload}. */
+@Command(
+    name = "termflow-workload",
+    description = "Generate further workloads, and time the interfaces that they do not use.",
+    version = Commands.VERSION,
+    mixinStandardHelpOptions = true,
+    subcommands = {WorkloadCommand.Generate.class, InterfacesCommand.class})
+public final class WorkloadCommand {
+  private static final int MAX_SIZE = 1000;
+
+  private WorkloadCommand() {}
+
+  public static void main(String[] arguments) {
+    System.exit(Commands.execute(new WorkloadCommand(), arguments));
+  }
+
+  static void checkSize(int size) {
+    CommandException.check(
+        size >= 1 && size <= MAX_SIZE, "--size is " + size + "; it must be from 1 to " + MAX_SIZE);
+  }
+
+  @Command(
+      name = "generate",
+      description = "Write a directory for termflow-bench --workload.",
+      mixinStandardHelpOptions = true,
+      showDefaultValues = true)
+  static final class Generate implements Callable<Integer> {
+    @Parameters(index = "0", paramLabel = "NAME", description = "storefront or nexmark.")
+    String workload = "";
+
+    @Parameters(index = "1", paramLabel = "DIRECTORY", description = "A new directory.")
+    Path directory = Path.of("");
+
+    @Option(
+        names = "--size",
+        paramLabel = "N",
+        description = "The number of events, in units of 3 million (about 250 MB).")
+    int size = 1;
+
+    @Option(names = "--seed", paramLabel = "N", description = "Selects the events.")
+    long seed = 1;
+
+    @Override
+    public Integer call() throws IOException {
+      checkSize(size);
+      StepSource source =
+          switch (workload) {
+            case "storefront" -> new StorefrontGenerator(seed, size);
+            case "nexmark" -> new NexmarkGenerator(seed, 200_000, 15 * size);
+            default ->
+                throw new CommandException(
+                    "the workload is " + workload + "; it must be storefront or nexmark");
+          };
+      WorkloadWriter.writeWorkload(workload, source, directory);
+      return 0;
+    }
+  }
+}
