@@ -68,7 +68,11 @@ public final class Benchmark {
         directory != null
             ? new InputFiles(
                 directory.resolve("input"), schema, options.eventsPerSecond, options.seconds)
-            : new FreightGenerator(options.seed, options.eventsPerSecond, options.seconds);
+            : new FreightGenerator(
+                options.seed,
+                options.eventsPerSecond,
+                options.seconds,
+                options.getWarmUpSeconds(options.seconds) / 2);
     history = new History(schema.views().stream().map(Schema.View::name).toList());
   }
 

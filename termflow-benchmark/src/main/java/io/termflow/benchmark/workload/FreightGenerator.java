@@ -50,6 +50,13 @@ public final class FreightGenerator implements StepSource {
   private final List<Step> steps = new ArrayList<>();
 
   public FreightGenerator(long seed, int eventsPerSecond, int seconds) {
+    this(seed, eventsPerSecond, seconds, 0);
+  }
+
+  /**
+   * During the first {@code rampSeconds}, rounds are left out, so that the rate rises from a tenth.
+   */
+  public FreightGenerator(long seed, int eventsPerSecond, int seconds, double rampSeconds) {
     this.seed = seed;
     this.eventsPerSecond = eventsPerSecond;
     // Below 200,000 events per second, rounds shrink so that there are still 20 per second.
@@ -62,8 +69,17 @@ public final class FreightGenerator implements StepSource {
     }
     addStep("vehicles", true, VEHICLE_COUNT, Step.BEFORE_LOAD);
     addStep("customers", true, CUSTOMER_COUNT, Step.BEFORE_LOAD);
+    double dueRoundCount = 0;
     for (long round = 0; round < (long) eventsPerSecond * seconds / rowsPerRound; round++) {
       long scheduledNanos = Math.round(1e9 * round * rowsPerRound / eventsPerSecond);
+      dueRoundCount +=
+          scheduledNanos >= rampSeconds * 1e9
+              ? 1
+              : Math.max(0.1, scheduledNanos / (rampSeconds * 1e9));
+      if (dueRoundCount < 1) {
+        continue;
+      }
+      dueRoundCount--;
       addStep("gps_events", true, rowsPerRound * 80 / 100, scheduledNanos);
       addStep("shipment_events", true, rowsPerRound * 16 / 100, scheduledNanos);
       addStep("customs_events", true, rowsPerRound * 4 / 100, scheduledNanos);

@@ -42,10 +42,8 @@ public final class LocalCluster {
 
   private static final Duration KILL_TIMEOUT = Duration.ofSeconds(60);
 
-  /** Training takes about 6 s of CPU time, and saves each worker about 0.6 s. */
+  /** Training takes about half a minute (journal/worker-jit-and-wake-ups.md). */
   private static final int MIN_WORKER_COUNT_FOR_CACHE = 16;
-
-  private static final Duration TRAINING_TIMEOUT = Duration.ofMinutes(2);
 
   private final Path directory;
   private final ClusterLayout layout;
@@ -198,30 +196,11 @@ public final class LocalCluster {
     }
     Files.write(runtime.resolve("class-path"), classPath);
     if (layout.getNodes(Role.WORKER).size() >= MIN_WORKER_COUNT_FOR_CACHE) {
-      createWorkerCache();
-    }
-  }
-
-  /** Workers also run without the cache, so a failure is only written to the training log. */
-  private void createWorkerCache() throws IOException {
-    List<Node> workers = layout.getNodes(Role.WORKER);
-    NodeConfig config =
-        layout.createConfig(workers.getFirst(), directory.resolve("runtime/training"));
-    Process training =
-        new ProcessBuilder(
-                NodeJvm.buildTrainingCommand(
-                    config, readClassPath(), workers.size(), getWorkerCache()))
-            .redirectErrorStream(true)
-            .redirectOutput(getLogFile("training").toFile())
-            .start();
-    try {
-      if (!Waiting.waitUntil(TRAINING_TIMEOUT, POLL_INTERVAL, () -> !training.isAlive())
-          || training.exitValue() != 0) {
-        Files.deleteIfExists(getWorkerCache());
-      }
-    } finally {
-      training.descendants().forEach(ProcessHandle::destroyForcibly);
-      training.destroyForcibly();
+      WorkerCacheTrainer.createCache(
+          getWorkerCache(),
+          readClassPath(),
+          layout.getNodes(Role.WORKER).size(),
+          getLogFile("training"));
     }
   }
 

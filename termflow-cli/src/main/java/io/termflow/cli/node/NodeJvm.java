@@ -33,6 +33,8 @@ public final class NodeJvm {
           "(ratis|scram|saslprep|stringprep|antlr|calcite|gson|jackson|prometheus|termflow-(sql|frontend|coordinator|consensus|log-\\d)).*");
   private static final Pattern COLLECTOR_OPTION = Pattern.compile("-XX:\\+Use\\w+GC");
 
+  private static final int MAX_OPTIMIZED_WORKERS_PER_CORE = 3;
+
   private NodeJvm() {}
 
   /** Returns the entries of this JVM's class path that some node may need. */
@@ -68,10 +70,7 @@ public final class NodeJvm {
         config,
         classPath,
         workerCount,
-        List.of(
-            "-XX:AOTCacheOutput=" + workerCache,
-            "-XX:+UnlockDiagnosticVMOptions",
-            "-XX:-AOTRecordTraining"),
+        List.of("-XX:AOTCacheOutput=" + workerCache),
         WorkerTraining.class);
   }
 
@@ -147,6 +146,7 @@ public final class NodeJvm {
               "-XX:+UseSerialGC",
               "-XX:CICompilerCount=2",
               "-XX:ActiveProcessorCount=" + Math.ceilDiv(processorCount, workerCount)));
+      options.addAll(getWorkerCompilerOptions(workerCount, processorCount));
     } else {
       youngMib = Math.clamp(memoryMib / (role == Role.COORDINATOR ? 512 : 128), 32, 1024);
       maximumMib = Math.clamp(memoryMib / 8, 1024, 16384);
@@ -162,6 +162,16 @@ public final class NodeJvm {
             "-Xms" + Math.min(3 * youngMib, maximumMib) + "m",
             "-Xmx" + maximumMib + "m"));
     return options;
+  }
+
+  /** The measurements are in journal/worker-jit-and-wake-ups.md. */
+  private static List<String> getWorkerCompilerOptions(int workerCount, int processorCount) {
+    // The optimizing compiler makes operators 1.6 times faster, but takes each JVM over 10 s of CPU
+    // time. With many workers per core, that starves the views for many minutes.
+    return workerCount > MAX_OPTIMIZED_WORKERS_PER_CORE * processorCount
+        ? List.of("-XX:TieredStopAtLevel=1", "-XX:ReservedCodeCacheSize=64m")
+        // Less inlining saves a third of the compile time, and no speed in batch loops.
+        : List.of("-XX:MaxInlineLevel=4", "-XX:FreqInlineSize=60", "-XX:InlineSmallCode=600");
   }
 
   private static boolean isMatch(Pattern pattern, Path entry) {

@@ -19,7 +19,10 @@ final class StallMonitor {
   static final long TICK_MILLIS = 500;
 
   private static final int STALL_TICK_COUNT = 2;
-  private static final int UNREACHABLE_TICK_COUNT = 6;
+
+  /** Long enough for a peer whose machine is saturated; the coordinator finds a dead one sooner. */
+  private static final int UNREACHABLE_TICK_COUNT = 16;
+
   private static final int CHECKPOINT_TIMEOUT_TICK_COUNT = 60;
 
   private final WorkerServices services;

@@ -1,0 +1,17 @@
+CREATE TABLE accounts (account integer PRIMARY KEY, kind text NOT NULL, quota smallint)
+CREATE TABLE orders (id bigint NOT NULL, account integer NOT NULL, shop integer NOT NULL, units smallint NOT NULL, rating smallint, score double precision NOT NULL, amount numeric(9,2), state text NOT NULL, at timestamptz NOT NULL)
+INSERT INTO accounts SELECT n, 'kind' || n % 5, nullif(n % 7, 0) FROM generate_series(0, 49999) n
+CREATE MATERIALIZED VIEW v0 AS SELECT DISTINCT ON (account) account, score, units, at FROM orders ORDER BY account, at DESC, id DESC
+CREATE MATERIALIZED VIEW v1 AS SELECT date_bin(INTERVAL '2 seconds', at, TIMESTAMPTZ '2001-01-01') AS slot, shop, count(*), round(avg(units), 2), max(units) FROM orders WHERE date_bin(INTERVAL '2 seconds', at, TIMESTAMPTZ '2001-01-01') > now() - INTERVAL '4 seconds' GROUP BY 1, 2
+CREATE MATERIALIZED VIEW v2 AS SELECT account, count(*), max(units), min(rating) FROM orders WHERE units > 80 AND at > now() - INTERVAL '3 seconds' GROUP BY 1 HAVING count(*) > 1
+CREATE MATERIALIZED VIEW v3 AS SELECT date_trunc('minute', at) AS slot, floor(score * 2)::integer AS band, units / 10 * 10 AS size, count(rating), sum(units) FROM orders WHERE date_trunc('minute', at) > now() - INTERVAL '2 minutes' GROUP BY 1, 2, 3
+CREATE MATERIALIZED VIEW v4 AS SELECT date_trunc('second', at) AS slot, units, count(DISTINCT account) AS accounts, count(*) FROM orders WHERE date_trunc('second', at) > now() - INTERVAL '3 seconds' AND (score - 3) * (score - 3) < 4 GROUP BY 1, 2
+CREATE MATERIALIZED VIEW v5 AS SELECT * FROM (SELECT slot, account, largest, row_number() OVER (PARTITION BY slot ORDER BY largest DESC, account) AS position FROM (SELECT date_trunc('second', at) AS slot, account, max(units) AS largest FROM orders WHERE date_trunc('second', at) > now() - INTERVAL '3 seconds' GROUP BY 1, 2) s) r WHERE position <= 10
+CREATE MATERIALIZED VIEW v6 AS SELECT date_trunc('minute', at) AS slot, kind, count(*), round(avg(units), 2) FROM orders JOIN accounts USING (account) WHERE date_trunc('minute', at) > now() - INTERVAL '2 minutes' GROUP BY 1, 2
+CREATE MATERIALIZED VIEW v7 AS SELECT shop, state, count(*) FILTER (WHERE state IN ('state1', 'state2')), coalesce(sum(amount), 0) AS total FROM orders GROUP BY 1, 2
+CREATE MATERIALIZED VIEW v8 AS SELECT account, sum(amount) AS total FROM orders WHERE state = 'state3' GROUP BY 1 ORDER BY total DESC, account LIMIT 20
+CREATE MATERIALIZED VIEW v9 AS SELECT state, count(*), sum(amount) FROM (SELECT DISTINCT ON (account) account, state, amount FROM orders WHERE units < 30 AND at > now() - INTERVAL '3 seconds' ORDER BY account, at DESC, id DESC) s GROUP BY 1
+CREATE MATERIALIZED VIEW v10 AS SELECT b.shop, count(*), max(b.at - a.at) FROM orders a JOIN orders b ON a.id + 1 = b.id WHERE a.state = 'state1' AND b.units < 50 AND a.at > now() - INTERVAL '3 seconds' AND b.at > now() - INTERVAL '3 seconds' GROUP BY 1
+CREATE MATERIALIZED VIEW v11 AS SELECT DISTINCT account, state, amount FROM orders a WHERE units < 5 AND at > now() - INTERVAL '3 seconds' AND NOT EXISTS (SELECT 1 FROM orders b WHERE b.account = a.account AND b.units > 90 AND b.at > now() - INTERVAL '3 seconds')
+CREATE MATERIALIZED VIEW v12 AS SELECT id, account, amount, at FROM orders WHERE units = 7 AND at > now() - INTERVAL '3 seconds'
+CREATE MATERIALIZED VIEW v13 AS SELECT account, best, quota FROM (SELECT account, max(rating) AS best FROM orders WHERE rating > 2 AND at > now() - INTERVAL '3 seconds' GROUP BY 1) s JOIN accounts USING (account) WHERE best > quota
