@@ -80,6 +80,12 @@ public final class Expressions {
   /** {@code round(dividend / divisor, scale)} without the long intermediate quotient. */
   public static final String ROUND_QUOTIENT = "round_quotient";
 
+  /** The first timestamp minus the second, as a bigint. */
+  public static final String MICROSECONDS_BETWEEN = "microseconds_between";
+
+  /** Converts the result of {@link #MICROSECONDS_BETWEEN} to that of the operator {@code -}. */
+  public static final String MICROSECONDS_TO_INTERVAL = "microseconds_to_interval";
+
   public static final Literal TRUE = new Literal(Value.of(true), DataType.BOOLEAN);
   public static final Literal FALSE = new Literal(Value.of(false), DataType.BOOLEAN);
 

@@ -170,6 +170,8 @@ public final class FunctionResolver {
   private Expression resolveOverload(String name, List<Expression> arguments) {
     if (name.equals(Expressions.CAST)
         || name.equals(Expressions.CANONICAL_KEY)
+        || name.equals(Expressions.MICROSECONDS_BETWEEN)
+        || name.equals(Expressions.MICROSECONDS_TO_INTERVAL)
         || name.equals(CoreFunctions.ASSIGN_VARCHAR)) {
       throw OverloadSelector.createError(SqlState.UNDEFINED_FUNCTION, name, arguments);
     }

@@ -25,6 +25,7 @@ import io.termflow.dataflow.value.Interval;
 import io.termflow.dataflow.value.Intervals;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.Arrays;
 import java.util.List;
 
 /** The current time, and arithmetic on dates, timestamps and intervals. */
@@ -73,8 +74,27 @@ final class TimeOperators {
                 functions
                     .define(INTERVAL, kind, kind)
                     .markInfallible()
-                    .computeVector(TimeOperators::subtractTimestamps));
+                    .computeVector(
+                        arguments -> createIntervals(LongKernels.combineLinear(arguments, 1, -1))));
       }
+      case Expressions.MICROSECONDS_BETWEEN ->
+          TIMESTAMP_KINDS.forEach(
+              kind ->
+                  functions
+                      .define(TypeKind.BIGINT, kind, kind)
+                      .markCheap()
+                      .markInfallible()
+                      .computeVector(
+                          arguments ->
+                              new LongVector(LongKernels.combineLinear(arguments, 1, -1), null)));
+      case Expressions.MICROSECONDS_TO_INTERVAL ->
+          functions
+              .define(INTERVAL, TypeKind.BIGINT)
+              .markInfallible()
+              .computeVector(
+                  arguments ->
+                      createIntervals(
+                          Arrays.copyOf(arguments.getLongs(0), arguments.getRowCount())));
       case "*" -> {
         functions
             .define(INTERVAL, INTERVAL, DOUBLE)
@@ -174,8 +194,7 @@ final class TimeOperators {
                 zone));
   }
 
-  private static Vector subtractTimestamps(Arguments arguments) {
-    long[] differences = LongKernels.combineLinear(arguments, 1, -1);
+  private static Vector createIntervals(long[] differences) {
     int rowCount = differences.length;
     byte[] data = new byte[Math.multiplyExact(rowCount, Intervals.LENGTH)];
     int[] offsets = new int[rowCount + 1];

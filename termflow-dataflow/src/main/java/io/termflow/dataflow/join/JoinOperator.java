@@ -6,6 +6,7 @@ import io.termflow.core.batch.BytesVector;
 import io.termflow.core.batch.LongVector;
 import io.termflow.core.batch.Vector;
 import io.termflow.core.type.DataType;
+import io.termflow.dataflow.operator.Batches;
 import io.termflow.dataflow.operator.Operator;
 import io.termflow.dataflow.operator.OperatorContext;
 import io.termflow.dataflow.plan.JoinKind;
@@ -171,14 +172,8 @@ public final class JoinOperator implements Operator {
   private Batch dropNullKeys(Batch input, List<Integer> keys) {
     Batch batch = input;
     for (int key = 0; key < keys.size(); key++) {
-      boolean[] nulls = batch.getColumn(keys.get(key)).nulls();
-      if (nulls != null && !join.areNullsEqual().get(key)) {
-        int count = 0;
-        for (int row = 0; row < batch.rowCount(); row++) {
-          rows[count] = row;
-          count += nulls[row] ? 0 : 1;
-        }
-        batch = batch.gather(rows, count);
+      if (!join.areNullsEqual().get(key)) {
+        batch = Batches.dropNulls(batch, keys.get(key));
       }
     }
     return batch;

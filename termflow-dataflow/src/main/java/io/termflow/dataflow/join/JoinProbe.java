@@ -7,6 +7,7 @@ import io.termflow.dataflow.expression.ExpressionCompiler;
 import io.termflow.dataflow.operator.OperatorContext;
 import io.termflow.dataflow.plan.JoinKind;
 import io.termflow.dataflow.plan.PlanNode;
+import io.termflow.dataflow.state.ChainWalker;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,25 +29,22 @@ final class JoinProbe {
   // Indexed by the position of a changed row in the current probe batch.
   private final int[] probeRows = new int[BATCH_SIZE];
   private final long[] probeDeltas = new long[BATCH_SIZE];
-  private final int[] cursors = new int[BATCH_SIZE];
 
   /** 1 if the row has become present, -1 if it has become absent, and otherwise 0. */
   private final byte[] presenceChanges = new byte[BATCH_SIZE];
 
-  /** The probe positions whose chains have further rows. */
-  private final int[] activeProbes = new int[BATCH_SIZE];
+  private final ChainWalker walker = new ChainWalker();
 
   // Indexed by candidate pair.
-  private final int[] pairProbes = new int[BATCH_SIZE];
+  private final int[] pairProbes = walker.pairProbes;
   private final int[] ownRows = new int[BATCH_SIZE];
-  private final int[] otherRows = new int[BATCH_SIZE];
+  private final int[] otherRows = walker.pairRows;
   private final int[] selectedPairs = new int[BATCH_SIZE];
 
   private boolean isLeft;
   private boolean isRetraction;
   private int touchedIndex;
   private int touchedLimit;
-  private int activeCount;
 
   JoinProbe(OperatorContext context, PlanNode.Join join, KeyedRows left, KeyedRows right) {
     this.context = context;
@@ -72,16 +70,19 @@ final class JoinProbe {
   }
 
   boolean hasPendingWork() {
-    return activeCount > 0 || touchedIndex < touchedLimit;
+    return walker.hasRows() || touchedIndex < touchedLimit;
   }
 
   void runStep() {
     KeyedRows own = isLeft ? left : right;
     KeyedRows other = isLeft ? right : left;
-    if (activeCount == 0) {
+    if (!walker.hasRows()) {
       loadProbes(own, other);
     }
-    int pairCount = collectPairs(other);
+    int pairCount = other.collectPairs(walker);
+    for (int pair = 0; pair < pairCount; pair++) {
+      ownRows[pair] = probeRows[pairProbes[pair]];
+    }
     if (pairCount > 0) {
       processPairs(own, other, pairCount);
     }
@@ -90,26 +91,33 @@ final class JoinProbe {
   private void loadProbes(KeyedRows own, KeyedRows other) {
     int[] touchedRows = own.getTouchedRows().getArray();
     boolean emitsPairs = join.kind().hasRightColumns();
-    int count = 0;
+    int changedCount = 0;
     for (int end = Math.min(touchedLimit, touchedIndex + BATCH_SIZE);
         touchedIndex < end;
         touchedIndex++) {
-      int row = touchedRows[touchedIndex];
-      long delta = own.getDelta(row);
-      if (isRetraction ? delta < 0 : delta > 0) {
-        long weight = own.applyDelta(row);
-        int presenceChange = weight == 0 ? -1 : weight == delta ? 1 : 0;
-        if (emitsPairs || (isLeft ? presenceChange > 0 : presenceChange != 0)) {
-          probeRows[count] = row;
-          probeDeltas[count] = delta;
-          presenceChanges[count++] = (byte) presenceChange;
-        }
+      long delta = own.getDeltaAt(touchedIndex);
+      probeRows[changedCount] = touchedRows[touchedIndex];
+      probeDeltas[changedCount] = delta;
+      changedCount += (isRetraction ? delta < 0 : delta > 0) ? 1 : 0;
+    }
+    own.getStore().prefetchRows(probeRows, changedCount);
+    int count = 0;
+    for (int index = 0; index < changedCount; index++) {
+      int row = probeRows[index];
+      long delta = probeDeltas[index];
+      long weight = own.applyDelta(row);
+      int presenceChange = weight == 0 ? -1 : weight == delta ? 1 : 0;
+      if (emitsPairs || (isLeft ? presenceChange > 0 : presenceChange != 0)) {
+        probeRows[count] = row;
+        probeDeltas[count] = delta;
+        presenceChanges[count++] = (byte) presenceChange;
       }
     }
     if (count == 0) {
       return;
     }
     Batch keys = own.gatherKeys(probeRows, count);
+    int[] cursors = walker.cursors;
     other.findChains(keys, cursors);
     for (int key = 0; key < keys.columns().size(); key++) {
       boolean[] nulls = join.areNullsEqual().get(key) ? null : keys.getColumn(key).nulls();
@@ -117,33 +125,7 @@ final class JoinProbe {
         cursors[probe] = nulls[probe] ? -1 : cursors[probe];
       }
     }
-    for (int probe = 0; probe < count; probe++) {
-      activeProbes[activeCount] = probe;
-      activeCount += cursors[probe] >= 0 ? 1 : 0;
-    }
-  }
-
-  /** Advances all chains by one row per round, so that their cache misses overlap. */
-  private int collectPairs(KeyedRows other) {
-    int pairCount = 0;
-    for (int visitedCount = 0; activeCount > 0 && visitedCount + activeCount <= BATCH_SIZE; ) {
-      visitedCount += activeCount;
-      int remainingCount = 0;
-      for (int index = 0; index < activeCount; index++) {
-        int probe = activeProbes[index];
-        int row = cursors[probe];
-        pairProbes[pairCount] = probe;
-        ownRows[pairCount] = probeRows[probe];
-        otherRows[pairCount] = row;
-        pairCount += other.getWeight(row) > 0 ? 1 : 0;
-        int next = other.getNextInChain(row);
-        cursors[probe] = next;
-        activeProbes[remainingCount] = probe;
-        remainingCount += next >= 0 ? 1 : 0;
-      }
-      activeCount = remainingCount;
-    }
-    return pairCount;
+    walker.startChains(count);
   }
 
   private void processPairs(KeyedRows own, KeyedRows other, int pairCount) {

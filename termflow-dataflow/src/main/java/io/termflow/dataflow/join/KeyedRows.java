@@ -9,12 +9,14 @@ import io.termflow.dataflow.expression.CompiledExpression;
 import io.termflow.dataflow.expression.ExpressionCompiler;
 import io.termflow.dataflow.operator.OperatorContext;
 import io.termflow.dataflow.plan.PlanNode;
+import io.termflow.dataflow.state.ChainWalker;
 import io.termflow.dataflow.state.IntList;
 import io.termflow.dataflow.state.RowStore;
 import io.termflow.dataflow.state.StateTable;
 import io.termflow.dataflow.state.TableSpec;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,9 +27,9 @@ import org.jspecify.annotations.Nullable;
  * the operator choose the order in which it applies the rest.
  */
 public final class KeyedRows {
-  private static final long IS_TOUCHED = 1;
-  private static final long HAD_MATCH = 2;
-  private static final int PREVIOUS_WEIGHT_SHIFT = 2;
+  private static final long HAD_MATCH = 1;
+  private static final int PREVIOUS_WEIGHT_SHIFT = 1;
+  private static final int INITIAL_STATE_LENGTH = 32;
 
   private final StateTable table;
   private final int columnCount;
@@ -35,13 +37,19 @@ public final class KeyedRows {
   private final @Nullable CompiledExpression expiry;
   private final int weightColumn;
   private final int matchCountColumn;
-  private final int deltaWord;
 
-  /** The row's weight and flags at the start of the epoch; 0 if the row is untouched. */
-  private final int previousWord;
+  /** The derived word with the row's index among the touched rows plus 1, or 0. */
+  private final int touchWord;
 
   private final int[] rowIds = new int[Batch.TARGET_ROW_COUNT];
   private IntList touchedRows = new IntList();
+
+  /**
+   * For each touched row, its pending change and then its weight and flags at the start of the
+   * epoch.
+   */
+  private long[] touchStates = new long[INITIAL_STATE_LENGTH];
+
   private long timeMicros;
 
   /** With {@code countsMatches}, each row also has a checkpointed counter. */
@@ -55,21 +63,22 @@ public final class KeyedRows {
             : ExpressionCompiler.compile(input.expiry(), ZoneId.of(context.timeZone()));
     weightColumn = columnCount + (expiry == null ? 0 : 1);
     matchCountColumn = countsMatches ? weightColumn + 1 : -1;
-    deltaWord = Math.max(weightColumn, matchCountColumn) + 1;
-    previousWord = deltaWord + 1;
-    types.addAll(Collections.nCopies(deltaWord - columnCount, TableSpec.WORD));
+    touchWord = Math.max(weightColumn, matchCountColumn) + 1;
+    types.addAll(Collections.nCopies(touchWord - columnCount, TableSpec.WORD));
     table =
         context
             .state()
             .createTable(
                 new TableSpec(types)
                     .setKeyCount(columnCount)
+                    // No retraction looks up such a row, and the expiry bounds its duplicates.
+                    .setKeyPerEpoch(input.isAppendOnly() && expiry != null)
                     .setImmutableCount(weightColumn)
                     .setChainColumns(input.keys())
                     .setExpiryColumn(expiry == null ? -1 : columnCount)
                     .setWeightColumn(weightColumn)
                     .setPartitionColumns(input.partitionKeys())
-                    .setDerivedWordCount(2));
+                    .setDerivedWordCount(1));
   }
 
   public void beginEpoch(long newTimeMicros) {
@@ -84,9 +93,8 @@ public final class KeyedRows {
   public void expireRows() {
     int count = table.pollExpiredRows(OperatorContext.getEpochSecond(timeMicros), rowIds);
     for (int index = 0; index < count; index++) {
-      int row = rowIds[index];
-      touchRow(row);
-      table.setWord(row, deltaWord, -getWeight(row));
+      int state = touchRow(rowIds[index]);
+      touchStates[state] = -getWeight(rowIds[index]);
     }
   }
 
@@ -98,9 +106,8 @@ public final class KeyedRows {
             : appendExpiry(input, (LongVector) expiry.evaluate(input, timeMicros));
     table.findOrInsertRows(batch, rowIds);
     for (int index = 0; index < batch.rowCount(); index++) {
-      int row = rowIds[index];
-      touchRow(row);
-      table.getPage(row)[table.getOffset(row) + deltaWord] += batch.getWeight(index);
+      int state = touchRow(rowIds[index]);
+      touchStates[state] += batch.getWeight(index);
     }
   }
 
@@ -123,7 +130,13 @@ public final class KeyedRows {
   }
 
   public long getDelta(int row) {
-    return table.getWord(row, deltaWord);
+    int state = findState(row);
+    return state < 0 ? 0 : touchStates[state];
+  }
+
+  /** Returns the pending change of the row at {@code index} of {@link #getTouchedRows}. */
+  long getDeltaAt(int index) {
+    return touchStates[2 * index];
   }
 
   /** Adds the row's change to its weight, and returns the new weight. */
@@ -131,7 +144,10 @@ public final class KeyedRows {
     long weight = table.addWeight(row, getDelta(row));
     Checks.checkState(
         weight >= 0, "an operator received the retraction of a row that it does not store");
-    table.setWord(row, deltaWord, 0);
+    int state = findState(row);
+    if (state >= 0) {
+      touchStates[state] = 0;
+    }
     return weight;
   }
 
@@ -142,6 +158,13 @@ public final class KeyedRows {
 
   public int getNextInChain(int row) {
     return table.getNextInChain(row);
+  }
+
+  /**
+   * Advances {@code walker} over these rows, and returns the number of pairs with a present row.
+   */
+  public int collectPairs(ChainWalker walker) {
+    return walker.collectPairs(table, weightColumn);
   }
 
   public Batch gatherKeys(int[] rows, int count) {
@@ -162,16 +185,18 @@ public final class KeyedRows {
     for (int index = count - 1; index >= 0; index--) {
       rows[index] = touchedRows.removeLast();
     }
-    if (touchedRows.isEmpty() && touchedRows.getArray().length > 64 * Batch.TARGET_ROW_COUNT) {
-      touchedRows = new IntList();
-    }
+
     return count;
   }
 
   /** Ends the epoch of taken rows whose changes are applied. It overwrites {@code rows}. */
   public void finishRows(int[] rows, int count) {
     for (int index = 0; index < count; index++) {
-      table.setWord(rows[index], previousWord, 0);
+      table.setWord(rows[index], touchWord, 0);
+    }
+    if (touchedRows.isEmpty() && touchedRows.getArray().length > 64 * Batch.TARGET_ROW_COUNT) {
+      touchedRows = new IntList();
+      touchStates = new long[INITIAL_STATE_LENGTH];
     }
     table.deleteZeroWeightRows(rows, count);
   }
@@ -184,7 +209,7 @@ public final class KeyedRows {
 
   /** Returns this epoch's change in the row's copies that have a match, or that have none. */
   long getChange(int row, boolean isMatched) {
-    long previous = table.getWord(row, previousWord);
+    long previous = touchStates[findState(row) + 1];
     long oldWeight =
         ((previous & HAD_MATCH) != 0) == isMatched ? previous >>> PREVIOUS_WEIGHT_SHIFT : 0;
     return (hasMatch(row) == isMatched ? getWeight(row) : 0) - oldWeight;
@@ -194,14 +219,26 @@ public final class KeyedRows {
     return matchCountColumn >= 0 && table.getWord(row, matchCountColumn) > 0;
   }
 
-  private void touchRow(int row) {
-    if (table.getWord(row, previousWord) == 0) {
-      table.setWord(
-          row,
-          previousWord,
-          getWeight(row) << PREVIOUS_WEIGHT_SHIFT | (hasMatch(row) ? HAD_MATCH : 0) | IS_TOUCHED);
+  /** Returns the row's offset in {@code touchStates}, which the call may replace. */
+  private int touchRow(int row) {
+    int state = findState(row);
+    if (state < 0) {
+      state = 2 * touchedRows.size();
       touchedRows.add(row);
+      table.setWord(row, touchWord, touchedRows.size());
+      if (state == touchStates.length) {
+        touchStates = Arrays.copyOf(touchStates, 2 * state);
+      }
+      touchStates[state] = 0;
+      touchStates[state + 1] =
+          getWeight(row) << PREVIOUS_WEIGHT_SHIFT | (hasMatch(row) ? HAD_MATCH : 0);
     }
+    return state;
+  }
+
+  /** Returns the row's offset in {@code touchStates}; negative if it is untouched. */
+  private int findState(int row) {
+    return 2 * ((int) table.getWord(row, touchWord) - 1);
   }
 
   private Batch appendExpiry(Batch batch, LongVector times) {

@@ -22,6 +22,21 @@ public final class Batches {
     return new Batch(batch.rowCount(), batch.columns().subList(0, columnCount), batch.weights());
   }
 
+  /** Returns the rows in which {@code column} is not NULL. */
+  public static Batch dropNulls(Batch batch, int column) {
+    boolean[] nulls = batch.getColumn(column).nulls();
+    if (nulls == null) {
+      return batch;
+    }
+    int[] positions = new int[batch.rowCount()];
+    int count = 0;
+    for (int row = 0; row < positions.length; row++) {
+      positions[count] = row;
+      count += nulls[row] ? 0 : 1;
+    }
+    return batch.gather(positions, count);
+  }
+
   public static Batch appendColumn(Batch batch, long[] values) {
     List<Vector> columns = new ArrayList<>(batch.columns());
     columns.add(new LongVector(values, null));

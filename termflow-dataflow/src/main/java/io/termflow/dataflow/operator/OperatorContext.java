@@ -14,17 +14,18 @@ import org.jspecify.annotations.Nullable;
  * What an operator receives from its task.
  *
  * @param output the batches that the operator has emitted and its consumer has yet to take
- * @param resultColumns if the task's result only selects output columns of the operator, those
+ * @param resultColumns if the task's result is a projection of the operator's output, its
+ *     expressions
  */
 public record OperatorContext(
     StateStore state,
     int taskIndex,
     String timeZone,
     ArrayDeque<Batch> output,
-    @Nullable List<Integer> resultColumns) {
+    @Nullable List<Expression> resultColumns) {
   private static final long MICROS_PER_SECOND = 1_000_000;
 
-  public OperatorContext withResultColumns(@Nullable List<Integer> columns) {
+  public OperatorContext withResultColumns(@Nullable List<Expression> columns) {
     return new OperatorContext(state, taskIndex, timeZone, output, columns);
   }
 

@@ -6,12 +6,12 @@ import io.termflow.dataflow.state.TableSpec;
 
 /**
  * Combines rows of equal keys before an exchange. Its table is small enough to stay in cache, and
- * is emitted whenever it is full or the epoch ends. After a table that did not halve its input,
- * rows bypass it for a while.
+ * is emitted whenever it is full or the epoch ends. After a table that did not reduce its input to
+ * a third, rows bypass it for a while.
  */
 public abstract class PreReduction implements Operator {
   private static final int MAX_ROW_COUNT = 1 << 15;
-  private static final int MIN_REDUCTION_FACTOR = 2;
+  private static final int MIN_REDUCTION_FACTOR = 3;
   private static final int BYPASS_FACTOR = 32;
 
   protected final StateTable table;

@@ -2,7 +2,9 @@ package io.termflow.dataflow.operator;
 
 import io.termflow.core.batch.Batch;
 import io.termflow.core.type.DataType;
+import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.PlanNode;
+import io.termflow.dataflow.result.ProjectedReader;
 import io.termflow.dataflow.result.ResultTable;
 import io.termflow.dataflow.result.RowReader;
 import io.termflow.dataflow.state.RowStore;
@@ -25,6 +27,7 @@ public abstract class TableOperator implements Operator {
   protected long timeMicros;
   private final int[] images = new int[Batch.TARGET_ROW_COUNT];
   private final RowReader reader;
+  private final ProjectedReader projection;
   private final List<Integer> outputColumns;
   private final @Nullable ResultTable resultTable;
   private boolean isExpiring;
@@ -45,14 +48,17 @@ public abstract class TableOperator implements Operator {
     this.reader = reader;
     List<DataType> types = node.getOutputTypes();
     outputColumns = ColumnLists.createRange(types.size());
-    List<Integer> resultColumns = context.resultColumns();
+    List<Expression> expressions = context.resultColumns();
+    projection =
+        new ProjectedReader(
+            reader, types.size(), expressions == null ? List.of() : expressions, context);
+    List<Integer> resultColumns = projection.getProjectedColumns();
     // Otherwise the first result column would have no index.
     boolean isResult =
-        resultColumns != null
-            && (resultColumns.isEmpty()
-                || keyColumns.isEmpty()
-                || keyColumns.contains(resultColumns.getFirst()));
-    if (resultColumns != null && isResult) {
+        resultColumns.isEmpty()
+            || keyColumns.isEmpty()
+            || keyColumns.contains(resultColumns.getFirst());
+    if (expressions != null && isResult) {
       if (keyColumns.size() > 1 && !resultColumns.isEmpty()) {
         spec.setChainColumns(List.of(keyColumns.indexOf(resultColumns.getFirst())));
       }
@@ -60,8 +66,8 @@ public abstract class TableOperator implements Operator {
       resultTable =
           new ResultTable(
               table,
-              reader,
-              ColumnLists.selectItems(types, resultColumns),
+              projection,
+              expressions.stream().map(Expression::type).toList(),
               resultColumns,
               keyColumns);
     } else {
@@ -75,6 +81,13 @@ public abstract class TableOperator implements Operator {
     return resultTable;
   }
 
+  /**
+   * Returns true only if rows need no {@link #finishRows}, are all visible, and rarely change back.
+   */
+  protected boolean isInputAppendOnly() {
+    return false;
+  }
+
   /** Handles {@code rows[0..count)}, whose expiry is due. */
   protected void expireRows(int count) {
     table.deleteRows(rows, count);
@@ -82,6 +95,9 @@ public abstract class TableOperator implements Operator {
 
   /** Completes the changed live {@code rows[0..count)}, which it may delete or overwrite. */
   protected void finishRows(int count) {}
+
+  /** Called after the last {@link #finishRows} of an epoch, when its changes are emitted. */
+  protected void finishChanges() {}
 
   /** Returns whether an existing row yields output. */
   protected boolean isVisible(RowStore store, int row) {
@@ -108,15 +124,19 @@ public abstract class TableOperator implements Operator {
   }
 
   @Override
-  public final boolean hasPendingWork() {
+  public boolean hasPendingWork() {
     return isExpiring || nextChange >= 0;
   }
 
   @Override
-  public final void runStep() {
+  public void runStep() {
     if (isExpiring) {
       expireRows(table.pollExpiredRows(getEpochSecond(), rows));
       isExpiring = table.hasExpiredRows(getEpochSecond());
+      return;
+    }
+    if (resultTable != null && isInputAppendOnly()) {
+      checkChangedRows();
       return;
     }
     UndoLog undoLog = table.getUndoLog();
@@ -130,10 +150,26 @@ public abstract class TableOperator implements Operator {
     finishRows(liveCount);
     emitChanges(undoLog, endChange);
     nextChange = endChange == undoLog.getChangeCount() ? -1 : endChange;
+    if (nextChange < 0) {
+      finishChanges();
+    }
   }
 
   protected final long getEpochSecond() {
     return OperatorContext.getEpochSecond(timeMicros);
+  }
+
+  /** Visits the changes in the order of their row ids, and leaves the undo log untouched. */
+  private void checkChangedRows() {
+    int count = table.scanChangedRows(nextChange, rows);
+    nextChange = count < rows.length ? -1 : rows[count - 1] + 1;
+    int liveCount = 0;
+    for (int index = 0; index < count; index++) {
+      rows[liveCount] = rows[index];
+      liveCount += table.isLive(rows[index]) ? 1 : 0;
+    }
+    checkOutput(liveCount);
+    projection.checkRows(table, rows, liveCount);
   }
 
   private void emitChanges(UndoLog undoLog, int endChange) {
@@ -150,7 +186,9 @@ public abstract class TableOperator implements Operator {
           table.markUnchanged(row);
           continue;
         }
-        if (resultTable == null && hasSameOutput(imageStore, image, row)) {
+        if (resultTable == null
+            && isVisible(imageStore, image) == isVisible(table, row)
+            && hasSameOutput(imageStore, image, row)) {
           continue;
         }
       }
@@ -163,6 +201,7 @@ public abstract class TableOperator implements Operator {
     }
     if (resultTable != null) {
       checkOutput(rowCount);
+      projection.checkRows(table, rows, rowCount);
       return;
     }
     if (imageCount > 0) {

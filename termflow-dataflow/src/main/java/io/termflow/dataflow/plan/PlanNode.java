@@ -4,6 +4,7 @@ import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -194,7 +195,16 @@ public sealed interface PlanNode {
       PlanNode node,
       List<Integer> keys,
       @Nullable Expression expiry,
-      List<Integer> partitionKeys) {}
+      List<Integer> partitionKeys,
+      boolean isAppendOnly) {
+    public JoinInput(
+        PlanNode node,
+        List<Integer> keys,
+        @Nullable Expression expiry,
+        List<Integer> partitionKeys) {
+      this(node, keys, expiry, partitionKeys, false);
+    }
+  }
 
   /**
    * Evaluates {@code calls} over the sorted rows of each group. Peers in {@code order} are ordered
@@ -240,6 +250,44 @@ public sealed interface PlanNode {
     public List<DataType> getOutputTypes() {
       return Stream.concat(input.getOutputTypes().stream(), Stream.of(type, DataType.BIGINT))
           .toList();
+    }
+  }
+
+  /**
+   * Precedes an aggregate that computes one min or max per group and member of an append-only
+   * input. It may drop each row whose value follows those of {@code rankCount} members of its
+   * group, with NULL last.
+   */
+  record RankFilter(
+      PlanNode input,
+      List<Integer> groupKeys,
+      List<Integer> memberKeys,
+      int valueColumn,
+      boolean isDescending,
+      int rankCount)
+      implements Unary {}
+
+  /** May omit each row of an aggregate that follows {@code rankCount} others by {@code key}. */
+  record TopCandidates(Aggregate input, SortKey key, int rankCount) implements Unary {}
+
+  /**
+   * An inner join whose left input selects columns of an append-only aggregate with bigint counts
+   * and sums. It may split each row into several whose counts and sums add up to those of the row.
+   */
+  record AdditiveJoin(Join input) implements Unary {
+    public Aggregate getAggregate() {
+      PlanNode left = input.left().node();
+      return (Aggregate) (left instanceof Project project ? project.input() : left);
+    }
+
+    /** Returns the aggregate's output column for each left column. */
+    public List<Integer> getLeftColumns() {
+      PlanNode left = input.left().node();
+      return left instanceof Project project
+          ? project.expressions().stream()
+              .map(column -> ((Expression.Column) column).index())
+              .toList()
+          : IntStream.range(0, left.getOutputTypes().size()).boxed().toList();
     }
   }
 }

@@ -41,14 +41,13 @@ public final class ResultWriter implements Operator {
   private Phase phase = Phase.INPUT;
   private int nextDeferredRow;
 
-  /** {@code inputColumns} names the input column of each result column. */
-  public ResultWriter(OperatorContext context, DataflowPlan plan, List<Integer> inputColumns) {
+  public ResultWriter(OperatorContext context, DataflowPlan plan) {
     List<DataType> resultTypes = plan.root().getOutputTypes();
     List<Integer> resultColumns = ColumnLists.createRange(resultTypes.size());
     List<Integer> keys = plan.uniqueKey() == null ? resultColumns : plan.uniqueKey();
     keyCount = keys.size();
     List<Integer> tableColumns = ColumnLists.appendMissing(keys, resultColumns);
-    selectedColumns = ColumnLists.selectItems(inputColumns, tableColumns);
+    selectedColumns = tableColumns;
     weightColumn = tableColumns.size();
     firstResultColumn = tableColumns.indexOf(0);
     List<DataType> types = new ArrayList<>(ColumnLists.selectItems(resultTypes, tableColumns));

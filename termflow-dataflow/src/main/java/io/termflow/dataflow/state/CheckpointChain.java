@@ -20,7 +20,7 @@ import java.util.List;
  * the live state.
  */
 final class CheckpointChain {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final int TARGET_CHUNK_BYTES = 128 * 1024;
 
   /** The cost of storing and fetching one more chunk, which keeps small tables' chains short. */
@@ -31,6 +31,7 @@ final class CheckpointChain {
 
   final List<TableCheckpoint> tables = new ArrayList<>();
   private final int[] rows = new int[Batch.TARGET_ROW_COUNT];
+  private final long[] words = new long[Batch.TARGET_ROW_COUNT];
   private final ByteWriter output = new ByteWriter(1024);
   private final List<StateDelta.Chunk> chunks = new ArrayList<>();
   private boolean isResultChunk;
@@ -82,7 +83,7 @@ final class CheckpointChain {
         finishChunk();
         isResultChunk = isResult;
       }
-      if (table.writeSection(nextTableIndex, output, rows)) {
+      if (table.writeSection(nextTableIndex, output, rows, words)) {
         return false;
       }
     }
@@ -126,7 +127,7 @@ final class CheckpointChain {
             SqlState.DATA_CORRUPTED,
             "checkpoint chunk names table " + tableIndex + ", but the plan has " + tables.size());
       }
-      sweepCellCount += tables.get(tableIndex).applySection(input, rows);
+      sweepCellCount += tables.get(tableIndex).applySection(input, rows, words);
     }
   }
 

@@ -5,6 +5,9 @@ import io.termflow.core.batch.Vector;
 import io.termflow.core.codec.BatchCodec;
 import io.termflow.core.codec.ByteReader;
 import io.termflow.core.codec.ByteWriter;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
@@ -19,11 +22,16 @@ final class ColumnCodec {
   private static final int NULLABLE_LONGS = 1;
   private static final int BYTES = 2;
 
+  /** The widest value that one unaligned 8-byte access covers at every bit offset. */
+  private static final int MAX_PACKED_WIDTH = 56;
+
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
   private ColumnCodec() {}
 
-  /** Writes ascending row ids as gaps. */
-  static void writeRowIds(ByteWriter output, int[] rows, int count) {
-    long[] gaps = new long[count - 1];
+  /** Writes ascending row ids as gaps, for which {@code gaps} is scratch space. */
+  static void writeRowIds(ByteWriter output, int[] rows, int count, long[] gaps) {
     for (int index = 1; index < count; index++) {
       gaps[index - 1] = rows[index] - (long) rows[index - 1];
     }
@@ -31,9 +39,9 @@ final class ColumnCodec {
     writeLongs(output, gaps, count - 1);
   }
 
-  static void readRowIds(ByteReader input, int[] rows, int count) {
+  static void readRowIds(ByteReader input, int[] rows, int count, long[] gaps) {
     rows[0] = input.readVarInt();
-    long[] gaps = readLongs(input, count - 1);
+    readLongs(input, count - 1, gaps);
     for (int index = 1; index < count; index++) {
       rows[index] = rows[index - 1] + (int) gaps[index - 1];
     }
@@ -54,16 +62,17 @@ final class ColumnCodec {
     }
   }
 
-  static Vector readColumn(ByteReader input, int count) {
+  /** Returns a vector that may be backed by {@code values}. */
+  static Vector readColumn(ByteReader input, int count, long[] values) {
     int encoding = input.readByte();
     if (encoding == BYTES) {
       return BatchCodec.readVector(input, count);
     }
-    long[] values = readLongs(input, count);
+    readLongs(input, count, values);
     if (encoding == LONGS) {
       return new LongVector(values, null);
     }
-    long[] flags = readLongs(input, count);
+    long[] flags = readLongs(input, count, new long[count]);
     boolean[] nulls = new boolean[count];
     for (int index = 0; index < count; index++) {
       nulls[index] = flags[index] != 0;
@@ -72,12 +81,11 @@ final class ColumnCodec {
   }
 
   private static void writeLongs(ByteWriter output, long[] values, int count) {
-    long origin = count == 0 ? 0 : values[0];
-    long stride = findStride(values, count);
-    output.writeVarLong(origin);
-    output.writeVarLong(stride);
-    long previousMinimum = origin;
-    for (int start = 0; stride != 0 && start < count; start += BLOCK_SIZE) {
+    long previousMinimum = count == 0 ? 0 : values[0];
+    Stride stride = Stride.findStride(values, count);
+    output.writeVarLong(previousMinimum);
+    output.writeVarLong(stride == null ? 0 : stride.divisor());
+    for (int start = 0; stride != null && start < count; start += BLOCK_SIZE) {
       int end = Math.min(count, start + BLOCK_SIZE);
       long minimum = values[start];
       long maximum = minimum;
@@ -85,34 +93,30 @@ final class ColumnCodec {
         minimum = Math.min(minimum, values[index]);
         maximum = Math.max(maximum, values[index]);
       }
-      int width =
-          Long.SIZE - Long.numberOfLeadingZeros(Long.divideUnsigned(maximum - minimum, stride));
+      int width = Long.SIZE - Long.numberOfLeadingZeros(stride.divideExactly(maximum - minimum));
+      width = width > MAX_PACKED_WIDTH ? Long.SIZE : width;
       output.writeVarLong(minimum - previousMinimum);
       output.writeByte(width);
       previousMinimum = minimum;
+      int position =
+          output.reserveBytes(Math.ceilDiv((end - start) * width, Byte.SIZE) + Long.BYTES);
+      byte[] buffer = output.getBuffer();
+      long remainderMask = width == Long.SIZE ? 0 : -1;
       long word = 0;
       int bitCount = 0;
       for (int index = start; width > 0 && index < end; index++) {
-        long difference =
-            stride == 1
-                ? values[index] - minimum
-                : Long.divideUnsigned(values[index] - minimum, stride);
-        word |= difference << bitCount;
+        word |= stride.divideExactly(values[index] - minimum) << bitCount;
+        WORDS.set(buffer, position, word);
         bitCount += width;
-        if (bitCount >= Long.SIZE) {
-          output.writeLong(word);
-          bitCount -= Long.SIZE;
-          word = difference >>> 1 >>> (width - bitCount - 1);
-        }
+        position += bitCount >>> 3;
+        word = word >>> (bitCount & ~7) & remainderMask;
+        bitCount &= 7;
       }
-      if (bitCount > 0) {
-        output.writeLong(word);
-      }
+      output.truncate(output.getLength() - Long.BYTES);
     }
   }
 
-  private static long[] readLongs(ByteReader input, int count) {
-    long[] values = new long[count];
+  private static long[] readLongs(ByteReader input, int count, long[] values) {
     long minimum = input.readVarLong();
     long stride = input.readVarLong();
     for (int start = 0; start < count; start += BLOCK_SIZE) {
@@ -123,44 +127,19 @@ final class ColumnCodec {
         Arrays.fill(values, start, end, minimum);
         continue;
       }
+      int byteCount = Math.ceilDiv((end - start) * width, Byte.SIZE);
+      int position = input.skipBytes(byteCount);
+      byte[] buffer = input.getBuffer();
+      if (position + byteCount + Long.BYTES > buffer.length) {
+        buffer = Arrays.copyOfRange(buffer, position, position + byteCount + Long.BYTES);
+        position = 0;
+      }
       long mask = -1L >>> (Long.SIZE - width);
-      long word = 0;
-      int bitCount = 0;
-      for (int index = start; index < end; index++) {
-        long difference = word;
-        if (bitCount < width) {
-          long next = input.readLong();
-          difference |= next << bitCount;
-          word = next >>> 1 >>> (width - bitCount - 1);
-          bitCount += Long.SIZE;
-        } else {
-          word >>>= width;
-        }
-        bitCount -= width;
-        values[index] = minimum + (difference & mask) * stride;
+      for (int index = start, bit = 0; index < end; index++, bit += width) {
+        long word = (long) WORDS.get(buffer, position + (bit >>> 3));
+        values[index] = minimum + (word >>> (bit & 7) & mask) * stride;
       }
     }
     return values;
-  }
-
-  /** Returns a common divisor of the differences between the values; 0 if all are equal. */
-  private static long findStride(long[] values, int count) {
-    long stride = 0;
-    for (int index = 1; index < count && stride != 1; index++) {
-      if (values[index] != values[index - 1]) {
-        long difference =
-            Math.max(values[index], values[index - 1]) - Math.min(values[index], values[index - 1]);
-        if (difference < 0) {
-          return 1;
-        }
-        while (stride != 0 && difference % stride != 0) {
-          long remainder = difference % stride;
-          difference = stride;
-          stride = remainder;
-        }
-        stride = stride == 0 ? difference : stride;
-      }
-    }
-    return stride;
   }
 }

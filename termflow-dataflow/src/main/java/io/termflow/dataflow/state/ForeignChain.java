@@ -52,7 +52,7 @@ final class ForeignChain {
     } else if (writerIndex % taskCount != taskIndex) {
       return;
     }
-    if (spec.keyCount < 0) {
+    if (spec.keyCount < 0 || spec.isKeyPerEpoch) {
       target.insertRows(owned, rows);
       return;
     }

@@ -12,7 +12,6 @@ final class HashIndex {
   private static final int SEGMENT_BITS = 8;
   private static final int MIN_SLOT_COUNT = 64;
   private static final int MAX_UNSEGMENTED_ENTRY_COUNT = 1 << 15;
-  private static final int MIN_PREFETCH_ENTRY_COUNT = 1 << 12;
 
   /** A slot holds the hash in its high half and the id plus 1 in its low half, or 0. */
   private long[][] segments = {new long[MIN_SLOT_COUNT]};
@@ -31,6 +30,27 @@ final class HashIndex {
     return findFrom(slots, hash >>> SEGMENT_BITS, hash);
   }
 
+  /**
+   * Stores the first id, or -1, of each hash. The first pass reads two slots without branching on
+   * them, so its cache misses overlap.
+   */
+  void findFirstIds(int[] hashes, int count, int[] ids) {
+    long[][] allSlots = segments;
+    for (int index = 0; index < count; index++) {
+      int hash = hashes[index];
+      long[] slots = allSlots[hash & (allSlots.length - 1)];
+      long first = slots[(hash >>> SEGMENT_BITS) & (slots.length - 1)];
+      long second = slots[((hash >>> SEGMENT_BITS) + 1) & (slots.length - 1)];
+      long entry = first ^ ((first ^ second) & getCollisionMask(first, hash));
+      ids[index] = ((int) entry | (int) getCollisionMask(entry, hash)) - 1;
+    }
+    for (int index = 0; index < count; index++) {
+      if (ids[index] < -1) {
+        ids[index] = findFirst(hashes[index]);
+      }
+    }
+  }
+
   /** Returns the id with {@code hash} that follows {@code id}, or -1. */
   int findNext(int hash, int id) {
     long[] slots = segments[hash & (segments.length - 1)];
@@ -39,9 +59,7 @@ final class HashIndex {
 
   /** Loads the slots of the hashes without branching on them, so that the cache misses overlap. */
   void prefetchSlots(int[] hashes, int count) {
-    if (slotCount < 8L * MIN_PREFETCH_ENTRY_COUNT) {
-      return;
-    }
+
     long[][] allSlots = segments;
     long checksum = 0;
     for (int index = 0; index < count; index++) {
@@ -116,7 +134,13 @@ final class HashIndex {
     }
   }
 
+  /** Removes all entries, and releases the slots if they were mostly unused. */
   void clear() {
+    if (entryCount < slotCount / 64) {
+      segments = new long[][] {new long[MIN_SLOT_COUNT]};
+      segmentSizes = new int[1];
+      slotCount = MIN_SLOT_COUNT;
+    }
     for (long[] slots : segments) {
       Arrays.fill(slots, 0);
     }
@@ -131,6 +155,11 @@ final class HashIndex {
   /** A cache-resident index is limited by mispredicted probes, so it gets a lower load factor. */
   private int getCapacity(int length) {
     return segments.length == 1 && length <= 1 << 14 ? length / 4 : length / 8 * 5;
+  }
+
+  /** Returns -1 if a slot holds another hash than {@code hash}, and otherwise 0. */
+  private static long getCollisionMask(long entry, int hash) {
+    return (-((entry >>> Integer.SIZE) ^ Integer.toUnsignedLong(hash)) & -(long) (int) entry) >> 63;
   }
 
   private static long createEntry(int hash, int id) {

@@ -15,11 +15,14 @@ final class KeyBatch {
 
   final int[] hashes = new int[Batch.TARGET_ROW_COUNT];
   final int[] insertedRows = new int[Batch.TARGET_ROW_COUNT];
+  final int[] positions = new int[Batch.TARGET_ROW_COUNT];
+  final int[] selectedRows = new int[Batch.TARGET_ROW_COUNT];
+  final long[] wideScratch = new long[Batch.TARGET_ROW_COUNT];
   long[][] words = new long[0][];
   int count;
   private final List<boolean @Nullable []> nullsByColumn = new ArrayList<>();
   private final List<long[]> buffers = new ArrayList<>();
-  private final long[] wideHashes = new long[Batch.TARGET_ROW_COUNT];
+  private boolean isSelection;
 
   /** Loads the first {@code columnCount} columns of a batch. */
   void loadBatch(Batch batch, int columnCount, BytesPool pool, boolean shouldIntern) {
@@ -40,7 +43,6 @@ final class KeyBatch {
         }
       }
     }
-    computeHashes(columnCount);
   }
 
   void loadRows(RowStore store, int[] columns, int[] rows, int rowCount) {
@@ -49,16 +51,53 @@ final class KeyBatch {
       store.gatherWords(columns[column], rows, count, words[column] = getBuffer(column));
       nullsByColumn.add(store.findNulls(columns[column], rows, count, words[column]));
     }
-    computeHashes(columns.length);
+  }
+
+  /**
+   * Keeps only the keys at the ascending {@code positions[0..selectedCount)}; at most once per
+   * load.
+   */
+  void selectPositions(int selectedCount) {
+    for (int column = 0; column < nullsByColumn.size(); column++) {
+      long[] source = words[column];
+      long[] buffer = words[column] = getBuffer(column);
+      for (int index = 0; index < selectedCount; index++) {
+        buffer[index] = source[positions[index]];
+      }
+    }
+    count = selectedCount;
+    isSelection = true;
+  }
+
+  /** Returns the position in the loaded batch of the key {@code index}. */
+  int getPosition(int index) {
+    return isSelection ? positions[index] : index;
+  }
+
+  void computeHashes() {
+    int rowCount = count;
+    long[] wide = wideScratch;
+    Arrays.fill(wide, 0, rowCount, 0);
+    for (int column = 0; column < nullsByColumn.size(); column++) {
+      long[] values = words[column];
+      for (int index = 0; index < rowCount; index++) {
+        long mixed = (wide[index] ^ values[index]) * MULTIPLIER;
+        wide[index] = mixed ^ (mixed >>> 32);
+      }
+    }
+    for (int index = 0; index < rowCount; index++) {
+      hashes[index] = (int) (wide[index] * MULTIPLIER >>> 32);
+    }
   }
 
   boolean isNull(int column, int index) {
     boolean[] columnNulls = nullsByColumn.get(column);
-    return columnNulls != null && columnNulls[index];
+    return columnNulls != null && columnNulls[getPosition(index)];
   }
 
   private void resetColumns(int columnCount, int rowCount) {
     count = rowCount;
+    isSelection = false;
     nullsByColumn.clear();
     if (words.length < columnCount) {
       words = new long[columnCount][];
@@ -70,21 +109,5 @@ final class KeyBatch {
       buffers.add(new long[Batch.TARGET_ROW_COUNT]);
     }
     return buffers.get(column);
-  }
-
-  private void computeHashes(int columnCount) {
-    int rowCount = count;
-    long[] wide = wideHashes;
-    Arrays.fill(wide, 0, rowCount, 0);
-    for (int column = 0; column < columnCount; column++) {
-      long[] values = words[column];
-      for (int index = 0; index < rowCount; index++) {
-        long mixed = (wide[index] ^ values[index]) * MULTIPLIER;
-        wide[index] = mixed ^ (mixed >>> 32);
-      }
-    }
-    for (int index = 0; index < rowCount; index++) {
-      hashes[index] = (int) (wide[index] * MULTIPLIER >>> 32);
-    }
   }
 }

@@ -17,12 +17,8 @@ final class KeyIndex {
    */
   void findRows(KeyBatch keys, int[] rows) {
     int count = keys.count;
-    int[] hashes = keys.hashes;
-    hashIndex.prefetchSlots(hashes, count);
-    for (int index = 0; index < count; index++) {
-      rows[index] = hashIndex.findFirst(hashes[index]);
-    }
-    store.prefetchRows(rows, count);
+    keys.computeHashes();
+    hashIndex.findFirstIds(keys.hashes, count, rows);
     for (int position = 0; position < columns.length; position++) {
       long[] words = keys.words[position];
       int column = columns[position];
@@ -48,6 +44,7 @@ final class KeyIndex {
   /** Loads the keys of stored rows, and prefetches their slots. */
   void loadKeys(KeyBatch keys, int[] rows, int count) {
     keys.loadRows(store, columns, rows, count);
+    keys.computeHashes();
     hashIndex.prefetchSlots(keys.hashes, count);
   }
 

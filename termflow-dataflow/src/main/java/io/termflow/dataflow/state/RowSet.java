@@ -14,6 +14,24 @@ final class RowSet {
     setWord(row >>> 6, getWord(row >>> 6) | 1L << row);
   }
 
+  /**
+   * Adds ids below {@code rowLimit} without branching; stores the new ones and returns their
+   * number.
+   */
+  int addRows(int[] rows, int count, int rowLimit, int[] addedRows) {
+    setWord(rowLimit >>> 6, getWord(rowLimit >>> 6));
+    long[] bitmap = words;
+    int addedCount = 0;
+    for (int index = 0; index < count; index++) {
+      int row = rows[index];
+      long word = bitmap[row >>> 6];
+      bitmap[row >>> 6] = word | 1L << row;
+      addedRows[addedCount] = row;
+      addedCount += (int) (~word >>> row) & 1;
+    }
+    return addedCount;
+  }
+
   void remove(int row) {
     setWord(row >>> 6, getWord(row >>> 6) & ~(1L << row));
   }

@@ -25,7 +25,6 @@ public sealed class RowStore permits StateTable {
 
   static final int PAGE_BITS = 10;
   static final int PAGE_ROW_COUNT = 1 << PAGE_BITS;
-  private static final int MIN_PREFETCH_PAGE_COUNT = 16;
 
   final List<DataType> types;
   final BytesPool pool;
@@ -36,6 +35,7 @@ public sealed class RowStore permits StateTable {
   private final Set<Long> literalCells = new HashSet<>();
   private long[][] pages = new long[4][];
   private int pageCount;
+  private boolean hasLiteralCells;
 
   /** Keeps the compiler from eliminating the loads of {@link #prefetchRows}. */
   @SuppressWarnings("unused")
@@ -89,6 +89,7 @@ public sealed class RowStore permits StateTable {
     setWord(row, column, value);
     if (value == NULL_WORD) {
       literalCells.add(getCellId(row, column));
+      hasLiteralCells = true;
     }
   }
 
@@ -178,7 +179,11 @@ public sealed class RowStore permits StateTable {
   }
 
   public final Vector gatherColumn(int column, int[] rows, int count) {
-    long[] words = new long[count];
+    return gatherColumn(column, rows, count, new long[count]);
+  }
+
+  /** Returns a vector that may be backed by {@code words}. */
+  final Vector gatherColumn(int column, int[] rows, int count, long[] words) {
     gatherWords(column, rows, count, words);
     boolean[] nulls = findNulls(column, rows, count, words);
     if (isBytes[column]) {
@@ -208,12 +213,12 @@ public sealed class RowStore permits StateTable {
 
   /** Loads both ends of each row without branching on them, so that the cache misses overlap. */
   public final void prefetchRows(int[] rows, int count) {
-    if (pageCount < MIN_PREFETCH_PAGE_COUNT || stride == 0) {
+    if (stride == 0) {
       return;
     }
     long checksum = 0;
     for (int index = 0; index < count; index++) {
-      int row = Math.max(0, rows[index]);
+      int row = rows[index];
       checksum += getPage(row)[getOffset(row)] + getPage(row)[getOffset(row) + stride - 1];
     }
     prefetchChecksum = checksum;
@@ -221,12 +226,12 @@ public sealed class RowStore permits StateTable {
 
   /** Returns which of the gathered {@code words} are NULL, or null if none is. */
   final boolean @Nullable [] findNulls(int column, int[] rows, int count, long[] words) {
-    boolean[] nulls = null;
-    for (int index = 0; isNullable[column] && index < count; index++) {
-      if (words[index] == NULL_WORD && isNullWord(rows[index], column)) {
-        nulls = nulls == null ? new boolean[count] : nulls;
-        nulls[index] = true;
-      }
+    if (!isNullable[column] || !containsNullWord(words, count)) {
+      return null;
+    }
+    boolean[] nulls = new boolean[count];
+    for (int index = 0; index < count; index++) {
+      nulls[index] = words[index] == NULL_WORD && isNullWord(rows[index], column);
     }
     return nulls;
   }
@@ -241,6 +246,12 @@ public sealed class RowStore permits StateTable {
       words = ((LongVector) vector).values();
     }
     boolean[] nulls = vector.nulls();
+    if (nulls == null && !containsNullWord(words, count)) {
+      for (int index = 0; index < count; index++) {
+        setWord(rows[index], column, words[index]);
+      }
+      return;
+    }
     for (int index = 0; index < count; index++) {
       storeWord(rows[index], column, words[index], nulls != null && nulls[index]);
     }
@@ -271,7 +282,7 @@ public sealed class RowStore permits StateTable {
     long[] sourcePage = source.getPage(sourceRow);
     int sourceOffset = source.getOffset(sourceRow);
     System.arraycopy(sourcePage, sourceOffset, page, offset, source.stride);
-    if (!literalCells.isEmpty() || !source.literalCells.isEmpty()) {
+    if (hasLiteralCells || source.hasLiteralCells) {
       for (int column = 0; column < types.size(); column++) {
         storeWord(row, column, page[offset + column], source.isNull(sourceRow, column));
       }
@@ -312,6 +323,18 @@ public sealed class RowStore permits StateTable {
     return (long) pageCount * PAGE_ROW_COUNT * stride * Long.BYTES;
   }
 
+  /**
+   * Returns whether {@code words[0..count)} contain {@link #NULL_WORD}, with a vectorizable loop.
+   */
+  public static boolean containsNullWord(long[] words, int count) {
+    long signs = 0;
+    for (int index = 0; index < count; index++) {
+      long difference = words[index] ^ NULL_WORD;
+      signs |= (difference - 1) & ~difference;
+    }
+    return signs < 0;
+  }
+
   private void replaceId(int row, int column, long id) {
     pool.retainId(id);
     pool.releaseId(getWord(row, column));
@@ -320,14 +343,14 @@ public sealed class RowStore permits StateTable {
 
   private void storeNull(int row, int column) {
     setWord(row, column, NULL_WORD);
-    if (!literalCells.isEmpty()) {
+    if (hasLiteralCells) {
       literalCells.remove(getCellId(row, column));
     }
   }
 
   private boolean isNullWord(int row, int column) {
     return isNullable[column]
-        && (literalCells.isEmpty() || !literalCells.contains(getCellId(row, column)));
+        && (!hasLiteralCells || !literalCells.contains(getCellId(row, column)));
   }
 
   private long getCellId(int row, int column) {

@@ -3,6 +3,7 @@ package io.termflow.dataflow.state;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.Vector;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -31,6 +32,7 @@ public final class StateTable extends RowStore {
   private final KeyBatch keys;
   private final int[] insertedIndexes = new int[Batch.TARGET_ROW_COUNT];
   private final @Nullable KeyIndex keyIndex;
+  private final DirectKeyCache keyCache;
   private final @Nullable ChainIndex chainIndex;
   private final @Nullable ExpiryIndex expiryIndex;
   private final @Nullable UndoLog undoLog;
@@ -49,6 +51,7 @@ public final class StateTable extends RowStore {
     this.keys = keys;
     keyIndex =
         spec.keyCount < 0 ? null : new KeyIndex(this, IntStream.range(0, spec.keyCount).toArray());
+    keyCache = new DirectKeyCache(Math.max(0, spec.keyCount));
     List<Integer> chainColumns = spec.chainColumns;
     chainIndex =
         chainColumns == null
@@ -141,21 +144,31 @@ public final class StateTable extends RowStore {
   public int findOrInsertRows(Batch batch, int[] rows) {
     KeyIndex index = requireNonNull(keyIndex);
     keys.loadBatch(batch, spec.keyCount, pool, true);
-    index.findRows(keys, rows);
-    int insertedCount = 0;
-    for (int position = 0; position < batch.rowCount(); position++) {
-      if (rows[position] < 0 && (rows[position] = index.findRow(keys, position)) < 0) {
-        rows[position] = keys.insertedRows[insertedCount] = insertKey(index, position);
-        insertedIndexes[insertedCount++] = position;
-      }
+    if (!spec.isKeyPerEpoch) {
+      keyCache.adaptRanges(keys, rowCount);
     }
+    int insertedCount;
+    if (keyCache.isActive()) {
+      keyCache.findRows(keys, rows);
+      insertedCount = findOrInsertKeys(index, keys.selectedRows);
+      keyCache.storeRows(keys, keys.selectedRows);
+      for (int miss = 0; miss < keys.count; miss++) {
+        rows[keys.positions[miss]] = keys.selectedRows[miss];
+      }
+    } else {
+      insertedCount = findOrInsertKeys(index, rows);
+    }
+    keyCache.countLookups(batch.rowCount(), insertedCount);
     if (insertedCount > 0) {
       for (int column = spec.keyCount; column < batch.columns().size(); column++) {
+        Vector vector = batch.getColumn(column);
         scatterColumn(
             column,
             keys.insertedRows,
             insertedCount,
-            batch.getColumn(column).gather(insertedIndexes, insertedCount));
+            insertedCount == batch.rowCount()
+                ? vector
+                : vector.gather(insertedIndexes, insertedCount));
       }
       initializeRows(batch.columns().size(), keys.insertedRows, insertedCount);
     }
@@ -221,6 +234,23 @@ public final class StateTable extends RowStore {
     }
   }
 
+  /** Calls {@link #markUpdated(int)} for {@code rows[0..count)}, which may repeat. */
+  public void markUpdated(int[] rows, int count) {
+    int[] addedRows = keys.insertedRows;
+    int addedCount = changedRows.addRows(rows, count, rowLimit, addedRows);
+    if (undoLog != null) {
+      prefetchRows(addedRows, addedCount);
+      for (int index = 0; index < addedCount; index++) {
+        undoLog.saveRow(addedRows[index], true);
+      }
+    }
+  }
+
+  /** Like {@link #scanRows}, but for the ids that changed in this epoch, including deleted ones. */
+  public int scanChangedRows(int startRow, int[] rows) {
+    return changedRows.collectRows(startRow, rows);
+  }
+
   /**
    * Omits from the checkpoint a row whose changes cancelled; it must not change again this epoch.
    */
@@ -233,10 +263,14 @@ public final class StateTable extends RowStore {
     if (count == 0) {
       return;
     }
-    if (keyIndex != null) {
-      keyIndex.loadKeys(keys, rows, count);
+    KeyIndex fullIndex = getFullKeyIndex();
+    if (fullIndex != null) {
+      fullIndex.loadKeys(keys, rows, count);
       for (int index = 0; index < count; index++) {
-        keyIndex.hashIndex.removeId(keys.hashes[index], rows[index]);
+        fullIndex.hashIndex.removeId(keys.hashes[index], rows[index]);
+      }
+      if (keyCache.isActive()) {
+        keyCache.removeKeys(keys);
       }
       saveDeletedKeys(rows, count);
     }
@@ -289,6 +323,11 @@ public final class StateTable extends RowStore {
     }
     if (keyIndex != null) {
       keyIndex.hashIndex.clear();
+      int[] rows = keys.selectedRows;
+      for (int start = 0; keyCache.isActive() && start < rowLimit; start += rows.length) {
+        keys.loadRows(this, keyIndex.columns, rows, scanRows(start, rows));
+        keyCache.removeKeys(keys);
+      }
     }
     if (chainIndex != null) {
       chainIndex.heads.hashIndex.clear();
@@ -304,17 +343,21 @@ public final class StateTable extends RowStore {
   }
 
   void reserveIndex(int expectedRowCount) {
-    if (keyIndex != null) {
-      keyIndex.hashIndex.reserveEntries(expectedRowCount);
+    KeyIndex index = getFullKeyIndex();
+    if (index != null) {
+      index.hashIndex.reserveEntries(expectedRowCount);
+    } else if (chainIndex != null) {
+      chainIndex.heads.hashIndex.reserveEntries(expectedRowCount);
     }
   }
 
   /** Adds rows that were loaded from a checkpoint to the indexes. */
   void indexLoadedRows(int[] rows, int count) {
-    if (keyIndex != null) {
-      keyIndex.loadKeys(keys, rows, count);
+    KeyIndex fullIndex = getFullKeyIndex();
+    if (fullIndex != null) {
+      fullIndex.loadKeys(keys, rows, count);
       for (int index = 0; index < count; index++) {
-        keyIndex.hashIndex.insertId(keys.hashes[index], rows[index]);
+        fullIndex.hashIndex.insertId(keys.hashes[index], rows[index]);
       }
     }
     rowCount += count;
@@ -323,6 +366,9 @@ public final class StateTable extends RowStore {
 
   void finishEpoch() {
     changedRows.clear();
+    if (spec.isKeyPerEpoch && keyIndex != null) {
+      keyIndex.hashIndex.clear();
+    }
     if (undoLog != null) {
       undoLog.finishEpoch();
     }
@@ -331,10 +377,29 @@ public final class StateTable extends RowStore {
   long getMemoryBytes() {
     return getPageBytes()
         + rowLimit
+        + keyCache.getMemoryBytes()
         + (keyIndex == null ? 0 : keyIndex.hashIndex.getMemoryBytes())
         + (chainIndex == null ? 0 : chainIndex.heads.hashIndex.getMemoryBytes())
         + (expiryIndex == null ? 0 : expiryIndex.getMemoryBytes())
         + (undoLog == null ? 0 : undoLog.getMemoryBytes());
+  }
+
+  /** Stores the row of each loaded key, and returns the number of new rows. */
+  private int findOrInsertKeys(KeyIndex index, int[] rows) {
+    index.findRows(keys, rows);
+    int insertedCount = 0;
+    for (int key = 0; key < keys.count; key++) {
+      if (rows[key] < 0 && (rows[key] = index.findRow(keys, key)) < 0) {
+        rows[key] = keys.insertedRows[insertedCount] = insertKey(index, key);
+        insertedIndexes[insertedCount++] = keys.getPosition(key);
+      }
+    }
+    return insertedCount;
+  }
+
+  /** Returns the index of the unique key if it covers all rows. */
+  private @Nullable KeyIndex getFullKeyIndex() {
+    return spec.isKeyPerEpoch ? null : keyIndex;
   }
 
   private int insertKey(KeyIndex index, int position) {

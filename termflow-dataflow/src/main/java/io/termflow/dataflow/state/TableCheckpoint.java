@@ -101,7 +101,7 @@ final class TableCheckpoint {
   }
 
   /** Writes the next planned section; returns false if there is none. */
-  boolean writeSection(int tableIndex, ByteWriter output, int[] rows) {
+  boolean writeSection(int tableIndex, ByteWriter output, int[] rows, long[] words) {
     for (; pendingKindIndex < SECTION_KINDS.size(); pendingKindIndex++, nextRow = 0) {
       int count = pendingRows.get(pendingKindIndex).collectRows(nextRow, rows);
       if (count == 0) {
@@ -112,11 +112,11 @@ final class TableCheckpoint {
       output.writeVarLong(tableIndex);
       output.writeByte(pendingKindIndex);
       output.writeVarLong(count);
-      ColumnCodec.writeRowIds(output, rows, count);
+      ColumnCodec.writeRowIds(output, rows, count, words);
       for (int column = getFirstColumn(SECTION_KINDS.get(pendingKindIndex));
           column < table.types.size();
           column++) {
-        ColumnCodec.writeColumn(output, table.gatherColumn(column, rows, count), count);
+        ColumnCodec.writeColumn(output, table.gatherColumn(column, rows, count, words), count);
       }
       return true;
     }
@@ -127,13 +127,13 @@ final class TableCheckpoint {
    * Applies a section whose table index was read, and returns its cells. An update of a row whose
    * insertion precedes the chain has no effect, because the sweep writes that row later.
    */
-  long applySection(ByteReader input, int[] rows) {
+  long applySection(ByteReader input, int[] rows, long[] words) {
     SectionKind kind = SECTION_KINDS.get(input.readByte());
     int count = input.readVarInt();
-    ColumnCodec.readRowIds(input, rows, count);
+    ColumnCodec.readRowIds(input, rows, count, words);
     table.reserveRowIds(rows[count - 1] + 1);
     for (int column = getFirstColumn(kind); column < table.types.size(); column++) {
-      table.scatterColumn(column, rows, count, ColumnCodec.readColumn(input, count));
+      table.scatterColumn(column, rows, count, ColumnCodec.readColumn(input, count, words));
     }
     for (int index = 0; kind != SectionKind.UPDATES && index < count; index++) {
       if (kind == SectionKind.ROWS) {

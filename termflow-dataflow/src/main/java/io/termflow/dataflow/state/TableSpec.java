@@ -21,6 +21,7 @@ public final class TableSpec {
 
   final List<DataType> types;
   int keyCount = -1;
+  boolean isKeyPerEpoch;
   int immutableCount;
   int derivedWordCount;
   int expiryColumn = -1;
@@ -37,6 +38,15 @@ public final class TableSpec {
   public TableSpec setKeyCount(int count) {
     keyCount = count;
     return setImmutableCount(count);
+  }
+
+  /**
+   * Limits the unique key to the rows of one epoch, so its index stays small and is not restored.
+   * No key may be looked up after a deletion in the same epoch.
+   */
+  public TableSpec setKeyPerEpoch(boolean isPerEpoch) {
+    isKeyPerEpoch = isPerEpoch;
+    return this;
   }
 
   /** Promises that the first {@code count} columns are not updated after the epoch of insertion. */

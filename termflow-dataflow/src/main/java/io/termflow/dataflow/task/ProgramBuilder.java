@@ -1,5 +1,6 @@
 package io.termflow.dataflow.task;
 
+import io.termflow.core.type.DataType;
 import io.termflow.dataflow.join.JoinOperator;
 import io.termflow.dataflow.join.TableFunctionOperator;
 import io.termflow.dataflow.operator.ColumnLists;
@@ -9,12 +10,15 @@ import io.termflow.dataflow.operator.OperatorContext;
 import io.termflow.dataflow.operator.StatelessOperators;
 import io.termflow.dataflow.operator.TableOperator;
 import io.termflow.dataflow.operator.TemporalFilterOperator;
+import io.termflow.dataflow.operator.aggregate.AdditiveJoinOperator;
 import io.termflow.dataflow.operator.aggregate.AggregateOperator;
 import io.termflow.dataflow.operator.topn.FirstRowOperator;
+import io.termflow.dataflow.operator.topn.RankFilterOperator;
 import io.termflow.dataflow.operator.topn.TopNOperator;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.PlanNode;
+import io.termflow.dataflow.result.ProjectedReader;
 import io.termflow.dataflow.result.ResultTable;
 import io.termflow.dataflow.result.ResultWriter;
 import io.termflow.dataflow.result.VersionedResultStore;
@@ -23,6 +27,7 @@ import io.termflow.dataflow.window.WindowOperator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the operators of one task from a plan, inputs before their consumers. */
@@ -51,41 +56,61 @@ final class ProgramBuilder {
         state, inputs, plan.sources().size(), drivers, new VersionedResultStore(result));
   }
 
-  /** If the result only selects columns of the last operator's table, it is read from there. */
+  /** If the result is a cheap projection of the last operator's table, it is read from there. */
   private ResultTable buildResult() {
     PlanNode node = plan.root();
-    List<Integer> resultColumns = ColumnLists.createRange(node.getOutputTypes().size());
-    while (node instanceof PlanNode.Project project
-        && project.expressions().stream().allMatch(Expression.Column.class::isInstance)) {
-      resultColumns =
-          resultColumns.stream()
-              .map(column -> ((Expression.Column) project.expressions().get(column)).index())
-              .toList();
-      node = project.input();
-    }
-    BatchQueue changes = buildNode(node, resultColumns);
+    List<DataType> types = node.getOutputTypes();
+    List<Expression> resultColumns =
+        IntStream.range(0, types.size())
+            .<Expression>mapToObj(column -> new Expression.Column(column, types.get(column)))
+            .toList();
+    PlanNode.Project project =
+        node instanceof PlanNode.Project root
+                && root.expressions().stream().allMatch(ProjectedReader::canCompute)
+            ? root
+            : null;
+    BatchQueue changes =
+        project == null
+            ? buildNode(node, resultColumns)
+            : buildNode(project.input(), project.expressions());
     if (!drivers.isEmpty()
         && drivers.getLast().operator instanceof TableOperator last
         && last.getResultTable() != null) {
       return last.getResultTable();
     }
-    ResultWriter writer =
-        new ResultWriter(createContext(new BatchQueue(), null), plan, resultColumns);
+    if (project != null) {
+      changes =
+          addOperator(
+              List.of(changes),
+              null,
+              context -> StatelessOperators.createProject(context, project));
+    }
+    ResultWriter writer = new ResultWriter(createContext(new BatchQueue(), null), plan);
     drivers.add(new OperatorDriver(writer, List.of(changes), new BatchQueue()));
     return writer.getResultTable();
   }
 
-  private BatchQueue buildNode(PlanNode node, @Nullable List<Integer> resultColumns) {
+  private BatchQueue buildNode(PlanNode node, @Nullable List<Expression> resultColumns) {
     if (node instanceof PlanNode.Scan scan) {
       return inputs.get(scan.sourceIndex());
     }
     if (node instanceof PlanNode.Exchange exchange) {
       return addExchange(buildNode(exchange.input(), null), exchange.keys());
     }
-    BatchQueue reducedInput = buildReducedInput(node);
+    // These two nodes execute the aggregate below them themselves.
+    PlanNode consumer =
+        switch (node) {
+          case PlanNode.TopCandidates candidates -> candidates.input();
+          case PlanNode.AdditiveJoin join -> join.getAggregate();
+          default -> node;
+        };
+    BatchQueue reducedInput = buildReducedInput(consumer);
     List<BatchQueue> nodeInputs = new ArrayList<>();
-    for (PlanNode input : node.getInputs()) {
+    for (PlanNode input : consumer.getInputs()) {
       nodeInputs.add(reducedInput == null ? buildNode(input, null) : reducedInput);
+    }
+    if (node instanceof PlanNode.AdditiveJoin join) {
+      nodeInputs.add(buildNode(join.input().right().node(), null));
     }
     return addOperator(
         nodeInputs, resultColumns, context -> createOperator(context, node, reducedInput != null));
@@ -101,7 +126,12 @@ final class ProgramBuilder {
       case PlanNode.Union union -> StatelessOperators.createUnion(context, union);
       case PlanNode.TemporalFilter filter -> new TemporalFilterOperator(context, filter);
       case PlanNode.Aggregate aggregate ->
-          new AggregateOperator(context, aggregate, isInputReduced);
+          new AggregateOperator(context, aggregate, null, isInputReduced);
+      case PlanNode.TopCandidates candidates ->
+          new AggregateOperator(
+              context.withResultColumns(null), candidates.input(), candidates, isInputReduced);
+      case PlanNode.AdditiveJoin join -> new AdditiveJoinOperator(context, join, isInputReduced);
+      case PlanNode.RankFilter filter -> new RankFilterOperator(context, filter);
       case PlanNode.TopN topN ->
           FirstRowOperator.canExecute(topN)
               ? new FirstRowOperator(context, topN)
@@ -156,7 +186,7 @@ final class ProgramBuilder {
 
   private BatchQueue addOperator(
       List<BatchQueue> operatorInputs,
-      @Nullable List<Integer> resultColumns,
+      @Nullable List<Expression> resultColumns,
       Function<OperatorContext, Operator> factory) {
     BatchQueue output = new BatchQueue();
     drivers.add(
@@ -165,7 +195,8 @@ final class ProgramBuilder {
     return output;
   }
 
-  private OperatorContext createContext(BatchQueue output, @Nullable List<Integer> resultColumns) {
+  private OperatorContext createContext(
+      BatchQueue output, @Nullable List<Expression> resultColumns) {
     return new OperatorContext(state, taskIndex, plan.timeZone(), output.batches, resultColumns);
   }
 }

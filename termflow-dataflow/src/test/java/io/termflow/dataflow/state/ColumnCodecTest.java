@@ -28,7 +28,8 @@ class ColumnCodecTest {
       ByteReader input = new ByteReader(output.toByteArray());
       assertArrayEquals(
           values,
-          ((LongVector) ColumnCodec.readColumn(input, values.length)).values(),
+          ((LongVector) ColumnCodec.readColumn(input, values.length, new long[values.length]))
+              .values(),
           "trial " + trial);
       assertEquals(0, input.getRemaining());
     }

@@ -152,6 +152,9 @@ final class AggregatePlanner {
           new Column(groupKeys.size() + calls.indexOf(call), call.type()));
     }
     Dataflow input = source.materializeColumns(layout, new BitSet());
+    if (!input.isAppendOnly()) {
+      input = input.withNode(AdditiveJoins.markJoin(input.node(), groupKeys, calls));
+    }
     List<Integer> partitionKeys =
         keyPositions.stream().limit(partitionKeyCount).distinct().toList();
     List<Integer> joinKeys =

@@ -47,6 +47,7 @@ final class AggregateReducer {
                   : addCount(arguments.getFirst());
           case "bool_and", "every" -> sink.addCall("min", arguments, type);
           case "bool_or" -> sink.addCall("max", arguments, type);
+          case "min", "max" -> reduceExtreme(name, arguments.getFirst(), type);
           case "avg" -> reduceAverage(arguments.getFirst(), type);
           case "variance", "var_samp", "var_pop", "stddev", "stddev_samp", "stddev_pop" ->
               reduceVariance(name, arguments.getFirst());
@@ -80,6 +81,24 @@ final class AggregateReducer {
         "sum",
         List.of(argument),
         AggregateSignatures.resolveAggregate("sum", List.of(argument.type())).resultType());
+  }
+
+  /**
+   * A difference of timestamps is compared as an integer, which is far cheaper than an interval.
+   */
+  private Expression reduceExtreme(String name, Expression argument, DataType type) {
+    List<Expression> operands = Expressions.getArguments(argument);
+    if (type.kind() != TypeKind.INTERVAL
+        || !Expressions.isCall(argument, "-")
+        || !operands.getFirst().type().isLong()) {
+      return sink.addCall(name, List.of(argument), type);
+    }
+    Expression micros =
+        new Expression.Call(Expressions.MICROSECONDS_BETWEEN, operands, DataType.BIGINT);
+    return Expressions.createCall(
+        Expressions.MICROSECONDS_TO_INTERVAL,
+        type,
+        sink.addCall(name, List.of(micros), DataType.BIGINT));
   }
 
   private Expression reduceAverage(Expression argument, DataType type) {

@@ -78,8 +78,10 @@ final class JoinPlanner {
     PlanNode node =
         new PlanNode.Join(
             join.kind(),
-            new PlanNode.JoinInput(left.node(), leftKeys, left.expiry(), leftPartitionKeys),
-            new PlanNode.JoinInput(right.node(), rightKeys, right.expiry(), rightPartitionKeys),
+            new PlanNode.JoinInput(
+                left.node(), leftKeys, left.expiry(), leftPartitionKeys, left.isAppendOnly()),
+            new PlanNode.JoinInput(
+                right.node(), rightKeys, right.expiry(), rightPartitionKeys, right.isAppendOnly()),
             Plans.mapList(equalities, EquiCondition::areNullsEqual),
             residual);
     boolean isAppendOnly =

@@ -158,7 +158,10 @@ final class PhysicalPlanner {
           case Join join -> planJoin(join, usedIds);
           case Aggregate aggregate -> planAggregate(aggregate, usedIds);
           case TopN topN ->
-              TopNPlanner.planTopN(planInput(topN.input(), topN, usedIds), topN, usedIds);
+              TopNPlanner.planTopN(
+                  TopNPruning.pruneGroups(planInput(topN.input(), topN, usedIds), topN),
+                  topN,
+                  usedIds);
           case Window window -> planWindow(window, usedIds);
           case TableFunction function -> planTableFunction(function, usedIds);
           case Apply _, Sort _, DistinctOn _, SetOperation _ ->

@@ -143,6 +143,20 @@ final class PlanExplainer {
               + Plans.mapList(
                   project.expressions(), expression -> formatExpression(expression, names));
       case Union _ -> "Union";
+      case PlanNode.AdditiveJoin _ -> "AdditiveJoin";
+      case PlanNode.TopCandidates candidates ->
+          "TopCandidates"
+              + formatOrder(List.of(candidates.key()), names)
+              + " ranks="
+              + candidates.rankCount();
+      case PlanNode.RankFilter filter ->
+          "RankFilter"
+              + formatColumns("keys", filter.groupKeys(), names)
+              + formatColumns("members", filter.memberKeys(), names)
+              + " value="
+              + names.get(filter.valueColumn())
+              + " ranks="
+              + filter.rankCount();
       case Exchange exchange ->
           exchange.keys().isEmpty()
               ? "Exchange to one task"
@@ -218,7 +232,14 @@ final class PlanExplainer {
                   join.kind().hasRightColumns()
                       ? inputs.getLast().names()
                       : join.kind() == JoinKind.MARK ? List.of("has_match") : List.of());
-          case Filter _, Union _, Exchange _, TemporalFilter _ -> names;
+          case Filter _,
+              Union _,
+              Exchange _,
+              TemporalFilter _,
+              PlanNode.AdditiveJoin _,
+              PlanNode.TopCandidates _,
+              PlanNode.RankFilter _ ->
+              names;
         };
     return Plans.mapList(
         outputNames,

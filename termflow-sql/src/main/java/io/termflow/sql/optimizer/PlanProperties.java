@@ -111,7 +111,9 @@ final class PlanProperties {
       case Window window -> getNotNullIds(window.input());
       case TableFunction function -> getNotNullIds(function.input());
       case Project project -> findNotNullIds(project.input(), project.assignments());
-      case Aggregate aggregate -> findNotNullIds(aggregate.input(), aggregate.keys());
+      case Aggregate aggregate ->
+          findNotNullIds(
+              aggregate.input(), Plans.concatenate(aggregate.keys(), listExtremes(aggregate)));
       case Join join -> {
         BitSet ids = join.kind().isRightPreserved() ? new BitSet() : getNotNullIds(join.left());
         if (join.kind() == JoinKind.INNER || join.kind() == JoinKind.RIGHT) {
@@ -141,6 +143,18 @@ final class PlanProperties {
             && call.arguments().getFirst().type().kind() != TypeKind.TIMESTAMP
             && call.arguments().getFirst().type().kind() != TypeKind.TIMESTAMPTZ
         : TOTAL_CALLS.contains(call.name()) || Expressions.isComparison(call.name());
+  }
+
+  /** Returns the argument of each min and max whose result is NULL only if an argument is. */
+  private static List<Assignment> listExtremes(Aggregate aggregate) {
+    return aggregate.functions().stream()
+        .filter(
+            function ->
+                !aggregate.keys().isEmpty()
+                    && function.filter() == null
+                    && (function.name().equals("min") || function.name().equals("max")))
+        .map(function -> new Assignment(function.column(), function.arguments().getFirst()))
+        .toList();
   }
 
   private static BitSet findNotNullIds(LogicalPlan input, List<Assignment> assignments) {

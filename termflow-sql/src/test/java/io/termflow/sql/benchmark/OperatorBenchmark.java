@@ -64,12 +64,12 @@ public final class OperatorBenchmark {
       views.parallelStream().forEach(view -> view.runEpoch(epoch, timeMicros, input));
     }
     System.out.println(
-        "shape                Mrows/s  cores ns/row exchange MB/s delta MB/s state MB chain MB max restore ms max top-100 us");
+        "shape                  Mrows/s  cores ns/row exchange MB/s delta MB/s state MB chain MB max restore ms max top-100 us");
     Map<String, List<MeasuredView>> viewsByShape =
         views.stream()
             .collect(
                 Collectors.groupingBy(
-                    view -> view.view.name().replaceAll("_(r|all)\\d+$", ""),
+                    view -> view.view.name().replaceAll("\\d+$", ""),
                     LinkedHashMap::new,
                     Collectors.toList()));
     viewsByShape.put("total", views);
@@ -119,7 +119,7 @@ public final class OperatorBenchmark {
     double cpuNanos = views.stream().mapToLong(view -> view.cpuNanos).sum();
     System.out.printf(
         Locale.ROOT,
-        "%-20s %7.2f %6.3f %6.1f %13.2f %10.2f %8.1f %8.1f %14.1f %14.0f%n",
+        "%-22s %7.2f %6.3f %6.1f %13.2f %10.2f %8.1f %8.1f %14.1f %14.0f%n",
         shape,
         rowCount / seconds / 1e6,
         cpuNanos / seconds / 1e9,

@@ -83,3 +83,15 @@ SELECT t.id, x.* FROM t, LATERAL (SELECT id, row_number() OVER (ORDER BY id) FRO
 SELECT 10 / (x.c - y.c + 1) FROM (SELECT count(*) AS c FROM e) x, (SELECT count(id + a - a) + count(*) - count(a) AS c FROM e) y
 SELECT x.id, 10 / coalesce(y.b + 1, CASE WHEN x.b IS NULL THEN 1 ELSE 0 END) FROM t x LEFT JOIN t y ON y.id = x.id
 SELECT 10 / a FROM (SELECT a FROM t WHERE a <> 0) x WHERE 10 / a > 3
+SELECT id % 9 AS member, max(b) AS best FROM e GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 2
+SELECT id % 9 AS member, max(a) AS best FROM e GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 2
+SELECT id % 13 AS member, max(a) AS best FROM e GROUP BY 1 ORDER BY 2 DESC NULLS LAST, 1 LIMIT 1 OFFSET 1
+SELECT DISTINCT ON (s) s, member, best FROM (SELECT s, id % 7 AS member, min(a - id) AS best FROM e GROUP BY 1, 2) x ORDER BY s, best, member
+SELECT id % 29 AS member, sum(b - 2) AS total FROM e GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 1
+SELECT id / 2 AS member, sum(a::bigint - 1) AS total FROM e GROUP BY 1 ORDER BY 2, 1 LIMIT 2
+SELECT id % 8 AS member, sum(n) AS total, max(s) AS last FROM t GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 1
+SELECT a, b, max(s) AS last FROM t GROUP BY 1, 2 ORDER BY 3, 1, 2 LIMIT 1
+SELECT t.s, count(*), count(e.a), sum(e.a), avg(e.b) FROM e JOIN t ON t.id = e.b GROUP BY 1
+SELECT count(*), sum(e.a) FROM e JOIN t ON t.id = e.a
+SELECT t.s, x.s AS kind, sum(x.total), sum(x.row_count) FROM (SELECT b, s, sum(a) AS total, count(*) AS row_count FROM e GROUP BY 1, 2) x JOIN t ON t.b = x.b GROUP BY 1, 2
+SELECT x.a, min(x.ts - y.ts), max(x.ts - y.ts) FROM e x JOIN e y ON y.id = x.b GROUP BY 1

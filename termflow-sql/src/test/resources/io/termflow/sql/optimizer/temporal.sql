@@ -38,3 +38,6 @@ SELECT id, (SELECT count(*) FROM e WHERE e.a = t.a AND ts > now() - INTERVAL '15
 SELECT a, count(*) FROM (SELECT a, ts FROM e UNION ALL SELECT b, ts FROM e) x WHERE ts > now() - INTERVAL '30 seconds' GROUP BY a
 SELECT a FROM e WHERE ts > now() - INTERVAL '30 seconds' UNION ALL SELECT a FROM t
 SELECT sum(100 / (CASE WHEN ts < TIMESTAMPTZ '2027-01-31 23:59:00+00' THEN 0 ELSE 1 END)) FROM e WHERE ts > now() - INTERVAL '30 seconds'
+SELECT date_trunc('minute', ts) AS minute, t.s, count(*), sum(e.a) FROM e JOIN t ON t.id = e.b WHERE date_trunc('minute', ts) > now() - INTERVAL '1 minute' GROUP BY 1, 2
+SELECT date_trunc('minute', ts) AS minute, id % 5 AS member, max(b) FROM e WHERE date_trunc('minute', ts) > now() - INTERVAL '1 minute' GROUP BY 1, 2 ORDER BY 3 DESC, 1, 2 LIMIT 1
+SELECT id % 11 AS member, count(*) FROM e WHERE ts > now() - INTERVAL '30 seconds' GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 1

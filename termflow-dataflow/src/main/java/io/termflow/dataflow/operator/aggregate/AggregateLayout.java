@@ -12,6 +12,7 @@ import io.termflow.dataflow.state.RowStore;
 import io.termflow.dataflow.state.StateTable;
 import io.termflow.dataflow.state.TableSpec;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,9 @@ final class AggregateLayout implements RowReader {
   /** The column with the number of rows of a group under retraction; otherwise -1. */
   final int rowCountColumn;
 
+  /** The column of each exact sum that is 0 while the sum is NULL. */
+  final int[] sumPresenceColumns;
+
   private final PlanNode.Aggregate node;
   private final Map<AggregateCall, Accumulator> accumulatorsByCall = new HashMap<>();
   private final boolean mustMarkUpdates;
@@ -65,6 +69,11 @@ final class AggregateLayout implements RowReader {
             : getAccumulator(new AggregateCall(AggregateCall.Kind.COUNT, -1, DataType.BIGINT))
                 .column;
     node.calls().forEach(call -> outputs.add(getAccumulator(call)));
+    sumPresenceColumns =
+        accumulators.stream()
+            .filter(SumAccumulator.class::isInstance)
+            .mapToInt(sum -> sum.column)
+            .toArray();
     mustMarkUpdates = !accumulators.stream().allMatch(Accumulator::marksUpdates);
   }
 
@@ -75,9 +84,12 @@ final class AggregateLayout implements RowReader {
         : outputs.get(column - keyCount).readOutput(store, rows, count);
   }
 
-  TableSpec createSpec() {
+  /** Returns the specification of a table that has {@code extraWordCount} more columns. */
+  TableSpec createSpec(int extraWordCount) {
+    List<DataType> allTypes = new ArrayList<>(types);
+    allTypes.addAll(Collections.nCopies(extraWordCount, TableSpec.WORD));
     TableSpec spec =
-        new TableSpec(types)
+        new TableSpec(allTypes)
             .setKeyCount(keyCount)
             .setPartitionColumns(partitionColumns)
             .setDerivedWordCount(heapAccumulators.size());
@@ -93,10 +105,8 @@ final class AggregateLayout implements RowReader {
 
   /** Adds rows or partial states to the groups {@code rows}. */
   void accumulateRows(StateTable table, int[] rows, Batch batch, boolean isTracked) {
-    for (int position = 0;
-        isTracked && mustMarkUpdates && position < batch.rowCount();
-        position++) {
-      table.markUpdated(rows[position]);
+    if (isTracked && mustMarkUpdates) {
+      table.markUpdated(rows, batch.rowCount());
     }
     for (Accumulator accumulator : accumulators) {
       if (batch.columns().size() > types.size()) {

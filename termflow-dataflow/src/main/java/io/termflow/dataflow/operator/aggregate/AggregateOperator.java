@@ -1,17 +1,13 @@
 package io.termflow.dataflow.operator.aggregate;
 
 import io.termflow.core.batch.Batch;
-import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.operator.Batches;
 import io.termflow.dataflow.operator.ColumnLists;
-import io.termflow.dataflow.operator.ExpiryFilter;
 import io.termflow.dataflow.operator.Operator;
 import io.termflow.dataflow.operator.OperatorContext;
 import io.termflow.dataflow.operator.PreReduction;
 import io.termflow.dataflow.operator.TableOperator;
-import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.PlanNode;
-import io.termflow.dataflow.state.IntList;
 import io.termflow.dataflow.state.RowStore;
 import io.termflow.dataflow.state.TableSpec;
 import java.util.ArrayList;
@@ -21,27 +17,35 @@ import org.jspecify.annotations.Nullable;
 /** Executes {@link PlanNode.Aggregate} on a table with one row per group. */
 public final class AggregateOperator extends TableOperator {
   private final AggregateLayout layout;
-  private final boolean isInputReduced;
-  private final @Nullable ExpiryFilter expiry;
+  private final GroupWriter writer;
+  private final @Nullable CandidateSet candidates;
   private final List<ValueHeap> heaps = new ArrayList<>();
 
-  /** With {@code isInputReduced}, the input is the output of {@link #createPreReduction}. */
+  /**
+   * Creates the operator.
+   *
+   * @param selection the node above {@code node} that lets it omit groups, if there is one
+   * @param isInputReduced whether the input is the output of {@link #createPreReduction}
+   */
   public AggregateOperator(
-      OperatorContext context, PlanNode.Aggregate node, boolean isInputReduced) {
+      OperatorContext context,
+      PlanNode.Aggregate node,
+      PlanNode.@Nullable TopCandidates selection,
+      boolean isInputReduced) {
     AggregateLayout layout = new AggregateLayout(node);
-    super(context, node, layout.createSpec(), layout, ColumnLists.createRange(layout.keyCount));
+    super(
+        context,
+        node,
+        layout.createSpec(selection == null ? 0 : 1),
+        layout,
+        ColumnLists.createRange(layout.keyCount));
     this.layout = layout;
-    this.isInputReduced = isInputReduced;
-    Expression inputExpiry = node.expiry();
-    expiry =
-        inputExpiry == null
-            ? null
-            : new ExpiryFilter(
-                Expressions.remapColumns(inputExpiry, node.groupKeys()::indexOf), context);
+    writer = new GroupWriter(context, node, layout, table, isInputReduced);
+    candidates = selection == null ? null : new CandidateSet(context, selection, layout, table);
     for (ExtremeAccumulator accumulator : layout.heapAccumulators) {
       heaps.add(
           new ValueHeap(
-              context.state(), layout, accumulator, table, layout.types.size() + heaps.size()));
+              context.state(), layout, accumulator, table, table.getTypes().size() + heaps.size()));
     }
   }
 
@@ -88,27 +92,55 @@ public final class AggregateOperator extends TableOperator {
 
   @Override
   public void addInput(int inputIndex, Batch batch) {
-    Batch input = isInputReduced ? batch : batch.selectColumns(layout.inputColumns);
-    Batch keys = Batches.selectFirstColumns(input, layout.keyCount);
-    int insertedCount = table.findOrInsertRows(keys, rows);
-    if (expiry != null && insertedCount > 0 && scheduleGroups(expiry, keys, insertedCount)) {
-      input = dropDeletedGroups(input);
-    }
-    layout.accumulateRows(table, rows, input, true);
+    Batch input = writer.addRows(batch, rows, timeMicros);
     for (ValueHeap heap : heaps) {
       heap.addRows(rows, input);
     }
   }
 
   @Override
+  public boolean hasPendingWork() {
+    return super.hasPendingWork() || (candidates != null && candidates.isScanning());
+  }
+
+  @Override
+  public void runStep() {
+    if (candidates != null && candidates.isScanning()) {
+      candidates.runScanStep(rows);
+    } else {
+      super.runStep();
+    }
+  }
+
+  @Override
+  protected void finishChanges() {
+    if (candidates != null) {
+      candidates.planScan();
+    }
+  }
+
+  @Override
+  protected boolean isVisible(RowStore store, int row) {
+    return candidates == null || candidates.isCandidate(store, row);
+  }
+
+  @Override
+  protected boolean isInputAppendOnly() {
+    return layout.rowCountColumn < 0;
+  }
+
+  @Override
   protected void expireRows(int count) {
     heaps.forEach(heap -> heap.deleteGroups(rows, count));
-    table.deleteRows(rows, count);
+    deleteGroups(count);
   }
 
   @Override
   protected void finishRows(int count) {
     heaps.forEach(heap -> heap.storeExtremes(rows, count));
+    if (candidates != null) {
+      candidates.updateGroups(rows, count);
+    }
     if (layout.rowCountColumn < 0 || layout.keyCount == 0) {
       return;
     }
@@ -118,7 +150,7 @@ public final class AggregateOperator extends TableOperator {
         rows[emptyCount++] = rows[index];
       }
     }
-    table.deleteRows(rows, emptyCount);
+    deleteGroups(emptyCount);
   }
 
   @Override
@@ -141,34 +173,10 @@ public final class AggregateOperator extends TableOperator {
     layout.outputs.forEach(accumulator -> accumulator.checkOutput(table, rows, count));
   }
 
-  /**
-   * Evaluates the expiry for new groups only, and deletes those that have expired on arrival;
-   * returns whether there was one.
-   */
-  private boolean scheduleGroups(ExpiryFilter filter, Batch keys, int insertedCount) {
-    int[] positions = table.getInsertedIndexes();
-    long[] seconds = filter.computeSeconds(keys.gather(positions, insertedCount), timeMicros);
-    IntList expiredRows = new IntList();
-    for (int index = 0; index < insertedCount; index++) {
-      if (seconds[index] <= getEpochSecond()) {
-        expiredRows.add(rows[positions[index]]);
-      } else {
-        table.setExpiry(rows[positions[index]], seconds[index]);
-      }
+  private void deleteGroups(int count) {
+    if (candidates != null) {
+      candidates.removeGroups(rows, count);
     }
-    table.deleteRows(expiredRows.getArray(), expiredRows.size());
-    return !expiredRows.isEmpty();
-  }
-
-  private Batch dropDeletedGroups(Batch input) {
-    int[] positions = new int[input.rowCount()];
-    int count = 0;
-    for (int position = 0; position < positions.length; position++) {
-      if (table.isLive(rows[position])) {
-        rows[count] = rows[position];
-        positions[count++] = position;
-      }
-    }
-    return input.gather(positions, count);
+    table.deleteRows(rows, count);
   }
 }

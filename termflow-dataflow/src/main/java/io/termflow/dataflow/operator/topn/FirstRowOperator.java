@@ -2,7 +2,6 @@ package io.termflow.dataflow.operator.topn;
 
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.LongVector;
-import io.termflow.core.batch.Vector;
 import io.termflow.dataflow.operator.Batches;
 import io.termflow.dataflow.operator.ExpiryFilter;
 import io.termflow.dataflow.operator.Operator;
@@ -10,18 +9,15 @@ import io.termflow.dataflow.operator.OperatorContext;
 import io.termflow.dataflow.operator.PreReduction;
 import io.termflow.dataflow.operator.TableOperator;
 import io.termflow.dataflow.plan.PlanNode;
-import io.termflow.dataflow.plan.SortKey;
 import io.termflow.dataflow.result.RowReader;
-import io.termflow.dataflow.state.RowStore;
-import io.termflow.dataflow.state.StateTable;
 import io.termflow.dataflow.state.TableSpec;
-import io.termflow.dataflow.value.ValueOrder;
 import java.util.Arrays;
 
 /** Executes a top-N with limit 1 over an append-only input, with one table row per group. */
 public final class FirstRowOperator extends TableOperator {
   private final TopNLayout layout;
   private final ExpiryFilter expiry;
+  private final FirstRowWriter writer;
 
   public FirstRowOperator(OperatorContext context, PlanNode.TopN node) {
     TopNLayout layout = new TopNLayout(node);
@@ -32,6 +28,7 @@ public final class FirstRowOperator extends TableOperator {
         createReader(layout),
         node.groupKeys());
     this.layout = layout;
+    writer = new FirstRowWriter(layout, table);
     expiry = new ExpiryFilter(node.expiry(), context);
   }
 
@@ -45,10 +42,12 @@ public final class FirstRowOperator extends TableOperator {
     ExpiryFilter expiry = new ExpiryFilter(node.expiry(), context);
     return new PreReduction(
         context, new TableSpec(layout.types).setKeyCount(layout.groupKeyCount)) {
+      private final FirstRowWriter writer = new FirstRowWriter(layout, table);
+
       @Override
       protected void reduceRows(Batch batch) {
         Batch live = expiry.selectLiveRows(batch, layout.inputColumns, timeMicros);
-        keepFirstRows(layout, table, Batches.selectFirstColumns(live, layout.types.size()), rows);
+        writer.addRows(Batches.selectFirstColumns(live, layout.types.size()));
       }
 
       @Override
@@ -67,8 +66,12 @@ public final class FirstRowOperator extends TableOperator {
 
   @Override
   public void addInput(int inputIndex, Batch batch) {
-    keepFirstRows(
-        layout, table, expiry.selectLiveRows(batch, layout.inputColumns, timeMicros), rows);
+    writer.addRows(expiry.selectLiveRows(batch, layout.inputColumns, timeMicros));
+  }
+
+  @Override
+  protected boolean isInputAppendOnly() {
+    return true;
   }
 
   private static RowReader createReader(TopNLayout layout) {
@@ -80,34 +83,5 @@ public final class FirstRowOperator extends TableOperator {
       Arrays.fill(rowNumbers, 1);
       return new LongVector(rowNumbers, null);
     };
-  }
-
-  private static void keepFirstRows(TopNLayout layout, StateTable table, Batch batch, int[] rows) {
-    table.findOrInsertRows(batch, rows);
-    Vector[] vectors = batch.columns().toArray(new Vector[0]);
-    // Most comparisons are decided by a leading integer key.
-    SortKey key = layout.order.isEmpty() ? null : layout.order.getFirst();
-    long[] keyValues =
-        key != null
-                && ValueOrder.of(layout.types.get(key.column())) == ValueOrder.INTEGER
-                && vectors[key.column()].nulls() == null
-            ? ((LongVector) vectors[key.column()]).values()
-            : null;
-    int keyColumn = key == null ? 0 : key.column();
-    boolean isDescending = key != null && key.isDescending();
-    for (int position = 0; position < batch.rowCount(); position++) {
-      int row = rows[position];
-      long word = keyValues == null ? RowStore.NULL_WORD : table.getWord(row, keyColumn);
-      boolean isFirst =
-          keyValues != null && word != RowStore.NULL_WORD && word != keyValues[position]
-              ? (keyValues[position] > word) == isDescending
-              : layout.comparator.compareBatchRow(batch, position, table, row) < 0;
-      if (isFirst) {
-        table.markUpdated(row);
-        for (int column = layout.groupKeyCount; column < vectors.length; column++) {
-          table.setValue(row, column, vectors[column], position);
-        }
-      }
-    }
   }
 }

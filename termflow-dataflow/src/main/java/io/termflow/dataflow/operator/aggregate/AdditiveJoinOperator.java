@@ -1,0 +1,290 @@
+package io.termflow.dataflow.operator.aggregate;
+
+import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.LongVector;
+import io.termflow.core.batch.Vector;
+import io.termflow.dataflow.join.KeyedRows;
+import io.termflow.dataflow.operator.Batches;
+import io.termflow.dataflow.operator.ColumnLists;
+import io.termflow.dataflow.operator.Operator;
+import io.termflow.dataflow.operator.OperatorContext;
+import io.termflow.dataflow.plan.PlanNode;
+import io.termflow.dataflow.state.ChainWalker;
+import io.termflow.dataflow.state.IntList;
+import io.termflow.dataflow.state.RowStore;
+import io.termflow.dataflow.state.StateTable;
+import io.termflow.dataflow.state.TableSpec;
+import io.termflow.dataflow.state.UndoLog;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Executes {@link PlanNode.AdditiveJoin} on the aggregate's own table. A changed group emits one
+ * row with the differences of its sums. It counts the rows that it has emitted, so it can retract
+ * them all as one row with its totals and the others with zeros. In each column, the emitted rows
+ * of a group are either all NULL or none is.
+ *
+ * <p>The groups' changes are joined with the old right rows, and then the right changes with the
+ * new groups.
+ */
+public final class AdditiveJoinOperator implements Operator {
+  private enum Phase {
+    COLLECT,
+    FLUSH_LEFT,
+    FLUSH_RIGHT
+  }
+
+  private final OperatorContext context;
+  private final PlanNode.Join join;
+  private final AggregateLayout layout;
+  private final StateTable table;
+  private final GroupWriter writer;
+  private final KeyedRows right;
+
+  /** For each left column of the join, the output column of the aggregate. */
+  private final List<Integer> leftColumns;
+
+  private final int emittedCountColumn;
+  private final ChainWalker walker = new ChainWalker();
+  private final int[] rows = new int[Batch.TARGET_ROW_COUNT];
+  private final int[] images = new int[Batch.TARGET_ROW_COUNT];
+
+  /** The left changes to join; while the walker has rows, it probes the first. */
+  private final ArrayDeque<Batch> leftChanges = new ArrayDeque<>();
+
+  /** While {@code rows[0..rightCount)} are right rows that the walker probes, their changes. */
+  private long[] rightDeltas = {};
+
+  private int rightCount;
+  private Phase phase = Phase.COLLECT;
+  private int nextChange;
+  private long timeMicros;
+
+  public AdditiveJoinOperator(
+      OperatorContext context, PlanNode.AdditiveJoin node, boolean isInputReduced) {
+    this.context = context;
+    join = node.input();
+    layout = new AggregateLayout(node.getAggregate());
+    leftColumns = node.getLeftColumns();
+    emittedCountColumn = layout.types.size();
+    table =
+        context
+            .state()
+            .createTable(
+                layout
+                    .createSpec(1)
+                    .setChainColumns(ColumnLists.selectItems(leftColumns, join.left().keys()))
+                    .setHistory(TableSpec.History.EPOCH));
+    writer = new GroupWriter(context, node.getAggregate(), layout, table, isInputReduced);
+    right = new KeyedRows(context, join.right(), false);
+  }
+
+  @Override
+  public void beginEpoch(long epoch, long epochTimeMicros) {
+    timeMicros = epochTimeMicros;
+    right.beginEpoch(timeMicros);
+  }
+
+  @Override
+  public void addInput(int inputIndex, Batch batch) {
+    if (inputIndex == 0) {
+      writer.addRows(batch, rows, timeMicros);
+      return;
+    }
+    Batch matchable = batch;
+    for (int key : join.right().keys()) {
+      matchable = Batches.dropNulls(matchable, key);
+    }
+    right.addChanges(matchable);
+  }
+
+  @Override
+  public void finishInputs() {
+    phase = Phase.FLUSH_LEFT;
+    nextChange = 0;
+  }
+
+  @Override
+  public boolean hasPendingWork() {
+    return phase != Phase.COLLECT
+        || !leftChanges.isEmpty()
+        || table.hasExpiredRows(OperatorContext.getEpochSecond(timeMicros))
+        || right.hasExpiredRows();
+  }
+
+  @Override
+  public void runStep() {
+    if (!leftChanges.isEmpty()) {
+      joinLeftChanges();
+    } else if (phase == Phase.FLUSH_LEFT) {
+      flushGroups();
+    } else if (phase == Phase.FLUSH_RIGHT) {
+      joinRightChanges();
+    } else if (right.hasExpiredRows()) {
+      right.expireRows();
+    } else {
+      int count = table.pollExpiredRows(OperatorContext.getEpochSecond(timeMicros), rows);
+      retractGroups(table, rows, count);
+      table.deleteRows(rows, count);
+    }
+  }
+
+  private void flushGroups() {
+    UndoLog undoLog = table.getUndoLog();
+    RowStore imageStore = undoLog.getImages();
+    int changeCount = Math.min(undoLog.getChangeCount() - nextChange, rows.length);
+    for (int index = 0; index < changeCount; index++) {
+      images[index] = undoLog.getImage(nextChange++);
+      rows[index] = undoLog.getRow(images[index]);
+    }
+    table.prefetchRows(rows, changeCount);
+    IntList newRows = new IntList();
+    IntList replacedImages = new IntList();
+    int count = 0;
+    for (int index = 0; index < changeCount; index++) {
+      int row = rows[index];
+      if (!table.isLive(row)) {
+        continue;
+      }
+      long emittedCount = table.getWord(row, emittedCountColumn);
+      if (emittedCount > 0 && hasSameNulls(imageStore, images[index], row)) {
+        table.setWord(row, emittedCountColumn, emittedCount + 1);
+        images[count] = images[index];
+        rows[count++] = row;
+        continue;
+      }
+      if (emittedCount > 0) {
+        replacedImages.add(images[index]);
+      }
+      table.setWord(row, emittedCountColumn, 1);
+      newRows.add(row);
+    }
+    if (count > 0) {
+      leftChanges.add(readDifferences(imageStore, count));
+    }
+    retractGroups(imageStore, replacedImages.getArray(), replacedImages.size());
+    if (!newRows.isEmpty()) {
+      leftChanges.add(layout.readRows(leftColumns, table, newRows.getArray(), newRows.size()));
+    }
+    phase = nextChange < undoLog.getChangeCount() ? phase : Phase.FLUSH_RIGHT;
+  }
+
+  private boolean hasSameNulls(RowStore imageStore, int image, int row) {
+    for (int column : layout.sumPresenceColumns) {
+      if (imageStore.getWord(image, column) != table.getWord(row, column)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private Batch readDifferences(RowStore imageStore, int count) {
+    Batch batch = layout.readRows(leftColumns, table, rows, count);
+    for (int position = 0; position < leftColumns.size(); position++) {
+      if (leftColumns.get(position) >= layout.keyCount) {
+        long[] values = ((LongVector) batch.getColumn(position)).values();
+        long[] oldValues =
+            ((LongVector) layout.readColumn(leftColumns.get(position), imageStore, images, count))
+                .values();
+        for (int index = 0; index < count; index++) {
+          values[index] -= oldValues[index];
+        }
+      }
+    }
+    return batch;
+  }
+
+  private void retractGroups(RowStore store, int[] groups, int count) {
+    if (count > 0) {
+      long[] weights = new long[count];
+      Arrays.fill(weights, -1);
+      leftChanges.addAll(readEmittedRows(store, groups, weights, List.of()));
+    }
+  }
+
+  /**
+   * Returns non-empty batches that are equivalent to all emitted rows of some groups, times {@code
+   * weights} and followed by {@code rightColumns}.
+   */
+  private List<Batch> readEmittedRows(
+      RowStore store, int[] groups, long[] weights, List<Vector> rightColumns) {
+    int count = weights.length;
+    List<Vector> totals =
+        new ArrayList<>(layout.readRows(leftColumns, store, groups, count).columns());
+    totals.addAll(rightColumns);
+    List<Vector> zeros = new ArrayList<>(totals);
+    for (int position = 0; position < leftColumns.size(); position++) {
+      if (leftColumns.get(position) >= layout.keyCount) {
+        zeros.set(position, new LongVector(new long[count], totals.get(position).nulls()));
+      }
+    }
+    long[] zeroWeights = new long[count];
+    int[] positions = new int[count];
+    int zeroCount = 0;
+    for (int index = 0; index < count; index++) {
+      zeroWeights[index] =
+          Math.multiplyExact(weights[index], store.getWord(groups[index], emittedCountColumn) - 1);
+      positions[zeroCount] = index;
+      zeroCount += zeroWeights[index] != 0 ? 1 : 0;
+    }
+    Batch totalRows = new Batch(count, totals, weights);
+    return zeroCount == 0
+        ? List.of(totalRows)
+        : List.of(totalRows, new Batch(count, zeros, zeroWeights).gather(positions, zeroCount));
+  }
+
+  private void joinLeftChanges() {
+    Batch changes = leftChanges.getFirst();
+    if (!walker.hasRows()) {
+      right.findChains(changes.selectColumns(join.left().keys()), walker.cursors);
+      walker.startChains(changes.rowCount());
+    }
+    int count = right.collectPairs(walker);
+    long[] weights = new long[count];
+    for (int index = 0; index < count; index++) {
+      weights[index] =
+          Math.multiplyExact(
+              changes.getWeight(walker.pairProbes[index]), right.getWeight(walker.pairRows[index]));
+    }
+    List<Vector> columns = new ArrayList<>(changes.gather(walker.pairProbes, count).columns());
+    columns.addAll(right.gatherRows(walker.pairRows, count).columns());
+    context.emitBatch(new Batch(count, columns, weights));
+    if (!walker.hasRows()) {
+      leftChanges.removeFirst();
+    }
+  }
+
+  private void joinRightChanges() {
+    if (!walker.hasRows()) {
+      rightCount = right.takeTouchedRows(rows);
+      if (rightCount == 0) {
+        phase = Phase.COLLECT;
+        return;
+      }
+      table.findChains(right.gatherKeys(rows, rightCount), walker.cursors);
+      rightDeltas = new long[rightCount];
+      for (int index = 0; index < rightCount; index++) {
+        rightDeltas[index] = right.getDelta(rows[index]);
+        right.applyDelta(rows[index]);
+        walker.cursors[index] = rightDeltas[index] == 0 ? -1 : walker.cursors[index];
+      }
+      walker.startChains(rightCount);
+    }
+    int count = walker.collectPairs(table, emittedCountColumn);
+    if (count > 0) {
+      long[] weights = new long[count];
+      int[] rightRows = new int[count];
+      for (int index = 0; index < count; index++) {
+        weights[index] = rightDeltas[walker.pairProbes[index]];
+        rightRows[index] = rows[walker.pairProbes[index]];
+      }
+      readEmittedRows(table, walker.pairRows, weights, right.gatherRows(rightRows, count).columns())
+          .forEach(context::emitBatch);
+    }
+    if (!walker.hasRows()) {
+      right.finishRows(rows, rightCount);
+    }
+  }
+}

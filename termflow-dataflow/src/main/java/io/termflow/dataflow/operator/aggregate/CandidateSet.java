@@ -1,0 +1,205 @@
+package io.termflow.dataflow.operator.aggregate;
+
+import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.BytesVector;
+import io.termflow.core.batch.LongVector;
+import io.termflow.core.batch.Vector;
+import io.termflow.dataflow.operator.ColumnLists;
+import io.termflow.dataflow.operator.OperatorContext;
+import io.termflow.dataflow.plan.PlanNode;
+import io.termflow.dataflow.plan.SortKey;
+import io.termflow.dataflow.state.RowStore;
+import io.termflow.dataflow.state.StateTable;
+import io.termflow.dataflow.value.ValueOrder;
+import java.util.Arrays;
+
+/**
+ * The groups that an aggregate emits for {@link PlanNode.TopCandidates}: those whose rank reaches a
+ * threshold. A scan of the table moves the threshold when too few or too many reach it. Each group
+ * has a checkpointed flag, so the first scan after a restore can choose any threshold.
+ */
+final class CandidateSet {
+  /** At least one of this many groups is a candidate, which amortizes scans over deletions. */
+  private static final int GROUPS_PER_CANDIDATE = 256;
+
+  /** A scan of this many groups costs about as much as one emitted change. */
+  private static final int GROUPS_PER_CHANGE = 16;
+
+  private enum Scan {
+    NONE,
+    SELECT_THRESHOLD,
+    UPDATE_FLAGS
+  }
+
+  private final OperatorContext context;
+  private final PlanNode.TopCandidates node;
+  private final AggregateLayout layout;
+  private final StateTable table;
+  private final int flagColumn;
+  private final ValueOrder order;
+  private long threshold = Long.MIN_VALUE;
+
+  /** The number of flagged groups; meaningless before the first scan. */
+  private long candidateCount;
+
+  /** The value of {@code candidateCount} after the last scan; -1 before the first. */
+  private long scannedCandidateCount = -1;
+
+  private long changeCount;
+  private Scan scan = Scan.NONE;
+  private int nextRow;
+  private int targetCount;
+
+  /** While the threshold is selected, the ranks that exceed it. */
+  private long[] bestRanks = {};
+
+  private int bestCount;
+
+  CandidateSet(
+      OperatorContext context,
+      PlanNode.TopCandidates node,
+      AggregateLayout layout,
+      StateTable table) {
+    this.context = context;
+    this.node = node;
+    this.layout = layout;
+    this.table = table;
+    flagColumn = layout.types.size();
+    order = ValueOrder.of(node.getOutputTypes().get(node.key().column()));
+  }
+
+  boolean isCandidate(RowStore store, int row) {
+    return store.getWord(row, flagColumn) != 0;
+  }
+
+  /** Updates the flags of changed groups. */
+  void updateGroups(int[] rows, int count) {
+    long[] ranks = computeRanks(rows, count);
+    for (int index = 0; index < count; index++) {
+      setFlag(rows[index], ranks[index] >= threshold);
+      changeCount += ranks[index] >= threshold ? 1 : 0;
+    }
+  }
+
+  /** Announces the deletion of groups. */
+  void removeGroups(int[] rows, int count) {
+    for (int index = 0; index < count; index++) {
+      setFlag(rows[index], false);
+    }
+  }
+
+  /** Starts a scan if one is due; the changes of the epoch must have been emitted. */
+  void planScan() {
+    targetCount = Math.max(2 * node.rankCount(), table.getRowCount() / GROUPS_PER_CANDIDATE);
+    if (scannedCandidateCount < 0
+        || (candidateCount < node.rankCount() && threshold > Long.MIN_VALUE)
+        || (candidateCount > 2 * Math.max(targetCount, scannedCandidateCount)
+            && changeCount * GROUPS_PER_CHANGE >= table.getRowCount())) {
+      scan = Scan.SELECT_THRESHOLD;
+      threshold = Long.MIN_VALUE;
+      bestRanks = new long[2 * targetCount];
+      bestCount = 0;
+      candidateCount = changeCount = 0;
+    }
+  }
+
+  boolean isScanning() {
+    return scan != Scan.NONE;
+  }
+
+  /** Scans some groups, using {@code rows} as scratch space. */
+  void runScanStep(int[] rows) {
+    int count = table.scanRows(nextRow, rows);
+    nextRow = count == 0 ? 0 : rows[count - 1] + 1;
+    if (count > 0 && scan == Scan.SELECT_THRESHOLD) {
+      collectRanks(computeRanks(rows, count));
+    } else if (count > 0) {
+      emitFlagChanges(rows, computeRanks(rows, count));
+    } else if (scan == Scan.SELECT_THRESHOLD) {
+      discardExcessRanks();
+      scan = Scan.UPDATE_FLAGS;
+    } else {
+      scannedCandidateCount = candidateCount;
+      scan = Scan.NONE;
+    }
+  }
+
+  private void collectRanks(long[] ranks) {
+    for (long rank : ranks) {
+      if (rank > threshold) {
+        bestRanks[bestCount++] = rank;
+        if (bestCount == bestRanks.length) {
+          discardExcessRanks();
+        }
+      }
+    }
+  }
+
+  private void discardExcessRanks() {
+    if (bestCount > targetCount) {
+      Arrays.sort(bestRanks, 0, bestCount);
+      System.arraycopy(bestRanks, bestCount - targetCount, bestRanks, 0, targetCount);
+      bestCount = targetCount;
+      threshold = bestRanks[0];
+    }
+  }
+
+  private void emitFlagChanges(int[] rows, long[] ranks) {
+    long[] weights = new long[ranks.length];
+    int count = 0;
+    for (int index = 0; index < ranks.length; index++) {
+      int row = rows[index];
+      long flag = ranks[index] >= threshold ? 1 : 0;
+      candidateCount += flag;
+      if (flag != table.getWord(row, flagColumn)) {
+        table.markUpdated(row);
+        table.setWord(row, flagColumn, flag);
+        weights[count] = 2 * flag - 1;
+        rows[count++] = row;
+      }
+    }
+    Batch changes =
+        layout.readRows(ColumnLists.createRange(node.getOutputTypes().size()), table, rows, count);
+    context.emitBatch(new Batch(count, changes.columns(), weights));
+  }
+
+  private void setFlag(int row, boolean isCandidate) {
+    if (isCandidate != isCandidate(table, row)) {
+      table.markUpdated(row);
+      table.setWord(row, flagColumn, isCandidate ? 1 : 0);
+      candidateCount += isCandidate ? 1 : -1;
+    }
+  }
+
+  /** A group with a greater rank precedes in the order; equal ranks say nothing. */
+  private long[] computeRanks(int[] rows, int count) {
+    SortKey key = node.key();
+    Vector vector = layout.readColumn(key.column(), table, rows, count);
+    long mask = key.isDescending() ? 0 : -1;
+    long[] ranks = new long[count];
+    for (int index = 0; index < count; index++) {
+      if (vector.isNull(index)) {
+        ranks[index] = key.areNullsFirst() ? Long.MAX_VALUE : Long.MIN_VALUE;
+      } else {
+        ranks[index] =
+            mask
+                ^ (vector instanceof LongVector longs
+                    ? order.toSortKey(longs.values()[index])
+                    : readPrefix((BytesVector) vector, index));
+      }
+    }
+    return ranks;
+  }
+
+  /** Returns the first 8 bytes of a value as a signed integer in the same order. */
+  private static long readPrefix(BytesVector vector, int index) {
+    byte[] data = vector.dictionary().data();
+    int start = vector.getStart(index);
+    int end = vector.getEnd(index);
+    long prefix = 0;
+    for (int position = start; position < start + Long.BYTES; position++) {
+      prefix = prefix << Byte.SIZE | (position < end ? data[position] & 0xFF : 0);
+    }
+    return prefix ^ Long.MIN_VALUE;
+  }
+}

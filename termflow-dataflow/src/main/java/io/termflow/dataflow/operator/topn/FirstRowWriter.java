@@ -1,0 +1,101 @@
+package io.termflow.dataflow.operator.topn;
+
+import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.LongVector;
+import io.termflow.dataflow.plan.SortKey;
+import io.termflow.dataflow.state.RowStore;
+import io.termflow.dataflow.state.StateTable;
+import io.termflow.dataflow.value.ValueOrder;
+
+/** Keeps the first row of each group in a table whose unique key is the group. */
+final class FirstRowWriter {
+  private final TopNLayout layout;
+  private final StateTable table;
+
+  /** The leading sort column if it is an integer, which decides most comparisons; otherwise -1. */
+  private final int keyColumn;
+
+  /** Complementing both operands reverses their order, so a greater masked key always precedes. */
+  private final long keyMask;
+
+  private final int[] rows = new int[Batch.TARGET_ROW_COUNT];
+  private final int[] candidates = new int[Batch.TARGET_ROW_COUNT];
+  private final int[] replacedRows = new int[Batch.TARGET_ROW_COUNT];
+
+  FirstRowWriter(TopNLayout layout, StateTable table) {
+    this.layout = layout;
+    this.table = table;
+    SortKey key = layout.order.isEmpty() ? null : layout.order.getFirst();
+    keyColumn =
+        key != null && ValueOrder.of(layout.types.get(key.column())) == ValueOrder.INTEGER
+            ? key.column()
+            : -1;
+    keyMask = key != null && key.isDescending() ? 0 : -1;
+  }
+
+  /** Adds rows that have the table's columns. */
+  void addRows(Batch batch) {
+    int insertedCount = table.findOrInsertRows(batch, rows);
+    int[] insertedPositions = table.getInsertedIndexes();
+    long[][] plainColumns = new long[batch.columns().size()][];
+    for (int column = layout.groupKeyCount; column < plainColumns.length; column++) {
+      if (batch.getColumn(column) instanceof LongVector(long[] values, boolean[] nulls)
+          && nulls == null
+          && !RowStore.containsNullWord(values, batch.rowCount())) {
+        plainColumns[column] = values;
+      }
+    }
+    long[] keys = keyColumn < 0 ? null : plainColumns[keyColumn];
+    int count = keys == null ? batch.rowCount() : selectCandidates(keys, batch.rowCount());
+    int insertedIndex = 0;
+    for (int index = 0; index < count; index++) {
+      int position = keys == null ? index : candidates[index];
+      // A new row equals its batch row, so it is always a candidate.
+      if (insertedIndex < insertedCount && insertedPositions[insertedIndex] == position) {
+        insertedIndex++;
+        continue;
+      }
+      int row = rows[position];
+      long word = keys == null ? RowStore.NULL_WORD : table.getWord(row, keyColumn);
+      if (keys != null && word != RowStore.NULL_WORD && word != keys[position]
+          ? (keys[position] ^ keyMask) > (word ^ keyMask)
+          : layout.comparator.compareBatchRow(batch, position, table, row) < 0) {
+        replaceRow(row, batch, position, plainColumns);
+      }
+    }
+  }
+
+  /**
+   * Selects the positions whose key does not follow that of their stored row, and returns their
+   * number. The loop does not branch on the keys, so its cache misses overlap.
+   */
+  private int selectCandidates(long[] keys, int rowCount) {
+    int count = 0;
+    int replacedCount = 0;
+    for (int position = 0; position < rowCount; position++) {
+      long word = table.getWord(rows[position], keyColumn);
+      int comparison =
+          word == RowStore.NULL_WORD ? 0 : Long.compare(keys[position] ^ keyMask, word ^ keyMask);
+      candidates[count] = position;
+      count += ~comparison >>> 31;
+      replacedRows[replacedCount] = rows[position];
+      replacedCount += -comparison >>> 31;
+    }
+    table.markUpdated(replacedRows, replacedCount);
+    return count;
+  }
+
+  private void replaceRow(int row, Batch batch, int position, long[][] plainColumns) {
+    table.markUpdated(row);
+    long[] page = table.getPage(row);
+    int offset = table.getOffset(row);
+    for (int column = layout.groupKeyCount; column < plainColumns.length; column++) {
+      long[] values = plainColumns[column];
+      if (values == null) {
+        table.setValue(row, column, batch.getColumn(column), position);
+      } else {
+        page[offset + column] = values[position];
+      }
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package io.termflow.sql.optimizer;
+
+import io.termflow.core.type.DataType;
+import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.plan.AggregateCall;
+import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.Expression.Column;
+import io.termflow.dataflow.plan.JoinKind;
+import io.termflow.dataflow.plan.PlanNode;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Finds the joins of an aggregate's counts and sums, which another aggregate only adds up. */
+final class AdditiveJoins {
+  private AdditiveJoins() {}
+
+  /** Returns {@code input} with such a join marked, for an aggregate with these keys and calls. */
+  static PlanNode markJoin(PlanNode input, List<Integer> groupKeys, List<AggregateCall> calls) {
+    PlanNode.Project project = input instanceof PlanNode.Project node ? node : null;
+    if (!((project == null ? input : project.input()) instanceof PlanNode.Join join)) {
+      return input;
+    }
+    BitSet sumColumns = findSumColumns(join);
+    List<Expression> expressions =
+        project != null
+            ? project.expressions()
+            : IntStream.range(0, join.getOutputTypes().size())
+                .<Expression>mapToObj(index -> new Column(index, join.getOutputTypes().get(index)))
+                .toList();
+    // The join can emit a pair that belongs to no epoch, so nothing may fail on it.
+    if (sumColumns.isEmpty()
+        || expressions.stream().anyMatch(Expressions::canFail)
+        || groupKeys.stream().anyMatch(key -> Columns.readsAny(expressions.get(key), sumColumns))
+        || !calls.stream()
+            .allMatch(
+                call ->
+                    call.kind() == AggregateCall.Kind.SUM
+                        && expressions.get(call.argumentColumn()) instanceof Column column
+                        && sumColumns.get(column.index()))) {
+      return input;
+    }
+    PlanNode marked = new PlanNode.AdditiveJoin(join);
+    return project == null ? marked : new PlanNode.Project(marked, expressions);
+  }
+
+  /** Returns the columns of {@code join} that hold the sums; none if it cannot be additive. */
+  private static BitSet findSumColumns(PlanNode.Join join) {
+    PlanNode left = join.left().node();
+    if (left instanceof PlanNode.Project project
+        && project.expressions().stream().allMatch(Column.class::isInstance)) {
+      left = project.input();
+    }
+    BitSet columns = new BitSet();
+    if (join.kind() != JoinKind.INNER
+        || join.residual() != null
+        || join.left().expiry() != null
+        || join.areNullsEqual().contains(true)
+        || !(left instanceof PlanNode.Aggregate aggregate)
+        || !aggregate.isInputAppendOnly()
+        || aggregate.groupKeys().isEmpty()
+        || !aggregate.calls().stream().allMatch(AdditiveJoins::isAdditive)) {
+      return columns;
+    }
+    List<Integer> leftColumns = new PlanNode.AdditiveJoin(join).getLeftColumns();
+    for (int position = 0; position < leftColumns.size(); position++) {
+      columns.set(position, leftColumns.get(position) >= aggregate.groupKeys().size());
+    }
+    return join.left().keys().stream().anyMatch(columns::get) ? new BitSet() : columns;
+  }
+
+  private static boolean isAdditive(AggregateCall call) {
+    return (call.kind() == AggregateCall.Kind.COUNT || call.kind() == AggregateCall.Kind.SUM)
+        && call.type().equals(DataType.BIGINT);
+  }
+}
