@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 final class ResultCursor implements ResultStore.Cursor {
   private final ResultTable result;
   private final long version;
+  private final ScanSpec scan;
+  private final FirstRowsCache cache;
   private final List<Integer> outputColumns;
   private final List<Integer> filterColumns;
   private final @Nullable CompiledPredicate filter;
@@ -35,7 +37,10 @@ final class ResultCursor implements ResultStore.Cursor {
   private long remainingRowCount;
   private int nextCandidate;
 
-  ResultCursor(ResultTable result, long version, ScanSpec scan, Runnable closeAction) {
+  ResultCursor(
+      ResultTable result, long version, ScanSpec scan, FirstRowsCache cache, Runnable closeAction) {
+    this.scan = scan;
+    this.cache = cache;
     this.result = result;
     this.version = version;
     this.closeAction = closeAction;
@@ -51,7 +56,10 @@ final class ResultCursor implements ResultStore.Cursor {
             ? null
             : ExpressionCompiler.compilePredicate(
                 Expressions.remapColumns(predicate, columns::indexOf), ZoneId.of(scan.timeZone()));
-    candidateRows = predicate == null ? null : IndexLookup.findRows(result, predicate, version);
+    candidateRows =
+        predicate == null
+            ? cache.findCandidateRows(scan, version)
+            : IndexLookup.findRows(result, predicate, version);
     candidateCount = candidateRows == null ? result.table().getRowLimit() : candidateRows.length;
     boolean isTopK = scan.limit() > 0 && scan.limit() < candidateCount && !scan.order().isEmpty();
     topRows = isTopK ? new TopRows(result, scan.order(), (int) scan.limit(), outputColumns) : null;
@@ -64,7 +72,11 @@ final class ResultCursor implements ResultStore.Cursor {
   public @Nullable Batch readBatch() {
     Checks.checkState(closeAction != null, "the result cursor is closed");
     if (nextCandidate == candidateCount || remainingRowCount <= 0) {
-      return topRows == null ? null : topRows.takeRows();
+      Batch rows = topRows == null ? null : topRows.takeRows();
+      if (topRows != null && rows != null && candidateRows == null) {
+        cache.storeRows(scan, version, topRows.getRowIds());
+      }
+      return rows;
     }
     UndoLog undoLog = result.table().getUndoLog();
     int tableCount = 0;

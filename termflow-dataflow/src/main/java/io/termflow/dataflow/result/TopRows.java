@@ -2,9 +2,12 @@ package io.termflow.dataflow.result;
 
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Hashing;
+import io.termflow.core.batch.LongVector;
 import io.termflow.core.batch.Vector;
+import io.termflow.dataflow.operator.Batches;
 import io.termflow.dataflow.plan.SortKey;
 import io.termflow.dataflow.state.RowStore;
+import io.termflow.dataflow.state.UndoLog;
 import io.termflow.dataflow.value.ValueOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Collects, unsorted, the first {@code limit} distinct stored rows in an order. */
 final class TopRows {
   private final RowReader reader;
+  private final UndoLog undoLog;
   private final List<SortKey> order;
   private final ValueOrder[] valueOrders;
   private final int limit;
@@ -21,7 +25,10 @@ final class TopRows {
   /** The reader's sort columns, followed by the output columns. */
   private final List<Integer> columns = new ArrayList<>();
 
+  /** Each has {@code columns}, followed by the row id. */
   private final List<Batch> batches = new ArrayList<>();
+
+  private int[] rowIds = {};
   private int rowCount;
 
   /** Once {@code limit} rows are known, the last of them. */
@@ -31,6 +38,7 @@ final class TopRows {
     this.order = order;
     this.limit = limit;
     reader = result.reader();
+    undoLog = result.table().getUndoLog();
     valueOrders = new ValueOrder[order.size()];
     for (int key = 0; key < order.size(); key++) {
       columns.add(result.readerColumns().get(order.get(key).column()));
@@ -47,7 +55,13 @@ final class TopRows {
       int selectedCount =
           threshold == null ? selected.length : selectPreceding(store, selected, threshold);
       if (selectedCount > 0) {
-        batches.add(reader.readRows(columns, store, selected, selectedCount));
+        long[] ids = new long[selectedCount];
+        for (int index = 0; index < selectedCount; index++) {
+          ids[index] =
+              store == undoLog.getImages() ? undoLog.getRow(selected[index]) : selected[index];
+        }
+        batches.add(
+            Batches.appendColumn(reader.readRows(columns, store, selected, selectedCount), ids));
         rowCount += selectedCount;
       }
       if (rowCount >= 2L * limit) {
@@ -66,8 +80,16 @@ final class TopRows {
     }
     Batch batch = Batch.concatenate(batches);
     batches.clear();
+    long[] ids = ((LongVector) batch.getColumn(columns.size())).values();
+    rowIds = new int[batch.rowCount()];
+    Arrays.setAll(rowIds, index -> (int) ids[index]);
     return new Batch(
         batch.rowCount(), batch.columns().subList(order.size(), columns.size()), batch.weights());
+  }
+
+  /** Returns the ids of the rows that {@link #takeRows} returned. */
+  int[] getRowIds() {
+    return rowIds;
   }
 
   /** Moves the rows that precede {@code last} to the front, and returns their number. */
@@ -80,8 +102,17 @@ final class TopRows {
       Vector bound = last.getColumn(key);
       int count = tiedCount;
       tiedCount = 0;
+      long[] integers =
+          valueOrders[key] == ValueOrder.INTEGER && vector.nulls() == null && !bound.isNull(0)
+              ? ((LongVector) vector).values()
+              : null;
+      long mask = order.get(key).isDescending() ? -1 : 0;
+      long boundKey = integers == null ? 0 : ((LongVector) bound).values()[0] ^ mask;
       for (int index = 0; index < count; index++) {
-        int comparison = compareValues(key, vector, index, bound, 0);
+        int comparison =
+            integers != null
+                ? Long.compare(integers[index] ^ mask, boundKey)
+                : compareValues(key, vector, index, bound, 0);
         if (comparison < 0) {
           rows[selectedCount++] = tiedRows[index];
         } else if (comparison == 0) {

@@ -9,11 +9,13 @@ import java.util.TreeMap;
 /** Maps epochs to versions of the result table, and retains the versions that readers can need. */
 public final class VersionedResultStore implements ResultStore {
   private final ResultTable result;
+  private final FirstRowsCache firstRowsCache;
   private final TreeMap<Long, Long> versionsByEpoch = new TreeMap<>();
   private final TreeMap<Long, Integer> cursorCountsByVersion = new TreeMap<>();
 
   public VersionedResultStore(ResultTable result) {
     this.result = result;
+    firstRowsCache = new FirstRowsCache(result);
   }
 
   /** Makes the table's last completed version readable as {@code epoch}. */
@@ -33,7 +35,8 @@ public final class VersionedResultStore implements ResultStore {
       throw new TermflowException(
           SqlState.SERIALIZATION_FAILURE, "epoch " + epoch + " of the result is not available");
     }
-    Cursor cursor = new ResultCursor(result, version, scan, () -> closeCursor(version));
+    Cursor cursor =
+        new ResultCursor(result, version, scan, firstRowsCache, () -> closeCursor(version));
     cursorCountsByVersion.merge(version, 1, Integer::sum);
     return cursor;
   }

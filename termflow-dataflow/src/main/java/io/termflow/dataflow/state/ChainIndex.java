@@ -20,6 +20,7 @@ final class ChainIndex {
 
   void linkRows(KeyBatch keys, int[] rows, int count) {
     heads.loadKeys(keys, rows, count);
+    heads.cache.removeKeys(keys);
     for (int index = 0; index < count; index++) {
       int row = rows[index];
       int head = heads.findRow(keys, index);
@@ -36,6 +37,7 @@ final class ChainIndex {
   /** Unlinks rows, and leaves their chain keys in {@code keys}. */
   void unlinkRows(KeyBatch keys, int[] rows, int count) {
     heads.loadKeys(keys, rows, count);
+    heads.cache.removeKeys(keys);
     for (int index = 0; index < count; index++) {
       int row = rows[index];
       int previous = getPrevious(row);

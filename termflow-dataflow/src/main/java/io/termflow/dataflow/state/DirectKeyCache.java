@@ -1,44 +1,62 @@
 package io.termflow.dataflow.state;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Caches the rows of keys in an array that the keys address directly, so a hit needs no hash and no
- * comparison. It is active while most lookups find a row and each key column is a narrow arithmetic
- * progression, as identifiers, time windows and interned strings are. The ranges are sampled from a
- * batch, and sampled again when too many keys are outside them.
+ * access to the row. It is active while most lookups find a row and each key column is a narrow
+ * arithmetic progression, as identifiers, time windows and interned strings are. The ranges are
+ * sampled from a batch, and sampled again when too many keys are outside them.
+ *
+ * <p>A key's code concatenates its offsets in the ranges. The widest columns that fit form the
+ * index of a slot, and the others a tag in it, which works well if they depend on the former.
  */
 final class DirectKeyCache {
-  private static final int MIN_SLOT_LIMIT = 1 << 17;
-  private static final int MAX_SLOT_LIMIT = 1 << 21;
-  private static final int SLOTS_PER_ROW_LIMIT = 32;
+  private static final int MIN_INDEX_BIT_LIMIT = 18;
+  private static final int MAX_INDEX_BIT_LIMIT = 21;
 
-  /** The number of lookups after which the share that found a row is evaluated. */
+  /** Beyond the minimum, the array has at most 2 to this power of slots per row. */
+  private static final int SLOT_PER_ROW_BITS = 4;
+
+  /** The least number of lookups after which their outcomes are evaluated. */
   private static final int SAMPLE_LOOKUP_COUNT = 1 << 12;
 
-  /** The share of keys that may be outside the ranges is the reciprocal of this. */
+  /** One in this many keys may be outside the ranges. */
   private static final int LOOKUPS_PER_OUTLIER = 16;
+
+  /** After too many evictions, the cache is inactive for this many lookups per slot. */
+  private static final int BACKOFF_FACTOR = 16;
 
   private static final int[] NO_SLOTS = {};
 
   /** The {@code 2^bitCount} values {@code base + i * stride} of one key column. */
-  private record Range(long base, Stride stride, int bitCount) {}
+  private record Range(int column, long base, Stride stride, int bitCount) {}
 
-  private final Range[] ranges;
+  private final int columnCount;
 
-  /** A row id plus 1, or 0. Slot 0 is always 0, and belongs to all keys outside the ranges. */
+  /** In the order of their bits in a code, from high to low. */
+  private final List<Range> ranges = new ArrayList<>();
+
+  /** A row id plus 1, followed by the tag; or 0. */
   private int[] slots = NO_SLOTS;
 
+  private int indexBitCount;
+  private int tagBitCount;
+  private int sampleLookupCount = SAMPLE_LOOKUP_COUNT;
   private int lookupCount;
   private int absentCount;
+  private int evictionCount;
 
-  /** The keys outside the ranges, minus the number that is tolerated. */
-  private long excessOutlierCount;
+  /** The keys that could not be cached, minus the number that is tolerated. */
+  private int excessOutlierCount;
 
   DirectKeyCache(int columnCount) {
-    ranges = new Range[columnCount];
+    this.columnCount = columnCount;
   }
 
   boolean isActive() {
@@ -49,15 +67,21 @@ final class DirectKeyCache {
   void findRows(KeyBatch keys, int[] rows) {
     int count = keys.count;
     long[] codes = computeCodes(keys);
-    int[] cachedRows = slots;
+    int[] entries = slots;
     for (int index = 0; index < count; index++) {
-      rows[index] = cachedRows[(int) codes[index] + 1] - 1;
+      rows[index] = entries[(int) codes[index] & (entries.length - 1)];
     }
     int[] positions = keys.positions;
+    int tagShift = indexBitCount;
+    int rowShift = tagBitCount;
     int missCount = 0;
     for (int index = 0; index < count; index++) {
+      int entry = rows[index];
+      long tagDifference = (codes[index] >>> tagShift) ^ (entry & ((1 << rowShift) - 1));
+      int row = ((entry >>> rowShift) - 1) | (int) (-tagDifference >> 63);
+      rows[index] = row;
       positions[missCount] = index;
-      missCount += rows[index] >>> 31;
+      missCount += row >>> 31;
     }
     keys.selectPositions(missCount);
   }
@@ -66,69 +90,97 @@ final class DirectKeyCache {
   void storeRows(KeyBatch keys, int[] rows) {
     long[] codes = computeCodes(keys);
     for (int index = 0; index < keys.count; index++) {
-      slots[(int) codes[index] + 1] = rows[index] + 1;
-      excessOutlierCount += codes[index] >>> 63;
+      long code = codes[index];
+      long entry = ((rows[index] + 1L) << tagBitCount) | (code >>> indexBitCount);
+      if (code < 0 || entry >>> Integer.SIZE != 0) {
+        excessOutlierCount++;
+      } else if (rows[index] >= 0) {
+        int slot = (int) code & (slots.length - 1);
+        evictionCount += slots[slot] != 0 && slots[slot] != (int) entry ? 1 : 0;
+        slots[slot] = (int) entry;
+      }
     }
-    slots[0] = 0;
   }
 
-  /** Forgets keys whose rows are deleted. */
+  /** Forgets keys whose rows are deleted or replaced. */
   void removeKeys(KeyBatch keys) {
-    long[] codes = computeCodes(keys);
-    for (int index = 0; index < keys.count; index++) {
-      slots[(int) codes[index] + 1] = 0;
+    if (isActive()) {
+      long[] codes = computeCodes(keys);
+      for (int index = 0; index < keys.count; index++) {
+        slots[(int) codes[index] & (slots.length - 1)] = 0;
+      }
     }
   }
 
-  /** Records {@code count} lookups, of which {@code insertedCount} found no row. */
-  void countLookups(int count, int insertedCount) {
+  /** Records {@code count} lookups, of which {@code missingCount} found no row. */
+  void countLookups(int count, int missingCount) {
     lookupCount += count;
-    absentCount += insertedCount;
+    absentCount += missingCount;
     excessOutlierCount = Math.max(0, excessOutlierCount - Math.ceilDiv(count, LOOKUPS_PER_OUTLIER));
   }
 
   /** Activates, deactivates or moves the cache if that is due; {@code keys} are the next batch. */
-  void adaptRanges(KeyBatch keys, int tableRowCount) {
-    // Both thresholds grow with the array, which amortizes its allocation.
-    if (lookupCount < Math.max(SAMPLE_LOOKUP_COUNT, slots.length / 8)
-        && excessOutlierCount < SAMPLE_LOOKUP_COUNT / 8 + slots.length / 128) {
+  void adaptRanges(KeyBatch keys, int rowLimit) {
+    // The thresholds grow with the array, which amortizes its allocation.
+    boolean hasMoved = excessOutlierCount > SAMPLE_LOOKUP_COUNT / 8 + slots.length / 128;
+    if (lookupCount < sampleLookupCount && !hasMoved) {
       return;
     }
-    if (absentCount > lookupCount / 8 * (isActive() ? 7 : 3)) {
+    int backoffLookupCount = 0;
+    if (evictionCount > lookupCount / 2) {
+      backoffLookupCount = BACKOFF_FACTOR * slots.length;
       slots = NO_SLOTS;
-    } else if (!isActive() || excessOutlierCount > slots.length / 128) {
-      sampleRanges(
-          keys,
-          Math.clamp((long) SLOTS_PER_ROW_LIMIT * tableRowCount, MIN_SLOT_LIMIT, MAX_SLOT_LIMIT));
+    } else if (absentCount > lookupCount / 8 * (isActive() ? 7 : 3)) {
+      slots = NO_SLOTS;
+    } else if (!isActive() || hasMoved) {
+      sampleRanges(keys, Integer.SIZE - Integer.numberOfLeadingZeros(rowLimit));
     }
-    lookupCount = absentCount = 0;
-    excessOutlierCount = 0;
+    sampleLookupCount = Math.max(SAMPLE_LOOKUP_COUNT, slots.length + backoffLookupCount);
+    lookupCount = absentCount = evictionCount = excessOutlierCount = 0;
   }
 
   long getMemoryBytes() {
     return (long) Integer.BYTES * slots.length;
   }
 
-  private void sampleRanges(KeyBatch keys, int slotLimit) {
+  private void sampleRanges(KeyBatch keys, int rowBitCount) {
     slots = NO_SLOTS;
-    int bitCount = 0;
-    for (int column = 0; column < ranges.length; column++) {
-      Range range = sampleRange(keys.words[column], keys.count);
+    List<Range> sampled = new ArrayList<>();
+    for (int column = 0; column < columnCount; column++) {
+      Range range = sampleRange(column, keys.words[column], keys.count);
       if (range == null) {
         return;
       }
-      ranges[column] = range;
-      bitCount += range.bitCount;
+      sampled.add(range);
     }
-    if (bitCount < Integer.SIZE && 1L << bitCount <= slotLimit) {
-      slots = new int[(1 << bitCount) + 1];
+    sampled.sort(Comparator.comparingInt(range -> -range.bitCount));
+    int bitLimit =
+        Math.clamp(
+            (long) rowBitCount + SLOT_PER_ROW_BITS, MIN_INDEX_BIT_LIMIT, MAX_INDEX_BIT_LIMIT);
+    if (!sampled.isEmpty() && sampled.getFirst().bitCount > bitLimit) {
+      return;
+    }
+    ranges.clear();
+    indexBitCount = tagBitCount = 0;
+    int tagCount = 0;
+    for (Range range : sampled) {
+      if (indexBitCount + range.bitCount <= bitLimit) {
+        indexBitCount += range.bitCount;
+        ranges.add(tagCount, range);
+      } else {
+        tagBitCount += range.bitCount;
+        ranges.add(tagCount++, range);
+      }
+    }
+    if (tagBitCount + rowBitCount <= Integer.SIZE) {
+      slots = new int[1 << indexBitCount];
     }
   }
 
   /**
    * Returns a range that covers the words with some margin, mostly above; null if none is narrow.
    */
-  private static @Nullable Range sampleRange(long[] words, int count) {
+  private static @Nullable Range sampleRange(int column, long[] words, int count) {
     long minimum = Long.MAX_VALUE;
     long maximum = Long.MIN_VALUE;
     for (int index = 0; index < count; index++) {
@@ -137,29 +189,28 @@ final class DirectKeyCache {
     }
     Stride stride = Objects.requireNonNullElse(Stride.findStride(words, count), Stride.ONE);
     long span = stride.divideExactly(maximum - minimum);
-    if (count == 0 || Long.compareUnsigned(span, MAX_SLOT_LIMIT) > 0) {
+    if (count == 0 || span >>> MAX_INDEX_BIT_LIMIT != 0) {
       return null;
     }
     int bitCount = Long.SIZE - Long.numberOfLeadingZeros(span + span / 64 + 1);
     long base = minimum - ((1L << bitCount) - 1 - span) / 4 * stride.divisor();
-    // One word stands for both NULL and a value, so it must not have a slot.
+    // One word stands for both NULL and a value, so it must not have a code.
     return stride.divideExactly(RowStore.NULL_WORD - base) >>> bitCount == 0
         ? null
-        : new Range(base, stride, bitCount);
+        : new Range(column, base, stride, bitCount);
   }
 
-  /** Returns the concatenated offsets of each key in the ranges, or -1 if it is outside one. */
+  /** Returns the code of each key, or -1 if it is outside a range. */
   private long[] computeCodes(KeyBatch keys) {
-    int count = keys.count;
     long[] codes = keys.wideScratch;
-    Arrays.fill(codes, 0, count, 0);
-    for (int column = 0; column < ranges.length; column++) {
-      addOffsets(ranges[column], keys.words[column], count, codes);
+    Arrays.fill(codes, 0, keys.count, 0);
+    for (Range range : ranges) {
+      appendOffsets(range, keys.words[range.column], keys.count, codes);
     }
     return codes;
   }
 
-  private static void addOffsets(Range range, long[] words, int count, long[] codes) {
+  private static void appendOffsets(Range range, long[] words, int count, long[] codes) {
     long base = range.base;
     long inverse = range.stride.inverse();
     int shift = range.stride.shift();
@@ -167,7 +218,7 @@ final class DirectKeyCache {
     for (int index = 0; index < count; index++) {
       long offset = Long.rotateRight((words[index] - base) * inverse, shift);
       long code = codes[index];
-      codes[index] = code << bitCount | offset | ((code | -(offset >>> bitCount)) >> 63);
+      codes[index] = (code << bitCount) | offset | ((code | -(offset >>> bitCount)) >> 63);
     }
   }
 }

@@ -4,11 +4,13 @@ package io.termflow.dataflow.state;
 final class KeyIndex {
   final HashIndex hashIndex = new HashIndex();
   final int[] columns;
+  final DirectKeyCache cache;
   private final RowStore store;
 
   KeyIndex(RowStore store, int[] columns) {
     this.store = store;
     this.columns = columns;
+    cache = new DirectKeyCache(columns.length);
   }
 
   /**
@@ -46,6 +48,10 @@ final class KeyIndex {
     keys.loadRows(store, columns, rows, count);
     keys.computeHashes();
     hashIndex.prefetchSlots(keys.hashes, count);
+  }
+
+  long getMemoryBytes() {
+    return hashIndex.getMemoryBytes() + cache.getMemoryBytes();
   }
 
   private boolean hasKey(int row, KeyBatch keys, int index) {

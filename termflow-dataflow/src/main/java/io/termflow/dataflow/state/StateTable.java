@@ -32,7 +32,7 @@ public final class StateTable extends RowStore {
   private final KeyBatch keys;
   private final int[] insertedIndexes = new int[Batch.TARGET_ROW_COUNT];
   private final @Nullable KeyIndex keyIndex;
-  private final DirectKeyCache keyCache;
+
   private final @Nullable ChainIndex chainIndex;
   private final @Nullable ExpiryIndex expiryIndex;
   private final @Nullable UndoLog undoLog;
@@ -51,7 +51,7 @@ public final class StateTable extends RowStore {
     this.keys = keys;
     keyIndex =
         spec.keyCount < 0 ? null : new KeyIndex(this, IntStream.range(0, spec.keyCount).toArray());
-    keyCache = new DirectKeyCache(Math.max(0, spec.keyCount));
+
     List<Integer> chainColumns = spec.chainColumns;
     chainIndex =
         chainColumns == null
@@ -98,14 +98,14 @@ public final class StateTable extends RowStore {
   /** Stores the row, or -1, whose key equals the first columns of each row of {@code batch}. */
   public void findRows(Batch batch, int[] rows) {
     keys.loadBatch(batch, spec.keyCount, pool, false);
-    requireNonNull(keyIndex).findRows(keys, rows);
+    lookUpKeys(requireNonNull(keyIndex), rows, false);
   }
 
   /** Stores the first row, or -1, of the chain whose key equals the first columns of each row. */
   public void findChains(Batch batch, int[] rows) {
     KeyIndex heads = requireNonNull(chainIndex).heads;
     keys.loadBatch(batch, heads.columns.length, pool, false);
-    heads.findRows(keys, rows);
+    lookUpKeys(heads, rows, false);
   }
 
   /** Returns the next row of the chain, or -1. Its rows have an arbitrary but stable order. */
@@ -120,11 +120,9 @@ public final class StateTable extends RowStore {
   public int[] findCandidateRows(Batch key, boolean isChainKey, long version) {
     IntList candidates = new IntList();
     int[] first = new int[1];
-    if (isChainKey) {
-      findChains(key, first);
-    } else {
-      findRows(key, first);
-    }
+    KeyIndex index = isChainKey ? requireNonNull(chainIndex).heads : requireNonNull(keyIndex);
+    keys.loadBatch(key, index.columns.length, pool, false);
+    index.findRows(keys, first);
     for (int row = first[0]; row >= 0; row = isChainKey ? getNextInChain(row) : -1) {
       candidates.add(row);
     }
@@ -142,23 +140,8 @@ public final class StateTable extends RowStore {
    * @return the number of new rows; see {@link #getInsertedIndexes}
    */
   public int findOrInsertRows(Batch batch, int[] rows) {
-    KeyIndex index = requireNonNull(keyIndex);
     keys.loadBatch(batch, spec.keyCount, pool, true);
-    if (!spec.isKeyPerEpoch) {
-      keyCache.adaptRanges(keys, rowCount);
-    }
-    int insertedCount;
-    if (keyCache.isActive()) {
-      keyCache.findRows(keys, rows);
-      insertedCount = findOrInsertKeys(index, keys.selectedRows);
-      keyCache.storeRows(keys, keys.selectedRows);
-      for (int miss = 0; miss < keys.count; miss++) {
-        rows[keys.positions[miss]] = keys.selectedRows[miss];
-      }
-    } else {
-      insertedCount = findOrInsertKeys(index, rows);
-    }
-    keyCache.countLookups(batch.rowCount(), insertedCount);
+    int insertedCount = lookUpKeys(requireNonNull(keyIndex), rows, true);
     if (insertedCount > 0) {
       for (int column = spec.keyCount; column < batch.columns().size(); column++) {
         Vector vector = batch.getColumn(column);
@@ -269,9 +252,7 @@ public final class StateTable extends RowStore {
       for (int index = 0; index < count; index++) {
         fullIndex.hashIndex.removeId(keys.hashes[index], rows[index]);
       }
-      if (keyCache.isActive()) {
-        keyCache.removeKeys(keys);
-      }
+      fullIndex.cache.removeKeys(keys);
       saveDeletedKeys(rows, count);
     }
     if (chainIndex != null) {
@@ -322,15 +303,10 @@ public final class StateTable extends RowStore {
       }
     }
     if (keyIndex != null) {
-      keyIndex.hashIndex.clear();
-      int[] rows = keys.selectedRows;
-      for (int start = 0; keyCache.isActive() && start < rowLimit; start += rows.length) {
-        keys.loadRows(this, keyIndex.columns, rows, scanRows(start, rows));
-        keyCache.removeKeys(keys);
-      }
+      clearIndex(keyIndex);
     }
     if (chainIndex != null) {
-      chainIndex.heads.hashIndex.clear();
+      clearIndex(chainIndex.heads);
     }
     liveRows.clear();
     rowCount = rowLimit = freeRowSearchStart = 0;
@@ -377,29 +353,62 @@ public final class StateTable extends RowStore {
   long getMemoryBytes() {
     return getPageBytes()
         + rowLimit
-        + keyCache.getMemoryBytes()
-        + (keyIndex == null ? 0 : keyIndex.hashIndex.getMemoryBytes())
-        + (chainIndex == null ? 0 : chainIndex.heads.hashIndex.getMemoryBytes())
+        + (keyIndex == null ? 0 : keyIndex.getMemoryBytes())
+        + (chainIndex == null ? 0 : chainIndex.heads.getMemoryBytes())
         + (expiryIndex == null ? 0 : expiryIndex.getMemoryBytes())
         + (undoLog == null ? 0 : undoLog.getMemoryBytes());
   }
 
-  /** Stores the row of each loaded key, and returns the number of new rows. */
-  private int findOrInsertKeys(KeyIndex index, int[] rows) {
-    index.findRows(keys, rows);
-    int insertedCount = 0;
+  /**
+   * Stores the row, or -1, of each loaded key, and returns the number of keys that were missing.
+   */
+  private int lookUpKeys(KeyIndex index, int[] rows, boolean shouldInsert) {
+    int count = keys.count;
+    DirectKeyCache cache = index.cache;
+    if (index != keyIndex || !spec.isKeyPerEpoch) {
+      cache.adaptRanges(keys, rowLimit);
+    }
+    int[] foundRows = rows;
+    if (cache.isActive()) {
+      cache.findRows(keys, rows);
+      foundRows = keys.selectedRows;
+    }
+    index.findRows(keys, foundRows);
+    int missingCount = 0;
     for (int key = 0; key < keys.count; key++) {
-      if (rows[key] < 0 && (rows[key] = index.findRow(keys, key)) < 0) {
-        rows[key] = keys.insertedRows[insertedCount] = insertKey(index, key);
-        insertedIndexes[insertedCount++] = keys.getPosition(key);
+      if (!shouldInsert) {
+        missingCount += foundRows[key] >>> 31;
+      } else if (foundRows[key] < 0) {
+        foundRows[key] = index.findRow(keys, key);
+        if (foundRows[key] < 0) {
+          foundRows[key] = insertKey(index, key);
+          keys.insertedRows[missingCount] = foundRows[key];
+          insertedIndexes[missingCount++] = keys.getPosition(key);
+        }
       }
     }
-    return insertedCount;
+    if (cache.isActive()) {
+      cache.storeRows(keys, foundRows);
+      for (int key = 0; key < keys.count; key++) {
+        rows[keys.positions[key]] = foundRows[key];
+      }
+    }
+    cache.countLookups(count, missingCount);
+    return missingCount;
   }
 
   /** Returns the index of the unique key if it covers all rows. */
   private @Nullable KeyIndex getFullKeyIndex() {
     return spec.isKeyPerEpoch ? null : keyIndex;
+  }
+
+  private void clearIndex(KeyIndex index) {
+    index.hashIndex.clear();
+    int[] rows = keys.selectedRows;
+    for (int start = 0; index.cache.isActive() && start < rowLimit; start += rows.length) {
+      keys.loadRows(this, index.columns, rows, scanRows(start, rows));
+      index.cache.removeKeys(keys);
+    }
   }
 
   private int insertKey(KeyIndex index, int position) {
@@ -424,6 +433,9 @@ public final class StateTable extends RowStore {
     }
     liveRows.add(row);
     insertedRows.add(row);
+    if (undoLog != null) {
+      undoLog.saveInsertion(row);
+    }
     rowCount++;
     return row;
   }

@@ -1,6 +1,7 @@
 package io.termflow.dataflow.state;
 
 import java.util.ArrayDeque;
+import java.util.Arrays;
 
 /**
  * The images that rows had before their first change in an epoch. They yield the retractions of an
@@ -46,6 +47,13 @@ public final class UndoLog {
   private Segment current = new Segment(1);
   private int pageLimit;
   private int nextImage;
+
+  /**
+   * With versions, the sequence of each row id's last insertion; 0 or missing for a restored row.
+   */
+  private int[] insertionSequences = {};
+
+  private long lastInsertionSequence;
 
   UndoLog(StateTable table, int versionWord) {
     this.table = table;
@@ -97,6 +105,28 @@ public final class UndoLog {
     return isLive(image) ? image : ABSENT;
   }
 
+  public boolean isInsertedAfter(int row, long version) {
+    return row < insertionSequences.length
+        && Integer.toUnsignedLong(insertionSequences[row]) > version;
+  }
+
+  /**
+   * Adds the row ids that were inserted after {@code version}; false if {@code rows} outgrows
+   * {@code maxSize}.
+   */
+  public boolean findInsertedRows(long version, int maxSize, IntList rows) {
+    int rowLimit = lastInsertionSequence > version ? table.getRowLimit() : 0;
+    for (int row = 0; row < rowLimit; row++) {
+      if (isInsertedAfter(row, version)) {
+        rows.add(row);
+        if (rows.size() > maxSize) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
   /** Discards the images that only versions before {@code version} need. */
   public void releaseVersionsBefore(long version) {
     while (!retainedSegments.isEmpty() && retainedSegments.getFirst().sequence <= version) {
@@ -117,6 +147,16 @@ public final class UndoLog {
     images.setWord(image, rowWord, isLive ? row : ~row);
     if (versionWord >= 0) {
       table.setWord(row, versionWord, current.sequence << Integer.SIZE | image);
+    }
+  }
+
+  void saveInsertion(int row) {
+    if (versionWord >= 0) {
+      if (row >= insertionSequences.length) {
+        insertionSequences = Arrays.copyOf(insertionSequences, row + row / 2 + 16);
+      }
+      insertionSequences[row] = (int) current.sequence;
+      lastInsertionSequence = current.sequence;
     }
   }
 
@@ -154,7 +194,7 @@ public final class UndoLog {
   }
 
   long getMemoryBytes() {
-    return images.getPageBytes();
+    return images.getPageBytes() + (long) Integer.BYTES * insertionSequences.length;
   }
 
   private void allocatePage() {

@@ -73,10 +73,19 @@ public enum ValueOrder {
       return Json.compareDocuments(
           Json.parse(left, leftStart, leftEnd), Json.parse(right, rightStart, rightEnd));
     }
-    int suffixLength =
-        this == NUMERIC ? Numerics.SCALE_LENGTH : this == INTERVAL ? Intervals.FIELDS_LENGTH : 0;
+    int suffixLength = getSuffixLength();
     return Arrays.compareUnsigned(
         left, leftStart, leftEnd - suffixLength, right, rightStart, rightEnd - suffixLength);
+  }
+
+  /** Maps a BYTES value to a key that is less than another value's only if the value is. */
+  public long toPrefixKey(byte[] data, int start, int end) {
+    int prefixEnd = this == JSONB ? start : end - getSuffixLength();
+    long prefix = 0;
+    for (int position = start; position < start + Long.BYTES; position++) {
+      prefix = (prefix << Byte.SIZE) | (position < prefixEnd ? data[position] & 0xFF : 0);
+    }
+    return prefix ^ Long.MIN_VALUE;
   }
 
   /** Compares two rows that are not NULL. */
@@ -108,5 +117,10 @@ public enum ValueOrder {
             right.getBytes(),
             0,
             right.getBytes().length);
+  }
+
+  /** Returns the number of trailing bytes that do not affect the order. */
+  private int getSuffixLength() {
+    return this == NUMERIC ? Numerics.SCALE_LENGTH : this == INTERVAL ? Intervals.FIELDS_LENGTH : 0;
   }
 }

@@ -26,13 +26,15 @@ class StateTableTest {
                   new TableSpec(List.of(DataType.BIGINT, DataType.BIGINT)).setKeyCount(2));
       long origin = new long[] {0, Long.MAX_VALUE - 50, RowStore.NULL_WORD - 9}[seed % 3];
       long stride = seed % 2 == 0 ? 1 : 60_000_000;
+      // A wide second column leaves no index bits for the first, which becomes a tag.
+      int spread = seed < 6 ? 1 : 5000;
       Map<List<Value>, Integer> expectedRows = new LinkedHashMap<>();
       int[] rows = new int[Batch.TARGET_ROW_COUNT];
       for (int step = 0; step < 60; step++) {
         List<List<Value>> keys = new ArrayList<>();
         for (int count = random.nextInt(1, 2000); count > 0; count--) {
           Value first = Value.of(origin + (step / 8 + random.nextInt(3)) * stride);
-          Value second = Value.of(random.nextInt(40) - 7);
+          Value second = Value.of(random.nextInt(40) * spread - random.nextInt(2));
           int outlierKind = step % 4 == 0 ? random.nextInt(100) : -1;
           keys.add(
               List.of(

@@ -153,12 +153,17 @@ class RandomPlanTest {
       ResultReads.assertSameRows(expected, ResultReads.readRows(results, epoch, fullScan));
       List<DataType> types = plan.root().getOutputTypes();
 
+      // A repeated order is answered from the rows that came first before.
+      boolean isRepeated = random.nextBoolean();
       List<SortKey> order = new ArrayList<>();
       for (int count = 0; count < 2; count++) {
         order.add(
-            new SortKey(random.nextInt(types.size()), random.nextBoolean(), random.nextBoolean()));
+            isRepeated
+                ? new SortKey(count % types.size(), false, false)
+                : new SortKey(
+                    random.nextInt(types.size()), random.nextBoolean(), random.nextBoolean()));
       }
-      int limit = random.nextInt(1, 8);
+      int limit = isRepeated ? 2 : random.nextInt(1, 8);
       Comparator<List<Value>> comparator = PlanModel.createOrder(types, order);
       List<List<Value>> first = expected.stream().sorted(comparator).limit(limit).toList();
       List<List<Value>> actual =

@@ -6,7 +6,6 @@ import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.plan.SortKey;
-import io.termflow.dataflow.value.ValueOrder;
 import io.termflow.sql.logical.LogicalPlan;
 import io.termflow.sql.logical.OrderKey;
 import java.util.ArrayList;
@@ -38,9 +37,7 @@ final class TopNPruning {
     if (groupKeys != null && isMonotonic(aggregate, column, topN)) {
       return source.withNode(filterInput(aggregate, groupKeys, key.isDescending(), rankCount));
     }
-    return topN.keys().isEmpty()
-            && !source.isAppendOnly()
-            && (column.type().isLong() || ValueOrder.isCanonical(column.type()))
+    return topN.keys().isEmpty() && !source.isAppendOnly()
         ? source.withNode(
             new PlanNode.TopCandidates(
                 aggregate,

@@ -103,16 +103,14 @@ final class MeasuredView {
     return getCpuNanos() - startNanos;
   }
 
-  /**
-   * Returns the CPU time of reading the first 100 rows in descending order of the first columns.
-   */
+  /** Returns the CPU time of reading the first 100 rows in the order of the first two columns. */
   long measureTopRead(long epoch) {
     List<Integer> columns = ColumnLists.createRange(view.columns().size());
     ScanSpec scan =
         new ScanSpec(
             columns,
             null,
-            columns.stream().limit(3).map(column -> new SortKey(column, true, true)).toList(),
+            columns.stream().limit(2).map(column -> new SortKey(column, false, false)).toList(),
             100,
             "UTC");
     long startNanos = getCpuNanos();

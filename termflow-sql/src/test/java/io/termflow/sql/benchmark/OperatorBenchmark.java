@@ -83,7 +83,11 @@ public final class OperatorBenchmark {
           FreightBatches generator = new FreightBatches(startMicros, durationMicros);
           Map<Long, Batch> tables =
               catalog.getRelations().stream()
-                  .filter(Relation.Table.class::isInstance)
+                  .filter(
+                      relation ->
+                          views.stream()
+                              .flatMap(view -> view.view.plan().sources().stream())
+                              .anyMatch(source -> source.relationId() == relation.id()))
                   .collect(
                       Collectors.toMap(Relation::id, table -> generator.createBatch(table.name())));
           return views.stream()

@@ -181,25 +181,17 @@ final class CandidateSet {
       if (vector.isNull(index)) {
         ranks[index] = key.areNullsFirst() ? Long.MAX_VALUE : Long.MIN_VALUE;
       } else {
-        ranks[index] =
-            mask
-                ^ (vector instanceof LongVector longs
-                    ? order.toSortKey(longs.values()[index])
-                    : readPrefix((BytesVector) vector, index));
+        ranks[index] = mask ^ computeSortKey(vector, index);
       }
     }
     return ranks;
   }
 
-  /** Returns the first 8 bytes of a value as a signed integer in the same order. */
-  private static long readPrefix(BytesVector vector, int index) {
-    byte[] data = vector.dictionary().data();
-    int start = vector.getStart(index);
-    int end = vector.getEnd(index);
-    long prefix = 0;
-    for (int position = start; position < start + Long.BYTES; position++) {
-      prefix = prefix << Byte.SIZE | (position < end ? data[position] & 0xFF : 0);
-    }
-    return prefix ^ Long.MIN_VALUE;
+  private long computeSortKey(Vector vector, int index) {
+    return switch (vector) {
+      case LongVector longs -> order.toSortKey(longs.values()[index]);
+      case BytesVector bytes ->
+          order.toPrefixKey(bytes.dictionary().data(), bytes.getStart(index), bytes.getEnd(index));
+    };
   }
 }

@@ -19,6 +19,7 @@ final class FirstRowWriter {
   private final long keyMask;
 
   private final int[] rows = new int[Batch.TARGET_ROW_COUNT];
+  private final long[] storedKeys = new long[Batch.TARGET_ROW_COUNT];
   private final int[] candidates = new int[Batch.TARGET_ROW_COUNT];
   private final int[] replacedRows = new int[Batch.TARGET_ROW_COUNT];
 
@@ -67,22 +68,32 @@ final class FirstRowWriter {
 
   /**
    * Selects the positions whose key does not follow that of their stored row, and returns their
-   * number. The loop does not branch on the keys, so its cache misses overlap.
+   * number. Neither loop branches on the keys, and the first is short so its cache misses overlap.
    */
   private int selectCandidates(long[] keys, int rowCount) {
+    table.gatherWords(keyColumn, rows, rowCount, storedKeys);
     int count = 0;
     int replacedCount = 0;
     for (int position = 0; position < rowCount; position++) {
-      long word = table.getWord(rows[position], keyColumn);
-      int comparison =
-          word == RowStore.NULL_WORD ? 0 : Long.compare(keys[position] ^ keyMask, word ^ keyMask);
+      long key = keys[position] ^ keyMask;
+      long storedKey =
+          storedKeys[position] == RowStore.NULL_WORD ? key : storedKeys[position] ^ keyMask;
       candidates[count] = position;
-      count += ~comparison >>> 31;
+      count += 1 - getLessBit(key, storedKey);
       replacedRows[replacedCount] = rows[position];
-      replacedCount += -comparison >>> 31;
+      replacedCount += getLessBit(storedKey, key);
     }
     table.markUpdated(replacedRows, replacedCount);
     return count;
+  }
+
+  /**
+   * Returns 1 if {@code left < right} and otherwise 0; the compiler could turn {@code <} into a
+   * branch.
+   */
+  private static int getLessBit(long left, long right) {
+    long difference = left - right;
+    return (int) ((difference ^ ((left ^ right) & (difference ^ left))) >>> 63);
   }
 
   private void replaceRow(int row, Batch batch, int position, long[][] plainColumns) {
