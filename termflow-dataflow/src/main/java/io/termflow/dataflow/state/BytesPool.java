@@ -76,7 +76,7 @@ public final class BytesPool {
         if (idsPlusOne[code] == 0) {
           idsPlusOne[code] = findId(dictionary, code, shouldIntern) + 1;
         }
-        ids[row] = idsPlusOne[code] - 1;
+        ids[row] = idsPlusOne[code] - 1L;
       }
     }
     boolean[] nulls = vector.nulls();

@@ -22,6 +22,7 @@ final class ChainIndex {
     heads.loadKeys(keys, rows, count);
     heads.cache.removeKeys(keys);
     for (int index = 0; index < count; index++) {
+      heads.hashIndex.prefetchSlots(keys.hashes, index, count);
       int row = rows[index];
       int head = heads.findRow(keys, index);
       setLinks(row, -1, head);
@@ -39,6 +40,7 @@ final class ChainIndex {
     heads.loadKeys(keys, rows, count);
     heads.cache.removeKeys(keys);
     for (int index = 0; index < count; index++) {
+      heads.hashIndex.prefetchSlots(keys.hashes, index, count);
       int row = rows[index];
       int previous = getPrevious(row);
       int next = getNext(row);

@@ -21,7 +21,7 @@ final class DirectKeyCache {
   private static final int MAX_INDEX_BIT_LIMIT = 21;
 
   /** Beyond the minimum, the array has at most 2 to this power of slots per row. */
-  private static final int SLOT_PER_ROW_BITS = 4;
+  private static final int SLOT_PER_ROW_BITS = 3;
 
   /** The least number of lookups after which their outcomes are evaluated. */
   private static final int SAMPLE_LOOKUP_COUNT = 1 << 12;

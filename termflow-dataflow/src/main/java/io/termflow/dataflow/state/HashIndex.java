@@ -10,6 +10,10 @@ import java.util.Arrays;
  */
 final class HashIndex {
   private static final int SEGMENT_BITS = 8;
+
+  /** The pages of this many slots stay in the TLB between their prefetch and their use. */
+  private static final int WINDOW_SIZE = 128;
+
   private static final int MIN_SLOT_COUNT = 64;
   private static final int MAX_UNSEGMENTED_ENTRY_COUNT = 1 << 15;
 
@@ -35,8 +39,18 @@ final class HashIndex {
    * them, so its cache misses overlap.
    */
   void findFirstIds(int[] hashes, int count, int[] ids) {
+    for (int start = 0; start < count; start += WINDOW_SIZE) {
+      int end = Math.min(count, start + WINDOW_SIZE);
+      if (segments.length > 1) {
+        loadSlots(hashes, start, end);
+      }
+      probeWindow(hashes, start, end, ids);
+    }
+  }
+
+  private void probeWindow(int[] hashes, int start, int end, int[] ids) {
     long[][] allSlots = segments;
-    for (int index = 0; index < count; index++) {
+    for (int index = start; index < end; index++) {
       int hash = hashes[index];
       long[] slots = allSlots[hash & (allSlots.length - 1)];
       long first = slots[(hash >>> SEGMENT_BITS) & (slots.length - 1)];
@@ -44,7 +58,7 @@ final class HashIndex {
       long entry = first ^ ((first ^ second) & getCollisionMask(first, hash));
       ids[index] = ((int) entry | (int) getCollisionMask(entry, hash)) - 1;
     }
-    for (int index = 0; index < count; index++) {
+    for (int index = start; index < end; index++) {
       if (ids[index] < -1) {
         ids[index] = findFirst(hashes[index]);
       }
@@ -57,17 +71,14 @@ final class HashIndex {
     return findFrom(slots, findSlot(slots, hash, id) + 1, hash);
   }
 
-  /** Loads the slots of the hashes without branching on them, so that the cache misses overlap. */
-  void prefetchSlots(int[] hashes, int count) {
-
-    long[][] allSlots = segments;
-    long checksum = 0;
-    for (int index = 0; index < count; index++) {
-      int hash = hashes[index];
-      long[] slots = allSlots[hash & (allSlots.length - 1)];
-      checksum += slots[(hash >>> SEGMENT_BITS) & (slots.length - 1)];
+  /**
+   * Called for each {@code position} of a loop over {@code hashes[0..count)}. At the start of each
+   * window it loads the window's slots without branching on them, so that the cache misses overlap.
+   */
+  void prefetchSlots(int[] hashes, int position, int count) {
+    if (position % WINDOW_SIZE == 0) {
+      loadSlots(hashes, position, Math.min(count, position + WINDOW_SIZE));
     }
-    prefetchChecksum = checksum;
   }
 
   void insertId(int hash, int id) {
@@ -155,6 +166,20 @@ final class HashIndex {
   /** A cache-resident index is limited by mispredicted probes, so it gets a lower load factor. */
   private int getCapacity(int length) {
     return segments.length == 1 && length <= 1 << 14 ? length / 4 : length / 8 * 5;
+  }
+
+  /** Also loads a slot a few positions on, as probes often continue into the next cache line. */
+  private void loadSlots(int[] hashes, int start, int end) {
+    long[][] allSlots = segments;
+    long checksum = 0;
+    for (int index = start; index < end; index++) {
+      int hash = hashes[index];
+      long[] slots = allSlots[hash & (allSlots.length - 1)];
+      checksum +=
+          slots[(hash >>> SEGMENT_BITS) & (slots.length - 1)]
+              + slots[((hash >>> SEGMENT_BITS) + 4) & (slots.length - 1)];
+    }
+    prefetchChecksum = checksum;
   }
 
   /** Returns -1 if a slot holds another hash than {@code hash}, and otherwise 0. */

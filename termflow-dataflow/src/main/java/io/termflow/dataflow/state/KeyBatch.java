@@ -32,12 +32,14 @@ final class KeyBatch {
       boolean[] columnNulls = vector.nulls();
       nullsByColumn.add(columnNulls);
       if (vector instanceof BytesVector bytes) {
-        pool.findIds(bytes, count, shouldIntern, words[column] = getBuffer(column));
+        words[column] = getBuffer(column);
+        pool.findIds(bytes, count, shouldIntern, words[column]);
       } else if (columnNulls == null) {
         words[column] = ((LongVector) vector).values();
       } else {
         long[] values = ((LongVector) vector).values();
-        long[] buffer = words[column] = getBuffer(column);
+        long[] buffer = getBuffer(column);
+        words[column] = buffer;
         for (int index = 0; index < count; index++) {
           buffer[index] = columnNulls[index] ? RowStore.NULL_WORD : values[index];
         }
@@ -48,7 +50,8 @@ final class KeyBatch {
   void loadRows(RowStore store, int[] columns, int[] rows, int rowCount) {
     resetColumns(columns.length, rowCount);
     for (int column = 0; column < columns.length; column++) {
-      store.gatherWords(columns[column], rows, count, words[column] = getBuffer(column));
+      words[column] = getBuffer(column);
+      store.gatherWords(columns[column], rows, count, words[column]);
       nullsByColumn.add(store.findNulls(columns[column], rows, count, words[column]));
     }
   }
@@ -60,7 +63,8 @@ final class KeyBatch {
   void selectPositions(int selectedCount) {
     for (int column = 0; column < nullsByColumn.size(); column++) {
       long[] source = words[column];
-      long[] buffer = words[column] = getBuffer(column);
+      long[] buffer = getBuffer(column);
+      words[column] = buffer;
       for (int index = 0; index < selectedCount; index++) {
         buffer[index] = source[positions[index]];
       }
@@ -86,7 +90,7 @@ final class KeyBatch {
       }
     }
     for (int index = 0; index < rowCount; index++) {
-      hashes[index] = (int) (wide[index] * MULTIPLIER >>> 32);
+      hashes[index] = (int) ((wide[index] * MULTIPLIER) >>> 32);
     }
   }
 

@@ -43,11 +43,10 @@ final class KeyIndex {
     return row;
   }
 
-  /** Loads the keys of stored rows, and prefetches their slots. */
+  /** Loads the keys of stored rows, and their hashes. */
   void loadKeys(KeyBatch keys, int[] rows, int count) {
     keys.loadRows(store, columns, rows, count);
     keys.computeHashes();
-    hashIndex.prefetchSlots(keys.hashes, count);
   }
 
   long getMemoryBytes() {

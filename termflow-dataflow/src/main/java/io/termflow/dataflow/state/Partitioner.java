@@ -36,7 +36,7 @@ public final class Partitioner {
       }
     }
     for (int row = 0; row < rowCount; row++) {
-      tasks[row] = (int) ((hashes[row] >>> Integer.SIZE) * taskCount >>> Integer.SIZE);
+      tasks[row] = (int) (((hashes[row] >>> Integer.SIZE) * taskCount) >>> Integer.SIZE);
     }
     return tasks;
   }

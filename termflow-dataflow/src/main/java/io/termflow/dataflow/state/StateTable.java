@@ -250,6 +250,7 @@ public final class StateTable extends RowStore {
     if (fullIndex != null) {
       fullIndex.loadKeys(keys, rows, count);
       for (int index = 0; index < count; index++) {
+        fullIndex.hashIndex.prefetchSlots(keys.hashes, index, count);
         fullIndex.hashIndex.removeId(keys.hashes[index], rows[index]);
       }
       fullIndex.cache.removeKeys(keys);
@@ -333,6 +334,7 @@ public final class StateTable extends RowStore {
     if (fullIndex != null) {
       fullIndex.loadKeys(keys, rows, count);
       for (int index = 0; index < count; index++) {
+        fullIndex.hashIndex.prefetchSlots(keys.hashes, index, count);
         fullIndex.hashIndex.insertId(keys.hashes[index], rows[index]);
       }
     }

@@ -47,10 +47,27 @@ class PlannerTest {
   void aggregateMovesBelowJoinWithKeyedTable() {
     assertOperators(
         "SELECT t.s, sum(e.b) FROM e JOIN t ON t.id = e.a GROUP BY 1",
+        "Aggregate Exchange AdditiveJoin Join Aggregate Exchange Scan Exchange Scan");
+    assertOperators(
+        "SELECT t.s, max(e.b) FROM e JOIN t ON t.id = e.a GROUP BY 1",
         "Aggregate Exchange Join Aggregate Exchange Scan Exchange Scan");
     assertOperators(
         "SELECT t.s, sum(1 / e.b) FROM e JOIN t ON t.id = e.a GROUP BY 1",
         "Aggregate Exchange Join Exchange Scan Exchange Scan");
+  }
+
+  @Test
+  void topNPrunesTheGroupsOfAnAggregate() {
+    assertOperators(
+        "SELECT a, max(b) FROM e GROUP BY 1 ORDER BY 2 DESC LIMIT 3",
+        "TopN Exchange Aggregate Exchange RankFilter Scan");
+    // A group whose rows were dropped would be NULL, and come first.
+    assertOperators(
+        "SELECT b, max(a) FROM e GROUP BY 1 ORDER BY 2 DESC LIMIT 3",
+        "TopN Exchange TopCandidates Aggregate Exchange Scan");
+    assertOperators(
+        "SELECT a, sum(b) FROM e GROUP BY 1 ORDER BY 2 DESC LIMIT 3",
+        "TopN Exchange TopCandidates Aggregate Exchange Scan");
   }
 
   @Test

@@ -98,7 +98,8 @@ abstract class SumAccumulator extends Accumulator {
   /** Adds {@code value} to the digit at {@code offset}, with carries up to {@code lastOffset}. */
   static void addDigit(long[] page, int offset, int lastOffset, long value) {
     long old = page[offset];
-    long sum = page[offset] = old + value;
+    long sum = old + value;
+    page[offset] = sum;
     if (((old ^ sum) & (value ^ sum)) < 0) {
       if (offset == lastOffset) {
         throw Numerics.createOverflow();

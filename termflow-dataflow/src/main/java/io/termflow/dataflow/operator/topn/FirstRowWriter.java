@@ -58,7 +58,7 @@ final class FirstRowWriter {
       }
       int row = rows[position];
       long word = keys == null ? RowStore.NULL_WORD : table.getWord(row, keyColumn);
-      if (keys != null && word != RowStore.NULL_WORD && word != keys[position]
+      if ((keys != null && word != RowStore.NULL_WORD && word != keys[position])
           ? (keys[position] ^ keyMask) > (word ^ keyMask)
           : layout.comparator.compareBatchRow(batch, position, table, row) < 0) {
         replaceRow(row, batch, position, plainColumns);
