@@ -43,6 +43,9 @@ public class TermflowException extends RuntimeException {
         yield new TermflowException(
             isDiskFull ? SqlState.DISK_FULL : SqlState.IO_ERROR, io.toString(), io);
       }
+      case OutOfMemoryError error ->
+          new TermflowException(
+              SqlState.OUT_OF_MEMORY, "out of memory: " + error.getMessage(), error);
       default -> new TermflowException(SqlState.INTERNAL_ERROR, cause.toString(), cause);
     };
   }

@@ -18,6 +18,7 @@ public final class SimulatedConnection extends FramedConnection {
   private final Queue<byte[]> framesInFlight = new ArrayDeque<>();
   private @Nullable SimulatedConnection peer;
   private boolean isDeliveryScheduled;
+  private long nextDeliveryMicros;
 
   private SimulatedConnection(
       SimulatedCluster cluster, SimulatedProcess process, String peerName, Handler handler) {
@@ -49,6 +50,13 @@ public final class SimulatedConnection extends FramedConnection {
     closeByPeer();
   }
 
+  /**
+   * Delivers nothing that this end has sent or sends for {@code delayMicros}, not even its close.
+   */
+  public void delayFrames(long delayMicros) {
+    nextDeliveryMicros = Math.max(nextDeliveryMicros, cluster.getTimeMicros()) + delayMicros;
+  }
+
   @Override
   protected void transmitFrame(ByteWriter frame) {
     if (process.isAlive()) {
@@ -64,6 +72,7 @@ public final class SimulatedConnection extends FramedConnection {
 
   private void enqueueFrame(byte[] frame) {
     framesInFlight.add(frame);
+    delayFrames(cluster.getNetwork().getTransferMicros(frame.length));
     scheduleDelivery(cluster.getNetwork().drawDelayMicros());
   }
 
@@ -76,6 +85,10 @@ public final class SimulatedConnection extends FramedConnection {
 
   private void deliverFrames() {
     isDeliveryScheduled = false;
+    if (cluster.getTimeMicros() < nextDeliveryMicros) {
+      scheduleDelivery(nextDeliveryMicros - cluster.getTimeMicros());
+      return;
+    }
     SimulatedNetwork network = cluster.getNetwork();
     if (network.isBlocked(process.getName(), peerName)
         || (peer == null && network.isBlocked(peerName, process.getName()))) {

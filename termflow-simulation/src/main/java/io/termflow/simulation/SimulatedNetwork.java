@@ -10,6 +10,7 @@ public final class SimulatedNetwork {
   private final SimulatedCluster cluster;
   private final Set<Link> blockedLinks = new HashSet<>();
   private long maxDelayMicros = 1000;
+  private long bytesPerMicrosecond = Long.MAX_VALUE;
 
   SimulatedNetwork(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -17,6 +18,15 @@ public final class SimulatedNetwork {
 
   public void setMaxDelayMicros(long delayMicros) {
     maxDelayMicros = delayMicros;
+  }
+
+  /** Limits the bandwidth of each connection. */
+  public void setBytesPerMicrosecond(long byteCount) {
+    bytesPerMicrosecond = byteCount;
+  }
+
+  long getTransferMicros(int byteCount) {
+    return byteCount / bytesPerMicrosecond;
   }
 
   /** Blocks one direction only. */

@@ -88,7 +88,11 @@ public final class WorkerNode {
   }
 
   public static WorkerNode start(NodeEnvironment environment) {
-    return new WorkerNode(environment, new TaskPrograms());
+    return start(environment, new TaskPrograms());
+  }
+
+  public static WorkerNode start(NodeEnvironment environment, TaskProgram.Factory programs) {
+    return new WorkerNode(environment, programs);
   }
 
   private final class SessionListener implements NodeSession.Listener {

@@ -88,7 +88,9 @@ public final class NodeJvm {
                 "-Dtermflow.node=" + config.nodeId(),
                 "-XX:+UseCompactObjectHeaders",
                 "-XX:-UsePerfData",
-                "-XX:+ExitOnOutOfMemoryError",
+                // A worker releases the task that exhausts its heap, and halts only on errors
+                // elsewhere.
+                "-XX:" + (role == Role.WORKER ? "-" : "+") + "ExitOnOutOfMemoryError",
                 "--enable-native-access=ALL-UNNAMED",
                 "-Dorg.slf4j.simpleLogger.showDateTime=true",
                 "-Dorg.slf4j.simpleLogger.dateTimeFormat=yyyy-MM-dd HH:mm:ss.SSS",

@@ -95,7 +95,7 @@ public sealed interface TaskMessage extends Message {
     PEER_UNREACHABLE,
     /** No reachable holder has a chunk of the restored epoch. */
     CHECKPOINT_UNAVAILABLE,
-    /** The states of the worker's tasks exceed its heap together, and this one is the largest. */
+    /** The task exhausted the heap, or is the largest of tasks that together exceed their limit. */
     MEMORY,
     /** A failure of this worker, such as a full disk: reset, preferably elsewhere. */
     WORKER

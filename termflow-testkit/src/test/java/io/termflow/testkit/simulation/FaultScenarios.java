@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.protocol.message.CatalogMessage.HoldChannels;
 import io.termflow.protocol.message.CatalogMessage.ResetView;
+import io.termflow.protocol.message.CatalogMessage.SetParallelism;
 import io.termflow.protocol.message.ChannelMessage.ChannelId;
 import io.termflow.protocol.message.ChannelMessage.ChannelRefused;
 import io.termflow.protocol.message.ChannelMessage.OpenChannel;
@@ -27,7 +28,7 @@ final class FaultScenarios {
   enum Kind {
     NONE,
     STALE_TERMS,
-    RECONNECTS,
+    UNRELIABLE_LINKS,
     LOST_DISKS
   }
 
@@ -40,6 +41,7 @@ final class FaultScenarios {
   private final RandomGenerator random;
   private final Consumer<SimulatedMachine> starter;
   private final SimulatedClient administrator;
+  private final List<History.View> views;
   private final Consumer<String> trace;
   private final List<SimulatedMachine> workers;
 
@@ -47,7 +49,9 @@ final class FaultScenarios {
       SimulatedCluster cluster,
       Consumer<SimulatedMachine> starter,
       SimulatedClient administrator,
+      List<History.View> views,
       Consumer<String> trace) {
+    this.views = views;
     this.cluster = cluster;
     this.starter = starter;
     this.administrator = administrator;
@@ -65,9 +69,13 @@ final class FaultScenarios {
       case STALE_TERMS -> {
         for (int round = 0; round < 3; round++) {
           releaseStaleTerms();
+          delayAcknowledgements();
         }
       }
-      case RECONNECTS -> breakWorkerConnections();
+      case UNRELIABLE_LINKS -> {
+        breakWorkerConnections();
+        delayWorkerLinks();
+      }
       case LOST_DISKS -> {
         for (int round = 0; round < 2; round++) {
           loseTwoDisks();
@@ -81,8 +89,8 @@ final class FaultScenarios {
    * is young, so that its sequence numbers and epochs resemble those of N+2.
    */
   private void releaseStaleTerms() {
-    List<ViewStatus> views = listViews();
-    ViewStatus view = views.get(random.nextInt(views.size()));
+    List<ViewStatus> before = listViews();
+    ViewStatus view = before.get(random.nextInt(before.size()));
     long finalTerm = view.term() + 3;
     trace.accept("stale terms of view " + view.viewId() + " until term " + finalTerm);
     resetView(view);
@@ -95,7 +103,7 @@ final class FaultScenarios {
     cluster.await(
         administrator.callCoordinator(new HoldChannels(view.viewId(), 0)), TIMEOUT_MILLIS);
     cluster.runFor(1000);
-    for (String nodeId : listViews().get(views.indexOf(view)).taskNodeIds()) {
+    for (String nodeId : listViews().get(before.indexOf(view)).taskNodeIds()) {
       for (long term = finalTerm - 2; term < finalTerm; term++) {
         ChannelId channel = new ChannelId(view.viewId(), term, 0, 0);
         assertEquals(
@@ -109,22 +117,83 @@ final class FaultScenarios {
       }
     }
     checkViewsCommit(
-        views.stream()
+        before.stream()
             .map(other -> other.viewId() == view.viewId() ? finalTerm : other.term())
             .toList());
+  }
+
+  /** The acknowledgements of term N reach the coordinator when N+1 has opened the same epoch. */
+  private void delayAcknowledgements() {
+    History.View view = views.get(random.nextInt(views.size()));
+    trace.accept("late acknowledgements of view " + view.id());
+    List<Long> expectedTerms =
+        listViews().stream()
+            .map(status -> status.term() + (status.viewId() == view.id() ? 1 : 0))
+            .toList();
+    for (SimulatedMachine worker : workers) {
+      cluster
+          .getCoordinators()
+          .forEach(address -> cluster.getNetwork().blockLink(worker.getName(), address.host()));
+    }
+    cluster.runFor(random.nextLong(250));
+    cluster.await(administrator.changeCatalog(new ResetView(view.id())), TIMEOUT_MILLIS);
+    cluster.runFor(50);
+    cluster.getNetwork().healPartitions();
+    readEachEpoch(view);
+    checkViewsCommit(expectedTerms);
   }
 
   /** Channels resume on new connections and repeat their unconfirmed data, without a reset. */
   private void breakWorkerConnections() {
     List<Long> terms = listViews().stream().map(ViewStatus::term).toList();
-    for (int count = 0; count < 300; count++) {
+    for (int count = 0; count < 150; count++) {
       workers.get(random.nextInt(workers.size())).getProcess().getConnections().stream()
           .filter(
               connection -> connection.getPeerName().startsWith("worker-") && random.nextBoolean())
-          .forEach(SimulatedConnection::reset);
+          .forEach(this::breakConnection);
       cluster.runFor(random.nextLong(40));
     }
     checkViewsCommit(terms);
+  }
+
+  /**
+   * Frames that are delayed on a closed connection arrive after their repetition on the new one.
+   */
+  private void breakConnection(SimulatedConnection connection) {
+    if (random.nextInt(4) > 0) {
+      connection.reset();
+    } else {
+      connection.delayFrames(random.nextLong(400_000));
+      cluster.scheduleMicros(random.nextLong(200_000), connection::close);
+    }
+  }
+
+  /**
+   * While one task awaits a barrier, a third sends it the next epoch, which alignment holds back.
+   */
+  private void delayWorkerLinks() {
+    History.View view = views.getFirst();
+    cluster.await(administrator.changeCatalog(new SetParallelism(view.id(), 3)), TIMEOUT_MILLIS);
+    cluster.runFor(1000);
+    List<ViewStatus> before = listViews();
+    List<String> memberIds = new ArrayList<>(before.getFirst().taskNodeIds());
+    for (int round = 0; round < 4; round++) {
+      Collections.shuffle(memberIds, random);
+      trace.accept("delayed link " + memberIds.subList(0, 2));
+      cluster.getNetwork().blockLink(memberIds.get(0), memberIds.get(1));
+      cluster.runFor(random.nextLong(600, 1500));
+      cluster.getNetwork().healPartitions();
+      readEachEpoch(view);
+    }
+    checkViewsCommit(before.stream().map(ViewStatus::term).toList());
+  }
+
+  /** Reads densely, because the next epoch can hide a wrong one. */
+  private void readEachEpoch(History.View view) {
+    for (int count = 0; count < 40; count++) {
+      administrator.readView(view, 0);
+      cluster.runFor(count / 2 + 1);
+    }
   }
 
   /** With five failure domains, three copies exist, and the repair replaces those that are lost. */

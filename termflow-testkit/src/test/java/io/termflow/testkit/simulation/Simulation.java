@@ -187,15 +187,20 @@ final class Simulation {
       checkIsolation(faults);
     } else if (scenario != FaultScenarios.Kind.NONE) {
       trace.accept(scenario.name());
-      new FaultScenarios(cluster, this::startNode, administrator, trace).runScenario(scenario);
+      new FaultScenarios(cluster, this::startNode, administrator, views, trace)
+          .runScenario(scenario);
     } else {
-      long maxGapMillis = checksRetention ? 12_000 : random.nextBoolean() ? 300 : 2000;
+      // At 3 MB/s, an epoch becomes overdue between two fetches of one large statement.
+      cluster.getNetwork().setBytesPerMicrosecond(hasLargeStatements ? 3 : Long.MAX_VALUE);
+      long maxGapMillis =
+          checksRetention || hasLargeStatements ? 12_000 : random.nextBoolean() ? 300 : 2000;
       for (int count = 2 + random.nextInt(isLarge ? 30 : 8); count > 0; count--) {
         faults.injectAnyFault();
         cluster.runFor(random.nextLong(isLarge ? 500 : maxGapMillis));
       }
       cluster.runFor(random.nextLong(4000));
     }
+    cluster.getNetwork().setBytesPerMicrosecond(Long.MAX_VALUE);
     faults.repairAllFaults();
     cluster.runFor(500);
     clients.forEach(SimulatedClient::stop);

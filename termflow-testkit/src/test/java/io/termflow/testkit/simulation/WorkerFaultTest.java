@@ -5,7 +5,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.coordinator.CoordinatorNode;
 import io.termflow.core.SqlState;
+import io.termflow.dataflow.plan.DataflowPlan;
+import io.termflow.dataflow.task.ResultStore;
 import io.termflow.dataflow.task.TaskProgram;
+import io.termflow.dataflow.task.TaskPrograms;
 import io.termflow.log.LogNode;
 import io.termflow.protocol.message.CatalogMessage.CreateRelation;
 import io.termflow.protocol.message.CatalogMessage.GetEpochs;
@@ -19,6 +22,7 @@ import io.termflow.protocol.runtime.NodeConfig.Role;
 import io.termflow.simulation.SimulatedCluster;
 import io.termflow.simulation.SimulatedMachine;
 import io.termflow.worker.WorkerNode;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +39,8 @@ class WorkerFaultTest {
   private final List<History.View> views = new ArrayList<>();
   private final SimulatedClient administrator = createClient("administrator");
   private final SimulatedClient writer = createClient("writer");
+
+  private TaskProgram.Factory programs = new TaskPrograms();
 
   private SimulatedClient createClient(String name) {
     return new SimulatedClient(
@@ -61,7 +67,7 @@ class WorkerFaultTest {
   }
 
   private void startWorker(SimulatedMachine machine) {
-    workers.put(machine.getName(), WorkerNode.start(machine.startProcess()));
+    workers.put(machine.getName(), WorkerNode.start(machine.startProcess(), programs));
   }
 
   private void restartWorkers(long memoryBytes) {
@@ -196,5 +202,39 @@ class WorkerFaultTest {
         3, Workload.SHAPES.stream().filter(Workload.Shape::canFail).findFirst().orElseThrow());
     cluster.runFor(60_000);
     assertEquals(SqlState.DIVISION_BY_ZERO, getEpoch().errorState());
+  }
+
+  @Test
+  void viewThatExhaustsTheHeapIsSuspendedAndStopsNoWorker() {
+    startCluster(3, Workload.PADDED_SHAPE);
+    programs =
+        new TaskProgram.Factory() {
+          @Override
+          public TaskProgram createProgram(
+              DataflowPlan plan, int taskIndex, int taskCount, TaskProgram.ExchangeOutput output) {
+            TaskProgram program =
+                new TaskPrograms().createProgram(plan, taskIndex, taskCount, output);
+            return (TaskProgram)
+                Proxy.newProxyInstance(
+                    getClass().getClassLoader(),
+                    new Class<?>[] {TaskProgram.class},
+                    (_, method, arguments) -> {
+                      if (method.getName().equals("addInput")) {
+                        throw new OutOfMemoryError("Java heap space");
+                      }
+                      return method.invoke(program, arguments);
+                    });
+          }
+
+          @Override
+          public ResultStore.Loader createResultLoader(DataflowPlan plan) {
+            return new TaskPrograms().createResultLoader(plan);
+          }
+        };
+    restartWorkers(1 << 30);
+    cluster.runFor(10_000);
+    assertEquals(SqlState.OUT_OF_MEMORY, getEpoch().errorState());
+    administrator.readView(views.getFirst(), 0);
+    cluster.runUntil(() -> history.getReadCount() == 1, TIMEOUT_MILLIS);
   }
 }

@@ -94,7 +94,7 @@ final class CheckpointResults {
           result.complete(loader.finishLoad(read.epoch()));
         }
         return chunk != null;
-      } catch (RuntimeException failure) {
+      } catch (RuntimeException | OutOfMemoryError failure) {
         result.completeExceptionally(failure);
         return false;
       }

@@ -119,7 +119,7 @@ public final class ResultServer {
         } else if (batch.rowCount() > 0) {
           addBatch(batch);
         }
-      } catch (RuntimeException | StackOverflowError failure) {
+      } catch (RuntimeException | StackOverflowError | OutOfMemoryError failure) {
         cursor.close();
         page.completeExceptionally(failure);
       }

@@ -25,6 +25,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +45,7 @@ final class Task implements Scheduler.Job {
   private final WorkerServices services;
   private final Deploy deployment;
   private final Runnable onSliceEnd;
+  private final Consumer<Task> onOutOfMemory;
   private final TaskChannels channels;
   private final TaskProgram program;
   private final SourceReader sources;
@@ -60,7 +62,12 @@ final class Task implements Scheduler.Job {
   private boolean isStopped;
   private @Nullable TaskFailed failure;
 
-  Task(WorkerServices services, Deploy deployment, Runnable onSliceEnd) {
+  Task(
+      WorkerServices services,
+      Deploy deployment,
+      Runnable onSliceEnd,
+      Consumer<Task> onOutOfMemory) {
+    this.onOutOfMemory = onOutOfMemory;
     this.services = services;
     this.deployment = deployment;
     this.onSliceEnd = onSliceEnd;
@@ -221,6 +228,10 @@ final class Task implements Scheduler.Job {
       boolean hasProgressed = !isStopped && advanceTask();
       stepCount += hasProgressed ? 1 : 0;
       return hasProgressed;
+    } catch (OutOfMemoryError _) {
+      // If the worker exited, the view would move on and end one worker after another.
+      onOutOfMemory.accept(this);
+      return false;
     } catch (RuntimeException | StackOverflowError thrown) {
       TermflowException error = TermflowException.from(thrown);
       if (error.getSqlState() == SqlState.INTERNAL_ERROR) {

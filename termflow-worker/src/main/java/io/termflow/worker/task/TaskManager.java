@@ -137,7 +137,7 @@ public final class TaskManager {
     }
     Task task;
     try {
-      task = new Task(services, deployment, this::enforceMemoryLimits);
+      task = new Task(services, deployment, this::enforceMemoryLimits, this::handleOutOfMemory);
     } catch (RuntimeException | StackOverflowError failure) {
       LOGGER.error(
           "view {} term {}: cannot create the task", deployment.viewName(), id.term(), failure);
@@ -231,5 +231,13 @@ public final class TaskManager {
     fenceView(id.viewId(), id.term() + 1);
     retiredTasks.remove(task);
     removedTaskFailures.put(id.viewId(), requireNonNull(task.getFailure()));
+  }
+
+  private void handleOutOfMemory(Task task) {
+    retiredTasks.clear();
+    evictTask(
+        task,
+        FailureKind.MEMORY,
+        "one step of a task exhausted the worker's heap of " + (heapBytes >> 20) + " MiB");
   }
 }
