@@ -48,10 +48,10 @@ public final class CatalogVersion {
 
   /** Resolves a function argument: the exact name of a view, or its name as written in SQL. */
   public Relation.View getView(String name) {
-    String identifier = name.replaceFirst("^public\\.", "");
-    boolean isQuoted = identifier.matches("\".+\"");
     Relation relation = relationsByName.get(name);
     if (relation == null) {
+      String identifier = name.replaceFirst("^public\\.", "");
+      boolean isQuoted = identifier.matches("\".+\"");
       relation =
           relationsByName.get(
               isQuoted
