@@ -19,7 +19,10 @@ import picocli.CommandLine.ScopeType;
       TermflowCommand.DemoEntry.class,
       ClusterCommand.class,
       NodeCommand.class,
-      CredentialsCommand.class
+      CredentialsCommand.class,
+      PlacementCommand.Drain.class,
+      PlacementCommand.Undrain.class,
+      PlacementCommand.Rebalance.class
     })
 public final class TermflowCommand {
   /** Lists the demo in the help text. */

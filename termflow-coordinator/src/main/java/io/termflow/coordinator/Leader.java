@@ -15,6 +15,7 @@ import io.termflow.coordinator.view.LeaderContext;
 import io.termflow.coordinator.view.ViewRegistry;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.message.CatalogMessage.AwaitOffsets;
 import io.termflow.protocol.message.CatalogMessage.CatalogChanged;
 import io.termflow.protocol.message.CatalogMessage.CatalogSnapshot;
@@ -132,10 +133,15 @@ final class Leader {
           CompletableFuture.completedFuture(membership.handleHeartbeat(heartbeat));
       case Register registration -> registerNode(connection, registration);
       case GetCatalog _ ->
-          readState(() -> new CatalogSnapshot(catalog.getVersion(), catalog.listRelations()));
+          readState(
+              () ->
+                  new CatalogSnapshot(
+                      catalog.getVersion(), catalog.listRelations(), catalog.listRoles()));
       case GetViewPlan(long viewId) ->
           readState(() -> new ViewPlan(catalog.getView(viewId).plan()));
       case GetLogServers _ -> readState(() -> new LogServers(state.getNodes().getLogServers()));
+      case CatalogMessage.GetMoveProgress(String target) ->
+          readState(() -> new DrainTarget(state, target).computeProgress());
       case GetRetention _ -> readState(queries::getRetention);
       case GetClusterStatus _ ->
           readState(() -> queries.getClusterStatus(config.nodeId(), loop.getWallMicros()));

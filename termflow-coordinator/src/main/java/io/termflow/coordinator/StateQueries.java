@@ -1,5 +1,6 @@
 package io.termflow.coordinator;
 
+
 import io.termflow.coordinator.membership.Membership;
 import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.NodeRecord;

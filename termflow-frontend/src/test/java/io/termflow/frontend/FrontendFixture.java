@@ -28,6 +28,7 @@ import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Request;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.SqlRole;
 import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.NodeConfig;
@@ -118,7 +119,8 @@ final class FrontendFixture implements AutoCloseable {
     return switch (request) {
       case GetLeader _ -> new LeaderStatus(true, 1);
       case GetEpochs _ -> new Epochs(catalogVersion, List.of(), List.of());
-      case GetCatalog _ -> new CatalogSnapshot(catalogVersion, List.copyOf(relations));
+      case GetCatalog _ ->
+          new CatalogSnapshot(catalogVersion, List.copyOf(relations), List.of(SqlRole.INITIAL));
       case ChangeCatalog change -> changeCatalog(change.change());
       default -> throw TermflowException.createUnsupported(request.toString());
     };

@@ -49,6 +49,8 @@ final class CommandLineTest {
             "termflow",
             "termflow demo",
             "termflow node",
+            "termflow credentials create",
+            "termflow drain",
             "termflow cluster",
             "termflow cluster start",
             "termflow cluster start-node",

@@ -16,7 +16,7 @@ import java.util.function.Predicate;
 
 /** Chooses the checkpoint holders of tasks, given the workers at one moment. */
 public final class HolderSelector {
-  private static final int COPY_COUNT = 3;
+  public static final int COPY_COUNT = 3;
   private static final int SUBSTITUTE_COUNT = 2;
 
   private final Map<String, NodeRecord> liveWorkers = new LinkedHashMap<>();

@@ -6,6 +6,7 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.codec.ByteWriter;
 import io.termflow.core.codec.RecordCodec;
+import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.message.CatalogMessage.CatalogChange;
 import io.termflow.protocol.message.CatalogMessage.CatalogChanged;
 import io.termflow.protocol.message.CatalogMessage.CreateRelation;
@@ -244,6 +245,7 @@ public final class ClusterState {
           resetView(getView(viewId), "requested by ALTER MATERIALIZED VIEW", wallMicros);
       case SetDraining(String target, boolean isDraining) -> nodes.setDraining(target, isDraining);
       case Rebalance _ -> isRebalancing = true;
+      case CatalogMessage.RoleChange roleChange -> catalog.changeRoles(roleChange);
     }
     return 0;
   }

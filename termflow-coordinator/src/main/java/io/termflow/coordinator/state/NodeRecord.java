@@ -19,6 +19,11 @@ public record NodeRecord(
     return info.hostId();
   }
 
+  /** Returns whether {@code target} is the node id or the host id. */
+  public boolean isNamedBy(String target) {
+    return getNodeId().equals(target) || getHostId().equals(target);
+  }
+
   public boolean isWorker() {
     return info.role() == NodeConfig.Role.WORKER;
   }

@@ -135,9 +135,7 @@ public final class NodeTable {
 
   void setDraining(String target, boolean isDraining) {
     List<NodeRecord> workers =
-        listWorkers().stream()
-            .filter(node -> node.getNodeId().equals(target) || node.getHostId().equals(target))
-            .toList();
+        listWorkers().stream().filter(node -> node.isNamedBy(target)).toList();
     if (workers.isEmpty()) {
       throw new TermflowException(
           SqlState.UNDEFINED_OBJECT, "no worker has the node id or host id \"" + target + "\"");

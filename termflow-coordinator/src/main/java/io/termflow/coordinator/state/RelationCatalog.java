@@ -3,7 +3,9 @@ package io.termflow.coordinator.state;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.dataflow.plan.DataflowPlan;
+import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.SqlRole;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -11,11 +13,12 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
-/** The replicated tables and views. A method that throws has changed nothing. */
+/** The replicated tables, views and roles. A method that throws has changed nothing. */
 public final class RelationCatalog {
-  record Image(long version, long lastRelationId, List<Relation> relations) {}
+  record Image(long version, long lastRelationId, List<Relation> relations, List<SqlRole> roles) {}
 
   private final Map<Long, Relation> relations = new TreeMap<>();
+  private final RoleTable roles = new RoleTable();
   private long version = 1;
   private long lastRelationId;
 
@@ -29,6 +32,10 @@ public final class RelationCatalog {
 
   public List<Relation> listRelations() {
     return List.copyOf(relations.values());
+  }
+
+  public List<SqlRole> listRoles() {
+    return roles.listRoles();
   }
 
   public List<Relation.Table> listTables() {
@@ -135,12 +142,18 @@ public final class RelationCatalog {
     version++;
   }
 
+  void changeRoles(CatalogMessage.RoleChange change) {
+    roles.applyChange(change, version);
+    version++;
+  }
+
   Image createImage() {
-    return new Image(version, lastRelationId, listRelations());
+    return new Image(version, lastRelationId, listRelations(), listRoles());
   }
 
   void loadImage(Image image) {
     image.relations().forEach(this::putRelation);
+    roles.loadRoles(image.roles());
     version = image.version();
     lastRelationId = image.lastRelationId();
   }

@@ -8,6 +8,7 @@ import io.termflow.coordinator.placement.Placer;
 import io.termflow.coordinator.state.Member;
 import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.ViewRecord;
+import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.message.CatalogMessage.CatalogChange;
 import io.termflow.protocol.message.CatalogMessage.CreateRelation;
 import io.termflow.protocol.message.CatalogMessage.DropRelations;
@@ -104,7 +105,7 @@ public final class ViewRegistry implements Membership.Listener {
       case SetParallelism(long viewId, _) ->
           requireNonNull(supervisors.get(viewId)).synchronize(true);
       case SetDraining _ -> invalidateHolders();
-      case SetRetention _, Rebalance _ -> {}
+      case SetRetention _, Rebalance _, CatalogMessage.RoleChange _ -> {}
     }
   }
 

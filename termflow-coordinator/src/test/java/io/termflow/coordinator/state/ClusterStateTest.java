@@ -9,9 +9,13 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.termflow.coordinator.TestRelations;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.message.MembershipMessage.NodeInfo;
+import io.termflow.protocol.model.AccessLevel;
 import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.PartitionRange;
+import io.termflow.protocol.model.Password;
+import io.termflow.protocol.model.SqlRole;
 import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.NodeConfig;
 import java.util.Collections;
@@ -106,6 +110,30 @@ class ClusterStateTest {
     assertEquals(state.findView(VIEW_ID), copy.findView(VIEW_ID));
     assertEquals(4097, copy.listResets().size());
     assertEquals(state.findResponse(2), copy.findResponse(2));
+  }
+
+  @Test
+  void snapshotPreservesRoles() {
+    var attributes =
+        new CatalogMessage.RoleAttributes(
+            AccessLevel.ADMINISTRATOR, true, new Password.StoredPassword("verifier"));
+    assertTrue(
+        applyChange(
+            new Change.AlterCatalog(100, new CatalogMessage.AddRole("operator", attributes))));
+    assertFalse(
+        applyChange(
+            new Change.AlterCatalog(
+                101, new CatalogMessage.RemoveRoles(List.of("termflow", "operator"), false))));
+    assertTrue(
+        applyChange(
+            new Change.AlterCatalog(
+                102, new CatalogMessage.RemoveRoles(List.of("termflow"), false))));
+    List<SqlRole> roles =
+        ClusterState.decodeSnapshot(state.encodeSnapshot()).getCatalog().listRoles();
+
+    assertEquals(state.getCatalog().listRoles(), roles);
+    assertEquals(List.of("operator"), roles.stream().map(SqlRole::name).toList());
+    assertFalse(roles.toString().contains("verifier"));
   }
 
   @Test

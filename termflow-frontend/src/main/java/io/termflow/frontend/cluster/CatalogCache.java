@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 public final class CatalogCache {
   private final ClusterGateway cluster;
   private final AtomicReference<CatalogVersion> cached =
-      new AtomicReference<>(new CatalogVersion(-1, List.of()));
+      new AtomicReference<>(new CatalogVersion(-1, List.of(), List.of()));
   private final Object downloadLock = new Object();
 
   public CatalogCache(ClusterGateway cluster) {
@@ -37,7 +37,7 @@ public final class CatalogCache {
         if (getCached().getVersion() < version) {
           CatalogSnapshot snapshot = cluster.callCoordinator(new GetCatalog(), cancellation);
           cached.accumulateAndGet(
-              new CatalogVersion(snapshot.version(), snapshot.relations()),
+              new CatalogVersion(snapshot.version(), snapshot.relations(), snapshot.roles()),
               (current, next) -> next.getVersion() > current.getVersion() ? next : current);
         }
       }
@@ -52,7 +52,9 @@ public final class CatalogCache {
       cached.compareAndSet(
           current,
           new CatalogVersion(
-              version, Stream.concat(current.getRelations().stream(), Stream.of(view)).toList()));
+              version,
+              Stream.concat(current.getRelations().stream(), Stream.of(view)).toList(),
+              current.getRoles()));
     }
   }
 }

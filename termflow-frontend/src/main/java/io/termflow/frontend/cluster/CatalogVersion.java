@@ -3,20 +3,25 @@ package io.termflow.frontend.cluster;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.SqlRole;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The tables and views at one version of the catalog. It is immutable. */
+/** The tables, views and roles at one version of the catalog. It is immutable. */
 public final class CatalogVersion {
   private final long version;
   private final List<Relation> relations;
   private final Map<String, Relation> relationsByName = new HashMap<>();
   private final Map<Long, Relation> relationsById = new HashMap<>();
 
-  CatalogVersion(long version, List<Relation> relations) {
+  private final Map<String, SqlRole> rolesByName = new LinkedHashMap<>();
+
+  CatalogVersion(long version, List<Relation> relations, List<SqlRole> roles) {
+    roles.forEach(role -> rolesByName.put(role.name(), role));
     this.version = version;
     this.relations = relations;
     for (Relation relation : relations) {
@@ -31,6 +36,14 @@ public final class CatalogVersion {
 
   public List<Relation> getRelations() {
     return relations;
+  }
+
+  public List<SqlRole> getRoles() {
+    return List.copyOf(rolesByName.values());
+  }
+
+  public @Nullable SqlRole findRole(String name) {
+    return rolesByName.get(name);
   }
 
   public @Nullable Relation findRelation(String name) {

@@ -33,9 +33,9 @@ public final class ClientQueries {
           createRule(
               "SELECT r.rolname, r.rolsuper, r.rolinherit, .* FROM pg_catalog.pg_roles r .*",
               match ->
-                  "SELECT 'termflow', true, true, false, false, true, -1, NULL::text, '{}', "
+                  "SELECT role_name, access_level = 'administrator', true, false, false, can_login, -1, NULL::text, '{}', "
                       + (match.group().contains("shobj_description") ? "NULL::text, " : "")
-                      + "false, false"),
+                      + "false, false FROM termflow.roles ORDER BY 1"),
           // psql: \d NAME.
           createRule(
               "SELECT c.relchecks, c.relkind, .* WHERE c.oid = " + OID + ";?",

@@ -106,6 +106,9 @@ final class CatalogExecutor {
   }
 
   Result callProcedure(BoundStatement.CallProcedure call) {
+    if (new PlacementProcedures(execution).tryCall(call)) {
+      return Result.fromTag("CALL");
+    }
     List<Expression> arguments = call.arguments();
     boolean isHold =
         call.name().equals(QualifiedName.of("termflow", "hold_channels")) && arguments.size() == 2;

@@ -196,7 +196,7 @@ final class QueryExecutor {
           new SystemSnapshot(
               cluster,
               execution.cancellation,
-              execution.plan.catalog().getRelations(),
+              execution.plan.catalog(),
               session.getSettings().getAllValues());
     }
     return systemSnapshot;

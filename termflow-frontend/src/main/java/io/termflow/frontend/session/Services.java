@@ -25,12 +25,13 @@ public record Services(
   /** {@code memoryBytes} bounds the rows and query state of all running statements. */
   public static Services create(
       ClusterGateway cluster, long memoryBytes, @Nullable ClientSecurity security) {
+    CatalogCache catalogCache = new CatalogCache(cluster);
     return new Services(
         cluster,
-        new CatalogCache(cluster),
+        catalogCache,
         new StatementCache(),
         new MemoryPool(memoryBytes),
         new TaskPrograms(),
-        new AccessControl(security));
+        new AccessControl(catalogCache, security));
   }
 }

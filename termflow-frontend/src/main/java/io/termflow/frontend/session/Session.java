@@ -8,6 +8,7 @@ import io.termflow.core.type.DataType;
 import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.memory.MemoryPool;
+import io.termflow.frontend.security.Privileges;
 import io.termflow.protocol.message.CatalogMessage.ResetView;
 import io.termflow.protocol.message.CatalogMessage.SetParallelism;
 import io.termflow.protocol.message.CatalogMessage.SetRetention;
@@ -135,11 +136,14 @@ public final class Session implements AutoCloseable {
       return Result.fromTag("");
     }
     if (statement.parsed.node instanceof UtilityStatement utility) {
+      authorizeUtility(utility);
       return new UtilityExecutor(this).executeStatement(utility);
     }
     MemoryPool.Reservation memory = services.memoryPool().createReservation();
     try {
-      Result result = dispatchStatement(createExecution(statement, parameters, memory));
+      Execution execution = createExecution(statement, parameters, memory);
+      authorizeStatement(statement.parsed.node, false);
+      Result result = dispatchStatement(execution);
       if (isDescribed) {
         statement.describedColumns = result.columns();
       } else if (statement.describedColumns != null
@@ -176,6 +180,35 @@ public final class Session implements AutoCloseable {
           SqlState.ACTIVE_SQL_TRANSACTION,
           command
               + " cannot run inside a transaction block, because it cannot be rolled back; enable autocommit in the client");
+    }
+  }
+
+  /** Uses the cached catalog, which a statement that reads or changes data has just validated. */
+  private void authorizeStatement(StatementNode node, boolean hasPendingWrite) {
+    Privileges.checkStatement(
+        settings.getLoginRole(), services.catalogCache().getCached(), node, hasPendingWrite);
+  }
+
+  private void authorizeUtility(UtilityStatement utility) {
+    boolean hasPendingWrite =
+        utility instanceof UtilityStatement.Commit
+            && transaction != null
+            && !transaction.isFailed
+            && transaction.getPendingTable() != null;
+    try {
+      if (hasPendingWrite
+          || utility instanceof UtilityStatement.RoleStatement
+          || utility instanceof UtilityStatement.Flush) {
+        services.catalogCache().getCurrent(cancellation);
+      }
+      authorizeStatement(utility, hasPendingWrite);
+    } catch (TermflowException refusal) {
+      if (transaction != null
+          && (utility instanceof UtilityStatement.Commit
+              || utility instanceof UtilityStatement.Rollback)) {
+        new UtilityExecutor(this).executeStatement(new UtilityStatement.Rollback());
+      }
+      throw refusal;
     }
   }
 
@@ -257,6 +290,7 @@ public final class Session implements AutoCloseable {
   }
 
   private StatementPlan bindWithCatalog(PreparedStatement statement, CatalogVersion catalog) {
+    Privileges.getCurrentRole(settings.getLoginRole(), catalog);
     StatementPlan plan = statement.plan;
     if (plan == null || !plan.isValidFor(statement.declaredTypes, catalog, getZone())) {
       plan = statement.parsed.latestPlan;

@@ -12,6 +12,7 @@ import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.system.EpochTable;
 import io.termflow.frontend.system.SystemTables;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.SqlRole;
 import io.termflow.sql.ast.QualifiedName;
 import io.termflow.sql.binder.Catalog;
 import java.util.HashMap;
@@ -21,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The names that one statement can use: relations, system tables and session functions. */
 final class SessionCatalog implements Catalog {
-  private static final Expression USER = Expressions.createText(Settings.USER);
 
   private final CatalogVersion catalog;
   private final Settings settings;
@@ -68,8 +68,9 @@ final class SessionCatalog implements Catalog {
               "PostgreSQL " + settings.getValue("server_version") + " (Termflow)");
       case "current_database/0", "current_catalog/0" -> Expressions.createText(Settings.DATABASE);
       case "current_schema/0" -> Expressions.createText(USER_SCHEMA);
-      case "current_user/0", "current_role/0", "session_user/0", "user/0", "pg_get_userbyid/1" ->
-          USER;
+      case "current_user/0", "current_role/0", "session_user/0", "user/0" ->
+          Expressions.createText(settings.getLoginRole().name());
+      case "pg_get_userbyid/1" -> Expressions.createText(SqlRole.INITIAL.name());
       case "pg_type_is_visible/1" -> Expressions.TRUE;
       case "pg_is_in_recovery/0" -> Expressions.FALSE;
       case "obj_description/1", "obj_description/2", "col_description/2", "shobj_description/2" ->

@@ -5,6 +5,8 @@ import io.termflow.core.TermflowException;
 import io.termflow.dataflow.value.TimeZones;
 import io.termflow.frontend.Limits;
 import io.termflow.protocol.message.LogMessage.WriteResult;
+import io.termflow.protocol.model.AccessLevel;
+import io.termflow.protocol.model.SqlRole;
 import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -24,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * that the engine does not implement is refused.
  */
 public final class Settings {
-  static final String USER = "termflow";
+
   static final String DATABASE = "termflow";
 
   /**
@@ -70,10 +72,15 @@ public final class Settings {
               new Definition("integer_datetimes", "on", true, null),
               new Definition(
                   "IntervalStyle", "postgres", true, requireMatch("postgres", "postgres")),
-              new Definition("is_superuser", "on", true, null),
+              new Definition("is_superuser", "off", true, null),
               new Definition("lc_collate", "C.UTF-8", false, null),
               new Definition("lc_ctype", "C.UTF-8", false, null),
               new Definition("lock_timeout", "0", false, ANY),
+              new Definition(
+                  "password_encryption",
+                  "scram-sha-256",
+                  false,
+                  requireMatch("scram-sha-256", "scram-sha-256")),
               new Definition(
                   "max_connections", String.valueOf(Limits.MAX_CONNECTIONS), false, null),
               new Definition("max_identifier_length", "63", false, null),
@@ -82,7 +89,7 @@ public final class Settings {
               new Definition("server_encoding", "UTF8", true, null),
               new Definition("server_version", "15.0", true, null),
               new Definition("server_version_num", "150000", false, null),
-              new Definition("session_authorization", USER, true, null),
+              new Definition("session_authorization", "", true, null),
               new Definition(
                   "standard_conforming_strings", "on", true, requireMatch("on|true", "on")),
               new Definition(
@@ -113,23 +120,33 @@ public final class Settings {
   private ZoneId zone = TimeZones.parseZone("UTC");
   private String lastWrite = "";
 
-  private Settings() {}
+  private final SqlRole role;
 
-  /** Checks the user and database of a startup message, and applies its other parameters. */
-  public static Settings fromStartup(Map<String, String> parameters) {
-    String user = parameters.getOrDefault("user", "");
-    String database = parameters.getOrDefault("database", user);
-    if (!user.equals(USER)) {
-      throw new TermflowException(
-          SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
-          "role \"" + user + "\" does not exist; connect as \"" + USER + "\"");
-    }
+  private Settings(SqlRole role) {
+    this.role = role;
+    values =
+        Map.of(
+            "session_authorization",
+            role.name(),
+            "is_superuser",
+            role.level() == AccessLevel.ADMINISTRATOR ? "on" : "off");
+  }
+
+  /** Returns the role as it was at login. */
+  SqlRole getLoginRole() {
+    return role;
+  }
+
+  /** Checks the database of a startup message, and applies its other parameters. */
+  public static Settings fromStartup(SqlRole role, Map<String, String> parameters) {
+
+    String database = parameters.getOrDefault("database", role.name());
     if (!database.equals(DATABASE)) {
       throw new TermflowException(
           SqlState.INVALID_CATALOG_NAME,
           "database \"" + database + "\" does not exist; connect to \"" + DATABASE + "\"");
     }
-    Settings settings = new Settings();
+    Settings settings = new Settings(role);
     parameters.forEach(
         (name, value) -> {
           switch (name) {

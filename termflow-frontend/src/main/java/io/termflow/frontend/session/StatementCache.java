@@ -40,7 +40,9 @@ final class StatementCache {
             ? List.of(new ParsedStatement(null))
             : nodes.stream().map(ParsedStatement::new).toList();
     // SET termflow.write_id is never repeated, and would evict the statements that are.
+    // A statement about a role can contain a password.
     if (sql.length() <= MAX_SQL_LENGTH
+        && nodes.stream().noneMatch(UtilityStatement.RoleStatement.class::isInstance)
         && !(statements.getFirst().node instanceof UtilityStatement.SetVariable)) {
       if (entries.size() >= MAX_ENTRY_COUNT) {
         entries.clear();

@@ -54,10 +54,7 @@ final class UtilityExecutor {
       case UtilityStatement.Deallocate deallocate -> deallocateStatement(deallocate.name());
       case UtilityStatement.Discard discard -> discardState(discard.target());
       case UtilityStatement.Flush _ -> flushViews();
-      case UtilityStatement.CreateRole _,
-          UtilityStatement.AlterRole _,
-          UtilityStatement.DropRoles _ ->
-          throw TermflowException.createUnsupported("role management");
+      case UtilityStatement.RoleStatement role -> new RoleExecutor(session).executeStatement(role);
     };
   }
 

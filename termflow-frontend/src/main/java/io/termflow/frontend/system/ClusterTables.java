@@ -67,7 +67,20 @@ final class ClusterTables {
               SCHEMA,
               "refusals",
               "node_id, view_name, reason, refusal_count bigint",
-              ClusterTables::listRefusals));
+              ClusterTables::listRefusals),
+          define(
+              SCHEMA,
+              "roles",
+              "role_name, access_level, can_login boolean, has_password boolean",
+              snapshot ->
+                  snapshot.getRoles().stream()
+                      .map(
+                          role ->
+                              createRow(
+                                  role.name(),
+                                  role.level().getDisplayName(),
+                                  role.canLogin(),
+                                  role.hasPassword()))));
 
   private ClusterTables() {}
 

@@ -1,12 +1,14 @@
 package io.termflow.frontend.system;
 
 import io.termflow.frontend.cluster.Cancellation;
+import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.cluster.ClusterGateway;
 import io.termflow.protocol.message.MembershipMessage.ClusterStatus;
 import io.termflow.protocol.message.MembershipMessage.GetClusterStatus;
 import io.termflow.protocol.message.MembershipMessage.NodeInfo;
 import io.termflow.protocol.message.ReadMessage.RefusalCount;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.SqlRole;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -15,24 +17,27 @@ import org.jspecify.annotations.Nullable;
 public final class SystemSnapshot {
   private final ClusterGateway cluster;
   private final Cancellation cancellation;
-  private final List<Relation> relations;
+  private final CatalogVersion catalog;
   private final Map<String, String> settings;
   private @Nullable ClusterStatus status;
 
-  /** {@code relations} are the user's tables and views. */
   public SystemSnapshot(
       ClusterGateway cluster,
       Cancellation cancellation,
-      List<Relation> relations,
+      CatalogVersion catalog,
       Map<String, String> settings) {
     this.cluster = cluster;
     this.cancellation = cancellation;
-    this.relations = relations;
+    this.catalog = catalog;
     this.settings = settings;
   }
 
   List<Relation> getRelations() {
-    return relations;
+    return catalog.getRelations();
+  }
+
+  List<SqlRole> getRoles() {
+    return catalog.getRoles();
   }
 
   Map<String, String> getSettings() {

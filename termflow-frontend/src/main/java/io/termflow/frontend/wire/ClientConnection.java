@@ -10,6 +10,7 @@ import io.termflow.frontend.security.ScramExchange;
 import io.termflow.frontend.security.ScramVerifier;
 import io.termflow.frontend.session.Session;
 import io.termflow.frontend.session.Settings;
+import io.termflow.protocol.model.SqlRole;
 import java.io.IOException;
 import java.net.Socket;
 import java.security.cert.X509Certificate;
@@ -57,8 +58,7 @@ final class ClientConnection implements Runnable {
     try {
       Map<String, String> parameters = readStartup();
       if (parameters != null) {
-        authenticateClient(parameters.getOrDefault("user", ""));
-        serveSession(parameters);
+        serveSession(authenticateClient(parameters.getOrDefault("user", "")), parameters);
       }
     } catch (RuntimeException failure) {
       reportFatal(TermflowException.from(failure));
@@ -141,7 +141,7 @@ final class ClientConnection implements Runnable {
     }
   }
 
-  private void authenticateClient(String roleName) {
+  private SqlRole authenticateClient(String roleName) {
     AccessControl accessControl = server.getServices().accessControl();
     ClientSecurity security = accessControl.getSecurity();
     if (security != null && security.isTlsRequired() && certificate == null) {
@@ -149,7 +149,8 @@ final class ClientConnection implements Runnable {
           SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
           "this frontend requires TLS; connect with sslmode=verify-full or sslmode=require");
     }
-    ScramVerifier verifier = accessControl.findVerifier(roleName);
+    AccessControl.Login login = accessControl.startLogin(roleName, cancellation);
+    ScramVerifier verifier = login.verifier();
     if (verifier != null
         && !SaslAuthentication.runExchange(
             new ScramExchange(verifier, certificate), reader, writer)) {
@@ -159,14 +160,15 @@ final class ClientConnection implements Runnable {
           SqlState.INVALID_PASSWORD,
           "password authentication failed for user \"" + roleName + "\"");
     }
+    return login.admitRole();
   }
 
-  private void serveSession(Map<String, String> parameters) {
+  private void serveSession(SqlRole role, Map<String, String> parameters) {
     server.acquireSessionSlot();
     try (Session session =
             new Session(
                 server.getServices(),
-                Settings.fromStartup(parameters),
+                Settings.fromStartup(role, parameters),
                 new WireChannel(reader, writer),
                 cancellation);
         QueryProtocol protocol = new QueryProtocol(reader, writer, session)) {

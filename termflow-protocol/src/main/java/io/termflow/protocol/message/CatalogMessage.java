@@ -3,9 +3,12 @@ package io.termflow.protocol.message;
 import io.termflow.core.SqlState;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.protocol.message.Message.Done;
+import io.termflow.protocol.model.AccessLevel;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.PartitionRange;
+import io.termflow.protocol.model.Password;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.SqlRole;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.model.WorkerEndpoint;
 import java.util.List;
@@ -15,8 +18,9 @@ import org.jspecify.annotations.Nullable;
 public sealed interface CatalogMessage extends Message {
   record GetCatalog() implements CatalogMessage, Request<CatalogSnapshot> {}
 
-  /** The version rises with every change of the relations. */
-  record CatalogSnapshot(long version, List<Relation> relations) implements CatalogMessage {}
+  /** The version rises with every change of the relations or roles. */
+  record CatalogSnapshot(long version, List<Relation> relations, List<SqlRole> roles)
+      implements CatalogMessage {}
 
   /**
    * Applies a change. Repeating a recent {@code requestId} changes nothing and gives the original
@@ -50,6 +54,40 @@ public sealed interface CatalogMessage extends Message {
 
   /** Moves tasks, a few views at a time, until the workers' task counts are even. */
   record Rebalance() implements CatalogChange {}
+
+  sealed interface RoleChange extends CatalogChange {}
+
+  /** A null component keeps the role's value, or the default: read-only, no login, no password. */
+  record RoleAttributes(
+      @Nullable AccessLevel level, @Nullable Boolean canLogin, @Nullable Password password) {}
+
+  record AddRole(String name, RoleAttributes attributes) implements RoleChange {}
+
+  record UpdateRole(String name, RoleAttributes attributes) implements RoleChange {}
+
+  record RemoveRoles(List<String> names, boolean isIfExists) implements RoleChange {}
+
+  /** {@code target} is a node id or host id. */
+  record GetMoveProgress(String target) implements CatalogMessage, Request<MoveProgress> {}
+
+  /**
+   * What remains on the workers of a target.
+   *
+   * @param isDraining whether all of them are draining
+   * @param checkpointCount the tasks whose committed checkpoint still needs a copy there
+   * @param movableViewCount the views that use the workers and are not suspended
+   * @param suspendedViews the names of the other views that use them
+   * @param destinationCount the failure domains with another worker that is alive and not draining
+   */
+  record MoveProgress(
+      boolean isDraining,
+      int taskCount,
+      int checkpointCount,
+      int movableViewCount,
+      List<String> suspendedViews,
+      int destinationCount,
+      boolean isRebalancing)
+      implements CatalogMessage {}
 
   /** With no {@code viewIds}, this only reads the catalog version. */
   record GetEpochs(List<Long> viewIds) implements CatalogMessage, Request<Epochs> {}

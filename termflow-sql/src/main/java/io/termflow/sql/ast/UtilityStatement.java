@@ -1,5 +1,6 @@
 package io.termflow.sql.ast;
 
+import io.termflow.protocol.model.AccessLevel;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -40,12 +41,19 @@ public sealed interface UtilityStatement extends StatementNode {
 
   /** A component is null if it is absent. {@code password} is empty for PASSWORD NULL. */
   record RoleOptions(
-      @Nullable String password, @Nullable Boolean isSuperuser, @Nullable Boolean canLogin) {}
+      @Nullable String password, @Nullable AccessLevel level, @Nullable Boolean canLogin) {
+    @Override
+    public String toString() {
+      return "RoleOptions[level=" + level + ", canLogin=" + canLogin + "]";
+    }
+  }
+
+  sealed interface RoleStatement extends UtilityStatement {}
 
   /** CREATE USER implies LOGIN. */
-  record CreateRole(String name, RoleOptions options) implements UtilityStatement {}
+  record CreateRole(String name, RoleOptions options) implements RoleStatement {}
 
-  record AlterRole(String name, RoleOptions options) implements UtilityStatement {}
+  record AlterRole(String name, RoleOptions options) implements RoleStatement {}
 
-  record DropRoles(List<String> names, boolean isIfExists) implements UtilityStatement {}
+  record DropRoles(List<String> names, boolean isIfExists) implements RoleStatement {}
 }

@@ -7,6 +7,7 @@ import static io.termflow.sql.parser.NameBuilder.hasText;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.protocol.model.AccessLevel;
 import io.termflow.sql.ast.UtilityStatement;
 import io.termflow.sql.ast.UtilityStatement.AlterRole;
 import io.termflow.sql.ast.UtilityStatement.Begin;
@@ -137,7 +138,7 @@ final class UtilityBuilder {
   private static RoleOptions buildRoleOptions(
       List<RoleOptionContext> options, @Nullable Boolean defaultLogin) {
     String password = null;
-    Boolean isSuperuser = null;
+    AccessLevel level = null;
     Boolean canLogin = defaultLogin;
     for (RoleOptionContext option : options) {
       if (option.password != null) {
@@ -146,7 +147,9 @@ final class UtilityBuilder {
       }
       String name = buildName(option.label());
       switch (name) {
-        case "superuser", "nosuperuser" -> isSuperuser = name.equals("superuser");
+        case "administrator", "superuser" -> level = selectLevel(level, AccessLevel.ADMINISTRATOR);
+        case "writer" -> level = selectLevel(level, AccessLevel.WRITER);
+        case "readonly", "nosuperuser" -> level = selectLevel(level, AccessLevel.READ_ONLY);
         case "login", "nologin" -> canLogin = name.equals("login");
         case "inherit", "nocreatedb", "nocreaterole", "noreplication", "nobypassrls" -> {}
         default ->
@@ -154,6 +157,18 @@ final class UtilityBuilder {
                 "role option " + name.toUpperCase(Locale.ROOT));
       }
     }
-    return new RoleOptions(password, isSuperuser, canLogin);
+    return new RoleOptions(password, level, canLogin);
+  }
+
+  private static AccessLevel selectLevel(@Nullable AccessLevel previous, AccessLevel level) {
+    if (previous != null && previous != level) {
+      throw new TermflowException(
+          SqlState.SYNTAX_ERROR,
+          "conflicting role options: "
+              + previous.getDisplayName()
+              + " and "
+              + level.getDisplayName());
+    }
+    return level;
   }
 }

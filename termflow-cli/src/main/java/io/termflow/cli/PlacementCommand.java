@@ -1,0 +1,105 @@
+package io.termflow.cli;
+
+import io.termflow.cli.cluster.Ports;
+import io.termflow.cli.cluster.SqlConnections;
+import io.termflow.cli.cluster.Waiting;
+import io.termflow.protocol.runtime.Address;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.sql.SQLWarning;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/**
+ * The commands that move tasks. Each calls the SQL procedure of its name, and prints its progress.
+ */
+abstract class PlacementCommand implements Callable<Integer> {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+  @Option(
+      names = "--frontend",
+      paramLabel = "HOST:PORT",
+      description =
+          "The SQL address of any frontend. PGUSER, PGPASSWORD, PGSSLMODE and PGSSLROOTCERT apply as in psql.")
+  Address frontend = new Address(Ports.LOOPBACK, 4566);
+
+  @Command(
+      name = "drain",
+      description =
+          "Move all tasks and checkpoint copies off a worker or host, and wait until it is empty.")
+  static final class Drain extends PlacementCommand {
+    @Parameters(
+        paramLabel = "TARGET",
+        description = "A worker's node id, or a host id.",
+        showDefaultValue = picocli.CommandLine.Help.Visibility.NEVER)
+    String target = "";
+
+    @Override
+    public Integer call() throws SQLException {
+      return callProcedure(
+          "CALL termflow.drain(?)", target, target + " is drained and can be stopped.");
+    }
+  }
+
+  @Command(name = "undrain", description = "Let a drained worker or host receive tasks again.")
+  static final class Undrain extends PlacementCommand {
+    @Parameters(
+        paramLabel = "TARGET",
+        description = "A worker's node id, or a host id.",
+        showDefaultValue = picocli.CommandLine.Help.Visibility.NEVER)
+    String target = "";
+
+    @Override
+    public Integer call() throws SQLException {
+      return callProcedure(
+          "CALL termflow.undrain(?)",
+          target,
+          target + " can receive tasks; run termflow rebalance to move some there.");
+    }
+  }
+
+  @Command(
+      name = "rebalance",
+      description = "Even out the workers' task counts, and wait until the tasks have moved.")
+  static final class Rebalance extends PlacementCommand {
+    @Override
+    public Integer call() throws SQLException {
+      return callProcedure("CALL termflow.rebalance()", null, "The rebalance has finished.");
+    }
+  }
+
+  /** Returns the exit code. */
+  int callProcedure(String sql, @Nullable String argument, String successMessage)
+      throws SQLException {
+    try (Connection connection = SqlConnections.connect(frontend, Duration.ZERO);
+        PreparedStatement statement = connection.prepareStatement(sql)) {
+      if (argument != null) {
+        statement.setString(1, argument);
+      }
+      FutureTask<Boolean> execution = new FutureTask<>(statement::execute);
+      Thread.startVirtualThread(execution);
+      SQLWarning printed = null;
+      boolean isDone;
+      do {
+        isDone = Waiting.waitUntil(POLL_INTERVAL, POLL_INTERVAL, execution::isDone);
+        for (SQLWarning next;
+            (next = printed == null ? statement.getWarnings() : printed.getNextWarning()) != null;
+            printed = next) {
+          System.out.println(next.getMessage());
+        }
+      } while (!isDone);
+      if (execution.state() == java.util.concurrent.Future.State.FAILED) {
+        throw new CommandException(
+            String.valueOf(execution.exceptionNow().getMessage()), execution.exceptionNow());
+      }
+    }
+    System.out.println(successMessage);
+    return 0;
+  }
+}

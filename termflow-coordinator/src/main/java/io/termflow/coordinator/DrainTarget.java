@@ -1,0 +1,95 @@
+package io.termflow.coordinator;
+
+import io.termflow.coordinator.placement.HolderSelector;
+import io.termflow.coordinator.state.ClusterState;
+import io.termflow.coordinator.state.NodeRecord;
+import io.termflow.coordinator.state.ViewRecord;
+import io.termflow.protocol.message.CatalogMessage;
+import io.termflow.protocol.model.Checkpoint;
+import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.model.ViewState;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** The workers with one node id or host id, and what the cluster would lose if they stopped now. */
+final class DrainTarget {
+  private final ClusterState state;
+  private final Set<String> targetIds = new HashSet<>();
+  private final Set<String> destinationIds = new HashSet<>();
+  private final int destinationDomainCount;
+  private boolean isDraining = true;
+
+  DrainTarget(ClusterState state, String target) {
+    this.state = state;
+    Set<String> knownHosts = new HashSet<>();
+    Set<String> destinationHosts = new HashSet<>();
+    for (NodeRecord worker : state.getNodes().listWorkers()) {
+      if (worker.isAlive() || !worker.isDraining()) {
+        knownHosts.add(worker.getHostId());
+      }
+      if (worker.isNamedBy(target)) {
+        targetIds.add(worker.getNodeId());
+        isDraining &= worker.isDraining();
+      } else if (worker.isAlive() && !worker.isDraining()) {
+        destinationIds.add(worker.getNodeId());
+        destinationHosts.add(worker.getHostId());
+      }
+    }
+    destinationDomainCount =
+        knownHosts.size() == 1 ? destinationIds.size() : destinationHosts.size();
+  }
+
+  CatalogMessage.MoveProgress computeProgress() {
+    int taskCount = 0;
+    int checkpointCount = 0;
+    int movableViewCount = 0;
+    List<String> suspendedViews = new ArrayList<>();
+    for (ViewRecord view : state.getViews()) {
+      int viewTaskCount = (int) view.getMemberIds().stream().filter(targetIds::contains).count();
+      int viewCheckpointCount = view.committed() == null ? 0 : countCheckpoints(view.committed());
+      taskCount += viewTaskCount;
+      checkpointCount += viewCheckpointCount;
+      if (viewTaskCount + viewCheckpointCount == 0) {
+        continue;
+      }
+      if (view.state() == ViewState.SUSPENDED) {
+        suspendedViews.add(state.getCatalog().getView(view.viewId()).name());
+      } else {
+        movableViewCount++;
+      }
+    }
+    return new CatalogMessage.MoveProgress(
+        isDraining,
+        taskCount,
+        checkpointCount,
+        movableViewCount,
+        suspendedViews,
+        destinationDomainCount,
+        state.isRebalancing());
+  }
+
+  private int countCheckpoints(CommittedEpoch epoch) {
+    return (int)
+        IntStream.range(0, epoch.checkpoints().size())
+            .filter(
+                task ->
+                    targetIds.contains(epoch.owners().get(task))
+                        || epoch.checkpoints().get(task).ranges().stream()
+                            .anyMatch(this::needsTarget))
+            .count();
+  }
+
+  /**
+   * With too few other domains a draining worker keeps receiving copies, so those cannot be
+   * awaited.
+   */
+  private boolean needsTarget(Checkpoint.ChunkRange range) {
+    return !Collections.disjoint(range.holders(), targetIds)
+        && range.holders().stream().filter(destinationIds::contains).count()
+            < Math.clamp(destinationDomainCount, 1, HolderSelector.COPY_COUNT);
+  }
+}

@@ -1,0 +1,130 @@
+package io.termflow.frontend.session;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Value;
+import io.termflow.dataflow.plan.Expression;
+import io.termflow.protocol.message.CatalogMessage;
+import io.termflow.protocol.message.CatalogMessage.CatalogChange;
+import io.termflow.protocol.message.CatalogMessage.Rebalance;
+import io.termflow.protocol.message.CatalogMessage.SetDraining;
+import io.termflow.sql.ast.QualifiedName;
+import io.termflow.sql.binder.BoundStatement;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Runs termflow.drain, termflow.undrain and termflow.rebalance. Canceling a call ends only its
+ * wait.
+ */
+final class PlacementProcedures {
+  private static final int FULL_COPY_COUNT = 3;
+  private static final long POLL_INTERVAL_NANOS = 250_000_000;
+
+  private final Execution execution;
+
+  PlacementProcedures(Execution execution) {
+    this.execution = execution;
+  }
+
+  /** Returns false, and does nothing, if {@code call} is of another procedure. */
+  boolean tryCall(BoundStatement.CallProcedure call) {
+    if (isCallOf(call, "drain", 1)) {
+      drainWorkers(evaluateTarget(call));
+    } else if (isCallOf(call, "undrain", 1)) {
+      applyChange(new SetDraining(evaluateTarget(call), false));
+    } else if (isCallOf(call, "rebalance", 0)) {
+      applyChange(new Rebalance());
+      while (getProgress("").isRebalancing()) {
+        LockSupport.parkNanos(POLL_INTERVAL_NANOS);
+      }
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  private void drainWorkers(String target) {
+    CatalogMessage.MoveProgress progress = getProgress(target);
+    checkDestination(target, progress);
+    applyChange(new SetDraining(target, true));
+    String lastReport = "";
+    for (progress = getProgress(target);
+        progress.taskCount() + progress.checkpointCount() > 0;
+        progress = getProgress(target)) {
+      checkDestination(target, progress);
+      if (!progress.isDraining()) {
+        throw createFailure(target, "it was undrained");
+      }
+      if (progress.movableViewCount() == 0) {
+        throw createFailure(
+            target,
+            "it stays DRAINING, and still stores the suspended views "
+                + progress.suspendedViews()
+                + "; reset or drop them");
+      }
+      String report =
+          "draining "
+              + target
+              + ": "
+              + progress.taskCount()
+              + " tasks and "
+              + progress.checkpointCount()
+              + " checkpoint copies remain";
+      if (!report.equals(lastReport)) {
+        lastReport = report;
+        execution.session.client.sendNotice(report);
+        execution.session.client.flush();
+      }
+      LockSupport.parkNanos(POLL_INTERVAL_NANOS);
+    }
+    if (progress.destinationCount() < FULL_COPY_COUNT) {
+      execution.session.client.sendNotice(
+          "without "
+              + target
+              + ", checkpoints have only "
+              + progress.destinationCount()
+              + " of "
+              + FULL_COPY_COUNT
+              + " copies, one per remaining failure domain");
+    }
+  }
+
+  private static void checkDestination(String target, CatalogMessage.MoveProgress progress) {
+    if (progress.destinationCount() == 0 && progress.taskCount() + progress.checkpointCount() > 0) {
+      throw createFailure(target, "no other worker is alive and not draining");
+    }
+  }
+
+  private static TermflowException createFailure(String target, String reason) {
+    return new TermflowException(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "cannot drain \"" + target + "\": " + reason);
+  }
+
+  private CatalogMessage.MoveProgress getProgress(String target) {
+    return execution.cluster.callCoordinator(
+        new CatalogMessage.GetMoveProgress(target), execution.cancellation);
+  }
+
+  private void applyChange(CatalogChange change) {
+    new CatalogExecutor(execution).applyChange("CALL", change);
+  }
+
+  private String evaluateTarget(BoundStatement.CallProcedure call) {
+    Expression argument = call.arguments().getFirst();
+    Value target = execution.evaluateConstant(argument);
+    if (target.isNull() || argument.type().isLong()) {
+      throw new TermflowException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "the argument of "
+              + call.name()
+              + " must be a node id or host id, as text that is not null");
+    }
+    return target.getString();
+  }
+
+  private static boolean isCallOf(
+      BoundStatement.CallProcedure call, String name, int argumentCount) {
+    return call.name().equals(QualifiedName.of("termflow", name))
+        && call.arguments().size() == argumentCount;
+  }
+}
