@@ -162,7 +162,9 @@ class CatalogTest {
     Map<Long, CommittedEpoch> after = cluster.readEpochs();
     assertTrue(after.get(viewId).epoch() - before.get(viewId).epoch() > 100);
     assertEquals(
-        8.0, (double) (after.get(viewId + 1).epoch() - before.get(viewId + 1).epoch()), 1.0);
+        2000.0 / 300,
+        (double) (after.get(viewId + 1).epoch() - before.get(viewId + 1).epoch()),
+        1.0);
   }
 
   @Test

@@ -76,6 +76,7 @@ public final class SimulatedCluster {
   private final SimulatedNetwork network;
   private long timeMicros;
   private long eventCount;
+  private long entrySyncMicros;
 
   public SimulatedCluster(long seed, int coordinatorCount, int logServerCount) {
     random = new SplittableRandom(seed);
@@ -138,6 +139,15 @@ public final class SimulatedCluster {
         groups
             .computeIfAbsent(members, _ -> new SimulatedConsensus(this, members))
             .addMember((SimulatedProcess) environment, loop, stateMachine);
+  }
+
+  /** Makes every consensus group sync its entries one at a time, each for {@code syncMicros}. */
+  public void setEntrySyncMicros(long syncMicros) {
+    entrySyncMicros = syncMicros;
+  }
+
+  long getEntrySyncMicros() {
+    return entrySyncMicros;
   }
 
   public long getTimeMicros() {

@@ -29,7 +29,7 @@ final class SimulatedConsensus {
 
   private record Snapshot(long index, byte[] bytes) {}
 
-  private record Proposal(byte[] entry, CompletableFuture<Boolean> future) {}
+  private record Proposal(byte[] entry, CompletableFuture<Boolean> future, long syncedMicros) {}
 
   private final SimulatedCluster cluster;
   private final int quorumSize;
@@ -104,11 +104,11 @@ final class SimulatedConsensus {
     if (current == null || !hasQuorum(current)) {
       return;
     }
-    for (Proposal proposal : proposals) {
+    while (!proposals.isEmpty() && proposals.getFirst().syncedMicros() <= cluster.getTimeMicros()) {
+      Proposal proposal = proposals.removeFirst();
       committedEntries.add(proposal.entry());
       current.futuresByIndex.put((long) committedEntries.size(), proposal.future());
     }
-    proposals.clear();
     for (Member member : members.values()) {
       if (areConnected(current, member)
           && (member.appliedIndex < committedEntries.size()
@@ -144,7 +144,11 @@ final class SimulatedConsensus {
           entry.length <= MAX_ENTRY_BYTES, "entry of " + entry.length + " bytes is too large");
       CompletableFuture<Boolean> future = createFuture(expectedTerm);
       if (isLeading(expectedTerm)) {
-        proposals.add(new Proposal(entry, future));
+        long syncStartMicros =
+            proposals.isEmpty()
+                ? cluster.getTimeMicros()
+                : Math.max(cluster.getTimeMicros(), proposals.getLast().syncedMicros());
+        proposals.add(new Proposal(entry, future, syncStartMicros + cluster.getEntrySyncMicros()));
         cluster.scheduleMicros(
             2 * cluster.getNetwork().drawDelayMicros(), SimulatedConsensus.this::commitProposals);
       }
