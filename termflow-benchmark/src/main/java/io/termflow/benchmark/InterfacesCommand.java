@@ -3,6 +3,8 @@ package io.termflow.benchmark;
 import io.termflow.cli.CommandException;
 import io.termflow.cli.cluster.ClusterLayout;
 import io.termflow.cli.cluster.ClusterSize;
+import io.termflow.cli.cluster.LocalCluster;
+import io.termflow.cli.cluster.NodeProcess;
 import io.termflow.cli.cluster.Ports;
 import io.termflow.cli.cluster.SqlConnections;
 import java.io.ByteArrayInputStream;
@@ -53,6 +55,7 @@ final class InterfacesCommand implements Callable<Integer> {
   int workerCount = 2;
 
   private long tableRowCount;
+  private List<NodeProcess> nodes = List.of();
 
   /** Work that returns the number of rows that it wrote or read. */
   private interface Operation {
@@ -66,14 +69,22 @@ final class InterfacesCommand implements Callable<Integer> {
       var layout =
           ClusterLayout.create(
               new ClusterSize(workerCount, workerCount, 1, 1, 1), Ports.findFreeRange(1), false);
-      workspace.startCluster(layout);
+      LocalCluster cluster = workspace.startCluster(layout);
+      nodes =
+          layout.nodes().stream().flatMap(node -> cluster.findProcess(node.id()).stream()).toList();
       try (Connection connection =
               SqlConnections.connect(layout.getSqlAddresses().getFirst(), Duration.ofMinutes(10));
           Statement statement = connection.createStatement()) {
         statement.execute(
             "CREATE TABLE readings (reading_id bigint, sensor text, value double precision)");
         System.out.printf(
-            Locale.ROOT, "%-36s %12s %9s %12s%n", "Operation", "Rows", "Seconds", "Rows/s");
+            Locale.ROOT,
+            "%-36s %12s %9s %12s %12s%n",
+            "Operation",
+            "Rows",
+            "Seconds",
+            "Rows/s",
+            "Engine CPU s");
         timeWrites(connection);
         timeReads(connection, statement);
       }
@@ -87,9 +98,15 @@ final class InterfacesCommand implements Callable<Integer> {
     timeOperation(
         "INSERT, one row each", insertCount, () -> insertRows(connection, insertCount, 1));
     timeOperation(
-        "INSERT, JDBC batches of 500",
-        10L * insertCount,
-        () -> insertRows(connection, 10 * insertCount, 500));
+        "INSERT, batches with autocommit",
+        insertCount,
+        () -> insertRows(connection, insertCount, 500));
+    connection.setAutoCommit(false);
+    timeOperation(
+        "INSERT, batches in transactions",
+        40L * insertCount,
+        () -> insertRows(connection, 40 * insertCount, 500));
+    connection.setAutoCommit(true);
     CopyManager copier = connection.unwrap(PGConnection.class).getCopyAPI();
     for (String format : List.of("text", "csv", "binary")) {
       List<byte[]> payloads = new ArrayList<>();
@@ -189,6 +206,9 @@ final class InterfacesCommand implements Callable<Integer> {
         insert.addBatch();
         if (row % batchSize == 0) {
           insertedCount += Arrays.stream(insert.executeBatch()).sum();
+          if (!connection.getAutoCommit()) {
+            connection.commit();
+          }
         }
       }
     }
@@ -251,8 +271,13 @@ final class InterfacesCommand implements Callable<Integer> {
     return rowCount;
   }
 
-  private static void timeOperation(String name, long expectedRowCount, Operation operation)
+  private double getCpuSeconds() {
+    return nodes.stream().mapToDouble(NodeProcess::getCpuSeconds).sum();
+  }
+
+  private void timeOperation(String name, long expectedRowCount, Operation operation)
       throws SQLException, IOException {
+    double startCpuSeconds = getCpuSeconds();
     long startNanos = System.nanoTime();
     long rowCount = operation.countRows();
     double seconds = (System.nanoTime() - startNanos) / 1e9;
@@ -260,6 +285,12 @@ final class InterfacesCommand implements Callable<Integer> {
         rowCount == expectedRowCount,
         name + " counted " + rowCount + " rows, expected " + expectedRowCount);
     System.out.printf(
-        Locale.ROOT, "%-36s %,12d %9.3f %,12.0f%n", name, rowCount, seconds, rowCount / seconds);
+        Locale.ROOT,
+        "%-36s %,12d %9.3f %,12.0f %12.2f%n",
+        name,
+        rowCount,
+        seconds,
+        rowCount / seconds,
+        getCpuSeconds() - startCpuSeconds);
   }
 }
