@@ -45,13 +45,14 @@ final class PlacementProcedures {
 
   private void drainWorkers(String target) {
     CatalogMessage.MoveProgress progress = getProgress(target);
-    checkDestination(target, progress);
+    if (progress.destinationCount() == 0 && progress.taskCount() + progress.checkpointCount() > 0) {
+      throw createFailure(target, "no other worker is alive and not draining");
+    }
     applyChange(new SetDraining(target, true));
     String lastReport = "";
     for (progress = getProgress(target);
         progress.taskCount() + progress.checkpointCount() > 0;
         progress = getProgress(target)) {
-      checkDestination(target, progress);
       if (!progress.isDraining()) {
         throw createFailure(target, "it was undrained");
       }
@@ -69,7 +70,8 @@ final class PlacementProcedures {
               + progress.taskCount()
               + " tasks and "
               + progress.checkpointCount()
-              + " checkpoint copies remain";
+              + " checkpoint copies remain"
+              + (progress.destinationCount() == 0 ? "; waiting for another worker" : "");
       if (!report.equals(lastReport)) {
         lastReport = report;
         execution.session.client.sendNotice(report);
@@ -86,12 +88,6 @@ final class PlacementProcedures {
               + " of "
               + FULL_COPY_COUNT
               + " copies, one per remaining failure domain");
-    }
-  }
-
-  private static void checkDestination(String target, CatalogMessage.MoveProgress progress) {
-    if (progress.destinationCount() == 0 && progress.taskCount() + progress.checkpointCount() > 0) {
-      throw createFailure(target, "no other worker is alive and not draining");
     }
   }
 

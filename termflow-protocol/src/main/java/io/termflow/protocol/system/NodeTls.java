@@ -2,13 +2,13 @@ package io.termflow.protocol.system;
 
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.handler.ssl.SslHandshakeTimeoutException;
 import io.termflow.protocol.runtime.NodeConfig;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketAddress;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
@@ -25,6 +25,10 @@ import org.slf4j.LoggerFactory;
 public final class NodeTls {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeTls.class);
   private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** Other handshake failures are closed connections and timeouts, which the callers report. */
+  private static final Pattern CREDENTIALS_FAILURE =
+      Pattern.compile("certificate|decrypt_error|handshake_failure|not an SSL|SSL message");
 
   private final SSLContext context;
   private final AtomicLong nextWarningNanos = new AtomicLong(System.nanoTime());
@@ -64,8 +68,7 @@ public final class NodeTls {
         .handshakeFuture()
         .addListener(
             result -> {
-              if (result.cause() instanceof SSLException failure
-                  && !(failure instanceof SslHandshakeTimeoutException)) {
+              if (result.cause() instanceof SSLException failure) {
                 logFailure(channel.remoteAddress(), failure);
               }
             });
@@ -80,6 +83,9 @@ public final class NodeTls {
   }
 
   private void logFailure(@Nullable SocketAddress peer, SSLException failure) {
+    if (!CREDENTIALS_FAILURE.matcher(String.valueOf(failure.getMessage())).find()) {
+      return;
+    }
     long now = System.nanoTime();
     long next = nextWarningNanos.get();
     if (now - next >= 0 && nextWarningNanos.compareAndSet(next, now + WARNING_INTERVAL_NANOS)) {
