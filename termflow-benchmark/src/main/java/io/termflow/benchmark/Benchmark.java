@@ -96,7 +96,10 @@ public final class Benchmark {
       CommandException.check(
           rowCount > 0, "--rate times --seconds is too small for one statement; raise either");
       double seconds =
-          Math.min(options.seconds, Math.ceil(10.0 * rowCount / options.eventsPerSecond) / 10);
+          source instanceof FreightGenerator
+              ? options.seconds
+              : Math.min(
+                  options.seconds, Math.ceil(10.0 * rowCount / options.eventsPerSecond) / 10);
       long endNanos = (long) (seconds * 1e9);
       double warmUpSeconds = options.getWarmUpSeconds(seconds);
       var resources = new ResourceMonitor(cluster);

@@ -113,7 +113,7 @@ public final class NodeJvm {
       command.removeIf(COLLECTOR_OPTION.asMatchPredicate());
     }
     if (userOptions.stream().anyMatch(option -> option.startsWith("-Xmx"))) {
-      command.removeIf(option -> option.startsWith("-Xms") || option.startsWith("-Xmn"));
+      command.removeIf(option -> option.matches("-Xms.*|-Xmn.*|-XX:SoftMaxHeapSize.*"));
     }
     if (Boolean.getBoolean(SHORT_RUN_PROPERTY)) {
       command.add("-XX:TieredStopAtLevel=1");
@@ -141,7 +141,7 @@ public final class NodeJvm {
     if (role == Role.WORKER) {
       // The young generations of all workers take at most an eighth of memory. Heap maximums
       // overlap, because state is uneven and an untouched heap costs only address space.
-      youngMib = Math.clamp(memoryMib / 8 / workerCount, 16, 128);
+      youngMib = Math.clamp(memoryMib / 8 / workerCount, 16, 384);
       maximumMib = Math.clamp(memoryMib / 2 / workerCount, Math.min(6144, memoryMib / 2), 30720);
       options.addAll(
           List.of(
@@ -149,6 +149,16 @@ public final class NodeJvm {
               "-XX:CICompilerCount=2",
               "-XX:ActiveProcessorCount=" + Math.ceilDiv(processorCount, workerCount)));
       options.addAll(getWorkerCompilerOptions(workerCount, processorCount));
+    } else if (role == Role.LOG) {
+      // Every cached block outlives a young collection, and copying them stopped all views for 200
+      // ms.
+      maximumMib = Math.clamp(memoryMib / 8, 1024, 16384);
+      return List.of(
+          "-XX:+UseZGC",
+          "-XX:ConcGCThreads=2",
+          "-XX:CICompilerCount=3",
+          "-XX:SoftMaxHeapSize=" + Math.min(3072, maximumMib) + "m",
+          "-Xmx" + maximumMib + "m");
     } else {
       youngMib = Math.clamp(memoryMib / (role == Role.COORDINATOR ? 512 : 128), 32, 1024);
       maximumMib = Math.clamp(memoryMib / 8, 1024, 16384);
