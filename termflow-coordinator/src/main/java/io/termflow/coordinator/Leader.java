@@ -26,6 +26,10 @@ import io.termflow.protocol.message.CatalogMessage.GetRetention;
 import io.termflow.protocol.message.CatalogMessage.GetViewPlan;
 import io.termflow.protocol.message.CatalogMessage.HoldChannels;
 import io.termflow.protocol.message.CatalogMessage.ViewPlan;
+import io.termflow.protocol.message.ChangeMessage.AwaitNextEpoch;
+import io.termflow.protocol.message.ChangeMessage.GetHolders;
+import io.termflow.protocol.message.ChangeMessage.GetNeededChunks;
+import io.termflow.protocol.message.ChangeMessage.PinInputs;
 import io.termflow.protocol.message.MembershipMessage.GetClusterStatus;
 import io.termflow.protocol.message.MembershipMessage.GetLogServers;
 import io.termflow.protocol.message.MembershipMessage.Heartbeat;
@@ -61,6 +65,7 @@ final class Leader {
   private final ActiveClock clock;
   private final Membership membership;
   private final OffsetWaiters waiters;
+  private final ChangeRequests changes;
   private final ViewRegistry views;
   private final StateQueries queries;
   private boolean isStopped;
@@ -75,10 +80,11 @@ final class Leader {
     clock = new ActiveClock(loop.getMonotonicMillis());
     membership = new Membership(loop, state, proposer, clock, term);
     waiters = new OffsetWaiters(loop, state);
+    changes = new ChangeRequests(loop, state, proposer);
     views =
         new ViewRegistry(
             new LeaderContext(loop, state, proposer, membership, clock, new BrokenLinks()),
-            waiters::handleViewChange);
+            this::handleViewChange);
     queries = new StateQueries(state, membership, views);
     membership.setListener(views);
   }
@@ -99,6 +105,11 @@ final class Leader {
 
   void handleOutcome(ClusterState.Outcome outcome) {
     proposer.handleOutcome(outcome);
+  }
+
+  private void handleViewChange(long viewId) {
+    waiters.handleViewChange(viewId);
+    changes.handleViewChange(viewId);
   }
 
   private void handleTick() {
@@ -151,6 +162,10 @@ final class Leader {
           proposer
               .confirmLeadership()
               .thenCompose(_ -> waiters.awaitOffsets(await, views::requestEpoch));
+      case PinInputs pin -> changes.pinInputs(pin);
+      case AwaitNextEpoch await -> changes.awaitNextEpoch(await);
+      case GetNeededChunks(List<Long> viewIds) -> readState(() -> changes.getNeededChunks(viewIds));
+      case GetHolders holders -> readState(() -> changes.getHolders(holders));
       case ChangeCatalog change -> changeCatalog(change);
       case HoldChannels hold -> holdChannels(hold);
       default -> Connection.Handler.NONE.handleRequest(connection, request);

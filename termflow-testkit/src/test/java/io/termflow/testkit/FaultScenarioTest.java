@@ -91,6 +91,7 @@ final class FaultScenarioTest {
         CREATE MATERIALIZED VIEW by_city AS
           SELECT city, sum(amount) AS total, avg(amount) AS mean, count(note) AS note_count FROM sales JOIN shops USING (shop) GROUP BY city;
         CREATE MATERIALIZED VIEW large_sales AS SELECT * FROM sales WHERE amount > 10;
+        CREATE MATERIALIZED VIEW large_cities AS SELECT city, total FROM by_city WHERE total > 10;
         """);
     Files.writeString(input.resolve("00000000.shops.csv"), "a,Oslo\nb,Bergen\nc,\n");
     for (int step = 1; step <= 30; step++) {

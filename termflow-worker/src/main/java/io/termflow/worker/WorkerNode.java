@@ -17,6 +17,7 @@ import io.termflow.protocol.message.CheckpointMessage.StoreChunks;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.ReadMessage.CloseCursor;
 import io.termflow.protocol.message.ReadMessage.GetRefusals;
+import io.termflow.protocol.message.ReadMessage.ReadChanges;
 import io.termflow.protocol.message.ReadMessage.ReadNextPage;
 import io.termflow.protocol.message.ReadMessage.ReadResult;
 import io.termflow.protocol.message.Request;
@@ -25,6 +26,8 @@ import io.termflow.protocol.message.StatusMessage.GetTaskActivity;
 import io.termflow.protocol.message.TaskMessage;
 import io.termflow.protocol.message.TaskMessage.FenceView;
 import io.termflow.protocol.message.TaskMessage.RunningTask;
+import io.termflow.protocol.read.EpochClient;
+import io.termflow.protocol.read.ViewReader;
 import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.EventLoop;
@@ -63,12 +66,15 @@ public final class WorkerNode {
     EventLoop loop = environment.createEventLoop("worker");
     CoordinatorClient coordinator = new LeaderClient(loop, config.coordinators());
     PeerHandler peerHandler = new PeerHandler();
+    Peers peers = new Peers(loop, config.nodeId(), peerHandler);
     WorkerServices services =
         new WorkerServices(
             loop,
             new Scheduler(loop),
-            new Peers(loop, config.nodeId(), peerHandler),
+            peers,
             new RemoteLogClient(loop, coordinator),
+            coordinator,
+            new ViewReader(loop, new EpochClient(loop, coordinator), peers::getConnection),
             programs,
             message -> requireNonNull(session).send(message));
     gate = new ChannelGate(loop);
@@ -159,6 +165,7 @@ public final class WorkerNode {
         case StoreChunks chunks -> store.storeChunks(chunks);
         case FetchChunks fetch -> store.fetchChunks(fetch);
         case ReadResult read -> results.readResult(connection, read);
+        case ReadChanges read -> results.readChanges(connection, read);
         case ReadNextPage(long cursorId) -> results.readNextPage(connection, cursorId);
         case GetTaskActivity query ->
             CompletableFuture.completedFuture(tasks.describeActivity(query.task()));

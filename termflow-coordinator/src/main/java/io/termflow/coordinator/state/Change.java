@@ -36,6 +36,14 @@ public sealed interface Change {
       @Nullable String error)
       implements Change {}
 
+  /**
+   * Requires that {@code term} is current, and that {@code epoch} is its next one without a pin.
+   */
+  record PinInputEpochs(long viewId, long term, long epoch) implements Change {}
+
+  /** From now on, the view's recent epochs are retained for subscribers. */
+  record RetainHistory(long viewId) implements Change {}
+
   /** Requires that {@code term} is current. */
   record SuspendView(long viewId, long term, SqlState sqlState, String error) implements Change {}
 

@@ -29,6 +29,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,7 @@ public final class ClusterState {
       RelationCatalog.Image catalog,
       NodeTable.Image nodes,
       ResetHistory.Image resets,
+      RetainedEpochs.Image retainedEpochs,
       List<ViewRecord> views,
       Map<Long, CatalogChanged> recentResponses,
       List<Long> droppedViewIds,
@@ -57,6 +59,7 @@ public final class ClusterState {
   private final RelationCatalog catalog = new RelationCatalog();
   private final NodeTable nodes = new NodeTable();
   private final ResetHistory resets = new ResetHistory();
+  private final RetainedEpochs retainedEpochs = new RetainedEpochs();
   private final Map<Long, ViewRecord> views = new TreeMap<>();
   private final LinkedHashMap<Long, CatalogChanged> recentResponses = new LinkedHashMap<>();
   private final Deque<Long> droppedViewIds = new ArrayDeque<>();
@@ -77,6 +80,18 @@ public final class ClusterState {
 
   public @Nullable ViewRecord findView(long viewId) {
     return views.get(viewId);
+  }
+
+  /** Returns the views that a view reads, in the order of their first source. */
+  public List<ViewRecord> listInputViews(long viewId) {
+    return RelationCatalog.listInputIds(catalog.getView(viewId)).stream()
+        .map(views::get)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  public RetainedEpochs getRetainedEpochs() {
+    return retainedEpochs;
   }
 
   public List<ResetStatus> listResets() {
@@ -112,6 +127,11 @@ public final class ClusterState {
             case Change.CommitEpoch commit -> commitEpoch(commit, index, wallMicros);
             case Change.PlaceView placement -> placeView(placement, wallMicros);
             case Change.SuspendView suspension -> suspendView(suspension, wallMicros);
+            case Change.PinInputEpochs pin -> pinInputs(pin);
+            case Change.RetainHistory(long viewId) -> {
+              retainedEpochs.startHistory(getView(viewId).viewId());
+              yield true;
+            }
             case Change.DeclareDead death -> nodes.declareDead(death.node());
             case Change.AlterCatalog request -> alterCatalog(request, wallMicros);
             case Change.SetChannelHold hold -> setChannelHold(hold);
@@ -154,6 +174,7 @@ public final class ClusterState {
             commit.checkpoints(),
             view.getMemberIds());
     views.put(view.viewId(), view.withCommit(epoch, index));
+    retainedEpochs.handleCommit(view, wallMicros);
     resets.endReset(view.viewId(), ResetOutcome.FINISHED, wallMicros);
     return true;
   }
@@ -174,6 +195,12 @@ public final class ClusterState {
       }
     }
     return true;
+  }
+
+  private boolean pinInputs(Change.PinInputEpochs pin) {
+    ViewRecord view = findActiveView(pin.viewId(), pin.term());
+    return view != null
+        && retainedEpochs.pinInputs(view, pin.epoch(), listInputViews(view.viewId()));
   }
 
   private boolean placeView(Change.PlaceView placement, long wallMicros) {
@@ -271,6 +298,7 @@ public final class ClusterState {
     if (views.remove(relationId) != null) {
       resets.endReset(relationId, ResetOutcome.SUPERSEDED, wallMicros);
       channelHolds.remove(relationId);
+      retainedEpochs.removeView(relationId);
       droppedViewIds.add(relationId);
       if (droppedViewIds.size() > MAX_RECENT_COUNT) {
         droppedViewIds.remove();
@@ -287,6 +315,7 @@ public final class ClusterState {
             catalog.createImage(),
             nodes.createImage(),
             resets.createImage(),
+            retainedEpochs.createImage(),
             List.copyOf(views.values()),
             recentResponses,
             listDroppedViewIds(),
@@ -301,6 +330,7 @@ public final class ClusterState {
     state.catalog.loadImage(image.catalog());
     state.nodes.loadImage(image.nodes());
     state.resets.loadImage(image.resets());
+    state.retainedEpochs.loadImage(image.retainedEpochs());
     image.views().forEach(view -> state.views.put(view.viewId(), view));
     state.recentResponses.putAll(image.recentResponses());
     state.droppedViewIds.addAll(image.droppedViewIds());

@@ -59,7 +59,7 @@ public final class NodeTable {
     }
   }
 
-  private void collectLiveEndpoints(List<String> nodeIds, Map<String, WorkerEndpoint> endpoints) {
+  public void collectLiveEndpoints(List<String> nodeIds, Map<String, WorkerEndpoint> endpoints) {
     for (String nodeId : nodeIds) {
       NodeRecord node = nodes.get(nodeId);
       if (node != null && node.isAlive() && !endpoints.containsKey(nodeId)) {

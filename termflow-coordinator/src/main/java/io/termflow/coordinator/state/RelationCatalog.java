@@ -63,7 +63,7 @@ public final class RelationCatalog {
         .toList();
   }
 
-  private static List<Long> listInputIds(Relation relation) {
+  static List<Long> listInputIds(Relation relation) {
     return relation instanceof Relation.View view
         ? view.plan().sources().stream().map(DataflowPlan.Source::relationId).distinct().toList()
         : List.of();

@@ -9,7 +9,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Where the chunks of a view's committed epoch can be found. */
-final class CheckpointLocations {
+public final class CheckpointLocations {
   /** {@code isPermanent} if every holder has lost its disk. */
   record Loss(String message, boolean isPermanent) {}
 
@@ -27,7 +27,7 @@ final class CheckpointLocations {
     return ranges.getLast().holders().stream()
         .filter(
             nodeId ->
-                hasKeptStorage(nodes, view, nodeId)
+                hasKeptStorage(nodes, view.commitIndex(), nodeId)
                     && ranges.stream().allMatch(range -> range.holders().contains(nodeId)))
         .toList();
   }
@@ -42,7 +42,9 @@ final class CheckpointLocations {
     for (Checkpoint checkpoint : committed.checkpoints()) {
       for (Checkpoint.ChunkRange range : checkpoint.ranges()) {
         List<String> holderIds =
-            range.holders().stream().filter(nodeId -> hasKeptStorage(nodes, view, nodeId)).toList();
+            range.holders().stream()
+                .filter(nodeId -> hasKeptStorage(nodes, view.commitIndex(), nodeId))
+                .toList();
         if (holderIds.isEmpty()) {
           return new Loss(
               "the checkpoint of epoch "
@@ -66,8 +68,18 @@ final class CheckpointLocations {
     return loss;
   }
 
-  private static boolean hasKeptStorage(NodeTable nodes, ViewRecord view, String nodeId) {
+  /** Returns whether all holders of a chunk have lost their disks since {@code commitIndex}. */
+  public static boolean isLost(NodeTable nodes, CommittedEpoch epoch, long commitIndex) {
+    return epoch.checkpoints().stream()
+        .flatMap(checkpoint -> checkpoint.ranges().stream())
+        .anyMatch(
+            range ->
+                range.holders().stream()
+                    .noneMatch(nodeId -> hasKeptStorage(nodes, commitIndex, nodeId)));
+  }
+
+  private static boolean hasKeptStorage(NodeTable nodes, long commitIndex, String nodeId) {
     NodeRecord node = nodes.findNode(nodeId);
-    return node != null && node.storageIndex() <= view.commitIndex();
+    return node != null && node.storageIndex() <= commitIndex;
   }
 }

@@ -110,6 +110,15 @@ public record Batch(int rowCount, List<Vector> columns, long @Nullable [] weight
         weights == null ? null : Arrays.copyOfRange(weights, startRow, endRow));
   }
 
+  /** Returns the same rows with the opposite weights. */
+  public Batch negateWeights() {
+    long[] negated = new long[rowCount];
+    for (int row = 0; row < rowCount; row++) {
+      negated[row] = -getWeight(row);
+    }
+    return new Batch(rowCount, columns, negated);
+  }
+
   public Batch selectColumns(List<Integer> columnIndexes) {
     List<Vector> selected = new ArrayList<>(columnIndexes.size());
     for (int column : columnIndexes) {

@@ -11,6 +11,7 @@ import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.dataflow.state.RowStore;
 import io.termflow.dataflow.state.UndoLog;
 import io.termflow.dataflow.task.ResultStore;
+import io.termflow.dataflow.task.RowSlice;
 import java.time.ZoneId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ final class ResultCursor implements ResultStore.Cursor {
   private final long version;
   private final ScanSpec scan;
   private final FirstRowsCache cache;
+  private final RowSlice slice;
   private final List<Integer> outputColumns;
   private final List<Integer> filterColumns;
   private final @Nullable CompiledPredicate filter;
@@ -37,8 +39,16 @@ final class ResultCursor implements ResultStore.Cursor {
   private long remainingRowCount;
   private int nextCandidate;
 
+  /** With {@code selectedRows}, only those row ids are read. A scan of a part has no limit. */
   ResultCursor(
-      ResultTable result, long version, ScanSpec scan, FirstRowsCache cache, Runnable closeAction) {
+      ResultTable result,
+      long version,
+      ScanSpec scan,
+      RowSlice slice,
+      int @Nullable [] selectedRows,
+      FirstRowsCache cache,
+      Runnable closeAction) {
+    this.slice = slice;
     this.scan = scan;
     this.cache = cache;
     this.result = result;
@@ -57,9 +67,11 @@ final class ResultCursor implements ResultStore.Cursor {
             : ExpressionCompiler.compilePredicate(
                 Expressions.remapColumns(predicate, columns::indexOf), ZoneId.of(scan.timeZone()));
     candidateRows =
-        predicate == null
-            ? cache.findCandidateRows(scan, version)
-            : IndexLookup.findRows(result, predicate, version);
+        selectedRows != null
+            ? selectedRows
+            : predicate == null
+                ? cache.findCandidateRows(scan, version)
+                : IndexLookup.findRows(result, predicate, version);
     candidateCount = candidateRows == null ? result.table().getRowLimit() : candidateRows.length;
     boolean isTopK = scan.limit() > 0 && scan.limit() < candidateCount && !scan.order().isEmpty();
     topRows = isTopK ? new TopRows(result, scan.order(), (int) scan.limit(), outputColumns) : null;
@@ -84,7 +96,7 @@ final class ResultCursor implements ResultStore.Cursor {
     int endCandidate = Math.min(candidateCount, nextCandidate + tableRows.length);
     for (int candidate = nextCandidate; candidate < endCandidate; candidate++) {
       int row = candidateRows == null ? candidate : candidateRows[candidate];
-      int image = undoLog.findVersion(row, version);
+      int image = slice.containsRow(row) ? undoLog.findVersion(row, version) : UndoLog.ABSENT;
       if (image == UndoLog.CURRENT) {
         tableRows[tableCount++] = row;
       } else if (image != UndoLog.ABSENT) {

@@ -4,14 +4,22 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.dataflow.task.ResultStore;
+import io.termflow.dataflow.task.RowSlice;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Maps epochs to versions of the result table, and retains the versions that readers can need. */
 public final class VersionedResultStore implements ResultStore {
+  private static final int MAX_EXTRA_EPOCH_COUNT = 128;
+  private static final int MIN_EXTRA_IMAGE_COUNT = 1 << 16;
+
   private final ResultTable result;
   private final FirstRowsCache firstRowsCache;
   private final TreeMap<Long, Long> versionsByEpoch = new TreeMap<>();
   private final TreeMap<Long, Integer> cursorCountsByVersion = new TreeMap<>();
+
+  /** Until this epoch, older versions are retained for the readers of changes. */
+  private long extensionEndEpoch;
 
   public VersionedResultStore(ResultTable result) {
     this.result = result;
@@ -29,24 +37,62 @@ public final class VersionedResultStore implements ResultStore {
   }
 
   @Override
-  public Cursor openCursor(long epoch, ScanSpec scan) {
+  public Cursor openCursor(long epoch, ScanSpec scan, RowSlice slice) {
+    return openVersion(getVersion(epoch), scan, slice, null);
+  }
+
+  @Override
+  public Cursor openChangeCursor(long fromEpoch, long toEpoch, ScanSpec scan, RowSlice slice) {
+    long fromVersion = getVersion(fromEpoch);
+    long toVersion = getVersion(toEpoch);
+    int[] rows = result.table().getUndoLog().findChangedRows(fromVersion, toVersion);
+    return new ChangeCursor(
+        openVersion(fromVersion, scan, slice, rows), openVersion(toVersion, scan, slice, rows));
+  }
+
+  @Override
+  public void extendRetention() {
+    extensionEndEpoch = versionsByEpoch.lastKey() + MAX_EXTRA_EPOCH_COUNT;
+  }
+
+  @Override
+  public void releaseEpochsBefore(long epoch) {
+    while (versionsByEpoch.size() > 1
+        && versionsByEpoch.firstKey() < epoch
+        && !isOldestEpochUseful()) {
+      versionsByEpoch.pollFirstEntry();
+    }
+    if (!versionsByEpoch.isEmpty()) {
+      releaseVersions();
+    }
+  }
+
+  /** Once the images outnumber the rows, reading both epochs whole is as cheap as the changes. */
+  private boolean isOldestEpochUseful() {
+    return versionsByEpoch.lastKey() < extensionEndEpoch
+        && versionsByEpoch.size() <= MAX_EXTRA_EPOCH_COUNT
+        && result
+                .table()
+                .getUndoLog()
+                .getImageCapacityAfter(versionsByEpoch.firstEntry().getValue())
+            <= Math.max(MIN_EXTRA_IMAGE_COUNT, result.table().getRowCount());
+  }
+
+  private long getVersion(long epoch) {
     Long version = versionsByEpoch.get(epoch);
     if (version == null) {
       throw new TermflowException(
           SqlState.SERIALIZATION_FAILURE, "epoch " + epoch + " of the result is not available");
     }
-    Cursor cursor =
-        new ResultCursor(result, version, scan, firstRowsCache, () -> closeCursor(version));
-    cursorCountsByVersion.merge(version, 1, Integer::sum);
-    return cursor;
+    return version;
   }
 
-  @Override
-  public void releaseEpochsBefore(long epoch) {
-    if (!versionsByEpoch.isEmpty()) {
-      versionsByEpoch.headMap(Math.min(epoch, versionsByEpoch.lastKey())).clear();
-      releaseVersions();
-    }
+  private Cursor openVersion(long version, ScanSpec scan, RowSlice slice, int @Nullable [] rows) {
+    Cursor cursor =
+        new ResultCursor(
+            result, version, scan, slice, rows, firstRowsCache, () -> closeCursor(version));
+    cursorCountsByVersion.merge(version, 1, Integer::sum);
+    return cursor;
   }
 
   private void closeCursor(long version) {

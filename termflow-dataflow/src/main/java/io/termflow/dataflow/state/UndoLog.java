@@ -127,6 +127,31 @@ public final class UndoLog {
     return true;
   }
 
+  /** Returns the distinct row ids that changed between two retained versions. */
+  public int[] findChangedRows(long fromVersion, long toVersion) {
+    IntList rows = new IntList();
+    for (Segment segment : retainedSegments) {
+      boolean isBetween = segment.sequence > fromVersion && segment.sequence <= toVersion;
+      for (int index = 0; isBetween && index < segment.changeCount; index++) {
+        int image = getImage(segment, index);
+        // Only a row's first change after fromVersion has a predecessor that is not after it.
+        if (images.getWord(image, versionWord) >>> Integer.SIZE <= fromVersion) {
+          rows.add(getRow(image));
+        }
+      }
+    }
+    return Arrays.copyOf(rows.getArray(), rows.size());
+  }
+
+  /** Returns the number of images for which retaining {@code version} reserves memory. */
+  public long getImageCapacityAfter(long version) {
+    long pageCount = 0;
+    for (Segment segment : retainedSegments) {
+      pageCount += segment.sequence > version ? segment.pages.size() : 0;
+    }
+    return pageCount << RowStore.PAGE_BITS;
+  }
+
   /** Discards the images that only versions before {@code version} need. */
   public void releaseVersionsBefore(long version) {
     while (!retainedSegments.isEmpty() && retainedSegments.getFirst().sequence <= version) {

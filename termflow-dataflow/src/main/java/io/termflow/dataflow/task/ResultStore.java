@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 public interface ResultStore {
   /** Reads one epoch in short steps, and retains that epoch until it is closed. */
   interface Cursor extends AutoCloseable {
-    /** Returns more rows, possibly none, with positive weights; null at the end. */
+    /** Returns more rows, possibly none; null at the end. */
     @Nullable Batch readBatch();
 
     @Override
@@ -31,7 +31,20 @@ public interface ResultStore {
   boolean hasEpoch(long epoch);
 
   /** Uses an index if the filter has an equality on the first column or on the unique key. */
-  Cursor openCursor(long epoch, ScanSpec scan);
+  Cursor openCursor(long epoch, ScanSpec scan, RowSlice slice);
+
+  default Cursor openCursor(long epoch, ScanSpec scan) {
+    return openCursor(epoch, scan, RowSlice.ALL);
+  }
+
+  /**
+   * Retracts the rows that changed after {@code fromEpoch}, and then inserts their versions of
+   * {@code toEpoch}. The cost is proportional to the changes.
+   */
+  Cursor openChangeCursor(long fromEpoch, long toEpoch, ScanSpec scan, RowSlice slice);
+
+  /** For a while, retains a bounded number of epochs beyond {@link #releaseEpochsBefore}. */
+  void extendRetention();
 
   /** Permits discarding the versions before {@code epoch}. */
   void releaseEpochsBefore(long epoch);

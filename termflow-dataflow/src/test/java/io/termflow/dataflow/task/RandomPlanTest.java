@@ -13,6 +13,7 @@ import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.dataflow.plan.SortKey;
+import io.termflow.dataflow.result.NetChanges;
 import io.termflow.dataflow.value.ValueOrder;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -74,6 +75,7 @@ class RandomPlanTest {
         for (int index = 0; index < epochCount; index++) {
           runEpoch();
           checkReads(tasks.loadResults(), tasks.getEpoch());
+          checkSlices();
           if (random.nextInt(4) == 0) {
             tasks.restoreTasks(random.nextBoolean() ? tasks.getTaskCount() : random.nextInt(1, 5));
             expectedRows.headMap(tasks.getEpoch()).clear();
@@ -84,6 +86,32 @@ class RandomPlanTest {
         }
       } catch (RuntimeException | AssertionError e) {
         throw new AssertionError("seed " + seed + ", epoch " + tasks.getEpoch() + ", " + plan, e);
+      }
+    }
+
+    /** Each slice is read in another way, so they must have the same rows on owner and holder. */
+    private void checkSlices() {
+      long epoch = tasks.getEpoch();
+      long oldEpoch = expectedRows.firstKey();
+      NetChanges sum = new NetChanges(plan.root().getOutputTypes());
+      List<ResultStore> loaded = tasks.loadResults();
+      for (int task = 0; task < tasks.getTaskCount(); task++) {
+        ResultStore owner = tasks.getResults().get(task);
+        addRows(sum, owner.openCursor(epoch, fullScan, new RowSlice(0, 4)));
+        addRows(sum, loaded.get(task).openCursor(epoch, fullScan, new RowSlice(2, 4)));
+        addRows(sum, owner.openCursor(oldEpoch, fullScan, new RowSlice(1, 2)));
+        addRows(sum, owner.openChangeCursor(oldEpoch, epoch, fullScan, new RowSlice(1, 2)));
+      }
+      List<List<Value>> rows = new ArrayList<>();
+      sum.emitBatches(batch -> ResultReads.appendRows(batch, rows));
+      ResultReads.assertSameRows(requireNonNull(expectedRows.get(epoch)), rows);
+    }
+
+    private static void addRows(NetChanges sum, ResultStore.Cursor cursor) {
+      try (cursor) {
+        for (Batch batch; (batch = cursor.readBatch()) != null; ) {
+          sum.addBatch(batch);
+        }
       }
     }
 

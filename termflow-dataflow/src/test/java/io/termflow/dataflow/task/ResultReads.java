@@ -42,11 +42,17 @@ final class ResultReads {
   /** Appends the cursor's next rows; returns false at its end. */
   static boolean readBatch(ResultStore.Cursor cursor, List<List<Value>> rows) {
     Batch batch = cursor.readBatch();
-    for (int row = 0; batch != null && row < batch.rowCount(); row++) {
+    if (batch != null) {
+      appendRows(batch, rows);
+    }
+    return batch != null;
+  }
+
+  static void appendRows(Batch batch, List<List<Value>> rows) {
+    for (int row = 0; row < batch.rowCount(); row++) {
       assertTrue(batch.getWeight(row) > 0, "result weights are positive");
       rows.addAll(Collections.nCopies((int) batch.getWeight(row), batch.getRow(row)));
     }
-    return batch != null;
   }
 
   static void assertSameRows(List<List<Value>> expected, List<List<Value>> actual) {

@@ -2,9 +2,8 @@ package io.termflow.frontend.cluster;
 
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
+import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.frontend.memory.MemoryPool;
-import io.termflow.frontend.read.EpochClient;
-import io.termflow.frontend.read.ViewReader;
 import io.termflow.log.client.LogClient;
 import io.termflow.protocol.client.CoordinatorClient;
 import io.termflow.protocol.client.LeaderClient;
@@ -22,8 +21,13 @@ import io.termflow.protocol.message.ReadMessage.GetRefusals;
 import io.termflow.protocol.message.ReadMessage.RefusalCount;
 import io.termflow.protocol.message.ReadMessage.Refusals;
 import io.termflow.protocol.message.Request;
+import io.termflow.protocol.model.EpochStep;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.WorkerEndpoint;
+import io.termflow.protocol.read.ChangeReader;
+import io.termflow.protocol.read.EpochClient;
+import io.termflow.protocol.read.ViewReader;
 import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.ConnectionPool;
@@ -109,12 +113,28 @@ public final class ClusterGateway {
 
   public List<Batch> readView(
       ViewReader.ViewRead read, MemoryPool.Reservation memory, Cancellation cancellation) {
+    return readRows(() -> viewReader.readView(read, memory), cancellation);
+  }
+
+  /** {@code workers} are the live owners and holders of the step's epochs. */
+  public ChangeReader createChangeReader(
+      EpochStep step, List<WorkerEndpoint> workers, ScanSpec scan, MemoryPool.Reservation memory) {
+    readLoop.execute(() -> viewReader.addWorkers(workers));
+    return new ChangeReader(viewReader, step, scan, _ -> true, memory);
+  }
+
+  public List<Batch> readChanges(ChangeReader reader, Cancellation cancellation) {
+    return readRows(reader::readNextPart, cancellation);
+  }
+
+  private List<Batch> readRows(
+      Supplier<CompletableFuture<List<Batch>>> read, Cancellation cancellation) {
     AtomicReference<@Nullable CompletableFuture<?>> startedRead = new AtomicReference<>();
     try {
       return call(
           readLoop,
           () -> {
-            CompletableFuture<List<Batch>> rows = viewReader.readView(read, memory);
+            CompletableFuture<List<Batch>> rows = read.get();
             startedRead.set(rows);
             return rows;
           },

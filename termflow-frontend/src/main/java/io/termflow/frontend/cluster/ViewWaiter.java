@@ -2,13 +2,13 @@ package io.termflow.frontend.cluster;
 
 import static java.util.Objects.requireNonNull;
 
-import io.termflow.frontend.read.EpochClient;
 import io.termflow.protocol.message.CatalogMessage.AwaitOffsets;
 import io.termflow.protocol.message.CatalogMessage.Epochs;
 import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.ViewState;
+import io.termflow.protocol.read.EpochClient;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,27 +19,40 @@ public final class ViewWaiter {
   private final ClusterGateway cluster;
   private final CatalogVersion catalog;
   private final Cancellation cancellation;
+  private final boolean skipsSuspendedInputs;
 
   /** The views to wait for, with the length of their longest chain of upstream views. */
   private final Map<Long, Integer> viewDepths = new TreeMap<>();
 
   private final Map<Long, Relation.Table> tables = new TreeMap<>();
 
-  private ViewWaiter(ClusterGateway cluster, CatalogVersion catalog, Cancellation cancellation) {
+  private ViewWaiter(
+      ClusterGateway cluster,
+      CatalogVersion catalog,
+      Cancellation cancellation,
+      boolean skipsSuspendedInputs) {
+    this.skipsSuspendedInputs = skipsSuspendedInputs;
     this.cluster = cluster;
     this.catalog = catalog;
     this.cancellation = cancellation;
   }
 
-  /** Does not wait for suspended or dropped views, nor for what they withhold from dependents. */
+  /** Does not wait for suspended or dropped views, nor for their dependents. */
   public static void awaitViews(
       ClusterGateway cluster,
       CatalogVersion catalog,
       List<Long> viewIds,
       Cancellation cancellation) {
-    ViewWaiter waiter = new ViewWaiter(cluster, catalog, cancellation);
+    ViewWaiter waiter = new ViewWaiter(cluster, catalog, cancellation, true);
     int maxDepth = viewIds.stream().mapToInt(waiter::addRelation).max().orElse(-1);
     waiter.awaitDepths(maxDepth);
+  }
+
+  /** Also waits until the view contains the last epoch of each suspended view that it reads. */
+  public static void awaitNewView(
+      ClusterGateway cluster, CatalogVersion catalog, long viewId, Cancellation cancellation) {
+    ViewWaiter waiter = new ViewWaiter(cluster, catalog, cancellation, false);
+    waiter.awaitDepths(waiter.addRelation(viewId));
   }
 
   /** Adds a relation and its inputs, and returns its depth; -1 for a table. */
@@ -80,7 +93,7 @@ public final class ViewWaiter {
           if (view != null && view.committed() != null) {
             offsets.add(new PartitionRange(viewId, 0, 0, view.committed().epoch()));
           }
-          if (view == null || view.state() == ViewState.SUSPENDED) {
+          if (view == null || (view.state() == ViewState.SUSPENDED && skipsSuspendedInputs)) {
             removeDependents(viewId);
           }
         }

@@ -2,6 +2,7 @@ package io.termflow.frontend.memory;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.protocol.read.MemoryAccount;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Bounds the memory that the statements of all connections hold together. It is thread-safe. */
@@ -22,13 +23,14 @@ public final class MemoryPool {
   }
 
   /** The share of one statement, portal or transaction: at most half of the pool. */
-  public final class Reservation implements AutoCloseable {
+  public final class Reservation implements MemoryAccount, AutoCloseable {
     private long reservedBytes;
     private boolean isClosed;
 
     private Reservation() {}
 
     /** Adds {@code byteCount}, which is negative to release memory. Has no effect once closed. */
+    @Override
     public synchronized void reserveBytes(long byteCount) {
       if (isClosed) {
         return;

@@ -11,7 +11,6 @@ import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.frontend.cluster.ClusterGateway;
 import io.termflow.frontend.cluster.ViewWaiter;
-import io.termflow.frontend.read.EpochClient;
 import io.termflow.frontend.system.SystemTables;
 import io.termflow.protocol.message.CatalogMessage.CatalogChange;
 import io.termflow.protocol.message.CatalogMessage.CatalogChanged;
@@ -21,6 +20,7 @@ import io.termflow.protocol.message.CatalogMessage.HoldChannels;
 import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.ViewState;
+import io.termflow.protocol.read.EpochClient;
 import io.termflow.sql.ast.QualifiedName;
 import io.termflow.sql.binder.BoundStatement;
 import io.termflow.sql.optimizer.Planner;
@@ -62,10 +62,7 @@ final class CatalogExecutor {
   Result createView(BoundStatement.CreateView create) {
     checkAllowed(CREATE_VIEW);
     for (Relation input : create.query().relations()) {
-      if (input instanceof Relation.View) {
-        throw TermflowException.createUnsupported(
-            "a materialized view on the materialized view \"" + input.name() + "\"");
-      }
+
       if (SystemTables.isSystemTable(input.id())) {
         throw TermflowException.createUnsupported(
             "a materialized view on the system table \"" + input.name() + "\"");
@@ -200,10 +197,10 @@ final class CatalogExecutor {
     List<Long> viewIds = List.of(created.relationId());
     session.client.flush();
     try {
-      ViewWaiter.awaitViews(
+      ViewWaiter.awaitNewView(
           cluster,
           session.services.catalogCache().getAtLeast(created.version(), execution.cancellation),
-          viewIds,
+          created.relationId(),
           execution.cancellation);
       ViewEpoch view =
           EpochClient.findView(

@@ -216,7 +216,8 @@ public final class Session implements AutoCloseable {
     return switch (execution.plan.binding().statement()) {
       case BoundStatement.Query _ -> new QueryExecutor(execution).executeSelect();
       case BoundStatement.CopyTo copy -> new QueryExecutor(execution).executeCopyTo(copy.options());
-      case BoundStatement.Subscribe _ -> throw TermflowException.createUnsupported("SUBSCRIBE");
+      case BoundStatement.Subscribe subscribe ->
+          new SubscribeExecutor(execution, subscribe).streamChanges();
       case BoundStatement.Insert insert -> new WriteExecutor(execution).executeInsert(insert);
       case BoundStatement.Update update -> new WriteExecutor(execution).executeUpdate(update);
       case BoundStatement.Delete delete -> new WriteExecutor(execution).executeDelete(delete);

@@ -21,6 +21,8 @@ import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.model.WorkerEndpoint;
+import io.termflow.protocol.read.EpochClient;
+import io.termflow.protocol.read.ViewReader;
 import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.EventLoop;

@@ -11,6 +11,7 @@ public sealed interface Message
         CatalogMessage,
         TaskMessage,
         ReadMessage,
+        ChangeMessage,
         LogMessage,
         ChannelMessage,
         StatusMessage,

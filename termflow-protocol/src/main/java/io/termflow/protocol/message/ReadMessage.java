@@ -2,10 +2,11 @@ package io.termflow.protocol.message;
 
 import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.plan.ScanSpec;
+import io.termflow.dataflow.task.RowSlice;
 import io.termflow.protocol.model.Checkpoint;
 import java.util.List;
 
-/** Requests from a frontend to a worker. */
+/** Requests from a frontend or a dependent view to a worker. */
 public sealed interface ReadMessage extends Message {
   /**
    * Reads one task's rows at a committed epoch. The owner answers from memory, and any worker from
@@ -13,8 +14,20 @@ public sealed interface ReadMessage extends Message {
    * SERIALIZATION_FAILURE} if this worker cannot obtain the epoch; another holder may.
    */
   record ReadResult(
-      long viewId, long term, long epoch, int taskIndex, Checkpoint checkpoint, ScanSpec scan)
+      long viewId,
+      long term,
+      long epoch,
+      int taskIndex,
+      Checkpoint checkpoint,
+      ScanSpec scan,
+      RowSlice slice)
       implements ReadMessage, Request<ResultPage> {}
+
+  /**
+   * Reads the rows of {@code to} minus those of {@code from}, which differs only in its epoch. The
+   * error is {@code SERIALIZATION_FAILURE} unless one task has both epochs in memory.
+   */
+  record ReadChanges(ReadResult from, ReadResult to) implements ReadMessage, Request<ResultPage> {}
 
   /** Continues a read on the same connection. An unused cursor is closed after 60 seconds. */
   record ReadNextPage(long cursorId) implements ReadMessage, Request<ResultPage> {}
@@ -22,7 +35,7 @@ public sealed interface ReadMessage extends Message {
   /** One-way; abandons a read. */
   record CloseCursor(long cursorId) implements ReadMessage {}
 
-  /** {@code cursorId} is 0 on the last page. Rows have positive weights. */
+  /** {@code cursorId} is 0 on the last page. Only changes have negative weights. */
   record ResultPage(List<Batch> batches, long cursorId) implements ReadMessage {}
 
   record GetRefusals() implements ReadMessage, Request<Refusals> {}

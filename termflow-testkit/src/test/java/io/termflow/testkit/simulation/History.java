@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Value;
+import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.protocol.message.LogMessage.WriteResult;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.PartitionRange;
@@ -21,11 +22,21 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** What the clients sent and received, checked against promises P1, P3 and P6. */
 final class History {
-  record View(long id, Relation.View definition, Workload.Shape shape) {}
+  record View(long id, Relation.View definition, Workload.Shape shape) {
+    ScanSpec createScan() {
+      return new ScanSpec(
+          IntStream.range(0, definition.columns().size()).boxed().toList(),
+          null,
+          List.of(),
+          -1,
+          "UTC");
+    }
+  }
 
   /** An acknowledged statement: new events, or the new label of a key (null after a delete). */
   record Write(long tableId, WriteResult result, List<Event> events, long key, Long label) {}
@@ -36,6 +47,31 @@ final class History {
   private final List<Read> reads = new ArrayList<>();
   private final Set<Long> droppedViewIds = new HashSet<>();
   private final Map<Long, NavigableMap<Long, CommittedEpoch>> epochsByView = new HashMap<>();
+
+  /** Every epoch of the views that others read, also those that no client has received. */
+  private final Map<Long, Map<Long, CommittedEpoch>> upstreamCommits = new HashMap<>();
+
+  private final Map<Long, Workload.Shape> upstreamShapes = new HashMap<>();
+
+  void addUpstreamView(long viewId, Workload.Shape shape) {
+    upstreamShapes.put(viewId, shape);
+    upstreamCommits.put(viewId, new HashMap<>());
+  }
+
+  void addCommit(long viewId, CommittedEpoch epoch) {
+    if (upstreamCommits.containsKey(viewId)) {
+      upstreamCommits.get(viewId).put(epoch.epoch(), epoch);
+    }
+  }
+
+  /** Returns null if {@code range} belongs to a table. */
+  private CommittedEpoch findUpstreamEpoch(PartitionRange range) {
+    Map<Long, CommittedEpoch> commits = upstreamCommits.get(range.relationId());
+    assertTrue(
+        commits == null || commits.containsKey(range.endOffset()),
+        () -> "P1: a view contains an epoch that its input has not committed: " + range);
+    return commits == null ? null : commits.get(range.endOffset());
+  }
 
   /** Records that a client is about to drop the view, after which its reads may fail. */
   void addDrop(long viewId) {
@@ -97,8 +133,10 @@ final class History {
     return epoch.offsets().stream()
         .allMatch(
             range ->
-                listWrites(range)
-                    .allMatch(write -> write.result().endOffset() <= range.endOffset()));
+                findUpstreamEpoch(range) != null
+                    ? containsAllWrites(findUpstreamEpoch(range))
+                    : listWrites(range)
+                        .allMatch(write -> write.result().endOffset() <= range.endOffset()));
   }
 
   int getReadCount() {
@@ -145,7 +183,8 @@ final class History {
             range.endOffset() >= previous.offsets().get(index).endOffset(),
             "P3: an offset went backwards");
         assertTrue(
-            range.endOffset() == 0
+            findUpstreamEpoch(range) != null
+                || range.endOffset() == 0
                 || listWrites(range)
                     .anyMatch(write -> write.result().endOffset() == range.endOffset()),
             () -> "P6: an epoch ends inside a statement at " + range);
@@ -165,7 +204,15 @@ final class History {
   private Workload.Input getInput(CommittedEpoch epoch) {
     List<Event> events = new ArrayList<>();
     Map<Long, Long> labels = new HashMap<>();
+    Map<Long, List<List<Long>>> viewRows = new HashMap<>();
     for (PartitionRange range : epoch.offsets()) {
+      CommittedEpoch upstream = findUpstreamEpoch(range);
+      if (upstream != null) {
+        viewRows.put(
+            range.relationId(),
+            upstreamShapes.get(range.relationId()).model().apply(getInput(upstream)).toList());
+      }
+
       listWrites(range)
           .filter(write -> write.result().endOffset() <= range.endOffset())
           .forEach(
@@ -176,7 +223,7 @@ final class History {
                 }
               });
     }
-    return new Workload.Input(events, labels, epoch.timeMicros());
+    return new Workload.Input(events, labels, viewRows, epoch.timeMicros());
   }
 
   private static Map<List<Long>, Long> countRows(Stream<List<Long>> rows) {

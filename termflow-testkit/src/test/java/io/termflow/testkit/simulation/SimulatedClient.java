@@ -8,10 +8,7 @@ import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
-import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.frontend.memory.MemoryPool;
-import io.termflow.frontend.read.EpochClient;
-import io.termflow.frontend.read.ViewReader;
 import io.termflow.log.client.LogClient;
 import io.termflow.log.client.RemoteLogClient;
 import io.termflow.protocol.client.CoordinatorClient;
@@ -30,6 +27,8 @@ import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Request;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.read.EpochClient;
+import io.termflow.protocol.read.ViewReader;
 import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.ConnectionPool;
@@ -237,20 +236,14 @@ final class SimulatedClient {
           }
           history.addEpoch(view.id(), earlierEpoch, epoch);
           pendingCount++;
-          ScanSpec scan =
-              new ScanSpec(
-                  IntStream.range(0, view.definition().columns().size()).boxed().toList(),
-                  null,
-                  List.of(),
-                  -1,
-                  "UTC");
+
           ViewReader.ViewRead read =
               new ViewReader.ViewRead(
                   view.id(),
                   view.definition().name(),
                   epoch,
                   IntStream.range(0, epoch.owners().size()).boxed().toList(),
-                  scan,
+                  view.createScan(),
                   60_000);
           loop.schedule(
               pinMillis,
@@ -270,7 +263,11 @@ final class SimulatedClient {
         });
   }
 
-  private void scheduleNext(long maxDelayMillis, Runnable action) {
+  void subscribe(History.View view) {
+    new SimulatedSubscriber(loop, this, reader, history, view).requestStep();
+  }
+
+  void scheduleNext(long maxDelayMillis, Runnable action) {
     loop.schedule(
         loop.getRandom().nextLong(maxDelayMillis),
         () -> {

@@ -7,6 +7,8 @@ import io.termflow.coordinator.CoordinatorNode;
 import io.termflow.log.LogNode;
 import io.termflow.protocol.message.CatalogMessage.CreateRelation;
 import io.termflow.protocol.message.CatalogMessage.GetEpochs;
+import io.termflow.protocol.message.CatalogMessage.HoldChannels;
+import io.termflow.protocol.message.CatalogMessage.SetParallelism;
 import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
 import io.termflow.protocol.message.MembershipMessage.ClusterStatus;
 import io.termflow.protocol.message.MembershipMessage.GetClusterStatus;
@@ -37,7 +39,7 @@ import java.util.stream.IntStream;
  * <p>A third of the seeds fail one node at a time and check isolation (P4), a fifth run one of the
  * {@link FaultScenarios}, and the others overlap all kinds of faults. Every run checks its {@link
  * History}, and that every view commits all writes once the faults end (P5). Every thousandth seed
- * has 400 workers and 300 views.
+ * has 400 workers and 300 views. Up to two seeds in five have views on views and a subscriber.
  */
 final class Simulation {
   private static final long MAX_COMMIT_GAP_MILLIS = 250 + 2000;
@@ -51,6 +53,8 @@ final class Simulation {
   private final boolean checksRetention;
   private final FaultScenarios.Kind scenario;
   private final Map<String, WorkerNode> workers = new TreeMap<>();
+  private final boolean hasDependentViews;
+  private final CommitObserver commitObserver;
   private final Consumer<String> trace;
   private final History history = new History();
   private final List<SimulatedMachine> machines = new ArrayList<>();
@@ -75,6 +79,8 @@ final class Simulation {
     int hostCount = isLarge ? 25 : Math.min(workerCount, layout.nextInt(minHostCount, 9));
     SimulatedCluster world = new SimulatedCluster(seed, coordinatorCount, logServerCount);
     cluster = world;
+    hasDependentViews = seed % 5 >= 3 && scenario != FaultScenarios.Kind.LOST_DISKS;
+    commitObserver = new CommitObserver(world.getConsensus(), history);
     random = cluster.getRandom();
     trace = line -> output.accept(world.getTimeMicros() / 1000 + " ms: " + line);
     cluster.getNetwork().setMaxDelayMicros(layout.nextBoolean() ? 500 : 20_000);
@@ -114,7 +120,7 @@ final class Simulation {
   private void startNode(SimulatedMachine machine) {
     SimulatedProcess process = machine.startProcess();
     switch (machine.getConfig().role()) {
-      case COORDINATOR -> CoordinatorNode.start(process, cluster.getConsensus());
+      case COORDINATOR -> CoordinatorNode.start(process, commitObserver);
       case LOG -> LogNode.start(process, cluster.getConsensus());
       case WORKER -> workers.put(machine.getName(), WorkerNode.start(process));
       case FRONTEND -> throw new AssertionError("clients are not restarted");
@@ -146,11 +152,19 @@ final class Simulation {
     waitUntil("nodes do not register", status -> status.nodes().size() == machines.size());
     assertEquals(Workload.EVENTS.id(), createRelation(Workload.EVENTS, 0));
     assertEquals(Workload.LABELS.id(), createRelation(Workload.LABELS, 0));
+    for (Workload.Shape shape :
+        hasDependentViews ? Workload.UPSTREAM_SHAPES : List.<Workload.Shape>of()) {
+      history.addUpstreamView(shape.view().id(), shape);
+      views.add(
+          new History.View(createRelation(shape.view(), random.nextInt(4)), shape.view(), shape));
+      assertEquals(shape.view().id(), views.getLast().id());
+    }
+    List<Workload.Shape> shapes = hasDependentViews ? Workload.DEPENDENT_SHAPES : Workload.SHAPES;
     for (int index = isLarge ? 300 : 2 + random.nextInt(3); index > 0; index--) {
       Workload.Shape shape =
           hasLargeStatements && index == 1
               ? Workload.PADDED_SHAPE
-              : Workload.SHAPES.get(random.nextInt(Workload.SHAPES.size()));
+              : shapes.get(random.nextInt(shapes.size()));
       Relation.View view =
           new Relation.View(
               0,
@@ -179,6 +193,9 @@ final class Simulation {
     administrator.setLargeStatementCount(hasLargeStatements ? 2 : 0);
     clients.getLast().writeLabels(1, keyCount);
     clients.forEach(client -> client.readViews(views));
+    if (hasDependentViews) {
+      clients.getLast().subscribe(views.get(random.nextInt(views.size())));
+    }
     cluster.runFor(random.nextLong(1500));
     FaultInjector faults =
         new FaultInjector(cluster, machines, this::startNode, administrator, views, trace);
@@ -190,6 +207,9 @@ final class Simulation {
       new FaultScenarios(cluster, this::startNode, administrator, views, trace)
           .runScenario(scenario);
     } else {
+      if (hasDependentViews && random.nextInt(6) == 0) {
+        stallDependentView();
+      }
       // At 3 MB/s, an epoch becomes overdue between two fetches of one large statement.
       cluster.getNetwork().setBytesPerMicrosecond(hasLargeStatements ? 3 : Long.MAX_VALUE);
       long maxGapMillis =
@@ -206,6 +226,19 @@ final class Simulation {
     clients.forEach(SimulatedClient::stop);
     cluster.runUntil(
         () -> clients.stream().allMatch(SimulatedClient::isIdle), RECOVERY_TIMEOUT_MILLIS);
+  }
+
+  /** Lets a view lag behind its inputs for longer than the workers keep unused chunks. */
+  private void stallDependentView() {
+    long viewId = views.getLast().id();
+    cluster.await(administrator.changeCatalog(new SetParallelism(viewId, 2)), 10_000);
+    cluster.await(administrator.callCoordinator(new HoldChannels(viewId, Long.MAX_VALUE)), 10_000);
+    cluster.runFor(45_000);
+    cluster.scheduleMicros(
+        random.nextLong(3_000_000),
+        () ->
+            administrator.runOperation(
+                () -> administrator.callCoordinator(new HoldChannels(viewId, 0)), _ -> {}));
   }
 
   private void checkIsolation(FaultInjector faults) {

@@ -7,6 +7,7 @@ import io.termflow.sql.binder.Catalog;
 import io.termflow.sql.optimizer.Planner;
 import io.termflow.sql.parser.SqlParser;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -30,10 +31,23 @@ final class Workload {
   static final Relation.Table LABELS =
       createTable(2, "CREATE TABLE labels (k bigint PRIMARY KEY, label bigint NOT NULL)");
 
+  /** The views that others read, in the order of their ids, which follow those of the tables. */
+  static final List<Shape> UPSTREAM_SHAPES = new ArrayList<>();
+
   record Event(long key, long value, long timeMicros, int paddingLength) {}
 
-  /** The tables' content at one epoch. */
-  record Input(List<Event> events, Map<Long, Long> labels, long nowMicros) {
+  /** The inputs' content at one epoch; {@code viewRows} is by view id. */
+  record Input(
+      List<Event> events,
+      Map<Long, Long> labels,
+      Map<Long, List<List<Long>>> viewRows,
+      long nowMicros) {
+    /** Returns the first two columns of an input view's rows as keys and values. */
+    Stream<Event> getPairs(Shape upstream) {
+      return viewRows.get(upstream.view().id()).stream()
+          .map(row -> new Event(row.get(0), row.get(1), 0, 0));
+    }
+
     Stream<Event> getRecentEvents() {
       return events.stream().filter(event -> event.timeMicros() > nowMicros - WINDOW_MICROS);
     }
@@ -137,7 +151,92 @@ final class Workload {
                           Event::key)
                       .map(group -> List.of(group.getKey(), group.getValue().getSum()))));
 
+  private static final Shape RECENT =
+      addUpstreamShape("recent", findShape("max(v) FROM events WHERE"));
+  private static final Shape UNMATCHED = addUpstreamShape("unmatched", findShape("NOT EXISTS"));
+  private static final Shape HISTOGRAM =
+      addUpstreamShape(
+          "histogram",
+          createShape(
+              "SELECT count AS size, count(*) AS key_count FROM recent GROUP BY count",
+              false,
+              input ->
+                  summarize(input.getPairs(RECENT), Event::value)
+                      .map(group -> List.of(group.getKey(), group.getValue().getCount()))));
+
+  static final List<Shape> DEPENDENT_SHAPES =
+      List.of(
+          createShape(
+              "SELECT k, v FROM unmatched WHERE v > 30",
+              false,
+              input ->
+                  input
+                      .getPairs(UNMATCHED)
+                      .filter(pair -> pair.value() > 30)
+                      .map(pair -> List.of(pair.key(), pair.value()))),
+          createShape(
+              "SELECT count(*), coalesce(max(size), 0) FROM histogram",
+              false,
+              input ->
+                  Stream.of(
+                      List.of(
+                          input.getPairs(HISTOGRAM).count(),
+                          input.getPairs(HISTOGRAM).mapToLong(Event::key).max().orElse(0)))),
+          createShape(
+              "SELECT label, min(v) FROM unmatched JOIN labels USING (k) GROUP BY label",
+              false,
+              input ->
+                  summarize(
+                          input
+                              .getPairs(UNMATCHED)
+                              .filter(pair -> input.labels().containsKey(pair.key())),
+                          pair -> input.labels().get(pair.key()))
+                      .map(group -> List.of(group.getKey(), group.getValue().getMin()))),
+          createShape(
+              "SELECT a.k, b.k AS other FROM recent a JOIN recent b ON a.count = b.k",
+              false,
+              input ->
+                  joinPairs(input.getPairs(RECENT), input.getPairs(RECENT).toList(), Event::key)),
+          createShape(
+              "SELECT k, key_count FROM recent JOIN histogram ON count = size",
+              false,
+              input ->
+                  joinPairs(
+                      input.getPairs(RECENT), input.getPairs(HISTOGRAM).toList(), Event::value)));
+
   private Workload() {}
+
+  /** Joins the left values with the right keys. */
+  private static Stream<List<Long>> joinPairs(
+      Stream<Event> left, List<Event> right, Function<Event, Long> rightColumn) {
+    return left.flatMap(
+        pair ->
+            right.stream()
+                .filter(other -> other.key() == pair.value())
+                .map(other -> List.of(pair.key(), rightColumn.apply(other))));
+  }
+
+  private static Shape findShape(String queryPart) {
+    return SHAPES.stream()
+        .filter(shape -> shape.view().query().contains(queryPart))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static Shape addUpstreamShape(String name, Shape shape) {
+    Relation.View view = shape.view();
+    UPSTREAM_SHAPES.add(
+        new Shape(
+            new Relation.View(
+                LABELS.id() + 1 + UPSTREAM_SHAPES.size(),
+                name,
+                view.columns(),
+                view.query(),
+                view.plan()),
+            shape.canFail(),
+            shape.model()));
+    return UPSTREAM_SHAPES.getLast();
+  }
 
   private static Stream<Map.Entry<Long, LongSummaryStatistics>> summarize(
       Stream<Event> events, Function<Event, Long> key) {
@@ -150,7 +249,9 @@ final class Workload {
   private static BoundStatement bindStatement(String sql) {
     Catalog catalog =
         (_, name) ->
-            Stream.of(EVENTS, LABELS)
+            Stream.<Relation>concat(
+                    Stream.of(EVENTS, LABELS),
+                    Stream.ofNullable(UPSTREAM_SHAPES).flatMap(List::stream).map(Shape::view))
                 .filter(table -> table != null && table.name().equals(name))
                 .findFirst()
                 .orElse(null);

@@ -4,10 +4,10 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.dataflow.task.ResultStore;
 import io.termflow.protocol.client.CoordinatorClient;
-import io.termflow.protocol.message.CatalogMessage.Epochs;
-import io.termflow.protocol.message.CatalogMessage.GetEpochs;
 import io.termflow.protocol.message.CatalogMessage.GetViewPlan;
 import io.termflow.protocol.message.CatalogMessage.ViewPlan;
+import io.termflow.protocol.message.ChangeMessage.GetHolders;
+import io.termflow.protocol.message.ChangeMessage.Holders;
 import io.termflow.protocol.message.CheckpointMessage.Selection;
 import io.termflow.protocol.message.ReadMessage.ReadResult;
 import io.termflow.worker.checkpoint.ChainReader;
@@ -63,8 +63,10 @@ final class CheckpointResults {
               services.peers(),
               () ->
                   coordinator
-                      .call(new GetEpochs(List.of(read.viewId())), COORDINATOR_TIMEOUT_MILLIS)
-                      .thenApply(Epochs::workers));
+                      .call(
+                          new GetHolders(read.viewId(), read.checkpoint()),
+                          COORDINATOR_TIMEOUT_MILLIS)
+                      .thenApply(Holders::workers));
       loader = services.programs().createResultLoader(plan.plan());
       reader =
           new ChainReader(

@@ -5,6 +5,7 @@ import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.task.ResultStore;
 import io.termflow.protocol.client.CoordinatorClient;
+import io.termflow.protocol.message.ReadMessage.ReadChanges;
 import io.termflow.protocol.message.ReadMessage.ReadResult;
 import io.termflow.protocol.message.ReadMessage.ResultPage;
 import io.termflow.protocol.runtime.Connection;
@@ -63,7 +64,23 @@ public final class ResultServer {
             ? CompletableFuture.completedFuture(resident)
             : checkpointResults.loadResult(read);
     return result.thenCompose(
-        store -> readPage(connection, store.openCursor(read.epoch(), read.scan())));
+        store -> readPage(connection, store.openCursor(read.epoch(), read.scan(), read.slice())));
+  }
+
+  public CompletableFuture<ResultPage> readChanges(Connection connection, ReadChanges read) {
+    ReadResult to = read.to();
+    ResultStore store = tasks.findResult(to);
+    if (store != null) {
+      // A reader that lags can then use the undo log for its next step.
+      store.extendRetention();
+    }
+    if (store == null || store != tasks.findResult(read.from())) {
+      throw new TermflowException(
+          SqlState.SERIALIZATION_FAILURE,
+          "epochs " + read.from().epoch() + " and " + to.epoch() + " are not both in memory");
+    }
+    return readPage(
+        connection, store.openChangeCursor(read.from().epoch(), to.epoch(), to.scan(), to.slice()));
   }
 
   public CompletableFuture<ResultPage> readNextPage(Connection connection, long cursorId) {

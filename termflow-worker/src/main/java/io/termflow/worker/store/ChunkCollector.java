@@ -1,13 +1,13 @@
 package io.termflow.worker.store;
 
 import io.termflow.protocol.client.CoordinatorClient;
-import io.termflow.protocol.message.CatalogMessage.GetEpochs;
-import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
+import io.termflow.protocol.message.ChangeMessage.ChunkSpan;
+import io.termflow.protocol.message.ChangeMessage.GetNeededChunks;
+import io.termflow.protocol.message.ChangeMessage.ViewChunks;
 import io.termflow.protocol.message.TaskMessage.TaskId;
-import io.termflow.protocol.model.Checkpoint;
-import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,9 +16,10 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Deletes the chunks that no commit can need any more, after the time for which readers may pin an
- * epoch. It decides from a linearizable read of the committed epochs, so it deletes nothing while a
- * commit's outcome is unknown. It also verifies the stored chunks, at about 1 MiB/s.
+ * Deletes the chunks that no commit, dependent view or subscriber can need any more, after the time
+ * for which readers may pin an epoch. It decides from a linearizable read of the committed epochs,
+ * so it deletes nothing while a commit's outcome is unknown. It also verifies the stored chunks, at
+ * about 1 MiB/s.
  */
 public final class ChunkCollector {
   private static final long INTERVAL_MILLIS = 4000;
@@ -26,11 +27,9 @@ public final class ChunkCollector {
   private static final long VERIFICATION_INTERVAL_MILLIS = 600_000;
 
   /** The sequence numbers {@code [first, end)}. */
-  private record Span(long first, long end) {
-    static final Span NONE = new Span(0, 0);
-  }
+  private record Span(long first, long end) {}
 
-  private record Decision(long timeMillis, Map<TaskId, Span> neededSpans) {}
+  private record Decision(long timeMillis, Map<TaskId, List<Span>> obsoleteSpans) {}
 
   private final EventLoop loop;
   private final CoordinatorClient coordinator;
@@ -63,8 +62,10 @@ public final class ChunkCollector {
         && loop.getMonotonicMillis() - decisions.element().timeMillis() >= PIN_MILLIS) {
       decisions
           .remove()
-          .neededSpans()
-          .forEach((writer, span) -> store.retainChunks(writer, span.first(), span.end()));
+          .obsoleteSpans()
+          .forEach(
+              (writer, spans) ->
+                  spans.forEach(span -> store.deleteChunks(writer, span.first(), span.end())));
     }
     store.verifyChunks(unverifiedChunks);
     List<TaskId> writers = store.getWriters();
@@ -72,41 +73,38 @@ public final class ChunkCollector {
       store.reclaimSpace((_, _) -> false);
       return;
     }
-    GetEpochs request = new GetEpochs(writers.stream().map(TaskId::viewId).distinct().toList());
+    GetNeededChunks request =
+        new GetNeededChunks(writers.stream().map(TaskId::viewId).distinct().toList());
     loop.observe(
         coordinator.call(request, INTERVAL_MILLIS),
-        epochs -> {
-          Map<Long, ViewEpoch> views =
-              epochs.views().stream().collect(Collectors.toMap(ViewEpoch::viewId, view -> view));
-          Map<TaskId, Span> spans = new LinkedHashMap<>();
+        needed -> {
+          Map<Long, ViewChunks> views =
+              needed.views().stream().collect(Collectors.toMap(ViewChunks::viewId, view -> view));
+          Map<TaskId, List<Span>> spans = new LinkedHashMap<>();
           writers.forEach(
-              writer -> spans.put(writer, findNeededSpan(writer, views.get(writer.viewId()))));
+              writer -> spans.put(writer, findObsoleteSpans(writer, views.get(writer.viewId()))));
           decisions.add(new Decision(loop.getMonotonicMillis(), spans));
           store.reclaimSpace(
-              (writer, sequence) -> {
-                Span span = spans.get(writer);
-                return span == null || (sequence >= span.first() && sequence < span.end());
-              });
+              (writer, sequence) ->
+                  spans.getOrDefault(writer, List.of()).stream()
+                      .noneMatch(span -> sequence >= span.first() && sequence < span.end()));
         },
         _ -> {});
   }
 
-  private static Span findNeededSpan(TaskId writer, @Nullable ViewEpoch view) {
-    if (view == null) {
-      return Span.NONE;
-    }
-    long first = Long.MAX_VALUE;
-    long end = 0;
-    CommittedEpoch committed = view.committed();
-    if (committed != null && writer.taskIndex() < committed.checkpoints().size()) {
-      for (Checkpoint.ChunkRange range : committed.checkpoints().get(writer.taskIndex()).ranges()) {
-        if (range.term() == writer.term()) {
-          first = Math.min(first, range.firstSequence());
-          end = Math.max(end, range.endSequence());
-        }
+  private static List<Span> findObsoleteSpans(TaskId writer, @Nullable ViewChunks view) {
+    List<Span> obsolete = new ArrayList<>();
+    long first = 0;
+    for (ChunkSpan needed : view == null ? List.<ChunkSpan>of() : view.spans()) {
+      if (needed.term() == writer.term() && needed.taskIndex() == writer.taskIndex()) {
+        obsolete.add(new Span(first, needed.firstSequence()));
+        first = needed.endSequence();
       }
     }
     // The current term can still commit the chunks that follow its committed ones.
-    return new Span(end == 0 ? 0 : first, writer.term() >= view.term() ? Long.MAX_VALUE : end);
+    if (view == null || writer.term() < view.term()) {
+      obsolete.add(new Span(first, Long.MAX_VALUE));
+    }
+    return obsolete;
   }
 }

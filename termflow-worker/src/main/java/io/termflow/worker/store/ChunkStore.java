@@ -125,12 +125,11 @@ public final class ChunkStore {
     return List.copyOf(chains.keySet());
   }
 
-  /** Deletes the writer's chunks outside {@code [firstSequence, endSequence)}. */
-  void retainChunks(TaskId writer, long firstSequence, long endSequence) {
+  /** Deletes the writer's chunks {@code [firstSequence, endSequence)}. */
+  void deleteChunks(TaskId writer, long firstSequence, long endSequence) {
     NavigableMap<Long, Location> chain = chains.get(writer);
     if (chain != null) {
-      List.copyOf(chain.headMap(firstSequence).values()).forEach(this::removeLocation);
-      List.copyOf(chain.tailMap(endSequence).values()).forEach(this::removeLocation);
+      List.copyOf(chain.subMap(firstSequence, endSequence).values()).forEach(this::removeLocation);
     }
   }
 

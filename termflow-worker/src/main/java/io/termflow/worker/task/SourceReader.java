@@ -125,11 +125,15 @@ final class SourceReader {
     fetchAhead();
   }
 
-  /** Passes one batch, or the end of one source, to the program; false if there is none. */
-  boolean feedProgram(TaskProgram program) {
+  /**
+   * Passes one batch, or the end of one source, to the program; false if there is none. The
+   * sources, views included, end only with {@code areViewsFinished}.
+   */
+  boolean feedProgram(TaskProgram program, boolean areViewsFinished) {
     Input input = inputs.peek();
     if (input == null) {
       if (!isEpochFetched
+          || !areViewsFinished
           || finishedSourceCount == sourceCount
           || !program.canAcceptInput(finishedSourceCount)) {
         return false;

@@ -49,6 +49,7 @@ final class Task implements Scheduler.Job {
   private final TaskChannels channels;
   private final TaskProgram program;
   private final SourceReader sources;
+  private final ViewSourceReader viewSources;
   private final CheckpointWriter checkpoints;
   private final StateRestorer restorer;
   private final Deque<Barrier> openBarriers = new ArrayDeque<>();
@@ -90,6 +91,9 @@ final class Task implements Scheduler.Job {
             deployment,
             wake,
             error -> fail(FailureKind.QUERY, error, null));
+    viewSources =
+        new ViewSourceReader(
+            services, deployment, wake, error -> fail(FailureKind.QUERY, error, null));
     checkpoints =
         new CheckpointWriter(
             services.loop(),
@@ -144,7 +148,10 @@ final class Task implements Scheduler.Job {
 
   /** Returns whether the task waits for something that a reset would not speed up. */
   boolean isWaitingForStorage() {
-    return !restorer.isFinished() || sources.isFetching() || checkpoints.isWriting();
+    return !restorer.isFinished()
+        || sources.isFetching()
+        || viewSources.isFetching()
+        || checkpoints.isWriting();
   }
 
   TaskActivity describeActivity() {
@@ -272,6 +279,7 @@ final class Task implements Scheduler.Job {
     isStopped = true;
     channels.close();
     sources.close();
+    viewSources.close();
     checkpoints.cancel();
   }
 
@@ -289,7 +297,8 @@ final class Task implements Scheduler.Job {
     }
     return program.runStep()
         || channels.feedProgram(program, deployment.plan().sources().size())
-        || sources.feedProgram(program)
+        || viewSources.feedProgram(program)
+        || sources.feedProgram(program, viewSources.isFinished())
         || program.isEpochComplete();
   }
 
@@ -300,6 +309,7 @@ final class Task implements Scheduler.Job {
     }
     runningBarrier = barrier;
     sources.beginEpoch();
+    viewSources.beginEpoch(barrier.epoch());
     channels.beginEpoch(barrier.epoch());
     program.getResult().releaseEpochsBefore(committedEpoch - RETAINED_EPOCH_COUNT);
     program.beginEpoch(barrier.epoch(), barrier.timeMicros());
@@ -310,6 +320,7 @@ final class Task implements Scheduler.Job {
     runningBarrier = null;
     StateDelta delta = program.takeDelta();
     List<PartitionRange> offsets = sources.getOffsets();
+    viewSources.collectOffsets(offsets);
     boolean hasBacklog = sources.hasBacklog();
     long deltaBytes = delta.countBytes();
     long epochBusyMicros = busyMicros;

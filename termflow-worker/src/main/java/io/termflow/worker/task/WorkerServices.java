@@ -2,7 +2,9 @@ package io.termflow.worker.task;
 
 import io.termflow.dataflow.task.TaskProgram;
 import io.termflow.log.client.LogClient;
+import io.termflow.protocol.client.CoordinatorClient;
 import io.termflow.protocol.message.Message;
+import io.termflow.protocol.read.ViewReader;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.worker.runtime.Peers;
 import io.termflow.worker.runtime.Scheduler;
@@ -16,5 +18,7 @@ public record WorkerServices(
     Scheduler scheduler,
     Peers peers,
     LogClient log,
+    CoordinatorClient coordinator,
+    ViewReader views,
     TaskProgram.Factory programs,
     Consumer<Message> coordinatorOutput) {}

@@ -1,15 +1,18 @@
-package io.termflow.frontend.read;
+package io.termflow.protocol.read;
 
 import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.plan.ScanSpec;
-import io.termflow.frontend.memory.MemoryPool;
+import io.termflow.dataflow.task.RowSlice;
+import io.termflow.protocol.message.ReadMessage.ReadResult;
 import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.model.WorkerEndpoint;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.ConnectionPool;
 import io.termflow.protocol.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Reads committed epochs of views from the workers, on one event loop. */
 public final class ViewReader {
@@ -25,29 +28,66 @@ public final class ViewReader {
       CommittedEpoch epoch,
       List<Integer> taskIndexes,
       ScanSpec scan,
-      long retryMillis) {}
+      long retryMillis,
+      RowSlice slice) {
+    public ViewRead(
+        long viewId,
+        String viewName,
+        CommittedEpoch epoch,
+        List<Integer> taskIndexes,
+        ScanSpec scan,
+        long retryMillis) {
+      this(viewId, viewName, epoch, taskIndexes, scan, retryMillis, RowSlice.ALL);
+    }
+  }
 
-  private final EventLoop loop;
-  private final EpochClient epochClient;
-  private final ConnectionPool connections;
+  final EventLoop loop;
+  final EpochClient epochClient;
+  final Function<WorkerEndpoint, Connection> connector;
 
   public ViewReader(EventLoop loop, EpochClient epochClient) {
+    this(loop, epochClient, createConnector(new ConnectionPool(loop, Connection.Handler.NONE)));
+  }
+
+  public ViewReader(
+      EventLoop loop, EpochClient epochClient, Function<WorkerEndpoint, Connection> connector) {
     this.loop = loop;
     this.epochClient = epochClient;
-    this.connections = new ConnectionPool(loop, Connection.Handler.NONE);
+    this.connector = connector;
+  }
+
+  private static Function<WorkerEndpoint, Connection> createConnector(ConnectionPool connections) {
+    return worker -> connections.getConnection(worker.address());
+  }
+
+  static ReadResult createRequest(ViewRead read, int taskIndex) {
+    CommittedEpoch epoch = read.epoch();
+    return new ReadResult(
+        read.viewId(),
+        epoch.term(),
+        epoch.epoch(),
+        taskIndex,
+        epoch.checkpoints().get(taskIndex),
+        read.scan(),
+        read.slice());
+  }
+
+  /** Makes the owners and holders of older epochs known, for later reads. */
+  public void addWorkers(List<WorkerEndpoint> workers) {
+    epochClient.addWorkers(workers);
   }
 
   /**
    * Returns the rows of the tasks, in task order, and charges them to {@code memory}. Failing the
    * future on the loop abandons the read.
    */
-  public CompletableFuture<List<Batch>> readView(ViewRead read, MemoryPool.Reservation memory) {
+  public CompletableFuture<List<Batch>> readView(ViewRead read, MemoryAccount memory) {
     CompletableFuture<List<Batch>> result = new CompletableFuture<>();
     List<CompletableFuture<List<Batch>>> taskResults = new ArrayList<>();
     for (int taskIndex : read.taskIndexes()) {
       if (!read.epoch().checkpoints().get(taskIndex).ranges().isEmpty()) {
         taskResults.add(
-            new TaskRead(loop, epochClient, connections, read, taskIndex, memory).start());
+            new TaskRead(loop, epochClient, connector, read, taskIndex, memory).start());
       }
     }
     taskResults.forEach(

@@ -1,4 +1,4 @@
-package io.termflow.frontend.read;
+package io.termflow.protocol.read;
 
 import io.termflow.protocol.client.CoordinatorClient;
 import io.termflow.protocol.message.CatalogMessage.Epochs;
@@ -114,7 +114,11 @@ public final class EpochClient {
         getWorkerIds(view.committed()).forEach(liveWorkers::remove);
       }
     }
-    for (WorkerEndpoint worker : epochs.workers()) {
+    addWorkers(epochs.workers());
+  }
+
+  void addWorkers(List<WorkerEndpoint> workers) {
+    for (WorkerEndpoint worker : workers) {
       liveWorkers.put(worker.nodeId(), worker);
     }
   }

@@ -1,19 +1,16 @@
-package io.termflow.frontend.read;
+package io.termflow.protocol.read;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
-import io.termflow.frontend.memory.MemoryPool;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.ReadMessage.CloseCursor;
 import io.termflow.protocol.message.ReadMessage.ReadNextPage;
-import io.termflow.protocol.message.ReadMessage.ReadResult;
 import io.termflow.protocol.message.ReadMessage.ResultPage;
 import io.termflow.protocol.message.Request;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.WorkerEndpoint;
 import io.termflow.protocol.runtime.Connection;
-import io.termflow.protocol.runtime.ConnectionPool;
 import io.termflow.protocol.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -21,6 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,10 +55,10 @@ final class TaskRead {
 
   private final EventLoop loop;
   private final EpochClient epochClient;
-  private final ConnectionPool connections;
+  private final Function<WorkerEndpoint, Connection> connector;
   private final ViewReader.ViewRead read;
   private final int taskIndex;
-  private final MemoryPool.Reservation memory;
+  private final MemoryAccount memory;
   private final long deadlineMillis;
   private final CompletableFuture<List<Batch>> result = new CompletableFuture<>();
   private final List<Attempt> activeAttempts = new ArrayList<>(2);
@@ -74,13 +72,13 @@ final class TaskRead {
   TaskRead(
       EventLoop loop,
       EpochClient epochClient,
-      ConnectionPool connections,
+      Function<WorkerEndpoint, Connection> connector,
       ViewReader.ViewRead read,
       int taskIndex,
-      MemoryPool.Reservation memory) {
+      MemoryAccount memory) {
     this.loop = loop;
     this.epochClient = epochClient;
-    this.connections = connections;
+    this.connector = connector;
     this.read = read;
     this.taskIndex = taskIndex;
     this.memory = memory;
@@ -109,18 +107,9 @@ final class TaskRead {
       return;
     }
     triedNodeIds.add(worker.nodeId());
-    Attempt attempt = new Attempt(worker.nodeId(), connections.getConnection(worker.address()));
+    Attempt attempt = new Attempt(worker.nodeId(), connector.apply(worker));
     activeAttempts.add(attempt);
-    CommittedEpoch epoch = read.epoch();
-    requestPage(
-        attempt,
-        new ReadResult(
-            read.viewId(),
-            epoch.term(),
-            epoch.epoch(),
-            taskIndex,
-            epoch.checkpoints().get(taskIndex),
-            read.scan()));
+    requestPage(attempt, ViewReader.createRequest(read, taskIndex));
   }
 
   private @Nullable WorkerEndpoint findUntriedWorker() {

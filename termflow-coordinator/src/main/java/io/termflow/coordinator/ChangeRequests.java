@@ -1,0 +1,295 @@
+package io.termflow.coordinator;
+
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.coordinator.state.Change;
+import io.termflow.coordinator.state.ClusterState;
+import io.termflow.coordinator.state.Proposer;
+import io.termflow.coordinator.state.RetainedEpochs;
+import io.termflow.coordinator.state.RetainedEpochs.PinnedEpoch;
+import io.termflow.coordinator.state.ViewRecord;
+import io.termflow.coordinator.view.CheckpointLocations;
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.protocol.message.ChangeMessage.AwaitNextEpoch;
+import io.termflow.protocol.message.ChangeMessage.ChunkSpan;
+import io.termflow.protocol.message.ChangeMessage.EpochSteps;
+import io.termflow.protocol.message.ChangeMessage.GetHolders;
+import io.termflow.protocol.message.ChangeMessage.Holders;
+import io.termflow.protocol.message.ChangeMessage.NeededChunks;
+import io.termflow.protocol.message.ChangeMessage.PinInputs;
+import io.termflow.protocol.message.ChangeMessage.ViewChunks;
+import io.termflow.protocol.model.Checkpoint;
+import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.model.EpochStep;
+import io.termflow.protocol.model.ViewState;
+import io.termflow.protocol.model.WorkerEndpoint;
+import io.termflow.protocol.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Answers the readers of committed changes: dependent views, subscribers and chunk holders. */
+final class ChangeRequests {
+  private static final long AWAIT_TIMEOUT_MILLIS = 1800;
+
+  /** A subscriber that is further behind receives all of its missing epochs as one step. */
+  private static final int MAX_SEPARATE_EPOCH_COUNT = 64;
+
+  private static final EpochSteps NO_STEPS = new EpochSteps(List.of(), List.of());
+  private static final Comparator<ChunkSpan> SPAN_ORDER =
+      Comparator.comparingLong(ChunkSpan::term)
+          .thenComparingInt(ChunkSpan::taskIndex)
+          .thenComparingLong(ChunkSpan::firstSequence);
+
+  private final EventLoop loop;
+  private final ClusterState state;
+  private final RetainedEpochs retained;
+  private final Proposer proposer;
+
+  /** By view id, the futures that its next commit, suspension or drop completes. */
+  private final Map<Long, CompletableFuture<Boolean>> viewChanges = new HashMap<>();
+
+  ChangeRequests(EventLoop loop, ClusterState state, Proposer proposer) {
+    this.loop = loop;
+    this.state = state;
+    this.proposer = proposer;
+    retained = state.getRetainedEpochs();
+  }
+
+  CompletableFuture<EpochSteps> pinInputs(PinInputs request) {
+    ViewRecord view = state.findView(request.viewId());
+    CompletableFuture<?> pinned =
+        view != null && retained.findInputs(view, request.epoch()) != null
+            ? proposer.confirmLeadership()
+            : proposeChange(
+                new Change.PinInputEpochs(request.viewId(), request.term(), request.epoch()));
+    return pinned.thenApply(_ -> getPinnedSteps(request));
+  }
+
+  CompletableFuture<EpochSteps> awaitNextEpoch(AwaitNextEpoch request) {
+    CompletableFuture<?> ready =
+        retained.hasHistory(request.viewId())
+            ? proposer.confirmLeadership()
+            : proposeChange(new Change.RetainHistory(request.viewId()));
+    return ready.thenCompose(
+        _ -> {
+          EpochSteps steps = getNextStep(request);
+          return steps.steps().isEmpty()
+              ? awaitViewChange(request.viewId())
+                  .thenApply(hasChanged -> hasChanged ? getNextStep(request) : NO_STEPS)
+              : CompletableFuture.completedFuture(steps);
+        });
+  }
+
+  void handleViewChange(long viewId) {
+    CompletableFuture<Boolean> change = viewChanges.remove(viewId);
+    if (change != null) {
+      change.complete(true);
+    }
+  }
+
+  Holders getHolders(GetHolders request) {
+    Map<String, WorkerEndpoint> workers = new LinkedHashMap<>();
+    request
+        .checkpoint()
+        .ranges()
+        .forEach(range -> state.getNodes().collectLiveEndpoints(range.holders(), workers));
+    ViewRecord view = state.findView(request.viewId());
+    if (view != null && view.committed() != null) {
+      state.getNodes().collectLiveEndpoints(view.committed(), workers);
+    }
+    return new Holders(List.copyOf(workers.values()));
+  }
+
+  NeededChunks getNeededChunks(List<Long> viewIds) {
+    List<ViewChunks> views = new ArrayList<>(viewIds.size());
+    for (long viewId : viewIds) {
+      ViewRecord view = state.findView(viewId);
+      if (view != null) {
+        List<CommittedEpoch> epochs = retained.listEpochs(viewId);
+        if (view.committed() != null) {
+          epochs.add(view.committed());
+        }
+        views.add(new ViewChunks(viewId, view.term(), mergeSpans(epochs)));
+      }
+    }
+    return new NeededChunks(views);
+  }
+
+  private static List<ChunkSpan> mergeSpans(List<CommittedEpoch> epochs) {
+    List<ChunkSpan> spans = new ArrayList<>();
+    for (CommittedEpoch epoch : epochs) {
+      for (int taskIndex = 0; taskIndex < epoch.checkpoints().size(); taskIndex++) {
+        for (Checkpoint.ChunkRange range : epoch.checkpoints().get(taskIndex).ranges()) {
+          spans.add(
+              new ChunkSpan(range.term(), taskIndex, range.firstSequence(), range.endSequence()));
+        }
+      }
+    }
+    spans.sort(SPAN_ORDER);
+    List<ChunkSpan> merged = new ArrayList<>();
+    for (ChunkSpan span : spans) {
+      ChunkSpan last = merged.isEmpty() ? null : merged.getLast();
+      if (last != null
+          && last.term() == span.term()
+          && last.taskIndex() == span.taskIndex()
+          && last.endSequence() >= span.firstSequence()) {
+        merged.set(
+            merged.size() - 1,
+            new ChunkSpan(
+                last.term(),
+                last.taskIndex(),
+                last.firstSequence(),
+                Math.max(last.endSequence(), span.endSequence())));
+      } else {
+        merged.add(span);
+      }
+    }
+    return merged;
+  }
+
+  private CompletableFuture<?> proposeChange(Change change) {
+    CompletableFuture<ClusterState.Outcome> applied = new CompletableFuture<>();
+    proposer.proposeChange(change, applied::complete);
+    return applied;
+  }
+
+  /** The result is false after a timeout. */
+  private CompletableFuture<Boolean> awaitViewChange(long viewId) {
+    return viewChanges.computeIfAbsent(
+        viewId,
+        _ -> {
+          CompletableFuture<Boolean> change = new CompletableFuture<>();
+          loop.schedule(
+              AWAIT_TIMEOUT_MILLIS,
+              () -> {
+                viewChanges.remove(viewId, change);
+                change.complete(false);
+              });
+          return change;
+        });
+  }
+
+  private EpochSteps getPinnedSteps(PinInputs request) {
+    ViewRecord view = state.findView(request.viewId());
+    if (view == null || view.term() != request.term()) {
+      return NO_STEPS;
+    }
+    List<PinnedEpoch> targets = retained.findInputs(view, request.epoch());
+    List<PinnedEpoch> sources = retained.findInputs(view, request.epoch() - 1);
+    if (targets == null) {
+      state.listInputViews(view.viewId()).stream()
+          .filter(input -> input.committed() == null)
+          .forEach(this::checkNotSuspended);
+    }
+    if (targets == null || (sources == null && request.epoch() > 1)) {
+      return NO_STEPS;
+    }
+    List<EpochStep> steps = new ArrayList<>();
+    for (int index = 0; index < targets.size(); index++) {
+      PinnedEpoch target = targets.get(index);
+      PinnedEpoch source = sources == null ? null : sources.get(index);
+      if (request.isRetry()) {
+        checkNotLost(target);
+        checkNotLost(source == null ? target : source);
+      }
+      steps.add(
+          new EpochStep(
+              target.viewId(),
+              getName(target.viewId()),
+              source == null ? null : source.epoch(),
+              target.epoch()));
+    }
+    return createResponse(steps);
+  }
+
+  private void checkNotLost(PinnedEpoch input) {
+    if (CheckpointLocations.isLost(state.getNodes(), input.epoch(), input.commitIndex())) {
+      throw new TermflowException(
+          SqlState.DATA_CORRUPTED,
+          "epoch "
+              + input.epoch().epoch()
+              + " of the input \""
+              + getName(input.viewId())
+              + "\" is lost, because its holders returned without their data directories; drop the dependent view and create it again");
+    }
+  }
+
+  private void checkNotSuspended(ViewRecord view) {
+    if (view.state() == ViewState.SUSPENDED) {
+      throw new TermflowException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "materialized view \""
+              + getName(view.viewId())
+              + "\" is suspended at epoch "
+              + view.getCommittedEpoch()
+              + ": "
+              + view.lastError());
+    }
+  }
+
+  private EpochSteps getNextStep(AwaitNextEpoch request) {
+    ViewRecord view = state.findView(request.viewId());
+    if (view == null) {
+      throw new TermflowException(
+          SqlState.UNDEFINED_TABLE, "the subscribed materialized view was dropped");
+    }
+    String name = getName(view.viewId());
+    long fromEpoch = request.fromEpoch();
+    long lag = view.getCommittedEpoch() - fromEpoch;
+    if (lag < 0) {
+      throw new TermflowException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "epoch "
+              + fromEpoch
+              + " of materialized view \""
+              + name
+              + "\" is not committed; its latest epoch is "
+              + view.getCommittedEpoch());
+    }
+    if (lag == 0) {
+      checkNotSuspended(view);
+      return NO_STEPS;
+    }
+    CommittedEpoch from = retained.findEpoch(view, fromEpoch);
+    if (from == null && fromEpoch > 0) {
+      throw new TermflowException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "epoch "
+              + fromEpoch
+              + " of materialized view \""
+              + name
+              + "\" is no longer retained; the oldest retained epoch is "
+              + retained.getOldestEpoch(view)
+              + ", and the retention is "
+              + RetainedEpochs.HISTORY_SECONDS
+              + " seconds; subscribe without FROM EPOCH to receive a new snapshot");
+    }
+    long toEpoch =
+        from == null || lag > MAX_SEPARATE_EPOCH_COUNT ? view.getCommittedEpoch() : fromEpoch + 1;
+    return createResponse(
+        List.of(
+            new EpochStep(
+                view.viewId(), name, from, requireNonNull(retained.findEpoch(view, toEpoch)))));
+  }
+
+  private EpochSteps createResponse(List<EpochStep> steps) {
+    Map<String, WorkerEndpoint> workers = new LinkedHashMap<>();
+    for (EpochStep step : steps) {
+      state.getNodes().collectLiveEndpoints(step.to(), workers);
+      if (step.from() != null) {
+        state.getNodes().collectLiveEndpoints(step.from(), workers);
+      }
+    }
+    return new EpochSteps(steps, List.copyOf(workers.values()));
+  }
+
+  private String getName(long viewId) {
+    return state.getCatalog().getView(viewId).name();
+  }
+}

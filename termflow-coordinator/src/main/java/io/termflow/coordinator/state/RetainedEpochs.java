@@ -1,0 +1,156 @@
+package io.termflow.coordinator.state;
+
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.protocol.model.CommittedEpoch;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated record of the older epochs whose chunks are retained: those that dependent views
+ * have pinned, and the recent history of views that have had a subscriber.
+ */
+public final class RetainedEpochs {
+  public static final long HISTORY_SECONDS = 120;
+  public static final int MAX_HISTORY_COUNT = 10_000;
+
+  /** An epoch of the view {@code viewId}, which the log entry {@code commitIndex} committed. */
+  public record PinnedEpoch(long viewId, CommittedEpoch epoch, long commitIndex) {}
+
+  /** The epochs of its input views that an epoch of a dependent view contains. */
+  record Pin(long viewId, long term, long epoch, List<PinnedEpoch> inputs) {}
+
+  record PastEpoch(long viewId, CommittedEpoch epoch, long supersededMicros) {}
+
+  record Image(List<Pin> pins, List<Long> subscribedViewIds, List<PastEpoch> history) {}
+
+  /** By dependent view and epoch: the committed epoch and the open ones. */
+  private final Map<Long, NavigableMap<Long, Pin>> pins = new TreeMap<>();
+
+  private final Map<Long, NavigableMap<Long, PastEpoch>> histories = new TreeMap<>();
+
+  /** Returns null if {@code epoch} is neither committed nor pinned in the view's current term. */
+  public @Nullable List<PinnedEpoch> findInputs(ViewRecord view, long epoch) {
+    Pin pin = pins.getOrDefault(view.viewId(), Collections.emptyNavigableMap()).get(epoch);
+    return pin != null && (pin.term() == view.term() || epoch == view.getCommittedEpoch())
+        ? pin.inputs()
+        : null;
+  }
+
+  public boolean hasHistory(long viewId) {
+    return histories.containsKey(viewId);
+  }
+
+  /** Returns the view's latest epoch or one of its history, or null. */
+  public @Nullable CommittedEpoch findEpoch(ViewRecord view, long epoch) {
+    PastEpoch past = getHistory(view.viewId()).get(epoch);
+    return past != null
+        ? past.epoch()
+        : epoch == view.getCommittedEpoch() ? view.committed() : null;
+  }
+
+  public long getOldestEpoch(ViewRecord view) {
+    NavigableMap<Long, PastEpoch> history = getHistory(view.viewId());
+    return history.isEmpty() ? view.getCommittedEpoch() : history.firstKey();
+  }
+
+  /** Returns the pinned epochs and the history of the view; an epoch may repeat. */
+  public List<CommittedEpoch> listEpochs(long viewId) {
+    List<CommittedEpoch> epochs = listPinnedEpochs(viewId);
+    getHistory(viewId).values().forEach(past -> epochs.add(past.epoch()));
+    return epochs;
+  }
+
+  private List<CommittedEpoch> listPinnedEpochs(long viewId) {
+    List<CommittedEpoch> epochs = new ArrayList<>();
+    for (NavigableMap<Long, Pin> viewPins : pins.values()) {
+      for (Pin pin : viewPins.values()) {
+        for (PinnedEpoch input : pin.inputs()) {
+          if (input.viewId() == viewId) {
+            epochs.add(input.epoch());
+          }
+        }
+      }
+    }
+    return epochs;
+  }
+
+  private NavigableMap<Long, PastEpoch> getHistory(long viewId) {
+    return histories.getOrDefault(viewId, Collections.emptyNavigableMap());
+  }
+
+  /** Pins the latest epochs of {@code inputs}, if {@code epoch} is the next one without a pin. */
+  boolean pinInputs(ViewRecord view, long epoch, List<ViewRecord> inputs) {
+    boolean isNext =
+        epoch == view.getCommittedEpoch() + 1
+            || (epoch > view.getCommittedEpoch() && findInputs(view, epoch - 1) != null);
+    if (!isNext
+        || findInputs(view, epoch) != null
+        || inputs.stream().anyMatch(input -> input.committed() == null)) {
+      return false;
+    }
+    NavigableMap<Long, Pin> viewPins = pins.computeIfAbsent(view.viewId(), _ -> new TreeMap<>());
+    viewPins.tailMap(epoch).clear();
+    viewPins.put(
+        epoch,
+        new Pin(
+            view.viewId(),
+            view.term(),
+            epoch,
+            inputs.stream()
+                .map(
+                    input ->
+                        new PinnedEpoch(
+                            input.viewId(), requireNonNull(input.committed()), input.commitIndex()))
+                .toList()));
+    return true;
+  }
+
+  void startHistory(long viewId) {
+    histories.putIfAbsent(viewId, new TreeMap<>());
+  }
+
+  /** {@code previous} is the view's record before the commit. */
+  void handleCommit(ViewRecord previous, long wallMicros) {
+    NavigableMap<Long, Pin> viewPins = pins.get(previous.viewId());
+    if (viewPins != null) {
+      viewPins.remove(previous.getCommittedEpoch());
+    }
+    NavigableMap<Long, PastEpoch> history = histories.get(previous.viewId());
+    if (history != null && previous.committed() != null) {
+      history.put(
+          previous.getCommittedEpoch(),
+          new PastEpoch(previous.viewId(), previous.committed(), wallMicros));
+      while (history.size() > MAX_HISTORY_COUNT
+          || wallMicros - history.firstEntry().getValue().supersededMicros()
+              > HISTORY_SECONDS * 1_000_000) {
+        history.pollFirstEntry();
+      }
+    }
+  }
+
+  void removeView(long viewId) {
+    pins.remove(viewId);
+    histories.remove(viewId);
+  }
+
+  Image createImage() {
+    return new Image(
+        pins.values().stream().flatMap(viewPins -> viewPins.values().stream()).toList(),
+        List.copyOf(histories.keySet()),
+        histories.values().stream().flatMap(history -> history.values().stream()).toList());
+  }
+
+  void loadImage(Image image) {
+    for (Pin pin : image.pins()) {
+      pins.computeIfAbsent(pin.viewId(), _ -> new TreeMap<>()).put(pin.epoch(), pin);
+    }
+    image.subscribedViewIds().forEach(this::startHistory);
+    image.history().forEach(past -> getHistory(past.viewId()).put(past.epoch().epoch(), past));
+  }
+}

@@ -1,0 +1,58 @@
+package io.termflow.protocol.message;
+
+import io.termflow.protocol.model.Checkpoint;
+import io.termflow.protocol.model.EpochStep;
+import io.termflow.protocol.model.WorkerEndpoint;
+import java.util.List;
+
+/** Requests to the coordinator leader from the readers of a view's committed changes. */
+public sealed interface ChangeMessage extends Message {
+  /**
+   * Returns a step for each view that {@code viewId} reads: from what its previous epoch contains
+   * to what {@code epoch} contains. The first request of a term for {@code epoch} pins the inputs'
+   * latest epochs in the replicated state, so all tasks get the same steps, and the chunks of both
+   * ends are retained.
+   *
+   * @param isRetry whether a read of these steps has failed; a lost checkpoint is then an error
+   */
+  record PinInputs(long viewId, long term, long epoch, boolean isRetry)
+      implements ChangeMessage, Request<EpochSteps> {}
+
+  /**
+   * Returns the step of a subscriber that has received {@code fromEpoch}, or 0 for a snapshot.
+   * Waits up to 2 seconds for a later epoch.
+   */
+  record AwaitNextEpoch(long viewId, long fromEpoch)
+      implements ChangeMessage, Request<EpochSteps> {}
+
+  /**
+   * Without {@code steps}, the request should be repeated.
+   *
+   * @param workers those of the steps' owners and holders that are alive
+   */
+  record EpochSteps(List<EpochStep> steps, List<WorkerEndpoint> workers) implements ChangeMessage {}
+
+  /**
+   * Returns the live workers that hold chunks of {@code checkpoint} or of the view's latest epoch.
+   */
+  record GetHolders(long viewId, Checkpoint checkpoint)
+      implements ChangeMessage, Request<Holders> {}
+
+  record Holders(List<WorkerEndpoint> workers) implements ChangeMessage {}
+
+  /** From a holder of chunks of the views {@code viewIds}, every few seconds. */
+  record GetNeededChunks(List<Long> viewIds) implements ChangeMessage, Request<NeededChunks> {}
+
+  /** Dropped views are absent. */
+  record NeededChunks(List<ViewChunks> views) implements ChangeMessage {}
+
+  /**
+   * @param term the current term, which can commit further chunks
+   * @param spans the chunks of the latest epoch, of pinned epochs and of the history; disjoint, and
+   *     ascending for each writer
+   */
+  record ViewChunks(long viewId, long term, List<ChunkSpan> spans) {}
+
+  /** The chunks {@code [firstSequence, endSequence)} that a task wrote in {@code term}. */
+  record ChunkSpan(long term, int taskIndex, long firstSequence, long endSequence) {}
+}

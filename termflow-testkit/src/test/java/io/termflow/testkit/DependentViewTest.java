@@ -1,0 +1,269 @@
+package io.termflow.testkit;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.termflow.benchmark.client.SqlClient;
+import io.termflow.cli.cluster.ClusterLayout;
+import io.termflow.cli.cluster.ClusterSize;
+import io.termflow.cli.cluster.LocalCluster;
+import io.termflow.cli.cluster.NodeProcess.Signal;
+import io.termflow.cli.cluster.Ports;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyOut;
+
+/** Views on views and subscriptions on one cluster of real processes. */
+@Timeout(value = 5, unit = TimeUnit.MINUTES)
+final class DependentViewTest {
+  @TempDir static Path directory;
+
+  private static LocalCluster cluster;
+  private static SqlClient client;
+
+  /** Keeps a copy of a view's rows, and resumes on the next frontend after a failure. */
+  private static final class Subscriber implements AutoCloseable {
+    final SqlClient connection = new SqlClient(cluster.getLayout().getSqlAddresses(), 1);
+    final Map<String, Long> weights = new TreeMap<>();
+    final String view;
+    long completedEpoch;
+    CopyOut stream;
+
+    Subscriber(String view) {
+      this.view = view;
+    }
+
+    /** Returns the changes of the next epoch, each as its weight and columns. */
+    List<String> receiveEpoch() throws SQLException {
+      List<String> changes =
+          connection.runWithRetry(
+              open -> {
+                try {
+                  if (stream == null) {
+                    stream =
+                        open.unwrap(PGConnection.class)
+                            .getCopyAPI()
+                            .copyOut(
+                                "COPY (SUBSCRIBE "
+                                    + view
+                                    + (completedEpoch == 0 ? "" : " FROM EPOCH " + completedEpoch)
+                                    + ") TO STDOUT (FORMAT csv)");
+                  }
+                  return readUntilMarker();
+                } catch (SQLException failure) {
+                  stream = null;
+                  throw failure;
+                }
+              });
+      for (String change : changes) {
+        String[] fields = change.split(",", 2);
+        weights.merge(
+            fields[1],
+            Long.parseLong(fields[0]),
+            (left, right) -> left + right == 0 ? null : left + right);
+      }
+      return changes;
+    }
+
+    private List<String> readUntilMarker() throws SQLException {
+      List<String> changes = new ArrayList<>();
+      while (true) {
+        String[] fields =
+            new String(stream.readFromCopy(), StandardCharsets.UTF_8).strip().split(",", 2);
+        assertTrue(Long.parseLong(fields[0]) > completedEpoch);
+        if (fields[1].startsWith("0,")) {
+          completedEpoch = Long.parseLong(fields[0]);
+          return changes;
+        }
+        changes.add(fields[1]);
+      }
+    }
+
+    List<String> receiveUntilLatestEpoch() throws SQLException {
+      List<String> changes = new ArrayList<>();
+      for (long latestEpoch = getEpoch(view); completedEpoch < latestEpoch; ) {
+        changes.addAll(receiveEpoch());
+      }
+      return changes;
+    }
+
+    @Override
+    public void close() {
+      connection.close();
+    }
+  }
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster =
+        LocalCluster.start(
+            directory,
+            ClusterLayout.create(new ClusterSize(4, 4, 1, 1, 2), Ports.findFreeRange(2), false));
+    client = new SqlClient(cluster.getLayout().getSqlAddresses(), 0);
+  }
+
+  @AfterAll
+  static void killCluster() throws IOException {
+    if (LocalCluster.exists(directory)) {
+      LocalCluster.open(directory).killAll();
+    }
+  }
+
+  @Test
+  void dependentsAndSubscribersStayExactThroughFailuresOfTheInput() throws Exception {
+    client.execute("CREATE TABLE sales (item integer NOT NULL, amount bigint NOT NULL)");
+    client.execute(
+        "CREATE MATERIALIZED VIEW totals WITH (parallelism = 2) AS SELECT item, sum(amount) AS total FROM sales GROUP BY item");
+    client.execute(
+        "CREATE MATERIALIZED VIEW buckets WITH (parallelism = 1) AS SELECT total % 7 AS bucket, count(*) AS item_count FROM totals GROUP BY 1");
+    client.execute(
+        "CREATE MATERIALIZED VIEW largest AS SELECT bucket, item_count, max(item) AS item FROM buckets JOIN totals ON total % 7 = bucket GROUP BY 1, 2");
+    String expectedSql =
+        """
+        WITH t AS (SELECT item, sum(amount) AS total FROM sales GROUP BY item)
+        SELECT total % 7, count(*), max(item) FROM t GROUP BY 1""";
+    try (var subscriber = new Subscriber("totals")) {
+      for (int round = 0; round < 6; round++) {
+        client.execute(
+            "INSERT INTO sales SELECT n % "
+                + (5000 + 700 * round)
+                + ", n FROM generate_series(1, 9000) AS n");
+        switch (round) {
+          case 1 ->
+              cluster.signalNode(
+                  queryLines(
+                          "SELECT node_id FROM termflow.tasks WHERE view_name = 'totals' EXCEPT SELECT node_id FROM termflow.tasks WHERE view_name = 'buckets'")
+                      .getFirst(),
+                  Signal.KILL);
+          case 2 -> client.execute("ALTER MATERIALIZED VIEW totals SET (parallelism = 3)");
+          case 3 -> cluster.signalNode("frontend-1", Signal.KILL);
+          case 4 -> client.execute("ALTER MATERIALIZED VIEW totals RESET");
+          default -> {}
+        }
+        client.execute("FLUSH");
+        assertEquals(queryLines(expectedSql), queryLines("SELECT * FROM largest"));
+        subscriber.receiveUntilLatestEpoch();
+        assertEquals(queryLines("SELECT * FROM totals"), List.copyOf(subscriber.weights.keySet()));
+        assertEquals(Set.of(1L), Set.copyOf(subscriber.weights.values()));
+      }
+    }
+    assertEquals(
+        List.of("1"), queryLines("SELECT term FROM termflow.views WHERE view_name = 'buckets'"));
+    assertEquals(
+        List.of("buckets,0", "totals,0"),
+        queryLines("SELECT input_name, partition_id FROM termflow.get_epoch('largest')"));
+    assertSqlState("2BP01", "DROP MATERIALIZED VIEW totals");
+    client.execute("DROP TABLE sales CASCADE");
+    assertSqlState("42P01", "SELECT * FROM largest");
+  }
+
+  @Test
+  void suspensionDoesNotSpread() throws Exception {
+    client.execute("CREATE TABLE divisors (id integer PRIMARY KEY, divisor integer NOT NULL)");
+    client.execute("INSERT INTO divisors VALUES (1, 4)");
+    client.execute("CREATE MATERIALIZED VIEW copies AS SELECT * FROM divisors");
+    client.execute(
+        "CREATE MATERIALIZED VIEW quotients AS SELECT id, 100 / divisor AS quotient FROM copies");
+    client.execute("UPDATE divisors SET divisor = 0");
+    client.execute("FLUSH");
+    client.execute("CREATE MATERIALIZED VIEW quotient_sum AS SELECT sum(quotient) FROM quotients");
+    assertEquals(
+        List.of("copies,RUNNING", "quotient_sum,RUNNING", "quotients,SUSPENDED"),
+        queryLines(
+            "SELECT view_name, state FROM termflow.views WHERE view_name IN ('copies', 'quotients', 'quotient_sum')"));
+    assertEquals(List.of("25"), queryLines("SELECT * FROM quotient_sum"));
+    try (var subscriber = new Subscriber("quotients")) {
+      assertEquals(List.of("1,1,25"), subscriber.receiveEpoch());
+      assertEquals(
+          "55000", assertThrows(SQLException.class, subscriber::receiveEpoch).getSQLState());
+
+      client.execute("UPDATE divisors SET divisor = 5");
+      client.execute("FLUSH");
+      client.execute("ALTER MATERIALIZED VIEW quotients RESET");
+      client.execute("FLUSH");
+      assertEquals(List.of("20"), queryLines("SELECT * FROM quotient_sum"));
+      assertEquals(List.of("-1,1,25", "1,1,20"), subscriber.receiveUntilLatestEpoch());
+    }
+  }
+
+  @Test
+  void subscriptionEndsWithAClearError() throws Exception {
+    client.execute("CREATE TABLE notes (body text)");
+    client.execute("CREATE MATERIALIZED VIEW note_copies AS SELECT * FROM notes");
+    client.execute("INSERT INTO notes VALUES ('a'), ('a'), (NULL)");
+    client.execute("FLUSH");
+    for (long epoch : List.of(1L, 1_000_000L)) {
+      try (var subscriber = new Subscriber("note_copies")) {
+        subscriber.completedEpoch = epoch;
+        assertEquals(
+            epoch == 1 ? "55000" : "22023",
+            assertThrows(SQLException.class, subscriber::receiveEpoch).getSQLState());
+      }
+    }
+    try (var subscriber = new Subscriber("note_copies")) {
+      subscriber.receiveEpoch();
+      assertEquals(Map.of("a", 2L, "", 1L), subscriber.weights);
+      subscriber.connection.getConnection().unwrap(PGConnection.class).cancelQuery();
+      assertEquals("57014", receiveUntilError(subscriber).getSQLState());
+      subscriber.receiveEpoch();
+      client.execute("DROP MATERIALIZED VIEW note_copies");
+      assertEquals("42P01", receiveUntilError(subscriber).getSQLState());
+    }
+  }
+
+  private static SQLException receiveUntilError(Subscriber subscriber) {
+    return assertThrows(
+        SQLException.class,
+        () -> {
+          while (true) {
+            subscriber.receiveEpoch();
+          }
+        });
+  }
+
+  private static void assertSqlState(String expected, String sql) throws SQLException {
+    try (Statement statement = client.getConnection().createStatement()) {
+      assertEquals(
+          expected, assertThrows(SQLException.class, () -> statement.execute(sql)).getSQLState());
+    }
+  }
+
+  private static long getEpoch(String view) {
+    return Long.parseLong(
+        queryLines("SELECT epoch FROM termflow.get_epoch('" + view + "')").getFirst());
+  }
+
+  /** Returns the rows as sorted lines of comma-separated values. */
+  private static List<String> queryLines(String sql) {
+    return client
+        .queryRows(
+            sql,
+            row -> {
+              var line = new StringJoiner(",");
+              for (int column = 1; column <= row.getMetaData().getColumnCount(); column++) {
+                line.add(row.getString(column));
+              }
+              return line.toString();
+            })
+        .stream()
+        .sorted()
+        .toList();
+  }
+}

@@ -1,0 +1,79 @@
+package io.termflow.testkit.simulation;
+
+import io.termflow.core.batch.Batch;
+import io.termflow.dataflow.result.NetChanges;
+import io.termflow.protocol.message.ChangeMessage.AwaitNextEpoch;
+import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.model.EpochStep;
+import io.termflow.protocol.read.ChangeReader;
+import io.termflow.protocol.read.MemoryAccount;
+import io.termflow.protocol.read.ViewReader;
+import io.termflow.protocol.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Applies a view's changes to a copy of its rows, and records that copy as a read of each epoch.
+ */
+final class SimulatedSubscriber {
+  private final EventLoop loop;
+  private final SimulatedClient client;
+  private final ViewReader views;
+  private final History history;
+  private final History.View view;
+  private final NetChanges rows;
+  private long receivedEpoch;
+
+  SimulatedSubscriber(
+      EventLoop loop,
+      SimulatedClient client,
+      ViewReader views,
+      History history,
+      History.View view) {
+    this.loop = loop;
+    this.client = client;
+    this.views = views;
+    this.history = history;
+    this.view = view;
+    rows = new NetChanges(view.definition().getColumnTypes());
+  }
+
+  void requestStep() {
+    client.runOperation(
+        () -> client.callCoordinator(new AwaitNextEpoch(view.id(), receivedEpoch)),
+        response -> {
+          views.addWorkers(response.workers());
+          if (response.steps().isEmpty()) {
+            scheduleStep();
+          } else {
+            EpochStep step = response.steps().getFirst();
+            readParts(
+                step.to(),
+                new ChangeReader(
+                    views, step, view.createScan(), _ -> true, MemoryAccount.UNLIMITED));
+          }
+        });
+  }
+
+  private void readParts(CommittedEpoch epoch, ChangeReader reader) {
+    if (reader.isFinished()) {
+      List<Batch> batches = new ArrayList<>();
+      rows.emitBatches(batches::add);
+      history.addRead(view, epoch, batches);
+      receivedEpoch = epoch.epoch();
+      scheduleStep();
+    } else {
+      client.runOperation(
+          reader::readNextPart,
+          batches -> {
+            batches.forEach(rows::addBatch);
+            readParts(epoch, reader);
+          });
+    }
+  }
+
+  /** Sometimes pauses for longer than the workers keep unused chunks. */
+  private void scheduleStep() {
+    client.scheduleNext(loop.getRandom().nextInt(40) == 0 ? 50_000 : 100, this::requestStep);
+  }
+}

@@ -1,0 +1,213 @@
+package io.termflow.worker.task;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Batch;
+import io.termflow.dataflow.plan.DataflowPlan;
+import io.termflow.dataflow.task.TaskProgram;
+import io.termflow.protocol.message.ChangeMessage.EpochSteps;
+import io.termflow.protocol.message.ChangeMessage.PinInputs;
+import io.termflow.protocol.message.TaskMessage.Deploy;
+import io.termflow.protocol.model.EpochStep;
+import io.termflow.protocol.model.PartitionRange;
+import io.termflow.protocol.read.ChangeReader;
+import io.termflow.protocol.read.MemoryAccount;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads the changes of the views among a task's inputs. The coordinator fixes each epoch's steps
+ * for all tasks. Task {@code t} of an input is read by task {@code t % members.size()}, and task 0
+ * reports the offsets.
+ *
+ * <p>An unavailable input only delays the epoch, so no failure of an input view fails this task.
+ */
+final class ViewSourceReader {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ViewSourceReader.class);
+  private static final long COORDINATOR_TIMEOUT_MILLIS = 2000;
+  private static final long RETRY_MILLIS = 100;
+  private static final long READ_AHEAD_BYTES = 8 << 20;
+
+  private record Source(int index, ChangeReader reader) {}
+
+  private record Input(int sourceIndex, Batch batch) {}
+
+  private final WorkerServices services;
+  private final Deploy deployment;
+  private final Runnable onReady;
+  private final Consumer<TermflowException> onFailure;
+  private final boolean hasViewSources;
+  private final Queue<Source> sources = new ArrayDeque<>();
+  private final Queue<Input> inputs = new ArrayDeque<>();
+  private List<EpochStep> steps = List.of();
+  private @Nullable CompletableFuture<?> pendingRead;
+  private long epoch;
+  private long bufferedBytes;
+  private boolean isFetching;
+  private boolean isClosed;
+
+  ViewSourceReader(
+      WorkerServices services,
+      Deploy deployment,
+      Runnable onReady,
+      Consumer<TermflowException> onFailure) {
+    this.services = services;
+    this.deployment = deployment;
+    this.onReady = onReady;
+    this.onFailure = onFailure;
+    hasViewSources =
+        deployment.plan().sources().stream()
+            .anyMatch(
+                source ->
+                    deployment.tables().stream()
+                        .noneMatch(table -> table.id() == source.relationId()));
+  }
+
+  void beginEpoch(long newEpoch) {
+    if (hasViewSources) {
+      epoch = newEpoch;
+      steps = List.of();
+      isFetching = true;
+      requestSteps();
+    }
+  }
+
+  /** Passes one batch to the program; false if there is none. */
+  boolean feedProgram(TaskProgram program) {
+    Input input = inputs.peek();
+    if (input == null || !program.canAcceptInput(input.sourceIndex())) {
+      return false;
+    }
+    inputs.remove();
+    bufferedBytes -= input.batch().estimateBytes();
+    readAhead();
+    program.addInput(input.sourceIndex(), input.batch());
+    return true;
+  }
+
+  /** Returns whether the program has received all changes of the epoch. */
+  boolean isFinished() {
+    return !isFetching && sources.isEmpty() && inputs.isEmpty();
+  }
+
+  boolean isFetching() {
+    return isFetching;
+  }
+
+  void collectOffsets(List<PartitionRange> offsets) {
+    if (deployment.task().taskIndex() == 0) {
+      steps.forEach(
+          step -> offsets.add(new PartitionRange(step.viewId(), 0, 0, step.to().epoch())));
+    }
+  }
+
+  void close() {
+    isClosed = true;
+    inputs.clear();
+    if (pendingRead != null) {
+      pendingRead.completeExceptionally(
+          new TermflowException(SqlState.QUERY_CANCELED, "the task has stopped"));
+    }
+  }
+
+  /** After a failed read, this refreshes the workers' addresses and detects a lost checkpoint. */
+  private void requestSteps() {
+    if (isClosed) {
+      return;
+    }
+    PinInputs request =
+        new PinInputs(
+            deployment.task().viewId(), deployment.task().term(), epoch, !steps.isEmpty());
+    services
+        .loop()
+        .observe(
+            services.coordinator().call(request, COORDINATOR_TIMEOUT_MILLIS),
+            this::handleSteps,
+            this::handleFailure);
+  }
+
+  private void handleSteps(EpochSteps response) {
+    if (response.steps().isEmpty()) {
+      services.loop().schedule(RETRY_MILLIS, this::requestSteps);
+      return;
+    }
+    services.views().addWorkers(response.workers());
+    if (steps.isEmpty()) {
+      steps = response.steps();
+      steps.forEach(this::addSources);
+    }
+    continueReading();
+  }
+
+  private void addSources(EpochStep step) {
+    IntPredicate isOwnTask =
+        task -> task % deployment.members().size() == deployment.task().taskIndex();
+    for (int index = 0; index < deployment.plan().sources().size(); index++) {
+      DataflowPlan.Source source = deployment.plan().sources().get(index);
+      if (source.relationId() == step.viewId()) {
+        sources.add(
+            new Source(
+                index,
+                new ChangeReader(
+                    services.views(), step, source.scan(), isOwnTask, MemoryAccount.UNLIMITED)));
+      }
+    }
+  }
+
+  private void continueReading() {
+    isFetching = false;
+    pendingRead = null;
+    readAhead();
+    onReady.run();
+  }
+
+  private void readAhead() {
+    if (isFetching || isClosed) {
+      return;
+    }
+    sources.removeIf(source -> source.reader().isFinished());
+    Source source = sources.peek();
+    if (source == null || bufferedBytes >= READ_AHEAD_BYTES) {
+      return;
+    }
+    isFetching = true;
+    CompletableFuture<List<Batch>> part = source.reader().readNextPart();
+    pendingRead = part;
+    services
+        .loop()
+        .observe(
+            part,
+            batches -> {
+              for (Batch batch : batches) {
+                inputs.add(new Input(source.index(), batch));
+                bufferedBytes += batch.estimateBytes();
+              }
+              continueReading();
+            },
+            this::handleFailure);
+  }
+
+  private void handleFailure(TermflowException failure) {
+    if (isClosed) {
+      return;
+    }
+    if (failure.getSqlState().isRetryable()) {
+      LOGGER.warn(
+          "view {} term {}: epoch {} waits for an input view: {}",
+          deployment.viewName(),
+          deployment.task().term(),
+          epoch,
+          failure.getMessage());
+      services.loop().schedule(RETRY_MILLIS, this::requestSteps);
+    } else {
+      onFailure.accept(failure);
+    }
+  }
+}
