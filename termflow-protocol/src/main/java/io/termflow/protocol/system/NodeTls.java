@@ -28,7 +28,7 @@ public final class NodeTls {
 
   /** Other handshake failures are closed connections and timeouts, which the callers report. */
   private static final Pattern CREDENTIALS_FAILURE =
-      Pattern.compile("certificate|decrypt_error|handshake_failure|not an SSL|SSL message");
+      Pattern.compile("certificate|decrypt_error|not an SSL|SSL message");
 
   private final SSLContext context;
   private final AtomicLong nextWarningNanos = new AtomicLong(System.nanoTime());
