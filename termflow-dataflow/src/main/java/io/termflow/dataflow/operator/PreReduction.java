@@ -12,7 +12,7 @@ import io.termflow.dataflow.state.TableSpec;
 public abstract class PreReduction implements Operator {
   private static final int MAX_ROW_COUNT = 1 << 15;
   private static final int MIN_REDUCTION_FACTOR = 3;
-  private static final int BYPASS_FACTOR = 32;
+  private static final int BYPASS_FACTOR = 128;
 
   protected final StateTable table;
   protected final int[] rows = new int[Batch.TARGET_ROW_COUNT];

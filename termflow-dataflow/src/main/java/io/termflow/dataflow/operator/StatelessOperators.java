@@ -1,5 +1,6 @@
 package io.termflow.dataflow.operator;
 
+import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.LongVector;
 import io.termflow.core.batch.Vector;
@@ -10,6 +11,7 @@ import io.termflow.dataflow.plan.PlanNode;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The operators that keep no table. */
 public final class StatelessOperators {
@@ -44,12 +46,34 @@ public final class StatelessOperators {
     };
   }
 
-  public static Operator createProject(OperatorContext context, PlanNode.Project node) {
+  /**
+   * Creates a projection.
+   *
+   * @param guard a filter that only keeps expired rows from making the expressions fail, and is
+   *     therefore applied only after a failure
+   */
+  public static Operator createProject(
+      OperatorContext context, PlanNode.Project node, PlanNode.@Nullable Filter guard) {
     List<CompiledExpression> expressions =
         node.expressions().stream().map(context::compileExpression).toList();
+    CompiledPredicate predicate =
+        guard == null
+            ? null
+            : ExpressionCompiler.compilePredicate(guard.predicate(), ZoneId.of(context.timeZone()));
     return new Transformation() {
       @Override
       public void addInput(int inputIndex, Batch batch) {
+        try {
+          projectRows(batch);
+        } catch (TermflowException failure) {
+          if (predicate == null) {
+            throw failure;
+          }
+          projectRows(predicate.filterBatch(batch, timeMicros));
+        }
+      }
+
+      private void projectRows(Batch batch) {
         List<Vector> columns = new ArrayList<>(expressions.size());
         for (CompiledExpression expression : expressions) {
           columns.add(expression.evaluate(batch, timeMicros));

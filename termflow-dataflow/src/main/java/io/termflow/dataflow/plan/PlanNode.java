@@ -65,7 +65,9 @@ public sealed interface PlanNode {
   /** The epoch's time as one row on task 0, replaced whenever the time advances. */
   record Clock(List<DataType> types) implements Leaf {}
 
-  /** Stateless, so now() in {@code predicate} only discards rows that are irrelevant for good. */
+  /**
+   * Stateless, so now() in {@code predicate} only discards rows that a later expiry ignores anyway.
+   */
   record Filter(PlanNode input, Expression predicate) implements Unary {}
 
   record Project(PlanNode input, List<Expression> expressions) implements Unary {

@@ -6,6 +6,13 @@ import java.util.Arrays;
 final class RowSet {
   private long[] words = new long[16];
 
+  /** False only if all words are 0, which spares large idle tables a pass in each epoch. */
+  private boolean isUsed;
+
+  boolean isUsed() {
+    return isUsed;
+  }
+
   boolean contains(int row) {
     return (getWord(row >>> 6) & 1L << row) != 0;
   }
@@ -21,6 +28,7 @@ final class RowSet {
   int addRows(int[] rows, int count, int rowLimit, int[] addedRows) {
     setWord(rowLimit >>> 6, getWord(rowLimit >>> 6));
     long[] bitmap = words;
+    isUsed |= count > 0;
     int addedCount = 0;
     for (int index = 0; index < count; index++) {
       int row = rows[index];
@@ -45,6 +53,7 @@ final class RowSet {
       words = Arrays.copyOf(words, Math.max(index + 1, words.length * 2));
     }
     words[index] = word;
+    isUsed |= word != 0;
   }
 
   /** Returns the lowest row id from {@code startRow} on that is not in the set. */
@@ -62,7 +71,7 @@ final class RowSet {
     int count = 0;
     long mask = -1L << startRow;
     for (int index = startRow >>> 6;
-        index < words.length && count < rows.length;
+        isUsed && index < words.length && count < rows.length;
         index++, mask = -1L) {
       for (long word = words[index] & mask; word != 0 && count < rows.length; word &= word - 1) {
         rows[count++] = index * Long.SIZE + Long.numberOfTrailingZeros(word);
@@ -72,6 +81,9 @@ final class RowSet {
   }
 
   void clear() {
-    Arrays.fill(words, 0);
+    if (isUsed) {
+      Arrays.fill(words, 0);
+      isUsed = false;
+    }
   }
 }

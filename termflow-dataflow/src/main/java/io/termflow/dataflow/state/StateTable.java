@@ -163,7 +163,10 @@ public final class StateTable extends RowStore {
     return insertedIndexes;
   }
 
-  /** Inserts every row of {@code batch} into a table without a unique key, and stores the ids. */
+  /**
+   * Inserts every row of {@code batch} into a table whose key, if any, is per epoch; stores the
+   * ids.
+   */
   public void insertRows(Batch batch, int[] rows) {
     for (int position = 0; position < batch.rowCount(); position++) {
       rows[position] = allocateRow();

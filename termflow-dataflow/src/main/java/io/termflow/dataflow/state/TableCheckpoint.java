@@ -51,6 +51,10 @@ final class TableCheckpoint {
 
   /** Selects the epoch's changes for writing, and returns their cells. */
   long planChanges() {
+    pendingKindIndex = nextRow = 0;
+    if (!table.changedRows.isUsed() && !table.insertedRows.isUsed() && sweptRows.isUsed()) {
+      return 0;
+    }
     long cellCount = 0;
     unsweptRowCount = 0;
     for (int index = 0; index < getWordCount(); index++) {
@@ -70,7 +74,6 @@ final class TableCheckpoint {
       unsweptRowCount += Long.bitCount(live & ~swept);
     }
     table.insertedRows.clear();
-    pendingKindIndex = nextRow = 0;
     return cellCount;
   }
 

@@ -59,7 +59,7 @@ final class OperatorProgram implements TaskProgram {
   @Override
   public boolean finishRestore(long epoch, long timeMicros) {
     checkPhase(Phase.RESTORING, "finishRestore");
-    areTablesRestored = areTablesRestored || state.finishRestore();
+    restoreTables();
     while (areTablesRestored
         && restoredOperatorCount < drivers.size()
         && drivers.get(restoredOperatorCount).operator.finishRestore(epoch, timeMicros)) {
@@ -73,10 +73,16 @@ final class OperatorProgram implements TaskProgram {
     return true;
   }
 
+  /** Builds a part of the indexes of the restored tables; returns true when all are complete. */
+  boolean restoreTables() {
+    areTablesRestored = areTablesRestored || state.finishRestore();
+    return areTablesRestored;
+  }
+
   /** Completes a restore from the result chunks alone, after which no epoch can run. */
   ResultStore finishResultRestore(long epoch) {
     while (!areTablesRestored) {
-      areTablesRestored = state.finishRestore();
+      restoreTables();
     }
     result.publishEpoch(epoch);
     return result;

@@ -1,6 +1,7 @@
 package io.termflow.dataflow.task;
 
 import io.termflow.core.type.DataType;
+import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.join.JoinOperator;
 import io.termflow.dataflow.join.TableFunctionOperator;
 import io.termflow.dataflow.operator.ColumnLists;
@@ -26,6 +27,7 @@ import io.termflow.dataflow.state.StateStore;
 import io.termflow.dataflow.window.WindowOperator;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -83,7 +85,7 @@ final class ProgramBuilder {
           addOperator(
               List.of(changes),
               null,
-              context -> StatelessOperators.createProject(context, project));
+              context -> StatelessOperators.createProject(context, project, null));
     }
     ResultWriter writer = new ResultWriter(createContext(new BatchQueue(), null), plan);
     drivers.add(new OperatorDriver(writer, List.of(changes), new BatchQueue()));
@@ -97,11 +99,13 @@ final class ProgramBuilder {
     if (node instanceof PlanNode.Exchange exchange) {
       return addExchange(buildNode(exchange.input(), null), exchange.keys());
     }
-    // These two nodes execute the aggregate below them themselves.
+    // Some nodes execute the node below them themselves.
     PlanNode consumer =
         switch (node) {
           case PlanNode.TopCandidates candidates -> candidates.input();
           case PlanNode.AdditiveJoin join -> join.getAggregate();
+          case PlanNode.Project project ->
+              Objects.<PlanNode>requireNonNullElse(findGuard(project), node);
           default -> node;
         };
     BatchQueue reducedInput = buildReducedInput(consumer);
@@ -122,7 +126,8 @@ final class ProgramBuilder {
       case PlanNode.Values values -> StatelessOperators.createValues(context, values);
       case PlanNode.Clock _ -> StatelessOperators.createClock(context);
       case PlanNode.Filter filter -> StatelessOperators.createFilter(context, filter);
-      case PlanNode.Project project -> StatelessOperators.createProject(context, project);
+      case PlanNode.Project project ->
+          StatelessOperators.createProject(context, project, findGuard(project));
       case PlanNode.Union union -> StatelessOperators.createUnion(context, union);
       case PlanNode.TemporalFilter filter -> new TemporalFilterOperator(context, filter);
       case PlanNode.Aggregate aggregate ->
@@ -143,6 +148,13 @@ final class ProgramBuilder {
           throw new IllegalArgumentException(
               node.getClass().getSimpleName() + " is a queue, not an operator");
     };
+  }
+
+  private static PlanNode.@Nullable Filter findGuard(PlanNode.Project project) {
+    return project.input() instanceof PlanNode.Filter filter
+            && Expressions.containsNow(filter.predicate())
+        ? filter
+        : null;
   }
 
   /** Builds the exchange below {@code node} with a reduction before it; null if none applies. */

@@ -25,6 +25,13 @@ public interface ResultStore {
     /** Returns the memory that the loaded rows occupy. */
     long getStateBytes();
 
+    /**
+     * After the last chunk, does a short part of {@link #finishLoad}; returns true if none is left.
+     */
+    default boolean prepareResult() {
+      return true;
+    }
+
     ResultStore finishLoad(long epoch);
   }
 

@@ -45,6 +45,11 @@ public final class TaskPrograms implements TaskProgram.Factory {
       }
 
       @Override
+      public boolean prepareResult() {
+        return program.restoreTables();
+      }
+
+      @Override
       public ResultStore finishLoad(long epoch) {
         return program.finishResultRestore(epoch);
       }

@@ -64,6 +64,57 @@ class JoinOperatorTest {
     assertEquals(2 * leftCount, result.size());
   }
 
+  /** Large batches without duplicates suspend merging, so the later duplicates are stored apart. */
+  @Test
+  void expiringAppendOnlyInputsEqualNestedLoops() {
+    PlanNode.JoinInput input =
+        new PlanNode.JoinInput(
+            new PlanNode.Scan(0, TYPES),
+            List.of(0),
+            new Expression.Column(1, DataType.TIMESTAMPTZ),
+            List.of(0),
+            true);
+    for (JoinKind kind : JoinKind.values()) {
+      result.clear();
+      Random random = new Random(1);
+      StateStore state = new StateStore(0, 1);
+      JoinOperator join =
+          new JoinOperator(
+              new OperatorContext(state, 0, "UTC", output, null),
+              new PlanNode.Join(kind, input, input, List.of(false), null));
+      List<List<List<Value>>> sides = List.of(new ArrayList<>(), new ArrayList<>());
+      for (long second = 1; second <= 25; second++) {
+        long timeMicros = second * 1_000_000;
+        join.beginEpoch(second, timeMicros);
+        while (join.hasPendingWork()) {
+          join.runStep();
+        }
+        for (int side = 0; side < 2; side++) {
+          List<List<Value>> rows = new ArrayList<>();
+          for (int index = 0; index < 40; index++) {
+            rows.add(
+                List.of(
+                    Value.of(second == 5 ? index : random.nextInt(60)),
+                    Value.of(timeMicros + random.nextInt(1, 3) * 1_000_000L)));
+          }
+          join.addInput(side, Batch.fromRows(TYPES, rows));
+          sides.get(side).removeIf(row -> row.get(1).getLong() <= timeMicros);
+          sides.get(side).addAll(rows);
+        }
+        finishEpoch(join);
+        state.beginCheckpoint();
+        assertEquals(
+            joinRows(
+                kind,
+                sides.get(0),
+                sides.get(1),
+                (left, right) -> left.get(0).equals(right.get(0))),
+            result,
+            kind + " in second " + second);
+      }
+    }
+  }
+
   private void checkRandomChanges(
       JoinKind kind, boolean areNullsEqual, boolean hasResidual, Random random) {
     result.clear();

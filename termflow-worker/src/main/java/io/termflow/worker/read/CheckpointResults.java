@@ -93,6 +93,9 @@ final class CheckpointResults {
           stateBytes = loader.getStateBytes();
           enforceMemoryLimit();
         } else if (reader.isFinished()) {
+          if (!loader.prepareResult()) {
+            return true;
+          }
           result.complete(loader.finishLoad(read.epoch()));
         }
         return chunk != null;
