@@ -19,7 +19,7 @@ These choices were made by reasoning; only the chosen side was built.
   the goal of 2. Chunks carry their sweep number; otherwise each restore would restart the sweep and lengthen the chain.
 - **The undo log has two uses.** It yields an operator's retractions, and the earlier versions of a result. If the result
   only selects columns of an aggregate, a limit-1 top-N or a temporal filter, that table is the result, and nothing is
-  stored twice. Computed columns use a second table, so reads do not evaluate expressions.
+  stored twice. Computed text and JSON columns use a second table, so reads do not evaluate them.
 - **Pairing heaps** hold the rows beyond a top-N's limit and the values of a min or max under retraction. The first
   removal of a root after n insertions takes one step of O(n).
 
@@ -53,12 +53,7 @@ The goals of 4 cores and of a restore within a few hundred milliseconds are not 
 
 ## Wrong guesses and open questions
 
-- An aggregate over a few thousand groups was expected to cost under 10 ns per row. `carrier_speed` costs 53 to 64, and
-  the profile attributes the largest share to the first access to a row, although its table should fit in the L2 cache.
-  Measure on an idle machine before changing the layout.
-- `fuel_by_type` has a flat profile: each changed (minute, vehicle) group passes through a join as a retraction and an
-  insertion in every epoch. It needs a cheaper plan or longer epochs.
-- A join input has a unique index on all columns besides its chains. An append-only input needs only the chains, which
-  would remove one of the two indexes that a restore of `transit_time` builds.
+- An aggregate over a few thousand groups was expected to cost under 10 ns per row, and `carrier_speed` cost 53 to 64.
+  [The key cache](direct-key-cache.md) and [cheaper plans](pruning-and-additive-plans.md) followed from this run.
 - The result writer first let a retraction overwrite a row of weight 0. That fails if the insertion that it cancels was
   deferred, so it now defers every retraction that would make a weight negative.
