@@ -190,7 +190,7 @@ final class Simulation {
               keyCount,
               !isContained && scenario == FaultScenarios.Kind.NONE);
     }
-    administrator.setLargeStatementCount(hasLargeStatements ? 2 : 0);
+    administrator.setLargeStatementCount(hasLargeStatements ? 1 : 0);
     clients.getLast().writeLabels(1, keyCount);
     clients.forEach(client -> client.readViews(views));
     if (hasDependentViews) {

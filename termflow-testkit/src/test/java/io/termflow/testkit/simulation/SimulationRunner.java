@@ -16,10 +16,10 @@ public final class SimulationRunner {
     Map<Long, String> failures = Collections.synchronizedMap(new TreeMap<>());
     AtomicLong nextSeed = new AtomicLong(firstSeed);
     AtomicLong readCount = new AtomicLong();
-    // A seed with large statements keeps up to 1 GiB of simulated disks.
+    // A seed with large statements keeps over 1 GiB of simulated disks.
     int threadCount =
         Math.clamp(
-            Runtime.getRuntime().maxMemory() >> 30, 1, Runtime.getRuntime().availableProcessors());
+            Runtime.getRuntime().maxMemory() >> 31, 1, Runtime.getRuntime().availableProcessors());
     try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
       for (int thread = 0; thread < threadCount; thread++) {
         executor.execute(
