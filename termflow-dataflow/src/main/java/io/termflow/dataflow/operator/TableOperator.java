@@ -96,7 +96,9 @@ public abstract class TableOperator implements Operator {
   /** Completes the changed live {@code rows[0..count)}, which it may delete or overwrite. */
   protected void finishRows(int count) {}
 
-  /** Called after the last {@link #finishRows} of an epoch, when its changes are emitted. */
+  /**
+   * Called in every epoch of an operator that emits rows, once its changes, if any, are emitted.
+   */
   protected void finishChanges() {}
 
   /** Returns whether an existing row yields output. */
@@ -121,6 +123,9 @@ public abstract class TableOperator implements Operator {
   @Override
   public final void finishInputs() {
     nextChange = table.getUndoLog().getChangeCount() > 0 ? 0 : -1;
+    if (nextChange < 0) {
+      finishChanges();
+    }
   }
 
   @Override

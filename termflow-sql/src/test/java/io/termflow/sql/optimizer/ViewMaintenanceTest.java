@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 
 class ViewMaintenanceTest {
@@ -28,6 +29,16 @@ class ViewMaintenanceTest {
                             seed + sql.hashCode());
                       }
                     }));
+  }
+
+  /** With this seed, a rescaled task that has no changes must replace another task's first row. */
+  @Test
+  void topCandidatesAreCompletedAfterRescaling() {
+    ViewChecker.checkView(
+        SmallWorkload.createDatabase(),
+        "SELECT id % 8 AS member, sum(n) AS total, max(s) AS last FROM t GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 1",
+        SmallWorkload::changeRows,
+        144);
   }
 
   @TestFactory

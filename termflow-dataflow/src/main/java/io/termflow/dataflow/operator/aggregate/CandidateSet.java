@@ -91,6 +91,7 @@ final class CandidateSet {
   /** Starts a scan if one is due; the changes of the epoch must have been emitted. */
   void planScan() {
     targetCount = Math.max(2 * node.rankCount(), table.getRowCount() / GROUPS_PER_CANDIDATE);
+    // After a change of parallelism, the flagged groups need not be this task's first ones.
     if (scannedCandidateCount < 0
         || (candidateCount < node.rankCount() && threshold > Long.MIN_VALUE)
         || (candidateCount > 2 * Math.max(targetCount, scannedCandidateCount)
