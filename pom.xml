@@ -24,12 +24,14 @@
     <module>termflow-benchmark</module>
     <module>termflow-peer</module>
     <module>termflow-testkit</module>
+    <module>termflow-kafka-tests</module>
   </modules>
 
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
     <slf4j.version>2.0.17</slf4j.version>
+    <kafka.version>4.4.0</kafka.version>
     <!-- Batches hold arrays by design; callbacks on an event loop observe their own failures. -->
     <errorprone.options>-XepExcludedPaths:.*/generated-sources/.* -Xep:ArrayRecordComponent:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:MissingSummary:OFF -Xep:ReferenceEquality:OFF</errorprone.options>
     <nullaway.options>-Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=io.termflow -XepOpt:NullAway:JSpecifyMode=true</nullaway.options>

@@ -35,6 +35,11 @@
       <version>2.22.3</version>
     </dependency>
     <dependency>
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>kafka-clients</artifactId>
+      <version>${kafka.version}</version>
+    </dependency>
+    <dependency>
       <groupId>io.termflow</groupId>
       <artifactId>termflow-simulation</artifactId>
       <version>${project.version}</version>

@@ -30,6 +30,7 @@ import io.termflow.protocol.message.ChangeMessage.AwaitNextEpoch;
 import io.termflow.protocol.message.ChangeMessage.GetHolders;
 import io.termflow.protocol.message.ChangeMessage.GetNeededChunks;
 import io.termflow.protocol.message.ChangeMessage.PinInputs;
+import io.termflow.protocol.message.KafkaMessage.GetKafkaTables;
 import io.termflow.protocol.message.MembershipMessage.GetClusterStatus;
 import io.termflow.protocol.message.MembershipMessage.GetLogServers;
 import io.termflow.protocol.message.MembershipMessage.Heartbeat;
@@ -158,6 +159,7 @@ final class Leader {
           readState(() -> queries.getClusterStatus(config.nodeId(), loop.getWallMicros()));
       case GetClusterProgress _ ->
           readState(() -> queries.getClusterProgress(config.nodeId(), loop.getWallMicros()));
+      case GetKafkaTables _ -> readState(queries::getKafkaTables);
       case AwaitOffsets await ->
           proposer
               .confirmLeadership()

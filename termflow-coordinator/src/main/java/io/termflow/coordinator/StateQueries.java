@@ -10,7 +10,9 @@ import io.termflow.protocol.message.CatalogMessage.Epochs;
 import io.termflow.protocol.message.CatalogMessage.Retention;
 import io.termflow.protocol.message.CatalogMessage.TableRetention;
 import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
+import io.termflow.protocol.message.KafkaMessage.KafkaTables;
 import io.termflow.protocol.message.MembershipMessage.ClusterStatus;
+import io.termflow.protocol.message.MembershipMessage.NodeInfo;
 import io.termflow.protocol.message.MembershipMessage.NodeState;
 import io.termflow.protocol.message.MembershipMessage.NodeStatus;
 import io.termflow.protocol.message.MembershipMessage.ViewStatus;
@@ -19,8 +21,10 @@ import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.model.WorkerEndpoint;
+import io.termflow.protocol.runtime.NodeConfig;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -134,6 +138,16 @@ final class StateQueries {
         state.getCatalog().getVersion(),
         getClusterStatus(leaderId, wallMicros),
         state.getViews().stream().map(views::describeProgress).toList());
+  }
+
+  KafkaTables getKafkaTables() {
+    return new KafkaTables(
+        state.getCatalog().listTables().stream().filter(table -> table.kafka() != null).toList(),
+        state.getNodes().getNodes().stream()
+            .filter(node -> node.isAlive() && node.info().role() == NodeConfig.Role.FRONTEND)
+            .map(NodeRecord::info)
+            .sorted(Comparator.comparing(NodeInfo::nodeId))
+            .toList());
   }
 
   private NodeState getNodeState(NodeRecord node) {

@@ -3,6 +3,7 @@ package io.termflow.frontend;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.frontend.cluster.ClusterGateway;
+import io.termflow.frontend.kafka.KafkaService;
 import io.termflow.frontend.monitoring.MonitoringServer;
 import io.termflow.frontend.security.ClientSecurity;
 import io.termflow.frontend.session.Services;
@@ -10,7 +11,6 @@ import io.termflow.frontend.wire.SqlServer;
 import io.termflow.log.client.RemoteLogClient;
 import io.termflow.protocol.client.NodeSession;
 import io.termflow.protocol.runtime.Address;
-import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeEnvironment;
 import io.termflow.protocol.system.Credentials;
@@ -41,15 +41,15 @@ public final class FrontendNode {
             new ClusterGateway(environment, RemoteLogClient::new),
             environment.getMemoryBytes() / 2,
             ClientSecurity.load(environment.getConfig()));
+    KafkaService kafka = new KafkaService(services.cluster());
     AtomicBoolean isServing = new AtomicBoolean();
     Address httpAddress = environment.getConfig().httpAddress();
     if (httpAddress != null) {
       Credentials.checkListenAddress(environment.getConfig(), httpAddress);
-      MonitoringServer.start(httpAddress, services, isServing::get, _ -> {});
+      MonitoringServer.start(httpAddress, services, isServing::get, kafka::collectMetrics);
     }
     EventLoop loop = environment.createEventLoop("session");
-    Address address =
-        environment.listen(List.of(new NodeEnvironment.Acceptor(loop, Connection.Handler.NONE)));
+    Address address = environment.listen(List.of(new NodeEnvironment.Acceptor(loop, kafka)));
     NodeSession.start(
         environment,
         loop,
@@ -61,6 +61,7 @@ public final class FrontendNode {
             if (!isServing.get()) {
               SqlServer.start(socketAddress, services);
               isServing.set(true);
+              kafka.start();
               LOGGER.info("accepting SQL clients on {}", sqlAddress);
             }
           }

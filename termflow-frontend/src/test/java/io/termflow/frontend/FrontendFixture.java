@@ -145,6 +145,11 @@ final class FrontendFixture implements AutoCloseable {
 
   /** One partition per table; a fetch returns one batch. */
   static final class MemoryLog implements LogClient {
+    @Override
+    public CompletableFuture<Map<String, Long>> getSequences(Relation.Table table) {
+      throw new UnsupportedOperationException();
+    }
+
     final List<String> writeIds = Collections.synchronizedList(new ArrayList<>());
 
     /** If set, the next fetch never completes, and counts this down. */

@@ -12,6 +12,7 @@ import io.termflow.protocol.message.LogMessage.FetchPartitions;
 import io.termflow.protocol.message.LogMessage.FetchedPartitions;
 import io.termflow.protocol.message.LogMessage.GetLogOffsets;
 import io.termflow.protocol.message.LogMessage.GetLogProgress;
+import io.termflow.protocol.message.LogMessage.GetSequences;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
 import io.termflow.protocol.message.LogMessage.UploadPiece;
 import io.termflow.protocol.message.LogMessage.WriteResult;
@@ -52,6 +53,8 @@ final class RequestHandler implements Connection.Handler {
       }
       case GetLogOffsets offsets -> replica.callLeader(loop, leader -> leader.getOffsets(offsets));
       case GetDiskUsage _ -> loop.runBlocking(() -> DiskUsage.measureDisk(replica.getDisk()));
+      case GetSequences(long tableId) ->
+          replica.callLeader(loop, leader -> leader.getSequences(tableId));
       case GetLogProgress _ -> replica.callLeader(loop, LogLeader::getProgress);
       case CopyBlocks copy ->
           loop.runBlocking(() -> PeerRecovery.readBlocks(replica.getStores(), copy));

@@ -10,6 +10,7 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Value;
 import io.termflow.protocol.message.CatalogMessage.Retention;
+import io.termflow.protocol.message.LogMessage.Continuation;
 import io.termflow.protocol.message.LogMessage.Mutation;
 import io.termflow.protocol.message.LogMessage.PartitionData;
 import io.termflow.protocol.message.LogMessage.WriteId;
@@ -19,6 +20,7 @@ import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.runtime.Disk;
 import io.termflow.simulation.SimulatedMachine;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -63,6 +65,24 @@ class LogStorageTest {
         endOffset + 3, log.await(log.client.write(TABLE, insert, new WriteId("p", 6))).endOffset());
     assertEquals(
         SimulatedLog.createRows(0, 3), SimulatedLog.listRows(log.fetchPartition(TABLE, 0)));
+  }
+
+  @Test
+  void acceptsOneOfTwoContinuationsOfASequence() {
+    Mutation insert = SimulatedLog.createInsert(TABLE, SimulatedLog.createRows(0, 3));
+    WriteId first = new WriteId("p", 3, new Continuation(0, 0));
+    WriteResult original = log.await(log.client.write(TABLE, insert, first));
+    log.restartAfterPowerLoss();
+    assertEquals(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+        log.awaitError(
+            log.client.write(TABLE, insert, new WriteId("p", 5, new Continuation(0, 0)))));
+    assertEquals(original, log.await(log.client.write(TABLE, insert, first)));
+    assertEquals(
+        6,
+        log.await(log.client.write(TABLE, insert, new WriteId("p", 9, new Continuation(3, 0))))
+            .endOffset());
+    assertEquals(Map.of("p", 9L), log.await(log.client.getSequences(TABLE)));
   }
 
   @Test

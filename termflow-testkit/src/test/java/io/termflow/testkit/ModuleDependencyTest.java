@@ -31,7 +31,7 @@ final class ModuleDependencyTest {
           Set.of("frontend", "coordinator", "worker"),
           Set.of("cli"),
           Set.of("benchmark"),
-          Set.of("peer", "testkit"));
+          Set.of("kafka-tests", "peer", "testkit"));
 
   private static final Pattern DEPENDENCY =
       Pattern.compile(

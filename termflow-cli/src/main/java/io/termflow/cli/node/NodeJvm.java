@@ -30,7 +30,7 @@ public final class NodeJvm {
           "(duckdb|bcpkix|bcprov|bcutil|picocli|postgresql|checker-qual|HdrHistogram|google-java-format|junit|termflow-benchmark).*");
   private static final Pattern LIBRARIES_OF_OTHER_ROLES =
       Pattern.compile(
-          "(ratis|scram|saslprep|stringprep|antlr|calcite|gson|jackson-(annotations|databind)|prometheus|termflow-(sql|frontend|coordinator|consensus|log-\\d)).*");
+          "(ratis|scram|saslprep|stringprep|antlr|calcite|gson|jackson-(annotations|databind)|prometheus|kafka|zstd|lz4|snappy|termflow-(sql|frontend|coordinator|consensus|log-\\d)).*");
   private static final Pattern COLLECTOR_OPTION = Pattern.compile("-XX:\\+Use\\w+GC");
 
   private static final int MAX_OPTIMIZED_WORKERS_PER_CORE = 3;
@@ -95,6 +95,9 @@ public final class NodeJvm {
                 "-Dorg.slf4j.simpleLogger.showDateTime=true",
                 "-Dorg.slf4j.simpleLogger.dateTimeFormat=yyyy-MM-dd HH:mm:ss.SSS",
                 "-Dorg.slf4j.simpleLogger.showShortLogName=true",
+                // Kafka's own messages can quote secrets; the readers log their failures without
+                // them.
+                "-Dorg.slf4j.simpleLogger.log.org.apache.kafka=off",
                 "-Dorg.slf4j.simpleLogger.log.org.apache.ratis=warn"));
     // Netty's buffers otherwise go through variable handles, which are slow until fully compiled.
     command.add("--sun-misc-unsafe-memory-access=allow");

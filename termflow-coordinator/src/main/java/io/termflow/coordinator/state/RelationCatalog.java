@@ -134,7 +134,8 @@ public final class RelationCatalog {
         table.columns(),
         table.primaryKey(),
         table.partitionCount(),
-        retentionMillis);
+        retentionMillis,
+        table.kafka());
   }
 
   private void putRelation(Relation relation) {

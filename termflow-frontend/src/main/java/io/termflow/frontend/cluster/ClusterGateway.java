@@ -32,9 +32,11 @@ import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.ConnectionPool;
 import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.protocol.runtime.NodeEnvironment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -90,6 +92,10 @@ public final class ClusterGateway {
 
   public long getMonotonicMillis() {
     return readLoop.getMonotonicMillis();
+  }
+
+  public NodeConfig getConfig() {
+    return environment.getConfig();
   }
 
   public boolean isFaultInjectionEnabled() {
@@ -187,6 +193,16 @@ public final class ClusterGateway {
     return callLog(log -> log.write(table, mutation, writeId), new Cancellation());
   }
 
+  /** Does not block. The result completes on an event loop. */
+  public CompletableFuture<WriteResult> startWrite(
+      Relation.Table table, Mutation mutation, WriteId writeId) {
+    return startLogCall(log -> log.write(table, mutation, writeId));
+  }
+
+  public Map<String, Long> getSequences(Relation.Table table) {
+    return callLog(log -> log.getSequences(table), new Cancellation());
+  }
+
   public PartitionData fetch(PartitionRead read, Cancellation cancellation) {
     return callLog(log -> log.fetch(List.of(read)), cancellation).getFirst();
   }
@@ -197,13 +213,23 @@ public final class ClusterGateway {
 
   private <T> T callLog(
       Function<LogClient, CompletableFuture<T>> operation, Cancellation cancellation) {
+    return cancellation.await(startLogCall(operation));
+  }
+
+  private <T> CompletableFuture<T> startLogCall(
+      Function<LogClient, CompletableFuture<T>> operation) {
     LogLoop log = logLoops.get(Math.floorMod(logCallCount.getAndIncrement(), logLoops.size()));
-    return call(log.loop(), () -> operation.apply(log.client()), cancellation);
+    return startCall(log.loop(), () -> operation.apply(log.client()));
   }
 
   /** An exception of {@code operation} fails the statement, and not the node. */
   private static <T> T call(
       EventLoop loop, Supplier<CompletableFuture<T>> operation, Cancellation cancellation) {
+    return cancellation.await(startCall(loop, operation));
+  }
+
+  private static <T> CompletableFuture<T> startCall(
+      EventLoop loop, Supplier<CompletableFuture<T>> operation) {
     CompletableFuture<T> result = new CompletableFuture<>();
     loop.execute(
         () -> {
@@ -213,6 +239,6 @@ public final class ClusterGateway {
             result.completeExceptionally(failure);
           }
         });
-    return cancellation.await(result);
+    return result;
   }
 }

@@ -78,6 +78,14 @@ final class DelimitedSplitter extends RowSplitter {
     return true;
   }
 
+  /** Forgets the buffered data. The next row ends with a line feed, and has no byte order mark. */
+  void discardInput() {
+    buffer.position = 0;
+    buffer.end = 0;
+    lineNumber = 1;
+    lineEnding = '\n';
+  }
+
   /** Returns false, with nothing consumed, if the line is incomplete or needs decoding. */
   private boolean splitPlainLine() {
     byte[] data = buffer.data;

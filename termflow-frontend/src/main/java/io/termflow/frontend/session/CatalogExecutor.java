@@ -11,6 +11,7 @@ import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.frontend.cluster.ClusterGateway;
 import io.termflow.frontend.cluster.ViewWaiter;
+import io.termflow.frontend.kafka.KafkaService;
 import io.termflow.frontend.system.SystemTables;
 import io.termflow.protocol.message.CatalogMessage.CatalogChange;
 import io.termflow.protocol.message.CatalogMessage.CatalogChanged;
@@ -18,6 +19,7 @@ import io.termflow.protocol.message.CatalogMessage.CreateRelation;
 import io.termflow.protocol.message.CatalogMessage.DropRelations;
 import io.termflow.protocol.message.CatalogMessage.HoldChannels;
 import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
+import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.read.EpochClient;
@@ -55,6 +57,16 @@ final class CatalogExecutor {
 
   Result createTable(BoundStatement.CreateTable create) {
     checkAllowed("CREATE TABLE");
+    KafkaSource kafka = create.table().kafka();
+    if (kafka != null
+        && session
+                .services
+                .catalogCache()
+                .getCurrent(execution.cancellation)
+                .findRelation(create.table().name())
+            == null) {
+      KafkaService.checkSource(cluster.getConfig(), kafka);
+    }
     createRelation(create.table(), 0, create.isIfNotExists());
     return Result.fromTag("CREATE TABLE");
   }

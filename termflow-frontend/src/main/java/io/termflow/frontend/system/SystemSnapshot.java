@@ -3,6 +3,8 @@ package io.termflow.frontend.system;
 import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.cluster.ClusterGateway;
+import io.termflow.frontend.kafka.KafkaError;
+import io.termflow.frontend.kafka.KafkaService;
 import io.termflow.protocol.message.MembershipMessage.ClusterStatus;
 import io.termflow.protocol.message.MembershipMessage.GetClusterStatus;
 import io.termflow.protocol.message.MembershipMessage.NodeInfo;
@@ -53,5 +55,13 @@ public final class SystemSnapshot {
 
   List<List<RefusalCount>> getRefusals(List<NodeInfo> workers) {
     return cluster.getRefusals(workers.stream().map(NodeInfo::address).toList(), cancellation);
+  }
+
+  List<KafkaService.PlacedReader> getKafkaReaders() {
+    return KafkaService.listReaders(cluster, cancellation);
+  }
+
+  List<KafkaError> getKafkaErrors(Relation.Table table) {
+    return KafkaError.readLatest(cluster, table, cancellation);
   }
 }

@@ -11,7 +11,9 @@ import org.jspecify.annotations.Nullable;
 public final class SystemTables {
   private static final long RELATION_OID_OFFSET = 16_384;
   private static final List<SystemTable> TABLES =
-      Stream.concat(ClusterTables.TABLES.stream(), CatalogTables.TABLES.stream()).toList();
+      Stream.of(ClusterTables.TABLES, KafkaSystemTables.TABLES, CatalogTables.TABLES)
+          .flatMap(List::stream)
+          .toList();
   private static final List<Relation> RELATIONS =
       IntStream.range(0, TABLES.size())
           .<Relation>mapToObj(

@@ -8,6 +8,7 @@ import io.termflow.protocol.message.LogMessage.WriteResult;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -32,4 +33,10 @@ public interface LogClient {
 
   /** Returns every partition's retained range, which includes all writes acknowledged before. */
   CompletableFuture<List<PartitionRange>> getOffsets(List<Relation.Table> tables);
+
+  /**
+   * Returns the latest sequence of each of the table's named producers, after all writes
+   * acknowledged before.
+   */
+  CompletableFuture<Map<String, Long>> getSequences(Relation.Table table);
 }

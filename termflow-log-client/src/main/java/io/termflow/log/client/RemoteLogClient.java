@@ -7,13 +7,17 @@ import io.termflow.protocol.client.CoordinatorClient;
 import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import io.termflow.protocol.message.LogMessage.EncodedPartitionData;
 import io.termflow.protocol.message.LogMessage.GetLogOffsets;
+import io.termflow.protocol.message.LogMessage.GetSequences;
 import io.termflow.protocol.message.LogMessage.InsertRows;
 import io.termflow.protocol.message.LogMessage.LogOffsets;
 import io.termflow.protocol.message.LogMessage.Mutation;
 import io.termflow.protocol.message.LogMessage.PartitionData;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
+import io.termflow.protocol.message.LogMessage.Sequences;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.message.LogMessage.WriteResult;
+import io.termflow.protocol.message.Message;
+import io.termflow.protocol.message.Request;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.runtime.EventLoop;
@@ -80,7 +84,10 @@ public final class RemoteLogClient implements LogClient {
   private CompletableFuture<WriteResult> startWrite(
       Relation.Table table, Mutation withoutRows, byte[] payload, @Nullable WriteId writeId) {
     if (writeId != null) {
-      int partition = Math.floorMod(writeId.producer().hashCode(), table.partitionCount());
+      int partition =
+          writeId.continuation() != null
+              ? writeId.continuation().partition()
+              : Math.floorMod(writeId.producer().hashCode(), table.partitionCount());
       return new WriteCall(loop, servers, table, partition, writeId, false, withoutRows, payload)
           .runAttempts();
     }
@@ -113,9 +120,18 @@ public final class RemoteLogClient implements LogClient {
         new GetLogOffsets(
             tables.stream().map(Relation.Table::id).toList(),
             tables.stream().map(Relation.Table::partitionCount).toList());
-    return new RetriedCall<LogOffsets>(loop, servers) {
+    return callLeader(request).thenApply(LogOffsets::ranges);
+  }
+
+  @Override
+  public CompletableFuture<Map<String, Long>> getSequences(Relation.Table table) {
+    return callLeader(new GetSequences(table.id())).thenApply(Sequences::sequences);
+  }
+
+  private <R extends Message> CompletableFuture<R> callLeader(Request<R> request) {
+    return new RetriedCall<R>(loop, servers) {
       @Override
-      CompletableFuture<LogOffsets> startAttempt() {
+      CompletableFuture<R> startAttempt() {
         return servers.findLeader().thenCompose(leader -> callServer(leader, request));
       }
 
@@ -124,7 +140,7 @@ public final class RemoteLogClient implements LogClient {
         servers.handleLeaderFailure();
         return super.handleFailure(failure);
       }
-    }.runAttempts().thenApply(LogOffsets::ranges);
+    }.runAttempts();
   }
 
   private WriteId createProducer() {

@@ -11,6 +11,7 @@ import io.termflow.protocol.client.CoordinatorClient;
 import io.termflow.protocol.message.LogMessage.GetLogOffsets;
 import io.termflow.protocol.message.LogMessage.LogOffsets;
 import io.termflow.protocol.message.LogMessage.LogProgress;
+import io.termflow.protocol.message.LogMessage.Sequences;
 import io.termflow.protocol.message.LogMessage.WriteResult;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Message.Done;
@@ -94,6 +95,11 @@ public final class LogLeader {
               }
               return new LogOffsets(ranges);
             });
+  }
+
+  public CompletableFuture<Sequences> getSequences(long tableId) {
+    return confirmLeadership()
+        .thenApply(_ -> new Sequences(state.getProducers().listSequences(tableId)));
   }
 
   private CompletableFuture<?> confirmLeadership() {

@@ -72,7 +72,10 @@ final class RetentionPlanner {
                                 partition.getStore(),
                                 bounds,
                                 table.table(),
-                                consumedOffsets[bounds.id().partition()],
+                                // No view reads the partition of a Kafka table's errors.
+                                bounds.id().partition() < consumedOffsets.length
+                                    ? consumedOffsets[bounds.id().partition()]
+                                    : Long.MAX_VALUE,
                                 nowMicros,
                                 commands);
                           } else if (bounds.id().tableId() <= retention.lastRelationId()) {

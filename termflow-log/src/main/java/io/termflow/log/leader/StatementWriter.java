@@ -9,6 +9,7 @@ import io.termflow.log.state.LogState;
 import io.termflow.log.state.ProducerTable;
 import io.termflow.log.storage.PartitionId;
 import io.termflow.log.table.KeyedTable;
+import io.termflow.protocol.message.LogMessage.Continuation;
 import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import io.termflow.protocol.message.LogMessage.Mutation;
 import io.termflow.protocol.message.LogMessage.WriteId;
@@ -91,6 +92,7 @@ final class StatementWriter {
     if (original != null) {
       return CompletableFuture.completedFuture(original);
     }
+    checkContinuation(statement);
     if (state.getUnwrittenBytes() > MAX_UNWRITTEN_BYTES) {
       throw new TermflowException(
           SqlState.CANNOT_CONNECT_NOW,
@@ -159,6 +161,27 @@ final class StatementWriter {
       throw new TermflowException(refusal.sqlState(), refusal.message());
     }
     return last.result();
+  }
+
+  private void checkContinuation(Statement statement) {
+    WriteId writeId = statement.request().writeId();
+    Continuation continuation = writeId.continuation();
+    if (continuation == null) {
+      return;
+    }
+    ProducerTable.LastWrite last = state.getProducers().getLastWrite(statement.getProducer());
+    long sequence = last == null ? 0 : last.sequence();
+    if (sequence != continuation.previousSequence()) {
+      throw new TermflowException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "producer \""
+              + writeId.producer()
+              + "\" is at sequence "
+              + sequence
+              + ", not "
+              + continuation.previousSequence()
+              + ", because another writer has continued it");
+    }
   }
 
   /** Fails with {@code failure}, once no other attempt with a generated write id can succeed. */

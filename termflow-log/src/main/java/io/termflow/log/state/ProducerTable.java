@@ -30,6 +30,15 @@ public final class ProducerTable {
     return (producer.tableId() == ProducerKey.GENERATED ? generated : named).get(producer);
   }
 
+  /** Returns the latest sequence of each named producer of a table. */
+  public Map<String, Long> listSequences(long tableId) {
+    Map<String, Long> sequences = new LinkedHashMap<>();
+    named.values().stream()
+        .filter(write -> write.producer().tableId() == tableId)
+        .forEach(write -> sequences.put(write.producer().name(), write.sequence()));
+    return sequences;
+  }
+
   void recordWrite(LastWrite write) {
     if (write.producer().tableId() != ProducerKey.GENERATED) {
       named.put(write.producer(), write);

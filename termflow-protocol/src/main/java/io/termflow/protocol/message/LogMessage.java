@@ -3,15 +3,33 @@ package io.termflow.protocol.message;
 import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.ScanSpec;
+import io.termflow.protocol.message.Message.Done;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Requests to a log server. */
 public sealed interface LogMessage extends Message {
   /** Identifies a write of one producer, whose sequence numbers rise. */
-  record WriteId(String producer, long sequence) {}
+  record WriteId(String producer, long sequence, @Nullable Continuation continuation) {
+    public WriteId(String producer, long sequence) {
+      this(producer, sequence, null);
+    }
+  }
+
+  /**
+   * Directs a write to {@code partition}, and refuses it unless the producer's latest sequence is
+   * {@code previousSequence}, which is 0 before its first write.
+   */
+  record Continuation(long previousSequence, int partition) {}
+
+  /** To the leader; linearizable. */
+  record GetSequences(long tableId) implements LogMessage, Request<Sequences> {}
+
+  /** The latest sequence of each named producer of a table. */
+  record Sequences(Map<String, Long> sequences) implements LogMessage {}
 
   /** One atomic statement. Rows have all of the table's columns, and satisfy NOT NULL. */
   sealed interface Mutation {}

@@ -14,6 +14,7 @@ public sealed interface Message
         ChangeMessage,
         LogMessage,
         ChannelMessage,
+        KafkaMessage,
         StatusMessage,
         CheckpointMessage {
   Done DONE = new Done();

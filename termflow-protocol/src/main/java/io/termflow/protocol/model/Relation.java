@@ -25,6 +25,7 @@ public sealed interface Relation {
    * An append-only stream or, with a primary key, a mutable table with one partition.
    *
    * @param retentionMillis -1 for unlimited
+   * @param kafka the only writer of the table, or null
    */
   record Table(
       long id,
@@ -32,8 +33,20 @@ public sealed interface Relation {
       List<ColumnDefinition> columns,
       List<Integer> primaryKey,
       int partitionCount,
-      long retentionMillis)
-      implements Relation {}
+      long retentionMillis,
+      @Nullable KafkaSource kafka)
+      implements Relation {
+    /** A table that statements write. */
+    public Table(
+        long id,
+        String name,
+        List<ColumnDefinition> columns,
+        List<Integer> primaryKey,
+        int partitionCount,
+        long retentionMillis) {
+      this(id, name, columns, primaryKey, partitionCount, retentionMillis, null);
+    }
+  }
 
   /** A materialized view; {@code query} is the text of its SELECT. */
   record View(long id, String name, List<ColumnDefinition> columns, String query, DataflowPlan plan)

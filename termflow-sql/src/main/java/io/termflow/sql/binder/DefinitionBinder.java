@@ -11,6 +11,7 @@ import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.value.Interval;
 import io.termflow.dataflow.value.Intervals;
 import io.termflow.dataflow.value.ValueFormat;
+import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.Relation.ColumnDefinition;
 import io.termflow.sql.ast.ExpressionNode;
@@ -70,6 +71,7 @@ final class DefinitionBinder {
               + partitionCount);
     }
     long retentionMillis = parseRetention(options.takeText("retention"), hasKey);
+    KafkaSource kafka = KafkaOptions.takeSource(options, columns, hasKey, context.getZone());
     options.checkAllTaken();
     return new BoundStatement.CreateTable(
         new Relation.Table(
@@ -78,7 +80,8 @@ final class DefinitionBinder {
             columns,
             create.primaryKey().stream().map(names::indexOf).toList(),
             partitionCount,
-            retentionMillis),
+            retentionMillis,
+            kafka),
         create.isIfNotExists());
   }
 

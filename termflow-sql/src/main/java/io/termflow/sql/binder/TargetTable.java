@@ -29,6 +29,13 @@ record TargetTable(Relation.Table table, BindContext context) {
           SqlState.WRONG_OBJECT_TYPE, "cannot change materialized view " + quoteName(name));
     }
     checkNotVirtual(table, name);
+    if (table.kafka() != null) {
+      throw createError(
+          SqlState.WRONG_OBJECT_TYPE,
+          "cannot change table "
+              + quoteName(name)
+              + ", which reads from Kafka; write to its topic");
+    }
     return new TargetTable(table, context);
   }
 

@@ -1,0 +1,237 @@
+package io.termflow.frontend.copy;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.core.codec.ByteWriter;
+import io.termflow.core.type.TypeKind;
+import io.termflow.dataflow.value.Utf8;
+import io.termflow.protocol.model.Relation;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Maps the members of a JSON object to the columns of the same name. A flat, valid object without
+ * escapes is scanned in place; Jackson handles, or refuses, everything else.
+ */
+final class JsonRecordSplitter extends RecordSplitter {
+  private static final int NO_MATCH = -1;
+  private static final JsonFactory JSON =
+      JsonFactory.builder()
+          .disable(JsonFactory.Feature.CHARSET_DETECTION)
+          .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+          .build();
+  private static final byte[] NULL = {'n', 'u', 'l', 'l'};
+  private static final byte[] TRUE = {'t', 'r', 'u', 'e'};
+  private static final byte[] FALSE = {'f', 'a', 'l', 's', 'e'};
+
+  private final Map<String, Integer> columnsByName = new HashMap<>();
+  private final byte[][] quotedNames;
+  private final boolean[] isJsonb;
+  private final boolean canScan;
+  private final ByteWriter decoded = new ByteWriter(256);
+
+  JsonRecordSplitter(List<Relation.ColumnDefinition> columns) {
+    super(new int[columns.size()], new int[columns.size()]);
+    quotedNames = new byte[columns.size()][];
+    isJsonb = new boolean[columns.size()];
+    for (int column = 0; column < columns.size(); column++) {
+      columnsByName.put(columns.get(column).name(), column);
+      quotedNames[column] = Utf8.encode('"' + columns.get(column).name() + '"');
+      isJsonb[column] = columns.get(column).type().kind() == TypeKind.JSONB;
+    }
+    canScan =
+        Arrays.stream(quotedNames)
+            .allMatch(name -> skipString(name, 0, name.length) == name.length);
+  }
+
+  @Override
+  void splitRecord(byte[] data, int start, int end) {
+    if (!canScan || !scanObject(data, start, end)) {
+      parseObject(data, start, end);
+    }
+  }
+
+  /** Returns false if the record needs {@link #parseObject}. */
+  boolean scanObject(byte[] data, int start, int end) {
+    Arrays.fill(fieldStarts, RowSplitter.NULL_FIELD);
+    fieldData = data;
+    int position = skipWhitespace(data, start, end);
+    int nextColumn = 0;
+    for (byte separator = '{'; position < end && data[position] == separator; separator = ',') {
+      position = skipWhitespace(data, position + 1, end);
+      int column = findColumn(data, position, end, nextColumn);
+      position =
+          column == NO_MATCH
+              ? skipString(data, position, end)
+              : position + quotedNames[column].length;
+      if (position == NO_MATCH
+          || (position = skipWhitespace(data, position, end)) == end
+          || data[position] != ':') {
+        return false;
+      }
+      int valueStart = skipWhitespace(data, position + 1, end);
+      int valueEnd = valueStart == end ? NO_MATCH : skipScalar(data, valueStart, end);
+      if (valueEnd == NO_MATCH) {
+        return false;
+      }
+      if (column != NO_MATCH) {
+        int quoteLength = data[valueStart] == '"' && !isJsonb[column] ? 1 : 0;
+        fieldStarts[column] =
+            data[valueStart] == 'n' ? RowSplitter.NULL_FIELD : valueStart + quoteLength;
+        fieldEnds[column] = valueEnd - quoteLength;
+        nextColumn = column + 1;
+      }
+      position = skipWhitespace(data, valueEnd, end);
+      if (position < end && data[position] == '}') {
+        return skipWhitespace(data, position + 1, end) == end;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Members usually come in the order of the columns, so the search starts at {@code firstColumn}.
+   */
+  private int findColumn(byte[] data, int position, int end, int firstColumn) {
+    for (int step = 0, column = firstColumn; step < quotedNames.length; step++, column++) {
+      column = column == quotedNames.length ? 0 : column;
+      if (skipBytes(data, position, end, quotedNames[column]) != NO_MATCH) {
+        return column;
+      }
+    }
+    return NO_MATCH;
+  }
+
+  private static int skipScalar(byte[] data, int position, int end) {
+    return switch (data[position]) {
+      case '"' -> skipString(data, position, end);
+      case 'n' -> skipBytes(data, position, end, NULL);
+      case 't' -> skipBytes(data, position, end, TRUE);
+      case 'f' -> skipBytes(data, position, end, FALSE);
+      default -> skipNumber(data, position, end);
+    };
+  }
+
+  private static int skipString(byte[] data, int start, int end) {
+    if (start == end || data[start] != '"') {
+      return NO_MATCH;
+    }
+    for (int position = start + 1; position < end; position++) {
+      int next = data[position] & 0xFF;
+      if (next == '"') {
+        return position + 1;
+      }
+      if (next == '\\' || next < ' ') {
+        break;
+      }
+    }
+    return NO_MATCH;
+  }
+
+  private static int skipNumber(byte[] data, int start, int end) {
+    int position = data[start] == '-' ? start + 1 : start;
+    position =
+        position < end && data[position] == '0' ? position + 1 : skipDigits(data, position, end);
+    if (position != NO_MATCH && position < end && data[position] == '.') {
+      position = skipDigits(data, position + 1, end);
+    }
+    if (position != NO_MATCH && position + 1 < end && (data[position] | 0x20) == 'e') {
+      position =
+          skipDigits(
+              data,
+              position + (data[position + 1] == '+' || data[position + 1] == '-' ? 2 : 1),
+              end);
+    }
+    return position;
+  }
+
+  private static int skipDigits(byte[] data, int start, int end) {
+    int position = start;
+    while (position < end && data[position] >= '0' && data[position] <= '9') {
+      position++;
+    }
+    return position == start ? NO_MATCH : position;
+  }
+
+  private static int skipBytes(byte[] data, int start, int end, byte[] expected) {
+    int expectedEnd = start + expected.length;
+    return expectedEnd <= end
+            && Arrays.equals(data, start, expectedEnd, expected, 0, expected.length)
+        ? expectedEnd
+        : NO_MATCH;
+  }
+
+  private static int skipWhitespace(byte[] data, int start, int end) {
+    int position = start;
+    while (position < end
+        && data[position] <= ' '
+        && (data[position] == ' '
+            || data[position] == '\n'
+            || data[position] == '\r'
+            || data[position] == '\t')) {
+      position++;
+    }
+    return position;
+  }
+
+  void parseObject(byte[] data, int start, int end) {
+    Arrays.fill(fieldStarts, RowSplitter.NULL_FIELD);
+    decoded.truncate(0);
+    Utf8.validate(data, start, end);
+    try (JsonParser parser = JSON.createParser(data, start, end - start)) {
+      if (parser.nextToken() != JsonToken.START_OBJECT) {
+        throw createJsonError("expected an object");
+      }
+      for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+        JsonToken token = parser.nextToken();
+        Integer column = columnsByName.get(name);
+        if (column == null) {
+          parser.skipChildren();
+          continue;
+        }
+        fieldStarts[column] =
+            token == JsonToken.VALUE_NULL ? RowSplitter.NULL_FIELD : decoded.getLength();
+        if (token.isStructStart() || (token == JsonToken.VALUE_STRING && isJsonb[column])) {
+          int valueStart = (int) parser.currentTokenLocation().getByteOffset();
+          parser.skipChildren().finishToken();
+          decoded.writeRaw(
+              data,
+              start + valueStart,
+              (int) parser.currentLocation().getByteOffset() - valueStart);
+        } else {
+          writeText(parser.getText());
+        }
+        fieldEnds[column] = decoded.getLength();
+      }
+      if (parser.nextToken() != null) {
+        throw createJsonError("more data follows the object");
+      }
+    } catch (IOException failure) {
+      throw createJsonError(
+          failure instanceof JsonProcessingException syntax
+              ? syntax.getOriginalMessage()
+              : failure.toString());
+    }
+    fieldData = decoded.getBuffer();
+  }
+
+  private void writeText(String text) {
+    if (text.codePoints()
+        .anyMatch(codePoint -> Character.getType(codePoint) == Character.SURROGATE)) {
+      throw createJsonError("a string has an unpaired surrogate");
+    }
+    byte[] bytes = Utf8.encode(text);
+    decoded.writeRaw(bytes, 0, bytes.length);
+  }
+
+  private static TermflowException createJsonError(String problem) {
+    return new TermflowException(SqlState.INVALID_TEXT_REPRESENTATION, "invalid JSON: " + problem);
+  }
+}

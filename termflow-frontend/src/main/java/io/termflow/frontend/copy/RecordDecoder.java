@@ -1,0 +1,94 @@
+package io.termflow.frontend.copy;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.VectorBuilder;
+import io.termflow.dataflow.value.ValueFormat;
+import io.termflow.protocol.model.KafkaSource;
+import io.termflow.protocol.model.Relation;
+import java.time.ZoneId;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Decodes messages, one row each, into batches. A malformed message leaves the other rows intact.
+ */
+public final class RecordDecoder {
+  private final Relation.Table table;
+  private final RecordSplitter splitter;
+  private final ValueFormat[] valueFormats;
+  private final boolean[] isNotNull;
+  private final VectorBuilder[] builders;
+
+  /** Builders cannot remove a value, so a row that fails halfway is completed and dropped later. */
+  private final BitSet rejectedRows = new BitSet();
+
+  public RecordDecoder(Relation.Table table, KafkaSource source) {
+    this.table = table;
+    List<Relation.ColumnDefinition> columns = table.columns();
+    splitter =
+        source.format() == KafkaSource.Format.JSON
+            ? new JsonRecordSplitter(columns)
+            : CsvRecordSplitter.create((byte) source.delimiter(), columns.size());
+    valueFormats = new ValueFormat[columns.size()];
+    isNotNull = new boolean[columns.size()];
+    builders = new VectorBuilder[columns.size()];
+    for (int column = 0; column < columns.size(); column++) {
+      valueFormats[column] =
+          ValueFormat.create(columns.get(column).type(), ZoneId.of(source.timeZone()));
+      isNotNull[column] = columns.get(column).isNotNull();
+    }
+  }
+
+  public void beginBatch(int expectedRowCount) {
+    Arrays.setAll(
+        builders,
+        column -> VectorBuilder.create(table.columns().get(column).type(), expectedRowCount));
+    rejectedRows.clear();
+  }
+
+  /**
+   * Adds a row, or fails with a {@link TermflowException} that says what is wrong with the record.
+   */
+  public void appendRecord(byte[] data, int start, int end) {
+    splitter.splitRecord(data, start, end);
+    byte[] fieldData = splitter.fieldData;
+    int column = 0;
+    try {
+      for (; column < builders.length; column++) {
+        int fieldStart = splitter.fieldStarts[column];
+        if (fieldStart != RowSplitter.NULL_FIELD) {
+          valueFormats[column].parseText(
+              fieldData, fieldStart, splitter.fieldEnds[column], builders[column]);
+        } else if (isNotNull[column]) {
+          throw new TermflowException(
+              SqlState.NOT_NULL_VIOLATION,
+              "a missing or null value violates the not-null constraint");
+        } else {
+          builders[column].appendNull();
+        }
+      }
+    } catch (RuntimeException | StackOverflowError thrown) {
+      rejectedRows.set(builders[column].getRowCount());
+      Arrays.stream(builders, column, builders.length).forEach(VectorBuilder::appendNull);
+      TermflowException failure = TermflowException.from(thrown);
+      throw new TermflowException(
+          failure.getSqlState(),
+          "column \"" + table.columns().get(column).name() + "\": " + failure.getMessage());
+    }
+  }
+
+  public Batch finishBatch() {
+    int rowCount = builders[0].getRowCount();
+    Batch batch =
+        new Batch(rowCount, Arrays.stream(builders).map(VectorBuilder::build).toList(), null);
+    if (rejectedRows.isEmpty()) {
+      return batch;
+    }
+    int[] rows = IntStream.range(0, rowCount).filter(row -> !rejectedRows.get(row)).toArray();
+    return batch.gather(rows, rows.length);
+  }
+}

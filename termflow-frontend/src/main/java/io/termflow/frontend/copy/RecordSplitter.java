@@ -1,0 +1,21 @@
+package io.termflow.frontend.copy;
+
+/** Splits a message that holds one row into the text of each column. */
+abstract class RecordSplitter {
+  /**
+   * Column {@code i} is {@code fieldData[fieldStarts[i]..fieldEnds[i])}, or starts at {@link
+   * RowSplitter#NULL_FIELD}.
+   */
+  final int[] fieldStarts;
+
+  final int[] fieldEnds;
+  byte[] fieldData = new byte[0];
+
+  RecordSplitter(int[] fieldStarts, int[] fieldEnds) {
+    this.fieldStarts = fieldStarts;
+    this.fieldEnds = fieldEnds;
+  }
+
+  /** Fails if the record is malformed; the next call is unaffected by that. */
+  abstract void splitRecord(byte[] data, int start, int end);
+}

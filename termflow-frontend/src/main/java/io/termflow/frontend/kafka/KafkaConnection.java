@@ -1,0 +1,135 @@
+package io.termflow.frontend.kafka;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Batch;
+import io.termflow.protocol.model.KafkaSource;
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.serialization.ByteBufferDeserializer;
+
+/**
+ * The client settings of one table. Secrets exist only here, read from a file of the frontend. That
+ * file also names the brokers, so no SQL statement can direct its secrets to another server.
+ */
+final class KafkaConnection {
+  private static final int METADATA_TIMEOUT_MILLIS = 5000;
+  private static final Pattern SECRET_KEY =
+      Pattern.compile(".*(password|secret|jaas|keystore\\.key).*");
+
+  private final KafkaSource source;
+  private final Properties settings = new Properties();
+
+  /** Reads the connection file, if {@code source} names one, from {@code directory}. */
+  KafkaConnection(KafkaSource source, Path directory) {
+    this.source = source;
+    settings.putAll(
+        Map.of(
+            "client.id",
+            "termflow",
+            "enable.metrics.push",
+            "false",
+            "max.poll.records",
+            Integer.toString(Batch.TARGET_ROW_COUNT),
+            "receive.buffer.bytes",
+            "-1",
+            "fetch.max.bytes",
+            Integer.toString(16 << 20)));
+    if (source.bootstrapServers() != null) {
+      settings.put("bootstrap.servers", source.bootstrapServers());
+    } else {
+      Path file = directory.resolve(source.connection() + ".properties");
+      try (Reader reader = Files.newBufferedReader(file)) {
+        settings.load(reader);
+      } catch (IOException | IllegalArgumentException failure) {
+        throw new TermflowException(
+            SqlState.CONFIG_FILE_ERROR,
+            "cannot read Kafka connection \""
+                + source.connection()
+                + "\" from "
+                + file
+                + ": "
+                + failure.getClass().getSimpleName());
+      }
+    }
+    // Exactly-once input depends on these, so a file cannot override them.
+    settings.putAll(
+        Map.of(
+            "isolation.level",
+            "read_committed",
+            "auto.offset.reset",
+            "none",
+            "enable.auto.commit",
+            "false",
+            "allow.auto.create.topics",
+            "false"));
+    settings.remove("group.id");
+  }
+
+  Admin createAdmin() {
+    return Admin.create(settings);
+  }
+
+  KafkaConsumer<ByteBuffer, ByteBuffer> createConsumer() {
+    return new KafkaConsumer<>(
+        settings, new ByteBufferDeserializer(), new ByteBufferDeserializer());
+  }
+
+  CompletableFuture<TopicDescription> describeTopic(Admin admin) {
+    return admin
+        .describeTopics(
+            List.of(source.topic()), new DescribeTopicsOptions().timeoutMs(METADATA_TIMEOUT_MILLIS))
+        .allTopicNames()
+        .toCompletionStage()
+        .toCompletableFuture()
+        .thenApply(topics -> Objects.requireNonNull(topics.get(source.topic())));
+  }
+
+  /** Returns the messages of {@code failure} and its causes, without any secret of the settings. */
+  String describeFailure(Throwable failure) {
+    Set<String> messages = new LinkedHashSet<>();
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof org.apache.kafka.common.errors.TimeoutException) {
+        messages.add(
+            "no broker of " + settings.getProperty("bootstrap.servers") + " answers in time");
+      } else if (cause.getCause() == null
+          || cause instanceof KafkaException
+          || cause instanceof TermflowException) {
+        messages.add(
+            Objects.requireNonNullElse(cause.getMessage(), cause.getClass().getSimpleName()));
+      }
+    }
+    String message = String.join(": ", messages);
+    if (message.contains("JAAS")) {
+      // The parser's errors quote the token at which it stopped, which can be a part of a password.
+      return "sasl.jaas.config is missing or invalid in connection \"" + source.connection() + "\"";
+    }
+    for (String key : settings.stringPropertyNames()) {
+      if (SECRET_KEY.matcher(key).matches()) {
+        for (String token : settings.getProperty(key).split("[\\s\"';=]+", -1)) {
+          message =
+              token.length() < 3 || token.matches("username|password|required")
+                  ? message
+                  : message.replace(token, "***");
+        }
+      }
+    }
+    return message;
+  }
+}

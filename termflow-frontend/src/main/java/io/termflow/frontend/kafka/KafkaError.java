@@ -1,0 +1,139 @@
+package io.termflow.frontend.kafka;
+
+import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.Value;
+import io.termflow.core.type.DataType;
+import io.termflow.dataflow.plan.ScanSpec;
+import io.termflow.dataflow.value.Utf8;
+import io.termflow.frontend.cluster.Cancellation;
+import io.termflow.frontend.cluster.ClusterGateway;
+import io.termflow.protocol.message.LogMessage.PartitionData;
+import io.termflow.protocol.message.LogMessage.PartitionRead;
+import io.termflow.protocol.model.PartitionRange;
+import io.termflow.protocol.model.Relation;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records of a topic that did not become rows. A table's errors are stored in one more log
+ * partition after its own, which no view reads, so they are as durable as its rows.
+ *
+ * @param partition null for the whole topic
+ * @param endOffset exclusive
+ * @param value the start of a malformed record
+ */
+public record KafkaError(
+    Kind kind,
+    @Nullable Integer partition,
+    @Nullable Long firstOffset,
+    @Nullable Long endOffset,
+    String message,
+    @Nullable String value,
+    long timeMicros) {
+  private static final int MAX_VALUE_BYTES = 4096;
+  private static final int MAX_LISTED_COUNT = 10_000;
+  private static final List<DataType> TYPES =
+      List.of(
+          DataType.TEXT,
+          DataType.INTEGER,
+          DataType.BIGINT,
+          DataType.BIGINT,
+          DataType.TEXT,
+          DataType.TEXT,
+          DataType.TIMESTAMPTZ);
+
+  public enum Kind {
+    MALFORMED,
+    /** Kafka deleted the records before they were read. */
+    GAP,
+    /** The broker lost records that were read, and may reuse their offsets. */
+    TRUNCATED,
+    TOPIC_REPLACED
+  }
+
+  /** Returns the start of a record as text, with U+FFFD for invalid bytes. */
+  static String formatValue(byte[] data, int start, int end) {
+    return Utf8.decode(data, start, start + Math.min(end - start, MAX_VALUE_BYTES));
+  }
+
+  /** Returns the definition under which the errors of {@code table} are written and read. */
+  static Relation.Table createLogTable(Relation.Table table) {
+    return new Relation.Table(
+        table.id(),
+        table.name(),
+        TYPES.stream().map(type -> new Relation.ColumnDefinition("", type, false, null)).toList(),
+        List.of(),
+        table.partitionCount() + 1,
+        table.retentionMillis());
+  }
+
+  static Batch createBatch(List<KafkaError> errors) {
+    return Batch.fromRows(
+        TYPES,
+        errors.stream()
+            .map(
+                error ->
+                    List.of(
+                        Value.of(error.kind.name()),
+                        encodeNumber(error.partition),
+                        encodeNumber(error.firstOffset),
+                        encodeNumber(error.endOffset),
+                        encodeText(error.message),
+                        encodeText(error.value),
+                        Value.of(error.timeMicros)))
+            .toList());
+  }
+
+  /** Returns the latest 10,000 errors of {@code table}, oldest first. */
+  public static List<KafkaError> readLatest(
+      ClusterGateway cluster, Relation.Table table, Cancellation cancellation) {
+    PartitionRange range =
+        cluster.getOffsets(List.of(createLogTable(table)), cancellation).getLast();
+    ScanSpec scan =
+        new ScanSpec(IntStream.range(0, TYPES.size()).boxed().toList(), null, List.of(), -1, "UTC");
+    List<KafkaError> errors = new ArrayList<>();
+    for (long offset = Math.max(range.startOffset(), range.endOffset() - MAX_LISTED_COUNT);
+        offset < range.endOffset(); ) {
+      PartitionData data =
+          cluster.fetch(
+              new PartitionRead(
+                  table.id(), range.partition(), offset, range.endOffset(), List.of(scan)),
+              cancellation);
+      for (Batch batch : data.batches().getFirst()) {
+        IntStream.range(0, batch.rowCount())
+            .mapToObj(batch::getRow)
+            .map(KafkaError::decodeRow)
+            .forEach(errors::add);
+      }
+      offset = data.nextOffset();
+    }
+    return errors;
+  }
+
+  private static KafkaError decodeRow(List<Value> row) {
+    boolean hasOffsets = !row.get(1).isNull();
+    return new KafkaError(
+        Kind.valueOf(decodeText(row.get(0))),
+        hasOffsets ? (int) row.get(1).getLong() : null,
+        hasOffsets ? row.get(2).getLong() : null,
+        hasOffsets ? row.get(3).getLong() : null,
+        decodeText(row.get(4)),
+        row.get(5).isNull() ? null : decodeText(row.get(5)),
+        row.get(6).getLong());
+  }
+
+  private static Value encodeNumber(@Nullable Number number) {
+    return number == null ? Value.NULL : Value.of(number.longValue());
+  }
+
+  private static Value encodeText(@Nullable String text) {
+    return text == null ? Value.NULL : Value.of(text.replace('\0', '\uFFFD'));
+  }
+
+  private static String decodeText(Value value) {
+    return new String(value.getBytes(), StandardCharsets.UTF_8);
+  }
+}

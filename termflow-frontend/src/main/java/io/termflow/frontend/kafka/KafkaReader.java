@@ -1,0 +1,151 @@
+package io.termflow.frontend.kafka;
+
+import io.termflow.frontend.cluster.ClusterGateway;
+import io.termflow.protocol.message.KafkaMessage.PartitionStatus;
+import io.termflow.protocol.message.KafkaMessage.ReaderState;
+import io.termflow.protocol.message.KafkaMessage.ReaderStatus;
+import io.termflow.protocol.model.Relation;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One reader of one table: a thread that starts a new {@link ReaderSession} after every failure.
+ */
+final class KafkaReader {
+  private static final Logger LOGGER = LoggerFactory.getLogger(KafkaReader.class);
+  private static final long MIN_BACKOFF_NANOS = 100_000_000;
+  private static final long MAX_BACKOFF_NANOS = 5_000_000_000L;
+
+  private final ClusterGateway cluster;
+  private final Relation.Table table;
+  private final int readerIndex;
+  private final Path connectionDirectory;
+  private final AtomicLong errorCount = new AtomicLong();
+  private volatile ReaderStatus status;
+  private volatile boolean isStopped;
+  private long backoffNanos = MIN_BACKOFF_NANOS;
+
+  /** Whether the last session failed, and no later one has stored a record or caught up. */
+  private boolean isRecovering;
+
+  KafkaReader(
+      ClusterGateway cluster, Relation.Table table, int readerIndex, Path connectionDirectory) {
+    this.cluster = cluster;
+    this.table = table;
+    this.readerIndex = readerIndex;
+    this.connectionDirectory = connectionDirectory;
+    status =
+        new ReaderStatus(
+            table.id(), table.name(), readerIndex, ReaderState.STARTING, null, 0, List.of());
+  }
+
+  void start() {
+    Thread.ofPlatform()
+        .daemon()
+        .name("kafka-" + table.id() + "-" + readerIndex)
+        .start(this::runSessions);
+  }
+
+  /** Returns at once. A write that is still in progress is either stored or fenced. */
+  void stop() {
+    isStopped = true;
+  }
+
+  boolean isStopped() {
+    return isStopped;
+  }
+
+  ReaderStatus getStatus() {
+    return status;
+  }
+
+  /** Called on the reader's thread. {@code problem} concerns a partition that cannot continue. */
+  void reportProgress(List<PartitionStatus> partitions, @Nullable String problem) {
+    if (isRecovering && !hasAdvanced(partitions)) {
+      updateStatus(status.lastError(), partitions);
+      return;
+    }
+    isRecovering = false;
+    backoffNanos = MIN_BACKOFF_NANOS;
+    updateStatus(problem, partitions);
+  }
+
+  private boolean hasAdvanced(List<PartitionStatus> partitions) {
+    Map<Integer, Long> previousOffsets =
+        status.partitions().stream()
+            .collect(Collectors.toMap(PartitionStatus::partition, PartitionStatus::nextOffset));
+    return partitions.stream()
+            .allMatch(
+                partition ->
+                    partition.endOffset() != null
+                        && partition.nextOffset() >= partition.endOffset())
+        || partitions.stream()
+            .anyMatch(
+                partition ->
+                    partition.nextOffset()
+                        > previousOffsets.getOrDefault(partition.partition(), Long.MAX_VALUE));
+  }
+
+  private void runSessions() {
+    while (!isStopped) {
+      KafkaConnection connection = null;
+      try {
+        connection =
+            new KafkaConnection(Objects.requireNonNull(table.kafka()), connectionDirectory);
+        runSession(connection);
+      } catch (RuntimeException | LinkageError failure) {
+        isRecovering = true;
+        updateStatus(
+            connection == null ? failure.getMessage() : connection.describeFailure(failure),
+            status.partitions());
+        LockSupport.parkNanos(backoffNanos);
+        backoffNanos = Math.min(MAX_BACKOFF_NANOS, 2 * backoffNanos);
+      }
+    }
+  }
+
+  private void runSession(KafkaConnection connection) {
+    Admin admin = connection.createAdmin();
+    try {
+      KafkaConsumer<ByteBuffer, ByteBuffer> consumer = connection.createConsumer();
+      try {
+        new ReaderSession(cluster, table, readerIndex, connection, admin, consumer, errorCount)
+            .copyRecords(this);
+      } finally {
+        consumer.close(CloseOptions.timeout(Duration.ZERO));
+      }
+    } finally {
+      admin.close(Duration.ZERO);
+    }
+  }
+
+  private void updateStatus(@Nullable String error, List<PartitionStatus> partitions) {
+    if (error != null && !error.equals(status.lastError()) && !isStopped) {
+      LOGGER.warn("Kafka reader {} of table {} fails: {}", readerIndex, table.name(), error);
+    } else if (error == null && status.state() != ReaderState.RUNNING) {
+      LOGGER.info("Kafka reader {} of table {} is running", readerIndex, table.name());
+    }
+    status =
+        new ReaderStatus(
+            table.id(),
+            table.name(),
+            readerIndex,
+            error == null ? ReaderState.RUNNING : ReaderState.FAILING,
+            error,
+            errorCount.get(),
+            partitions);
+  }
+}

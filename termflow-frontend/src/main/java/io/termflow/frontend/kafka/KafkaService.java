@@ -1,0 +1,227 @@
+package io.termflow.frontend.kafka;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.frontend.cluster.Cancellation;
+import io.termflow.frontend.cluster.ClusterGateway;
+import io.termflow.frontend.monitoring.MetricSet;
+import io.termflow.protocol.message.KafkaMessage.GetKafkaReaders;
+import io.termflow.protocol.message.KafkaMessage.GetKafkaTables;
+import io.termflow.protocol.message.KafkaMessage.KafkaReaders;
+import io.termflow.protocol.message.KafkaMessage.KafkaTables;
+import io.termflow.protocol.message.KafkaMessage.PartitionStatus;
+import io.termflow.protocol.message.KafkaMessage.ReaderState;
+import io.termflow.protocol.message.KafkaMessage.ReaderStatus;
+import io.termflow.protocol.message.MembershipMessage.NodeInfo;
+import io.termflow.protocol.message.Message;
+import io.termflow.protocol.message.Request;
+import io.termflow.protocol.model.KafkaSource;
+import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.runtime.Connection;
+import io.termflow.protocol.runtime.NodeConfig;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
+import org.apache.kafka.clients.admin.Admin;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs this frontend's share of the Kafka readers. Every frontend derives the assignment from the
+ * live frontends by itself; two that disagree for a moment are harmless (see {@link
+ * PartitionWriter}).
+ */
+public final class KafkaService implements Connection.Handler {
+  private static final Logger LOGGER = LoggerFactory.getLogger(KafkaService.class);
+  private static final long ASSIGNMENT_INTERVAL_NANOS = 1_000_000_000;
+
+  private record ReaderId(long tableId, int readerIndex) {}
+
+  /** A reader and the frontend that should run it. */
+  public record PlacedReader(String nodeId, ReaderStatus status) {}
+
+  private final ClusterGateway cluster;
+  private final Map<ReaderId, KafkaReader> readers = new ConcurrentHashMap<>();
+
+  public KafkaService(ClusterGateway cluster) {
+    this.cluster = cluster;
+  }
+
+  public void start() {
+    Thread.ofPlatform()
+        .daemon()
+        .name("kafka-assignment")
+        .start(
+            () -> {
+              while (true) {
+                try {
+                  assignReaders(cluster.callCoordinator(new GetKafkaTables(), new Cancellation()));
+                } catch (TermflowException failure) {
+                  LOGGER.debug("the Kafka readers keep their assignment: {}", failure.getMessage());
+                }
+                LockSupport.parkNanos(ASSIGNMENT_INTERVAL_NANOS);
+              }
+            });
+  }
+
+  /** Fails unless this frontend can reach the topic of {@code source}. */
+  public static void checkSource(NodeConfig config, KafkaSource source) {
+    KafkaConnection connection = new KafkaConnection(source, getConnectionDirectory(config));
+    try (Admin admin = connection.createAdmin()) {
+      connection.describeTopic(admin).join();
+    } catch (RuntimeException failure) {
+      throw new TermflowException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "cannot read Kafka topic \""
+              + source.topic()
+              + "\": "
+              + connection.describeFailure(failure));
+    }
+  }
+
+  /** Asks the frontends for the status of every reader in the cluster. */
+  public static List<PlacedReader> listReaders(ClusterGateway cluster, Cancellation cancellation) {
+    KafkaTables catalog = cluster.callCoordinator(new GetKafkaTables(), cancellation);
+    List<NodeInfo> frontends = catalog.frontends();
+    List<Optional<KafkaReaders>> responses =
+        cluster.callNodes(
+            frontends.stream().map(NodeInfo::address).toList(),
+            _ -> new GetKafkaReaders(),
+            cancellation);
+    List<PlacedReader> placed = new ArrayList<>();
+    forEachReader(
+        catalog,
+        (table, id) -> {
+          int owner = selectFrontend(catalog, id);
+          Optional<KafkaReaders> response = responses.get(owner);
+          placed.add(
+              new PlacedReader(
+                  frontends.get(owner).nodeId(),
+                  response.stream()
+                      .flatMap(present -> present.readers().stream())
+                      .filter(
+                          status ->
+                              status.tableId() == id.tableId()
+                                  && status.readerIndex() == id.readerIndex())
+                      .findFirst()
+                      .orElse(
+                          new ReaderStatus(
+                              table.id(),
+                              table.name(),
+                              id.readerIndex(),
+                              response.isPresent() ? ReaderState.STARTING : ReaderState.UNREACHABLE,
+                              null,
+                              0,
+                              List.of()))));
+        });
+    return placed;
+  }
+
+  @Override
+  public CompletableFuture<? extends Message> handleRequest(
+      Connection connection, Request<?> request) {
+    return request instanceof GetKafkaReaders
+        ? CompletableFuture.completedFuture(new KafkaReaders(listStatuses()))
+        : Connection.Handler.super.handleRequest(connection, request);
+  }
+
+  public void collectMetrics(MetricSet metrics) {
+    // A dropped table's readers can briefly coexist with those of a new table of the same name.
+    Map<String, Long> newestIds = new HashMap<>();
+    List<ReaderStatus> statuses = listStatuses();
+    statuses.forEach(reader -> newestIds.merge(reader.tableName(), reader.tableId(), Math::max));
+    for (ReaderStatus reader : statuses) {
+      if (!newestIds.containsValue(reader.tableId())) {
+        continue;
+      }
+      String[] labels = {
+        "table", reader.tableName(), "reader", Integer.toString(reader.readerIndex())
+      };
+      metrics.addGauge(
+          "kafka_reader_up",
+          "0 while the reader fails",
+          reader.state() == ReaderState.FAILING ? 0 : 1,
+          labels);
+      metrics.addCounter(
+          "kafka_errors",
+          "Rows that the reader added to termflow.kafka_errors",
+          reader.errorCount(),
+          labels);
+      for (PartitionStatus partition : reader.partitions()) {
+        if (partition.endOffset() != null) {
+          metrics.addGauge(
+              "kafka_lag_records",
+              "Offsets of the partition that are not in the log yet",
+              (double) (partition.endOffset() - partition.nextOffset()),
+              "table",
+              reader.tableName(),
+              "partition",
+              Integer.toString(partition.partition()));
+        }
+      }
+    }
+  }
+
+  private List<ReaderStatus> listStatuses() {
+    return readers.values().stream().map(KafkaReader::getStatus).toList();
+  }
+
+  private void assignReaders(KafkaTables catalog) {
+    NodeConfig config = cluster.getConfig();
+    Map<ReaderId, Relation.Table> assigned = new HashMap<>();
+    forEachReader(
+        catalog,
+        (table, id) -> {
+          if (catalog
+              .frontends()
+              .get(selectFrontend(catalog, id))
+              .nodeId()
+              .equals(config.nodeId())) {
+            assigned.put(id, table);
+          }
+        });
+    for (ReaderId id : List.copyOf(readers.keySet())) {
+      if (!assigned.containsKey(id)) {
+        Objects.requireNonNull(readers.remove(id)).stop();
+      }
+    }
+    assigned.forEach(
+        (id, table) ->
+            readers.computeIfAbsent(
+                id,
+                _ -> {
+                  KafkaReader reader =
+                      new KafkaReader(
+                          cluster, table, id.readerIndex(), getConnectionDirectory(config));
+                  reader.start();
+                  return reader;
+                }));
+  }
+
+  private static void forEachReader(
+      KafkaTables catalog, BiConsumer<Relation.Table, ReaderId> visitor) {
+    for (Relation.Table table :
+        catalog.frontends().isEmpty() ? List.<Relation.Table>of() : catalog.tables()) {
+      for (int index = 0; index < Objects.requireNonNull(table.kafka()).readerCount(); index++) {
+        visitor.accept(table, new ReaderId(table.id(), index));
+      }
+    }
+  }
+
+  private static int selectFrontend(KafkaTables catalog, ReaderId id) {
+    return Math.floorMod(id.tableId() + id.readerIndex(), catalog.frontends().size());
+  }
+
+  private static Path getConnectionDirectory(NodeConfig config) {
+    String directory = System.getenv("TERMFLOW_KAFKA_DIRECTORY");
+    return directory == null ? config.dataDirectory().resolve("kafka") : Path.of(directory);
+  }
+}

@@ -1,0 +1,201 @@
+package io.termflow.frontend.kafka;
+
+import io.termflow.core.batch.Batch;
+import io.termflow.frontend.cluster.ClusterGateway;
+import io.termflow.protocol.message.LogMessage.Continuation;
+import io.termflow.protocol.message.LogMessage.InsertRows;
+import io.termflow.protocol.message.LogMessage.WriteId;
+import io.termflow.protocol.message.LogMessage.WriteResult;
+import io.termflow.protocol.message.Message;
+import io.termflow.protocol.model.Relation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Stores the records of one Kafka partition exactly once. The position is the sequence of a log
+ * producer, so it commits atomically with the rows, and each write names the position that it
+ * continues: of two readers at one position, the log accepts one. After a failure this writer is
+ * discarded, and the next starts from the stored position.
+ *
+ * <p>Malformed records have a producer of their own, and are stored before the position passes
+ * them.
+ */
+final class PartitionWriter {
+  /** Limits the writes of a slow partition; a full batch does not wait. */
+  private static final long MIN_WRITE_INTERVAL_NANOS = 20_000_000;
+
+  static final String ROW_PRODUCER_PREFIX = "kafka-rows/";
+
+  private final ClusterGateway cluster;
+  private final Relation.Table table;
+  private final int partition;
+  private final String streamName;
+  private final AtomicLong errorCount;
+  private List<Batch> batches = new ArrayList<>();
+  private List<KafkaError> errors = new ArrayList<>();
+  private CompletableFuture<?> write = CompletableFuture.completedFuture(Message.DONE);
+  private long writeNanos = System.nanoTime() - MIN_WRITE_INTERVAL_NANOS;
+  private long bufferedBytes;
+  private long writtenBytes;
+
+  // storedOffset <= submittedOffset <= readOffset
+  private volatile long storedOffset;
+  private long submittedOffset;
+  private long readOffset;
+  private long submittedErrorOffset;
+
+  /**
+   * {@code sequences} are those of the table's producers. A topic that is created again has a new
+   * {@code topicId}.
+   */
+  PartitionWriter(
+      ClusterGateway cluster,
+      Relation.Table table,
+      String topicId,
+      int partition,
+      Map<String, Long> sequences,
+      AtomicLong errorCount) {
+    this.cluster = cluster;
+    this.table = table;
+    this.partition = partition;
+    this.errorCount = errorCount;
+    streamName = topicId + "/" + partition;
+    readOffset = sequences.getOrDefault(ROW_PRODUCER_PREFIX + streamName, 0L);
+    submittedOffset = readOffset;
+    storedOffset = readOffset;
+    submittedErrorOffset = sequences.getOrDefault("kafka-errors/" + streamName, 0L);
+  }
+
+  long getStoredOffset() {
+    return storedOffset;
+  }
+
+  long getReadOffset() {
+    return readOffset;
+  }
+
+  long getUnstoredBytes() {
+    return bufferedBytes + (write.isDone() ? 0 : writtenBytes);
+  }
+
+  boolean hasUnsubmittedRecords() {
+    return readOffset > submittedOffset;
+  }
+
+  /**
+   * Adds the records up to {@code nextOffset}, which also passes transaction markers and aborted
+   * records.
+   */
+  void addRecords(Batch rows, List<KafkaError> malformed, long nextOffset) {
+    batches.add(rows);
+    bufferedBytes += rows.estimateBytes();
+    for (KafkaError error : malformed) {
+      if (Objects.requireNonNull(error.endOffset()) > submittedErrorOffset) {
+        errors.add(error);
+        bufferedBytes +=
+            2L * (error.message().length() + Objects.requireNonNullElse(error.value(), "").length())
+                + 256;
+      }
+    }
+    readOffset = nextOffset;
+  }
+
+  /**
+   * Starts a write if one is due and none is in progress. Throws the failure of the previous one.
+   */
+  void submitIfDue() {
+    if (write.isDone()) {
+      write.join();
+      if (bufferedBytes >= 1 << 20 || System.nanoTime() - writeNanos >= MIN_WRITE_INTERVAL_NANOS) {
+        submitRecords();
+      }
+    }
+  }
+
+  /** Blocks until every added record is stored. */
+  void storeRecords() {
+    write.join();
+    submitRecords();
+    write.join();
+  }
+
+  /** Stores the report of a gap, atomically with the position {@code gap.endOffset()}. */
+  void storeGap(KafkaError gap) {
+    storeRecords();
+    long nextOffset = Objects.requireNonNull(gap.endOffset());
+    writeErrors(
+            cluster, table, List.of(gap), ROW_PRODUCER_PREFIX + streamName, readOffset, nextOffset)
+        .join();
+    errorCount.incrementAndGet();
+    readOffset = nextOffset;
+    submittedOffset = nextOffset;
+    storedOffset = nextOffset;
+  }
+
+  /** Stores the report of a truncation, once per position. */
+  void storeTruncation(KafkaError truncation) {
+    storeRecords();
+    writeErrors(
+            cluster,
+            table,
+            List.of(truncation),
+            "kafka-truncation/" + streamName + "/" + readOffset,
+            0,
+            1)
+        .join();
+  }
+
+  static CompletableFuture<WriteResult> writeErrors(
+      ClusterGateway cluster,
+      Relation.Table table,
+      List<KafkaError> errors,
+      String producer,
+      long previousSequence,
+      long sequence) {
+    return cluster.startWrite(
+        KafkaError.createLogTable(table),
+        new InsertRows(List.of(KafkaError.createBatch(errors)), null, "UTC"),
+        new WriteId(
+            producer, sequence, new Continuation(previousSequence, table.partitionCount())));
+  }
+
+  private void submitRecords() {
+    if (!hasUnsubmittedRecords()) {
+      return;
+    }
+    CompletableFuture<?> errorsStored = CompletableFuture.completedFuture(Message.DONE);
+    if (!errors.isEmpty()) {
+      long errorOffset = Objects.requireNonNull(errors.getLast().endOffset());
+      errorsStored =
+          writeErrors(
+                  cluster,
+                  table,
+                  errors,
+                  "kafka-errors/" + streamName,
+                  submittedErrorOffset,
+                  errorOffset)
+              .thenAccept(result -> errorCount.addAndGet(result.rowCount()));
+      submittedErrorOffset = errorOffset;
+    }
+    InsertRows insert = new InsertRows(batches, null, "UTC");
+    WriteId writeId =
+        new WriteId(
+            ROW_PRODUCER_PREFIX + streamName,
+            readOffset,
+            new Continuation(submittedOffset, partition % table.partitionCount()));
+    write =
+        errorsStored
+            .thenCompose(_ -> cluster.startWrite(table, insert, writeId))
+            .thenRun(() -> storedOffset = writeId.sequence());
+    writeNanos = System.nanoTime();
+    submittedOffset = readOffset;
+    writtenBytes = bufferedBytes;
+    bufferedBytes = 0;
+    batches = new ArrayList<>();
+    errors = new ArrayList<>();
+  }
+}

@@ -1,0 +1,308 @@
+package io.termflow.frontend.kafka;
+
+import io.termflow.core.Checks;
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.frontend.cluster.ClusterGateway;
+import io.termflow.frontend.copy.RecordDecoder;
+import io.termflow.protocol.message.KafkaMessage.PartitionStatus;
+import io.termflow.protocol.model.KafkaSource;
+import io.termflow.protocol.model.Relation;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies one reader's partitions into the log, from the stored positions until the first failure.
+ */
+final class ReaderSession {
+  private static final long METADATA_INTERVAL_NANOS = 2_000_000_000L;
+  private static final long STATUS_INTERVAL_NANOS = 250_000_000;
+  private static final long MAX_UNSTORED_BYTES = 32 << 20;
+  private static final Duration BUSY_POLL_TIMEOUT = Duration.ofMillis(5);
+  private static final Duration IDLE_POLL_TIMEOUT = Duration.ofMillis(250);
+  private static final Duration OFFSET_TIMEOUT = Duration.ofSeconds(10);
+
+  private final ClusterGateway cluster;
+  private final Relation.Table table;
+  private final KafkaSource source;
+  private final int readerIndex;
+  private final KafkaConnection connection;
+  private final Admin admin;
+  private final Consumer<ByteBuffer, ByteBuffer> consumer;
+  private final RecordDecoder decoder;
+  private final AtomicLong errorCount;
+  private final Map<TopicPartition, PartitionWriter> writers = new LinkedHashMap<>();
+  private final Map<TopicPartition, String> truncations = new HashMap<>();
+  private String topicId = "";
+  private @Nullable CompletableFuture<TopicDescription> metadataRequest;
+  private long metadataNanos = System.nanoTime();
+  private long statusNanos = System.nanoTime() - STATUS_INTERVAL_NANOS;
+
+  ReaderSession(
+      ClusterGateway cluster,
+      Relation.Table table,
+      int readerIndex,
+      KafkaConnection connection,
+      Admin admin,
+      Consumer<ByteBuffer, ByteBuffer> consumer,
+      AtomicLong errorCount) {
+    this.cluster = cluster;
+    this.table = table;
+    this.readerIndex = readerIndex;
+    this.connection = connection;
+    this.admin = admin;
+    this.consumer = consumer;
+    this.errorCount = errorCount;
+    source = Objects.requireNonNull(table.kafka());
+    decoder = new RecordDecoder(table, source);
+  }
+
+  /** Runs until {@code reader} stops, or throws. */
+  void copyRecords(KafkaReader reader) {
+    applyMetadata(connection.describeTopic(admin).join());
+    while (!reader.isStopped()) {
+      refreshMetadata();
+      pollRecords();
+      writers.values().forEach(PartitionWriter::submitIfDue);
+      while (writers.values().stream().mapToLong(PartitionWriter::getUnstoredBytes).sum()
+          > MAX_UNSTORED_BYTES) {
+        Collections.max(
+                writers.values(), Comparator.comparingLong(PartitionWriter::getUnstoredBytes))
+            .storeRecords();
+        writers.values().forEach(PartitionWriter::submitIfDue);
+      }
+      if (System.nanoTime() - statusNanos >= STATUS_INTERVAL_NANOS) {
+        statusNanos = System.nanoTime();
+        reader.reportProgress(
+            describePartitions(), truncations.values().stream().findFirst().orElse(null));
+      }
+    }
+  }
+
+  /** The consumer hides outages, so the metadata requests are what detects one. */
+  private void refreshMetadata() {
+    if (metadataRequest != null && metadataRequest.isDone()) {
+      applyMetadata(metadataRequest.join());
+      metadataRequest = null;
+      metadataNanos = System.nanoTime();
+    } else if (metadataRequest == null
+        && System.nanoTime() - metadataNanos >= METADATA_INTERVAL_NANOS) {
+      metadataRequest = connection.describeTopic(admin);
+    }
+  }
+
+  private void applyMetadata(TopicDescription topic) {
+    if (!topicId.isEmpty() && !topicId.equals(topic.topicId().toString())) {
+      throw new TermflowException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "the topic was deleted and created again");
+    }
+    topicId = topic.topicId().toString();
+    consumer.resume(consumer.paused());
+    List<TopicPartition> added =
+        topic.partitions().stream()
+            .filter(info -> info.partition() % source.readerCount() == readerIndex)
+            .map(info -> new TopicPartition(source.topic(), info.partition()))
+            .filter(partition -> !writers.containsKey(partition))
+            .toList();
+    if (added.isEmpty()) {
+      return;
+    }
+    Map<String, Long> sequences = cluster.getSequences(table);
+    reportReplacedTopic(sequences.keySet());
+    added.forEach(
+        partition ->
+            writers.put(
+                partition,
+                new PartitionWriter(
+                    cluster, table, topicId, partition.partition(), sequences, errorCount)));
+    consumer.assign(writers.keySet());
+    added.forEach(partition -> consumer.seek(partition, getWriter(partition).getReadOffset()));
+  }
+
+  private void reportReplacedTopic(Set<String> producers) {
+    String report = "kafka-topic/" + topicId;
+    if (!producers.contains(report)
+        && producers.stream()
+            .anyMatch(
+                producer ->
+                    producer.startsWith(PartitionWriter.ROW_PRODUCER_PREFIX)
+                        && !producer.contains(topicId))) {
+      KafkaError error =
+          new KafkaError(
+              KafkaError.Kind.TOPIC_REPLACED,
+              null,
+              null,
+              null,
+              "topic \""
+                  + source.topic()
+                  + "\" was deleted and created again; unread records of the old one are lost, and the new one is read from its start",
+              null,
+              cluster.getWallMicros());
+      PartitionWriter.writeErrors(cluster, table, List.of(error), report, 0, 1).join();
+      errorCount.incrementAndGet();
+    }
+  }
+
+  private void pollRecords() {
+    if (writers.isEmpty()) {
+      LockSupport.parkNanos(IDLE_POLL_TIMEOUT.toNanos());
+      return;
+    }
+    ConsumerRecords<ByteBuffer, ByteBuffer> records;
+    try {
+      records =
+          consumer.poll(
+              writers.values().stream().anyMatch(PartitionWriter::hasUnsubmittedRecords)
+                  ? BUSY_POLL_TIMEOUT
+                  : IDLE_POLL_TIMEOUT);
+    } catch (OffsetOutOfRangeException failure) {
+      handleMissingOffsets(failure);
+      return;
+    }
+    Checks.checkState(
+        records.nextOffsets().keySet().containsAll(records.partitions()),
+        "the consumer returned records without their next offset");
+    records
+        .nextOffsets()
+        .forEach(
+            (partition, next) -> {
+              decodeRecords(partition, records.records(partition), next.offset());
+              truncations.remove(partition);
+            });
+  }
+
+  private void decodeRecords(
+      TopicPartition partition,
+      List<ConsumerRecord<ByteBuffer, ByteBuffer>> records,
+      long nextOffset) {
+    List<KafkaError> malformed = new ArrayList<>();
+    decoder.beginBatch(records.size());
+    for (ConsumerRecord<ByteBuffer, ByteBuffer> record : records) {
+      ByteBuffer value = record.value();
+      if (value == null) {
+        malformed.add(createMalformed(record, "the record has no value", null));
+        continue;
+      }
+      ByteBuffer bytes =
+          value.hasArray() ? value : ByteBuffer.allocate(value.remaining()).put(value).flip();
+      int start = bytes.arrayOffset() + bytes.position();
+      try {
+        decoder.appendRecord(bytes.array(), start, start + bytes.remaining());
+      } catch (TermflowException failure) {
+        malformed.add(
+            createMalformed(
+                record,
+                failure.getMessage(),
+                KafkaError.formatValue(bytes.array(), start, start + bytes.remaining())));
+      }
+    }
+    getWriter(partition).addRecords(decoder.finishBatch(), malformed, nextOffset);
+  }
+
+  private KafkaError createMalformed(
+      ConsumerRecord<?, ?> record, String message, @Nullable String value) {
+    return new KafkaError(
+        KafkaError.Kind.MALFORMED,
+        record.partition(),
+        record.offset(),
+        record.offset() + 1,
+        message,
+        value,
+        cluster.getWallMicros());
+  }
+
+  private void handleMissingOffsets(OffsetOutOfRangeException failure) {
+    Map<TopicPartition, Long> startOffsets =
+        consumer.beginningOffsets(failure.partitions(), OFFSET_TIMEOUT);
+    Map<TopicPartition, Long> endOffsets =
+        consumer.endOffsets(failure.partitions(), OFFSET_TIMEOUT);
+    // The offsets could be those of a new topic with the same name.
+    applyMetadata(connection.describeTopic(admin).join());
+    for (TopicPartition partition : failure.partitions()) {
+      PartitionWriter writer = getWriter(partition);
+      long offset = writer.getReadOffset();
+      long startOffset = Objects.requireNonNull(startOffsets.get(partition));
+      if (offset < startOffset) {
+        writer.storeGap(
+            new KafkaError(
+                KafkaError.Kind.GAP,
+                partition.partition(),
+                offset,
+                startOffset,
+                "Kafka deleted " + (startOffset - offset) + " offsets before the table read them",
+                null,
+                cluster.getWallMicros()));
+      } else {
+        OffsetAndMetadata divergence =
+            failure instanceof LogTruncationException truncation
+                ? truncation.divergentOffsets().get(partition)
+                : null;
+        long firstOffset =
+            divergence != null
+                ? divergence.offset()
+                : Math.min(offset, Objects.requireNonNull(endOffsets.get(partition)));
+        String message =
+            "the broker lost records of partition "
+                + partition.partition()
+                + " that the table has read; new records below offset "
+                + offset
+                + " are not read";
+        if (truncations.put(partition, message) == null) {
+          writer.storeTruncation(
+              new KafkaError(
+                  KafkaError.Kind.TRUNCATED,
+                  partition.partition(),
+                  firstOffset,
+                  offset,
+                  message,
+                  null,
+                  cluster.getWallMicros()));
+          errorCount.incrementAndGet();
+        }
+        consumer.pause(List.of(partition));
+      }
+      consumer.seek(partition, writer.getReadOffset());
+    }
+  }
+
+  private List<PartitionStatus> describePartitions() {
+    List<PartitionStatus> partitions = new ArrayList<>();
+    writers.forEach(
+        (partition, writer) -> {
+          OptionalLong lag = consumer.currentLag(partition);
+          partitions.add(
+              new PartitionStatus(
+                  partition.partition(),
+                  writer.getStoredOffset(),
+                  lag.isPresent() ? writer.getReadOffset() + lag.getAsLong() : null));
+        });
+    return partitions;
+  }
+
+  private PartitionWriter getWriter(TopicPartition partition) {
+    return Objects.requireNonNull(writers.get(partition));
+  }
+}

@@ -1,0 +1,312 @@
+package io.termflow.kafka;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.termflow.cli.cluster.ClusterLayout;
+import io.termflow.cli.cluster.ClusterSize;
+import io.termflow.cli.cluster.LocalCluster;
+import io.termflow.cli.cluster.NodeProcess.Signal;
+import io.termflow.cli.cluster.Ports;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Pattern;
+import java.util.stream.LongStream;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 10, unit = TimeUnit.MINUTES)
+final class KafkaInputTest {
+  private static final List<String> FRONTENDS = List.of("frontend-0", "frontend-1");
+  private static final int MALFORMED_INTERVAL = 97;
+
+  @TempDir static Path directory;
+  private static TestBroker broker;
+  private static LocalCluster cluster;
+  private static SqlRunner sql;
+
+  @BeforeAll
+  static void startServers() throws Exception {
+    broker = new TestBroker(directory.resolve("broker"));
+    cluster =
+        LocalCluster.start(
+            directory.resolve("cluster"),
+            ClusterLayout.create(new ClusterSize(2, 3, 1, 3, 2), Ports.findFreeRange(2), false));
+    sql = new SqlRunner(cluster.getLayout().sqlPort());
+  }
+
+  @AfterAll
+  static void stopServers() throws InterruptedException {
+    if (cluster != null) {
+      cluster.killAll();
+    }
+    if (broker != null) {
+      broker.close();
+    }
+  }
+
+  @Test
+  void everyRecordCountsOnceWhileReadersLogServersAndBrokerFail() throws Exception {
+    broker.createTopic("events", 3);
+    createTable("events", "id bigint NOT NULL", "json");
+    sql.execute(
+        "CREATE MATERIALIZED VIEW totals AS SELECT count(*) AS row_count, count(DISTINCT id) AS id_count, sum(id) AS id_sum FROM events");
+    var sentCount = new AtomicLong();
+    var isFinished = new AtomicBoolean();
+    var producer =
+        CompletableFuture.runAsync(
+            () -> produceEvents(sentCount, isFinished),
+            task -> Thread.ofPlatform().daemon().start(task));
+    Runnable waitForProgress =
+        () -> sql.waitForResult("SELECT row_count > " + sentCount.get() + " FROM totals", "t");
+    try {
+      waitForProgress.run();
+      cluster.signalNode("frontend-1", Signal.KILL);
+      waitForProgress.run();
+      cluster.startNode("frontend-1");
+      sql.waitForResult(
+          "SELECT count(DISTINCT node_id) FROM termflow.kafka_readers WHERE table_name = 'events' AND state = 'RUNNING'",
+          "2");
+
+      // The frozen reader resumes at a position that its successor has passed.
+      cluster.signalNode("frontend-1", Signal.STOP);
+      waitForProgress.run();
+      cluster.signalNode("frontend-1", Signal.CONTINUE);
+
+      broker.getAdmin().createPartitions(Map.of("events", NewPartitions.increaseTo(6))).all().get();
+      for (String logServer : List.of("log-0", "log-1", "log-2")) {
+        cluster.signalNode(logServer, Signal.KILL);
+        waitForProgress.run();
+        cluster.startNode(logServer);
+      }
+
+      broker.kill();
+      sql.waitForResult(
+          "SELECT count(*) FROM termflow.kafka_readers WHERE table_name = 'events' AND state = 'FAILING' AND last_error LIKE '%no broker%'",
+          "2");
+      broker.start();
+      waitForProgress.run();
+    } finally {
+      isFinished.set(true);
+    }
+    producer.join();
+
+    sql.waitForResult(
+        "SELECT count(*), sum(next_offset), sum(end_offset) FROM termflow.kafka_partitions WHERE table_name = 'events' AND next_offset > 0",
+        "6|" + sentCount + "|" + sentCount);
+    sql.execute("FLUSH");
+    var validIds =
+        LongStream.range(0, sentCount.get())
+            .filter(id -> id % MALFORMED_INTERVAL != 0)
+            .summaryStatistics();
+    assertEquals(
+        validIds.getCount() + "|" + validIds.getCount() + "|" + validIds.getSum(),
+        sql.execute("SELECT * FROM totals"));
+    long malformedCount = sentCount.get() - validIds.getCount();
+    assertEquals(
+        malformedCount + "|" + malformedCount,
+        sql.execute(
+            "SELECT count(*), count(DISTINCT record_value) FROM termflow.kafka_errors WHERE table_name = 'events'"));
+    try (var metrics =
+        URI.create(cluster.getLayout().getDashboardUrl() + "metrics").toURL().openStream()) {
+      String text = new String(metrics.readAllBytes(), StandardCharsets.UTF_8);
+      assertTrue(
+          text.contains("termflow_kafka_lag_records{")
+              && text.contains("termflow_view_lag_rows{view=\"totals\"} 0.0"),
+          text);
+    }
+    sql.execute("DROP TABLE events CASCADE");
+  }
+
+  @Test
+  void saslOverTlsReadsOnlyCommittedRecordsAndHidesSecrets() throws Exception {
+    broker.createTopic("orders", 1);
+    String create =
+        "CREATE TABLE orders (id integer, note text) WITH (connector = 'kafka', topic = 'orders', format = 'csv', connection = 'secure')";
+    for (String passwordOption :
+        List.of("password=\"wrong-horse\"", "password=\"a\" 7stray9horse")) {
+      writeConnectionFiles(broker.createSecureSettings(passwordOption));
+      String message = assertThrows(SQLException.class, () -> sql.execute(create)).getMessage();
+      assertTrue(
+          message.matches("(?s).*(Authentication failed|sasl.jaas.config is missing or invalid).*")
+              && !message.contains("horse"),
+          message);
+    }
+    writeConnectionFiles(broker.createSecureSettings("password=\"" + TestBroker.PASSWORD + "\""));
+    sql.execute(create);
+    try (var producer =
+        broker.createProducer(Map.of("transactional.id", "orders", "compression.type", "zstd"))) {
+      producer.initTransactions();
+      for (int id = 1; id <= 4; id++) {
+        producer.beginTransaction();
+        producer.send(new ProducerRecord<>("orders", id + ",\"a,\"\"b\"\"\"")).get();
+        if (id % 2 == 1) {
+          producer.commitTransaction();
+        } else {
+          producer.abortTransaction();
+        }
+      }
+    }
+    // The position passes the aborted tail and the markers.
+    sql.waitForResult(
+        "SELECT next_offset FROM termflow.kafka_partitions WHERE table_name = 'orders'", "8");
+    assertEquals("1|a,\"b\"\n3|a,\"b\"", sql.execute("SELECT * FROM orders ORDER BY id"));
+    for (String frontend : FRONTENDS) {
+      assertFalse(Files.readString(cluster.getLogFile(frontend)).contains("horse"));
+    }
+    sql.execute("DROP TABLE orders");
+  }
+
+  @Test
+  void deletedLostAndReplacedRecordsAreReported() throws Exception {
+    String errors =
+        "SELECT kind, first_offset, end_offset FROM termflow.kafka_errors WHERE table_name = 'gaps' ORDER BY detected_at";
+    String rows = "SELECT id FROM gaps ORDER BY id";
+    broker.createTopic("gaps", 1);
+    createTable("gaps", "id integer", "csv");
+    produceValues("gaps", "0", null);
+    sql.waitForResult(rows, "0");
+    sql.waitForResult(
+        "SELECT next_offset FROM termflow.kafka_partitions WHERE table_name = 'gaps'", "2");
+
+    FRONTENDS.forEach(frontend -> cluster.signalNode(frontend, Signal.KILL));
+    produceValues("gaps", "2", "3", "4");
+    broker
+        .getAdmin()
+        .deleteRecords(Map.of(new TopicPartition("gaps", 0), RecordsToDelete.beforeOffset(4)))
+        .all()
+        .get();
+    for (String frontend : FRONTENDS) {
+      cluster.startNode(frontend);
+    }
+    sql.waitForResult(rows, "0\n4");
+    assertEquals("MALFORMED|1|2\nGAP|2|4", sql.execute(errors));
+
+    broker.getAdmin().deleteTopics(List.of("gaps")).all().get();
+    broker.createTopic("gaps", 1);
+    produceValues("gaps", "5", "6");
+    sql.waitForResult(rows, "0\n4\n5\n6");
+    assertEquals("MALFORMED|1|2\nGAP|2|4\nTOPIC_REPLACED|null|null", sql.execute(errors));
+
+    broker.kill();
+    Files.write(
+        broker.getPartitionDirectory("gaps", 0).resolve("0".repeat(20) + ".log"), new byte[0]);
+    broker.start();
+    sql.waitForResult(errors + " DESC LIMIT 1", "TRUNCATED|0|2");
+    sql.execute("DROP TABLE gaps");
+  }
+
+  @Test
+  void invalidDefinitionsAndWritesAreRefused() throws Exception {
+    broker.createTopic("plain", 1);
+    String servers = "bootstrap_servers = '" + broker.getAddress() + "'";
+    Map.of(
+            "topic = 'absent', format = 'json', " + servers,
+            "55000",
+            "topic = 'plain', format = 'avro', " + servers,
+            "22023",
+            "topic = 'plain', format = 'json'",
+            "22023",
+            "topic = 'plain', format = 'json', connection = '../secure'",
+            "22023",
+            "topic = 'plain', format = 'json', connection = 'absent'",
+            "F0000",
+            "topic = 'plain', format = 'json', password = 'x', " + servers,
+            "22023")
+        .forEach(
+            (options, sqlState) ->
+                assertEquals(
+                    sqlState,
+                    assertThrows(
+                            SQLException.class,
+                            () ->
+                                sql.execute(
+                                    "CREATE TABLE plain (id integer) WITH (connector = 'kafka', "
+                                        + options
+                                        + ")"))
+                        .getSQLState(),
+                    options));
+    createTable("plain", "id integer", "json");
+    assertEquals(
+        "42809",
+        assertThrows(SQLException.class, () -> sql.execute("INSERT INTO plain VALUES (1)"))
+            .getSQLState());
+    sql.execute("DROP TABLE plain");
+  }
+
+  @Test
+  void workersLackKafkaAndPrometheusLibraries() throws IOException {
+    String command =
+        Files.readString(
+            Path.of("/proc/" + cluster.findProcess("worker-0").orElseThrow().id() + "/cmdline"));
+    assertTrue(command.contains("netty"));
+    assertFalse(
+        Pattern.compile("kafka-clients|prometheus|jackson-databind|zstd|snappy|lz4")
+            .matcher(command)
+            .find(),
+        command);
+  }
+
+  private static void createTable(String name, String columns, String format) throws SQLException {
+    sql.execute(
+        "CREATE TABLE %1$s (%2$s) WITH (connector = 'kafka', topic = '%1$s', format = '%3$s', bootstrap_servers = '%4$s')"
+            .formatted(name, columns, format, broker.getAddress()));
+  }
+
+  private static void writeConnectionFiles(String content) throws IOException {
+    for (String frontend : FRONTENDS) {
+      Files.writeString(
+          Files.createDirectories(cluster.getNodeDirectory(frontend).resolve("kafka"))
+              .resolve("secure.properties"),
+          content);
+    }
+  }
+
+  private static void produceValues(String topic, String... values) throws Exception {
+    try (var producer = broker.createProducer(Map.of())) {
+      for (String value : values) {
+        producer.send(new ProducerRecord<>(topic, value)).get();
+      }
+    }
+  }
+
+  private static void produceEvents(AtomicLong sentCount, AtomicBoolean isFinished) {
+    try (KafkaProducer<String, String> producer = broker.createProducer(Map.of())) {
+      while (!isFinished.get()) {
+        for (int index = 0; index < 50; index++) {
+          long id = sentCount.getAndIncrement();
+          producer.send(
+              new ProducerRecord<>(
+                  "events",
+                  "key-" + id,
+                  id % MALFORMED_INTERVAL == 0
+                      ? "{\"id\": \"x" + id + "\"}"
+                      : "{\"id\": " + id + "}"));
+        }
+        producer.flush();
+        LockSupport.parkNanos(10_000_000);
+      }
+    }
+  }
+}
