@@ -128,7 +128,8 @@ record ViewDetail(
         .map(
             present ->
                 switch (present.phase()) {
-                  case ABSENT, STOPPED, RESTORING, READING_LOG, WRITING_CHECKPOINT -> 1;
+                  case ABSENT, STOPPED, RESTORING, READING_LOG, READING_VIEW, WRITING_CHECKPOINT ->
+                      1;
                   case COMPUTING -> 2;
                   case AWAITING_EXCHANGE ->
                       3 + Objects.requireNonNull(present.exchange()).exchangeIndex();
@@ -151,6 +152,7 @@ record ViewDetail(
                           + Objects.requireNonNull(present.exchange()).sourceTasks().stream()
                               .map(source -> "task " + source + " on " + workerIds.get(source))
                               .collect(Collectors.joining(", "));
+                  case READING_VIEW -> "waits for the changes of an input view";
                   case COMPUTING -> "processes rows";
                   case WRITING_CHECKPOINT -> "waits until its checkpoint's holders have synced it";
                   case IDLE -> "waits for the next barrier";
@@ -177,7 +179,10 @@ record ViewDetail(
       closeOperators.accept((line.length() - text.length()) / 2);
       String[] parts = text.split(" ", 2);
       boolean isBlockingScan =
-          parts[0].equals("Scan") && blocking != null && blocking.phase() == TaskPhase.READING_LOG;
+          parts[0].equals("Scan")
+              && blocking != null
+              && (blocking.phase() == TaskPhase.READING_LOG
+                  || blocking.phase() == TaskPhase.READING_VIEW);
       operators.add(
           new Operator(
               ancestors.isEmpty() ? -1 : ancestors.peek(),

@@ -42,6 +42,7 @@ public sealed interface StatusMessage extends Message {
     STOPPED,
     RESTORING,
     READING_LOG,
+    READING_VIEW,
     AWAITING_EXCHANGE,
     COMPUTING,
     WRITING_CHECKPOINT,

@@ -167,6 +167,8 @@ final class Task implements Scheduler.Job {
       phase = TaskPhase.IDLE;
     } else if (sources.isFetching()) {
       phase = TaskPhase.READING_LOG;
+    } else if (viewSources.isFetching()) {
+      phase = TaskPhase.READING_VIEW;
     } else {
       exchange = sources.hasFedEpoch() ? channels.findAwaitedExchange() : null;
       phase = exchange == null ? TaskPhase.COMPUTING : TaskPhase.AWAITING_EXCHANGE;
