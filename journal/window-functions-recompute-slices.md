@@ -25,7 +25,10 @@ a retraction is recomputed, so evaluation must be deterministic to the bit. Shor
 fold floating-point values in row order, because a segment tree's rounding depends on the slice.
 
 Ranks, running aggregates, `RANGE` frames and ordered aggregates still evaluate the whole changed
-partition in one step.
+partition. Its sort (a bottom-up merge sort) and its evaluation now proceed in steps, so they do not
+block the worker's other views. The linear passes between them (gathering the rows, finding peers,
+building a segment tree) and one ordered aggregate's value still take one step per partition. The
+step lengths were not measured.
 
 ## A mistake
 

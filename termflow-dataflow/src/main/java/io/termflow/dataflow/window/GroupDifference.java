@@ -8,21 +8,27 @@ import io.termflow.core.batch.VectorBuilder;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.state.IntList;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Collects the output rows that differ between the old and the new rows of groups. */
+/**
+ * Computes, a batch at a time, the output rows that differ between the old and the new rows of
+ * groups.
+ */
 final class GroupDifference {
   private final PlanNode.Window window;
   private final Batch batch;
   private final List<DataType> types;
   private final RowOrder peerOrder;
+  private final Queue<Group> groups = new ArrayDeque<>();
   private final IntList outputRows = new IntList();
-  private final LongVectorBuilder weights = new LongVectorBuilder(0);
-  private final List<VectorBuilder> results;
+  private final List<VectorBuilder> results = new ArrayList<>();
+  private LongVectorBuilder weights = new LongVectorBuilder(0);
 
   /** {@code batch} holds the sorted, distinct input rows of all groups that will be added. */
   GroupDifference(PlanNode.Window window, Batch batch, List<DataType> types) {
@@ -30,19 +36,54 @@ final class GroupDifference {
     this.batch = batch;
     this.types = types;
     peerOrder = new RowOrder(batch, types, window.order());
-    results =
-        window.calls().stream()
-            .map(call -> VectorBuilder.create(call.type(), Batch.TARGET_ROW_COUNT))
-            .toList();
   }
 
   /** {@code oldRows} and {@code newRows} are ascending rows of the batch, which may repeat. */
   void addGroup(int[] oldRows, int[] newRows) {
-    IntFunction<Value[]> oldValues = createEvaluator(oldRows);
-    IntFunction<Value[]> newValues = createEvaluator(newRows);
-    int oldPosition = 0;
-    int newPosition = 0;
-    do {
+    groups.add(new Group(oldRows, newRows));
+  }
+
+  boolean isFinished() {
+    return groups.isEmpty();
+  }
+
+  /** Evaluates the next rows, and returns their changes. */
+  Batch computeBatch() {
+    outputRows.clear();
+    weights = new LongVectorBuilder(0);
+    results.clear();
+    window
+        .calls()
+        .forEach(call -> results.add(VectorBuilder.create(call.type(), Batch.TARGET_ROW_COUNT)));
+    for (int count = 0; count < Batch.TARGET_ROW_COUNT && !groups.isEmpty(); count++) {
+      if (!groups.element().evaluateRow()) {
+        groups.remove();
+      }
+    }
+    Batch source = window.isRowPerGroup() ? batch.selectColumns(window.groupKeys()) : batch;
+    List<Vector> columns =
+        new ArrayList<>(source.gather(outputRows.getArray(), outputRows.size()).columns());
+    results.forEach(result -> columns.add(result.build()));
+    return new Batch(outputRows.size(), columns, weights.build().values());
+  }
+
+  private final class Group {
+    private final int[] oldRows;
+    private final int[] newRows;
+    private final IntFunction<Value[]> oldValues;
+    private final IntFunction<Value[]> newValues;
+    private int oldPosition;
+    private int newPosition;
+
+    Group(int[] oldRows, int[] newRows) {
+      this.oldRows = oldRows;
+      this.newRows = newRows;
+      oldValues = createEvaluator(oldRows);
+      newValues = createEvaluator(newRows);
+    }
+
+    /** Returns whether more rows remain. */
+    boolean evaluateRow() {
       int oldRow = oldPosition < oldRows.length ? oldRows[oldPosition] : Integer.MAX_VALUE;
       int newRow = newPosition < newRows.length ? newRows[newPosition] : Integer.MAX_VALUE;
       boolean hasOld = window.isRowPerGroup() ? oldRows.length > 0 : oldRow <= newRow;
@@ -51,16 +92,9 @@ final class GroupDifference {
           Math.min(oldRow, newRow),
           hasOld ? oldValues.apply(oldPosition++) : null,
           hasNew ? newValues.apply(newPosition++) : null);
-    } while (!window.isRowPerGroup()
-        && (oldPosition < oldRows.length || newPosition < newRows.length));
-  }
-
-  Batch buildBatch() {
-    Batch source = window.isRowPerGroup() ? batch.selectColumns(window.groupKeys()) : batch;
-    List<Vector> columns =
-        new ArrayList<>(source.gather(outputRows.getArray(), outputRows.size()).columns());
-    results.forEach(result -> columns.add(result.build()));
-    return new Batch(outputRows.size(), columns, weights.build().values());
+      return !window.isRowPerGroup()
+          && (oldPosition < oldRows.length || newPosition < newRows.length);
+    }
   }
 
   private IntFunction<Value[]> createEvaluator(int[] batchRows) {

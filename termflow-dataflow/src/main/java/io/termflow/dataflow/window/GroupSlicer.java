@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sorts the rows of changed groups, and selects the slices whose results can differ.
@@ -19,6 +20,10 @@ import java.util.stream.Stream;
 final class GroupSlicer {
   /** A smaller group is sorted again whenever it changes. */
   private static final int MIN_CACHED_ROW_COUNT = 16;
+
+  /** A changed group whose rows are being sorted. */
+  record PendingGroup(
+      int firstRow, int @Nullable [] cachedRows, RowSorter oldSorter, RowSorter changeSorter) {}
 
   private final KeyedRows input;
   private final StoredRowOrder order;
@@ -44,10 +49,35 @@ final class GroupSlicer {
             : -1;
   }
 
-  /** Adds the slices of the group with the chain {@code firstRow} and its {@code changedRows}. */
-  void collectSlices(int firstRow, IntList changedRows, Collection<int[]> slices) {
-    int[] oldRows = takeSortedRows(firstRow);
-    int[] changes = order.sortRows(changedRows);
+  /** Starts on the group with the chain {@code firstRow} and its {@code changedRows}. */
+  PendingGroup startGroup(int firstRow, IntList changedRows) {
+    int row = firstRow;
+    while (row >= 0 && input.getWeight(row) == 0) {
+      row = input.getNextInChain(row);
+    }
+    int[] cached = sortedGroups.remove(row);
+    IntList unsortedRows = new IntList();
+    for (; cached == null && row >= 0; row = input.getNextInChain(row)) {
+      if (input.getWeight(row) > 0) {
+        unsortedRows.add(row);
+      }
+    }
+    return new PendingGroup(
+        firstRow, cached, new RowSorter(order, unsortedRows), new RowSorter(order, changedRows));
+  }
+
+  /** Sorts some rows; once all are sorted, adds the group's slices and returns true. */
+  boolean runStep(PendingGroup group, Collection<int[]> slices) {
+    int[] oldRows = group.cachedRows != null ? group.cachedRows : group.oldSorter.runStep();
+    int[] changes = group.changeSorter.runStep();
+    if (oldRows == null || changes == null) {
+      return false;
+    }
+    collectSlices(group.firstRow, oldRows, changes, slices);
+    return true;
+  }
+
+  private void collectSlices(int firstRow, int[] oldRows, int[] changes, Collection<int[]> slices) {
     int[] merged = new int[oldRows.length + changes.length];
     int[] changeIndexes = new int[changes.length];
     int oldIndex = 0;
@@ -75,24 +105,6 @@ final class GroupSlicer {
       }
     }
     cacheSortedRows(firstRow, merged, count, changeIndexes);
-  }
-
-  private int[] takeSortedRows(int firstRow) {
-    int row = firstRow;
-    while (row >= 0 && input.getWeight(row) == 0) {
-      row = input.getNextInChain(row);
-    }
-    int[] cached = sortedGroups.remove(row);
-    if (cached != null) {
-      return cached;
-    }
-    IntList rows = new IntList();
-    for (; row >= 0; row = input.getNextInChain(row)) {
-      if (input.getWeight(row) > 0) {
-        rows.add(row);
-      }
-    }
-    return order.sortRows(rows);
   }
 
   /** Removes the rows that the epoch deletes from {@code merged}, and caches the others. */

@@ -2,7 +2,6 @@ package io.termflow.dataflow.window;
 
 import io.termflow.dataflow.plan.SortKey;
 import io.termflow.dataflow.state.BytesPool;
-import io.termflow.dataflow.state.IntList;
 import io.termflow.dataflow.state.RowStore;
 import io.termflow.dataflow.value.ValueOrder;
 import java.util.Arrays;
@@ -34,14 +33,6 @@ final class StoredRowOrder {
     }
   }
 
-  int[] sortRows(IntList rows) {
-    return Arrays.stream(rows.getArray(), 0, rows.size())
-        .boxed()
-        .sorted(this::compareRows)
-        .mapToInt(Integer::intValue)
-        .toArray();
-  }
-
   /** Returns the first index from {@code start} on whose row is not before {@code row}. */
   int findIndex(int[] sortedRows, int start, int row) {
     int low = start;
@@ -56,7 +47,7 @@ final class StoredRowOrder {
     return low;
   }
 
-  private int compareRows(int left, int right) {
+  int compareRows(int left, int right) {
     for (SortKey key : keys) {
       int comparison =
           Boolean.compare(store.isNull(left, key.column()), store.isNull(right, key.column()));

@@ -14,12 +14,13 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Maintains window functions and ordered aggregates. It stores only its input: it evaluates the
  * calls on the old and on the new rows of each slice that {@link GroupSlicer} selects, and emits
- * the difference. Unless all frames are short, a slice is a whole group; a step is never smaller
- * than one slice.
+ * the difference. Unless all frames are short, a slice is a whole group. Sorting and evaluation
+ * proceed in bounded steps; the linear passes between them take one step per slice.
  */
 public final class WindowOperator implements Operator {
   private static final int MAX_SLICE_ROW_COUNT = 1 << 24;
@@ -36,6 +37,8 @@ public final class WindowOperator implements Operator {
   private final LinkedHashMap<Integer, IntList> changedGroups = new LinkedHashMap<>();
 
   private final ArrayDeque<int[]> slices = new ArrayDeque<>();
+  private GroupSlicer.@Nullable PendingGroup pendingGroup;
+  private @Nullable GroupDifference pendingDifference;
   private boolean isFinishing;
   private int touchedIndex;
 
@@ -79,7 +82,9 @@ public final class WindowOperator implements Operator {
       input.expireRows();
     } else if (touchedIndex < input.getTouchedRows().size()) {
       findChangedGroups();
-    } else if (!changedGroups.isEmpty() || !slices.isEmpty()) {
+    } else if (pendingDifference != null) {
+      emitChanges(pendingDifference);
+    } else if (hasUnreadSlices()) {
       evaluateSlices();
     } else {
       int count = input.takeTouchedRows(rows);
@@ -110,11 +115,8 @@ public final class WindowOperator implements Operator {
     IntList storedRows = new IntList();
     IntList sliceEnds = new IntList();
     while (storedRows.size() < Batch.TARGET_ROW_COUNT
-        && !(slices.isEmpty() && changedGroups.isEmpty())) {
-      if (slices.isEmpty()) {
-        Map.Entry<Integer, IntList> group = changedGroups.pollFirstEntry();
-        slicer.collectSlices(group.getKey(), group.getValue(), slices);
-      }
+        && hasUnreadSlices()
+        && (!slices.isEmpty() || sliceNextGroup())) {
       for (int row : slices.removeFirst()) {
         storedRows.add(row);
       }
@@ -128,7 +130,28 @@ public final class WindowOperator implements Operator {
       difference.addGroup(
           repeatRows(storedRows, start, end, false), repeatRows(storedRows, start, end, true));
     }
-    context.emitBatch(difference.buildBatch());
+    emitChanges(difference);
+  }
+
+  private boolean hasUnreadSlices() {
+    return !slices.isEmpty() || pendingGroup != null || !changedGroups.isEmpty();
+  }
+
+  /** Returns false if the group needs further steps. */
+  private boolean sliceNextGroup() {
+    if (pendingGroup == null) {
+      Map.Entry<Integer, IntList> group = changedGroups.pollFirstEntry();
+      pendingGroup = slicer.startGroup(group.getKey(), group.getValue());
+    }
+    if (slicer.runStep(pendingGroup, slices)) {
+      pendingGroup = null;
+    }
+    return pendingGroup == null;
+  }
+
+  private void emitChanges(GroupDifference difference) {
+    context.emitBatch(difference.computeBatch());
+    pendingDifference = difference.isFinished() ? null : difference;
   }
 
   /** Lists each index of {@code storedRows} as often as the old or new multiset has its row. */
