@@ -47,3 +47,42 @@ have expired since, and half builds the chain and expiry indexes.
   only them and the rows inserted since. A repeated read of the first 100 rows takes 5 to 100 µs; a full scan of
   `vehicle_position_all0` takes 3 to 5 ms, and is still needed whenever one of the remembered rows is deleted.
 - A cache of whole answers per epoch was not built, because most views are read less than once per epoch.
+
+## A wrong result
+
+`TopCandidates` first rescanned only in an epoch with changes. After a change of parallelism, an idle task kept the flags
+of the old partitioning, and a view missed a row. Two seeds per query did not show it; the 45th of a longer run did.
+
+## All views
+
+Cores before and after this page's changes and the key cache, without the projection guard and the suspended merging.
+These are two consecutive runs of seconds 12 to 24, so no window has filled, and the steady state costs more. Shapes
+that barely changed cost the same in both runs, so the machine's load was similar.
+
+| Shape | Before | After |
+|---|---|---|
+| `fuel_by_type` | 1.17 | 0.38 |
+| `vehicle_position` | 0.67 | 0.42 |
+| `carrier_speed` | 0.60 | 0.40 |
+| `fastest_vehicles` | 0.60 | 0.06 |
+| `traffic_grid` | 0.51 | 0.42 |
+| `active_vehicles` | 0.33 | 0.14 |
+| `top_customers` | 0.24 | 0.07 |
+| `speed_histogram` | 0.18 | 0.15 |
+| `delivery_at_risk` | 0.16 | 0.16 |
+| `current_status` | 0.14 | 0.14 |
+| `held_shipments` | 0.10 | 0.10 |
+| `transit_time` | 0.08 | 0.07 |
+| `depot_flow` | 0.07 | 0.08 |
+| `depot_status` | 0.07 | 0.07 |
+| `duty_by_chapter` | 0.07 | 0.01 |
+| `late_by_customer` | 0.06 | 0.04 |
+| `port_wait` | 0.05 | 0.04 |
+| `speeding` | 0.04 | 0.04 |
+| `cold_chain` | 0.03 | 0.03 |
+| `geofence` | 0.01 | 0.01 |
+| `exceptions` | 0.01 | 0.01 |
+| All 300 views | 5.19 | 2.83 |
+
+The shapes with one-second panes, and `current_status`, did not improve: nearly every row inserts a key or changes a
+group, and then misses the cache in several tables.
