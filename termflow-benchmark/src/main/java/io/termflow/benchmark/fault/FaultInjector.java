@@ -7,6 +7,7 @@ import io.termflow.benchmark.client.StepWriter;
 import io.termflow.benchmark.client.SystemTables;
 import io.termflow.benchmark.client.SystemTables.TaskPlacement;
 import io.termflow.benchmark.client.SystemTables.ViewStatus;
+import io.termflow.benchmark.client.TaskGroup;
 import io.termflow.benchmark.history.ViewHistory;
 import io.termflow.benchmark.workload.SqlText;
 import io.termflow.cli.CommandException;
@@ -23,8 +24,10 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,6 +37,8 @@ import java.util.stream.Stream;
  */
 public final class FaultInjector implements AutoCloseable {
   private static final int OVERLAP_VIEW_COUNT = 40;
+  private static final int STORM_PARALLELISM = 5;
+  private static final int ALTER_CONNECTION_COUNT = 16;
   private static final int SLOW_INPUT_STATEMENT_COUNT = 100;
   private static final int SLOW_INPUT_ROWS_PER_STATEMENT = 10_000;
 
@@ -125,25 +130,34 @@ public final class FaultInjector implements AutoCloseable {
     failWorker(session, Signal.KILL);
     session.waitUntilRecovered();
     session.restoreNodes();
-    Map<String, Long> lastHeldTerms = new TreeMap<>();
+    List<String> heldViews =
+        Stream.concat(
+                session.getAffectedViews().stream(),
+                context.history().getViews().stream().map(ViewHistory::getView))
+            .distinct()
+            .limit(Math.ceilDiv(context.history().getViews().size(), 3))
+            .toList();
+    // A held channel carries only a few messages, so thousands need many channels.
+    heldViews.forEach(session::addAffectedView);
+    alterViews(heldViews, "SET (parallelism = " + STORM_PARALLELISM + ")");
+    session.waitUntilRecovered();
     Map<String, ViewStatus> views = tables.getViews();
-    Stream.concat(
-            session.getAffectedViews().stream(),
-            context.history().getViews().stream().map(ViewHistory::getView))
-        .distinct()
-        .limit(Math.ceilDiv(context.history().getViews().size(), 3))
-        .forEach(view -> lastHeldTerms.put(view, requireNonNull(views.get(view)).term() + 1));
+    Map<String, Long> lastHeldTerms = new TreeMap<>();
+    heldViews.forEach(view -> lastHeldTerms.put(view, requireNonNull(views.get(view)).term() + 1));
     lastHeldTerms.forEach((view, term) -> holdChannels(session, view, term));
     for (int termIncrement = 0; termIncrement < 2; termIncrement++) {
       Waiting.sleepFor(Duration.ofSeconds(2));
       failMember(session, lastHeldTerms.keySet());
       Map<String, ViewStatus> current = tables.getViews();
-      for (Map.Entry<String, Long> held : lastHeldTerms.entrySet()) {
-        if (requireNonNull(current.get(held.getKey())).term() < held.getValue() + termIncrement) {
-          tables.execute(
-              "ALTER MATERIALIZED VIEW " + SqlText.quoteIdentifier(held.getKey()) + " RESET");
-        }
-      }
+      int increment = termIncrement;
+      alterViews(
+          heldViews.stream()
+              .filter(
+                  view ->
+                      requireNonNull(current.get(view)).term()
+                          < requireNonNull(lastHeldTerms.get(view)) + increment)
+              .toList(),
+          "RESET");
       if (termIncrement == 1) {
         session.waitUntilRecovered();
       }
@@ -171,6 +185,24 @@ public final class FaultInjector implements AutoCloseable {
             tables.getViews().values().stream()
                 .filter(view -> view.term() != beforeRelease.getOrDefault(view.name(), view).term())
                 .count()));
+  }
+
+  private void alterViews(List<String> views, String action) {
+    try (var tasks = new TaskGroup("alter", ALTER_CONNECTION_COUNT)) {
+      Queue<String> remaining = new ConcurrentLinkedQueue<>(views);
+      for (int index = 0; index < ALTER_CONNECTION_COUNT; index++) {
+        tasks.submit(
+            () -> {
+              try (var client = new SqlClient(context.frontends(), 0)) {
+                for (String view = remaining.poll(); view != null; view = remaining.poll()) {
+                  client.execute(
+                      "ALTER MATERIALIZED VIEW " + SqlText.quoteIdentifier(view) + " " + action);
+                }
+              }
+            });
+      }
+      tasks.awaitAll();
+    }
   }
 
   private long countNewRefusals(Map<String, Long> before, String nodePrefix) {

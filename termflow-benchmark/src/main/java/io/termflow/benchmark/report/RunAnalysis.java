@@ -165,10 +165,7 @@ public final class RunAnalysis {
     // A view whose channels are held is stale for as long as the scenario chooses.
     double[] worst =
         summaries.stream()
-            .filter(
-                fault ->
-                    !fault.affectedViews().isEmpty()
-                        && !List.of("stall", "storm").contains(fault.scenario()))
+            .filter(fault -> fault.scenario().equals(Scenario.KILL.getName()))
             .mapToDouble(Report.FaultSummary::maxAffectedStalenessSeconds)
             .sorted()
             .toArray();

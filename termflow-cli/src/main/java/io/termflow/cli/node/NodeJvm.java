@@ -150,6 +150,10 @@ public final class NodeJvm {
           List.of(
               "-XX:+UseSerialGC",
               "-XX:CICompilerCount=2",
+              "-XX:+UnlockDiagnosticVMOptions",
+              // By default a thread of every JVM wakes four times a second to look for idle
+              // monitors.
+              "-XX:AsyncDeflationInterval=10000",
               "-XX:ActiveProcessorCount=" + Math.ceilDiv(processorCount, workerCount)));
       options.addAll(getWorkerCompilerOptions(workerCount, processorCount));
     } else if (role == Role.LOG) {

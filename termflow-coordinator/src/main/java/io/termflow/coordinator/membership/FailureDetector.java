@@ -16,6 +16,7 @@ import java.util.Map;
 final class FailureDetector {
   private static final long MIN_TIMEOUT_MILLIS = 1000;
   private static final long MAX_TIMEOUT_MILLIS = 8000;
+  private static final long CALM_GAP_MILLIS = 300;
   private static final long LATE_MILLIS = 500;
   private static final long MAX_STALL_MILLIS = 15_000;
   private static final long WARM_UP_MILLIS = 10_000;
@@ -116,9 +117,10 @@ final class FailureDetector {
         histories.values().stream()
             .map(history -> history.getRecentGapMillis(nowMillis))
             .sorted(Comparator.reverseOrder())
-            .skip(Math.max(2, histories.size() / 50))
+            .skip(Math.max(2, histories.size() / 200))
             .findFirst()
             .orElse(0L);
-    return Math.max(MIN_TIMEOUT_MILLIS, 3 * typicalGapMillis);
+    // Under overload the gaps have a long tail, so the timeout grows much faster than they do.
+    return MIN_TIMEOUT_MILLIS + 8 * Math.max(0, typicalGapMillis - CALM_GAP_MILLIS);
   }
 }
