@@ -29,6 +29,9 @@ These were compared by reasoning; only the last was built.
 - **Pages of two workers cannot be combined**, so a read buffers all of its rows. Checkpoints
   preserve row ids, so reads are split by row id into slices that any worker answers alike. This
   bounds the reader's memory.
+- **A timeout per read adds up.** In the simulation, an input's owner was cut off and a dependent
+  view committed nothing for over 2.25 s. A worker now remembers a silent owner for 1.5 s, for all
+  of its reads, which fixed that seed.
 - A dependent view does not consolidate the two results: its operators accept a retraction and an
   insertion of one row in any order. A subscriber's changes are consolidated at the frontend.
 - The history for subscribers starts with a view's first subscription. Keeping it for 300 views

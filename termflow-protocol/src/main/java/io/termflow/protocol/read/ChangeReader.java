@@ -1,5 +1,6 @@
 package io.termflow.protocol.read;
 
+import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.plan.ScanSpec;
@@ -38,6 +39,9 @@ public final class ChangeReader {
 
   /** Leaves time to read from a holder within the delay that a frozen worker may cause. */
   private static final long OWNER_TIMEOUT_MILLIS = 800;
+
+  /** For this long after an owner's timeout, no other part or reader waits for it again. */
+  private static final long SILENCE_MILLIS = 1500;
 
   private static final long RETRY_MILLIS = 3000;
 
@@ -134,10 +138,11 @@ public final class ChangeReader {
           hasOwnerFailed || getTaskCount(from) != getTaskCount(step.to())
               ? null
               : views.epochClient.findLiveWorker(step.to().owners().get(taskIndex));
-      if (from == null || owner == null) {
+      if (from == null || owner == null || views.silentNodeIds.contains(owner.nodeId())) {
         readBothEpochs();
       } else {
         requestPage(
+            owner.nodeId(),
             views.connector.apply(owner),
             new ReadChanges(createRequest(from), createRequest(step.to())));
       }
@@ -152,7 +157,7 @@ public final class ChangeReader {
           step.viewId(), step.viewName(), epoch, List.of(taskIndex), scan, RETRY_MILLIS, slice);
     }
 
-    private void requestPage(Connection connection, Request<ResultPage> request) {
+    private void requestPage(String nodeId, Connection connection, Request<ResultPage> request) {
       views.loop.observe(
           connection.call(request, OWNER_TIMEOUT_MILLIS),
           page -> {
@@ -162,10 +167,14 @@ public final class ChangeReader {
             } else if (result.isDone()) {
               connection.send(new CloseCursor(page.cursorId()));
             } else {
-              requestPage(connection, new ReadNextPage(page.cursorId()));
+              requestPage(nodeId, connection, new ReadNextPage(page.cursorId()));
             }
           },
-          _ -> {
+          failure -> {
+            if (failure.getSqlState() == SqlState.CONNECTION_FAILURE
+                && views.silentNodeIds.add(nodeId)) {
+              views.loop.schedule(SILENCE_MILLIS, () -> views.silentNodeIds.remove(nodeId));
+            }
             hasOwnerFailed = true;
             batches.clear();
             readBothEpochs();

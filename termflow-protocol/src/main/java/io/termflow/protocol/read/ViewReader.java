@@ -10,7 +10,9 @@ import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.ConnectionPool;
 import io.termflow.protocol.runtime.EventLoop;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -40,6 +42,9 @@ public final class ViewReader {
       this(viewId, viewName, epoch, taskIndexes, scan, retryMillis, RowSlice.ALL);
     }
   }
+
+  /** Workers that recently did not answer a request for changes. */
+  final Set<String> silentNodeIds = new HashSet<>();
 
   final EventLoop loop;
   final EpochClient epochClient;
