@@ -1,6 +1,5 @@
 package io.termflow.coordinator;
 
-
 import io.termflow.coordinator.membership.Membership;
 import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.NodeRecord;

@@ -10,6 +10,7 @@ import io.termflow.core.type.DataType;
 import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.dataflow.result.NetChanges;
 import io.termflow.frontend.copy.CopyEncoder;
+import io.termflow.frontend.security.Privileges;
 import io.termflow.protocol.message.ChangeMessage.AwaitNextEpoch;
 import io.termflow.protocol.message.ChangeMessage.EpochSteps;
 import io.termflow.protocol.model.EpochStep;
@@ -78,9 +79,15 @@ final class SubscribeExecutor {
     }
   }
 
+  /** A subscription has no end, so its role is checked again before each step is sent. */
   private EpochSteps awaitStep(long fromEpoch) {
-    return execution.cluster.callCoordinator(
-        new AwaitNextEpoch(subscribe.view().id(), fromEpoch), execution.cancellation);
+    EpochSteps steps =
+        execution.cluster.callCoordinator(
+            new AwaitNextEpoch(subscribe.view().id(), fromEpoch), execution.cancellation);
+    Privileges.getCurrentRole(
+        execution.session.getSettings().getLoginRole(),
+        execution.session.services.catalogCache().getCurrent(execution.cancellation));
+    return steps;
   }
 
   /** Returns false if nothing was sent, because no worker can serve the step now. */
