@@ -92,3 +92,21 @@ exec_load_generator() {
   exec "${java_command[@]}" -XX:+UseParallelGC -XX:ParallelGCThreads=4 -XX:MaxRAMPercentage=25 -Xmn256m \
     -XX:+ExitOnOutOfMemoryError "${user_options[@]}" "$@"
 }
+
+# Compiles the package of the testkit's test class $1, with the source directory $2 unless that is
+# empty, and runs the class with the other arguments. The sources need only JUnit and the product.
+run_test_class() {
+  local class_name=$1 extra_directory=$2 class_path sources user_options
+  shift 2
+  prepare_java_command current
+  class_directory=$(mktemp -d)
+  trap 'rm -rf "$class_directory"' EXIT
+  (cd "$root_directory" && mvn -B -q -N dependency:build-classpath "-Dmdep.outputFile=$class_directory/classpath")
+  class_path="$library_directory/*:$(<"$class_directory/classpath"):$class_directory"
+  mapfile -d '' sources < <(find ${extra_directory:+"$root_directory/$extra_directory"} \
+    "$root_directory/termflow-testkit/src/test/java/io/termflow/testkit/${class_name%.*}" -name '*.java' -print0)
+  "$java_home/bin/javac" -proc:none -cp "$class_path" -d "$class_directory" "${sources[@]}"
+  read -ra user_options <<<"${TERMFLOW_TEST_JAVA_OPTIONS:-}"
+  "$java_home/bin/java" --enable-native-access=ALL-UNNAMED -XX:+UseParallelGC "${user_options[@]}" \
+    -cp "$class_path" "io.termflow.testkit.$class_name" "$@"
+}

@@ -47,6 +47,8 @@ public enum SqlState {
   INVALID_CATALOG_NAME("3D000"),
   INVALID_SCHEMA_NAME("3F000"),
   SERIALIZATION_FAILURE("40001"),
+  /** The client can repeat its transaction, but a node must not repeat the request. */
+  WRITE_CONFLICT("40001"),
   STATEMENT_COMPLETION_UNKNOWN("40003"),
   INSUFFICIENT_PRIVILEGE("42501"),
   SYNTAX_ERROR("42601"),
@@ -100,6 +102,7 @@ public enum SqlState {
 
   /** Returns whether repeating the operation can succeed: classes 08, 40 and 57P. */
   public boolean isRetryable() {
-    return code.startsWith("08") || code.startsWith("40") || code.startsWith("57P");
+    return this != WRITE_CONFLICT
+        && (code.startsWith("08") || code.startsWith("40") || code.startsWith("57P"));
   }
 }

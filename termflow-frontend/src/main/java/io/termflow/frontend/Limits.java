@@ -21,5 +21,7 @@ public final class Limits {
   public static final int MAX_PORTALS = 100;
   public static final int MAX_SETTINGS_LENGTH = 64 << 10;
 
+  public static final int MAX_ARRAY_ELEMENTS = 100_000;
+
   private Limits() {}
 }

@@ -5,7 +5,8 @@ import java.util.UUID;
 /**
  * A SQL type.
  *
- * @param precision digits of a numeric or maximum length of a varchar; -1 if unconstrained
+ * @param precision digits of a numeric, length of a varchar or char, or fraction digits of a
+ *     timestamp; -1 if unconstrained
  * @param scale fraction digits of a numeric; -1 if each value has its own
  */
 public record DataType(TypeKind kind, int precision, int scale) {
@@ -39,7 +40,7 @@ public record DataType(TypeKind kind, int precision, int scale) {
     return switch (kind) {
       case BOOLEAN, SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, DATE, TIMESTAMP, TIMESTAMPTZ -> true;
       case NUMERIC -> precision > 0 && precision <= MAX_LONG_PRECISION;
-      case TEXT, VARCHAR, INTERVAL, UUID, JSONB, UNKNOWN -> false;
+      case TEXT, VARCHAR, CHAR, INTERVAL, UUID, JSONB, UNKNOWN -> false;
     };
   }
 
@@ -48,6 +49,9 @@ public record DataType(TypeKind kind, int precision, int scale) {
     if (precision < 0) {
       return kind.getSqlName();
     }
-    return kind.getSqlName() + "(" + precision + (scale < 0 ? "" : "," + scale) + ")";
+    String modifiers = "(" + precision + (scale < 0 ? "" : "," + scale) + ")";
+    return kind == TypeKind.TIMESTAMP || kind == TypeKind.TIMESTAMPTZ
+        ? kind.getSqlName().replace("timestamp", "timestamp" + modifiers)
+        : kind.getSqlName() + modifiers;
   }
 }

@@ -1,5 +1,6 @@
 package io.termflow.core.type;
 
+
 /**
  * The SQL types and their physical values. A LONG value is stored in a {@code LongVector}, a BYTES
  * value in a {@code BytesVector}.
@@ -19,6 +20,8 @@ public enum TypeKind {
   /** BYTES: UTF-8. */
   TEXT("text", 25),
   VARCHAR("character varying", 1043),
+  /** BYTES: UTF-8, padded with spaces to the length of the type. */
+  CHAR("character", 1042),
   /** LONG: days since 1970-01-01. */
   DATE("date", 1082),
   /** LONG: microseconds since 1970-01-01 00:00:00. */

@@ -51,7 +51,7 @@ final class ExpressionFormatter {
     return switch (type.kind()) {
       case BOOLEAN -> Boolean.toString(value.getLong() != 0);
       case SMALLINT, INTEGER, BIGINT, NUMERIC -> text;
-      case TEXT, VARCHAR, UNKNOWN -> quoted;
+      case TEXT, VARCHAR, CHAR, UNKNOWN -> quoted;
       default -> quoted + "::" + type;
     };
   }

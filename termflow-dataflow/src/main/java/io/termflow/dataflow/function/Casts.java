@@ -65,10 +65,10 @@ final class Casts {
     DataType source = arguments.getType(0);
     DataType target = arguments.getResultType();
     if (TypeRules.getBaseKind(target) == TEXT) {
-      return formatTexts(arguments, source, target.precision());
+      return formatTexts(arguments, source, target);
     }
     return switch (source.kind()) {
-      case TEXT, VARCHAR, UNKNOWN -> parseTexts(arguments);
+      case TEXT, VARCHAR, CHAR, UNKNOWN -> parseTexts(arguments);
       case BOOLEAN, INTERVAL, UUID -> arguments.getVector(0);
       case SMALLINT, INTEGER, BIGINT, NUMERIC ->
           source.isLong()
@@ -101,15 +101,19 @@ final class Casts {
         .stripTrailingZeros();
   }
 
-  private static Vector formatTexts(Arguments arguments, DataType source, int maxLength) {
+  private static Vector formatTexts(Arguments arguments, DataType source, DataType target) {
     Vector input = arguments.getVector(0);
+    int maxLength = target.precision();
+    boolean isTrimmed = source.kind() == TypeKind.CHAR && target.kind() != TypeKind.CHAR;
     if (maxLength < 0
+        && !isTrimmed
         && (TypeRules.getBaseKind(source) == TEXT
             || source.kind() == UNKNOWN
             || source.kind() == JSONB)) {
       return input;
     }
     ValueFormat format = ValueFormat.create(source, arguments.getZone());
+    ValueFormat targetFormat = ValueFormat.create(target, arguments.getZone());
     ByteWriter text = new ByteWriter(64);
     return RowKernels.appendRows(
         arguments,
@@ -120,13 +124,15 @@ final class Casts {
             byte[] word = Utf8.encode(Boolean.toString(row.getLong(0) != 0));
             text.writeRaw(word, 1, word.length - 1);
           }
-          ((BytesVectorBuilder) builder)
-              .appendBytes(
-                  text.getBuffer(),
-                  0,
-                  maxLength < 0
-                      ? text.getLength()
-                      : Utf8.skipCodePoints(text.getBuffer(), 0, text.getLength(), maxLength));
+          int end =
+              isTrimmed
+                  ? Utf8.findTrimmedEnd(text.getBuffer(), 0, text.getLength())
+                  : text.getLength();
+          targetFormat.parseText(
+              text.getBuffer(),
+              0,
+              maxLength < 0 ? end : Utf8.skipCodePoints(text.getBuffer(), 0, end, maxLength),
+              builder);
         });
   }
 

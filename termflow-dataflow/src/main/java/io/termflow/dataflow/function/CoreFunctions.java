@@ -15,6 +15,7 @@ import io.termflow.core.batch.Vector;
 import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.value.Json;
+import io.termflow.dataflow.value.Utf8;
 import io.termflow.dataflow.value.ValueOrder;
 
 /** Casts, comparisons, and the functions that work on every type. */
@@ -174,6 +175,14 @@ final class CoreFunctions {
           RowKernels.computeObjects(
               arguments, row -> IntervalMath.canonicalize(row.getInterval(0)));
       case JSONB -> RowKernels.computeObjects(arguments, row -> Json.stripZeros(row.getJson(0)));
+      case CHAR ->
+          RowKernels.computeObjects(
+              arguments,
+              row ->
+                  Utf8.decode(
+                      row.getData(0),
+                      row.getStart(0),
+                      Utf8.findTrimmedEnd(row.getData(0), row.getStart(0), row.getEnd(0))));
       default -> {
         long[] values = arguments.getLongs(0);
         long[] result = new long[arguments.getRowCount()];

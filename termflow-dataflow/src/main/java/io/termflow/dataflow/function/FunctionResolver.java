@@ -51,6 +51,12 @@ public final class FunctionResolver {
   private static final String UNSUPPORTED_FUNCTIONS =
       "(array|json|jsonb|regexp|ts|xml)_\\w+|string_to_array|cardinality|unnest|to_json|row_to_json|to_number|to_tsvector|to_tsquery|encode|decode|convert_(from|to)|sha\\d+|make_time|current_time|localtime|overlaps|factorial|a?(sin|cos|tan|cot)d|a(sin|cos|tan)h|quote_nullable";
 
+  /** The functions that see the padding of a char value as their first argument. */
+  private static final Set<String> PADDING_FUNCTIONS =
+      Set.of("~~", "~~*", "!~~", "!~~*", "~", "~*", "!~", "!~*", "octet_length");
+
+  private static final DataType CHAR = DataType.of(TypeKind.CHAR);
+
   private final ZoneId zone;
 
   /** Creates a resolver that reads timestamptz literals in {@code zone}. */
@@ -136,7 +142,9 @@ public final class FunctionResolver {
       return coerceTo(new Parameter(parameter.index(), DataType.of(type.kind())), type, context);
     }
     Expression cast =
-        type.kind() == VARCHAR && type.precision() >= 0 && context != CastContext.EXPLICIT
+        TypeRules.getBaseKind(type) == TypeKind.TEXT
+                && type.precision() >= 0
+                && context != CastContext.EXPLICIT
             ? Expressions.createCall(
                 CoreFunctions.ASSIGN_VARCHAR, type, coerceTo(operand, DataType.TEXT, context))
             : Expressions.createCast(operand, type);
@@ -182,15 +190,30 @@ public final class FunctionResolver {
     List<Expression> coerced = new ArrayList<>();
     for (Expression argument : arguments) {
       TypeKind parameter = overload.getParameter(coerced.size());
-      coerced.add(parameter == ANY ? resolveUnknown(argument) : coerceKind(argument, parameter));
+      boolean keepsPadding =
+          coerced.isEmpty() && isChar(argument) && PADDING_FUNCTIONS.contains(name);
+      coerced.add(
+          parameter == ANY || keepsPadding
+              ? resolveUnknown(argument)
+              : coerceKind(argument, parameter));
     }
     return overload.createCall(name, coerced);
   }
 
   private Expression coerceKind(Expression operand, TypeKind kind) {
-    return TypeRules.getBaseKind(operand.type()) == kind
+    return TypeRules.getBaseKind(operand.type()) == kind && !isChar(operand)
         ? operand
         : resolveCast(operand, DataType.of(kind));
+  }
+
+  private static boolean isChar(Expression operand) {
+    return operand.type().kind() == TypeKind.CHAR;
+  }
+
+  /** Returns whether a comparison ignores the trailing spaces of all its operands. */
+  private static boolean isCharComparison(List<Expression> operands) {
+    return operands.stream().anyMatch(FunctionResolver::isChar)
+        && operands.stream().noneMatch(operand -> operand.type().kind() == TypeKind.TEXT);
   }
 
   private List<Expression> coerceAll(List<Expression> operands, DataType type) {
@@ -240,6 +263,12 @@ public final class FunctionResolver {
       throw OverloadSelector.createError(
           SqlState.UNDEFINED_FUNCTION, Expressions.NULLIF, arguments);
     }
+    if (isCharComparison(arguments)) {
+      return Expressions.createIf(
+          resolveCall(Expressions.EQUAL, arguments),
+          Expressions.createNull(CHAR),
+          coerceTo(arguments.getFirst(), CHAR, CastContext.IMPLICIT));
+    }
     DataType original = arguments.getFirst().type();
     List<Expression> aligned = alignOperands(Expressions.EQUAL, arguments);
     DataType type = aligned.getFirst().type();
@@ -265,8 +294,15 @@ public final class FunctionResolver {
     List<Expression> disjuncts = new ArrayList<>();
     if (listed.size() > 2) {
       TypeKind kind = findComparedKind(Expressions.EQUAL, listed);
+      boolean areItemsChars =
+          findCommonType(Expressions.IN, listed.stream().map(Expression::type).toList()).kind()
+              == TypeKind.CHAR;
       for (int index = 1; index < listed.size(); index++) {
-        listed.set(index, coerceKind(listed.get(index), kind));
+        listed.set(
+            index,
+            areItemsChars
+                ? coerceTo(listed.get(index), CHAR, CastContext.IMPLICIT)
+                : coerceKind(listed.get(index), kind));
       }
       disjuncts.add(
           new Call(Expressions.IN, alignOperands(Expressions.EQUAL, listed), DataType.BOOLEAN));
@@ -299,7 +335,7 @@ public final class FunctionResolver {
   private List<Expression> alignOperands(String name, List<Expression> operands) {
     TypeKind kind = findComparedKind(name, operands);
     List<Expression> aligned = new ArrayList<>();
-    for (Expression operand : operands) {
+    for (Expression operand : isCharComparison(operands) ? coerceAll(operands, CHAR) : operands) {
       TypeKind source = operand.type().kind();
       if (TypeRules.INTEGER_KINDS.contains(kind) ? source != UNKNOWN : source == REAL) {
         aligned.add(operand);

@@ -36,16 +36,20 @@ final class TypeRules {
 
   private TypeRules() {}
 
-  /** Returns the kind that selects overloads, in which varchar is text. */
+  /** Returns the kind that selects overloads, in which varchar and char are text. */
   static TypeKind getBaseKind(DataType type) {
-    return type.kind() == VARCHAR ? TEXT : type.kind();
+    return isString(type.kind()) ? TEXT : type.kind();
+  }
+
+  private static boolean isString(TypeKind kind) {
+    return kind == VARCHAR || kind == TypeKind.CHAR;
   }
 
   /** Returns the preferred type of the category of {@code kind}, which identifies the category. */
   static TypeKind getPreferredKind(TypeKind kind) {
     return NUMBER_KINDS.contains(kind)
         ? DOUBLE
-        : TIME_KINDS.contains(kind) ? TIMESTAMPTZ : kind == VARCHAR ? TEXT : kind;
+        : TIME_KINDS.contains(kind) ? TIMESTAMPTZ : isString(kind) ? TEXT : kind;
   }
 
   static boolean isInteger(DataType type) {

@@ -3,10 +3,12 @@ package io.termflow.dataflow.value;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.BytesVectorBuilder;
+import io.termflow.core.batch.Value;
 import io.termflow.core.batch.Vector;
 import io.termflow.core.batch.VectorBuilder;
 import io.termflow.core.codec.ByteWriter;
 import io.termflow.core.type.DataType;
+import io.termflow.core.type.TypeKind;
 
 final class TextFormat extends ValueFormat {
   TextFormat(DataType type) {
@@ -28,7 +30,13 @@ final class TextFormat extends ValueFormat {
             "value too long for type " + type + ": " + quoteInput(Utf8.decode(source, start, end)));
       }
     }
-    ((BytesVectorBuilder) builder).appendBytes(source, start, keptEnd);
+    if (type.kind() == TypeKind.CHAR && maxLength >= 0) {
+      String text = Utf8.decode(source, start, keptEnd);
+      builder.appendValue(
+          Value.of(text + " ".repeat(maxLength - text.codePointCount(0, text.length()))));
+    } else {
+      ((BytesVectorBuilder) builder).appendBytes(source, start, keptEnd);
+    }
   }
 
   @Override

@@ -75,4 +75,13 @@ public final class Utf8 {
     }
     return length;
   }
+
+  /** Returns the end of {@code data[start..end)} without its trailing spaces. */
+  public static int findTrimmedEnd(byte[] data, int start, int end) {
+    int position = end;
+    while (position > start && data[position - 1] == ' ') {
+      position--;
+    }
+    return position;
+  }
 }

@@ -35,7 +35,7 @@ public abstract class ValueFormat {
       case BIGINT -> new IntegerFormat(type, Long.BYTES);
       case REAL, DOUBLE -> new FloatFormat(type);
       case NUMERIC -> new NumericFormat(type);
-      case TEXT, VARCHAR, UNKNOWN -> new TextFormat(type);
+      case TEXT, VARCHAR, CHAR, UNKNOWN -> new TextFormat(type);
       case DATE, TIMESTAMP, TIMESTAMPTZ -> new DateTimeFormat(type, zone);
       case INTERVAL -> new IntervalFormat();
       case UUID -> new UuidFormat();

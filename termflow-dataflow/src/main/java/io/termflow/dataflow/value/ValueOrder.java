@@ -17,6 +17,8 @@ public enum ValueOrder {
   FLOAT,
   /** Unsigned bytes. */
   BYTES,
+  /** Unsigned bytes without trailing spaces. */
+  PADDED,
   /** Unsigned bytes without the display scale. */
   NUMERIC,
   /** Unsigned bytes without the split into months, days and time. */
@@ -30,6 +32,7 @@ public enum ValueOrder {
       case NUMERIC -> type.isLong() ? INTEGER : NUMERIC;
       case INTERVAL -> INTERVAL;
       case JSONB -> JSONB;
+      case CHAR -> PADDED;
       case TEXT, VARCHAR, UUID, UNKNOWN -> BYTES;
       case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ -> INTEGER;
     };
@@ -40,6 +43,7 @@ public enum ValueOrder {
     return switch (of(type)) {
       case INTEGER, BYTES -> true;
       case NUMERIC -> type.scale() >= 0;
+      case PADDED -> type.precision() >= 0;
       case FLOAT, INTERVAL, JSONB -> false;
     };
   }
@@ -64,14 +68,23 @@ public enum ValueOrder {
   }
 
   /**
-   * Compares BYTES values. Except for JSONB, the unsigned order of the whole byte strings is this
-   * order with its ties broken.
+   * Compares BYTES values. Except for JSONB and PADDED, the unsigned order of the whole byte
+   * strings is this order with its ties broken.
    */
   public int compareBytes(
       byte[] left, int leftStart, int leftEnd, byte[] right, int rightStart, int rightEnd) {
     if (this == JSONB) {
       return Json.compareDocuments(
           Json.parse(left, leftStart, leftEnd), Json.parse(right, rightStart, rightEnd));
+    }
+    if (this == PADDED) {
+      return Arrays.compareUnsigned(
+          left,
+          leftStart,
+          Utf8.findTrimmedEnd(left, leftStart, leftEnd),
+          right,
+          rightStart,
+          Utf8.findTrimmedEnd(right, rightStart, rightEnd));
     }
     int suffixLength = getSuffixLength();
     return Arrays.compareUnsigned(
@@ -80,7 +93,10 @@ public enum ValueOrder {
 
   /** Maps a BYTES value to a key that is less than another value's only if the value is. */
   public long toPrefixKey(byte[] data, int start, int end) {
-    int prefixEnd = this == JSONB ? start : end - getSuffixLength();
+    int prefixEnd =
+        this == JSONB
+            ? start
+            : this == PADDED ? Utf8.findTrimmedEnd(data, start, end) : end - getSuffixLength();
     long prefix = 0;
     for (int position = start; position < start + Long.BYTES; position++) {
       prefix = (prefix << Byte.SIZE) | (position < prefixEnd ? data[position] & 0xFF : 0);

@@ -1,6 +1,8 @@
 package io.termflow.frontend.session;
 
 import io.termflow.core.type.DataType;
+import io.termflow.core.type.TypeKind;
+import io.termflow.frontend.system.PostgresTypes;
 import io.termflow.sql.ast.StatementNode;
 import io.termflow.sql.ast.UtilityStatement;
 import java.util.List;
@@ -18,9 +20,25 @@ public final class PreparedStatement {
 
   @Nullable List<ResultColumn> describedColumns;
 
-  PreparedStatement(StatementCache.ParsedStatement parsed, List<DataType> declaredTypes) {
+  /** The OIDs that the client declared; 0 is inferred. */
+  final List<Integer> declaredOids;
+
+  PreparedStatement(StatementCache.ParsedStatement parsed, List<Integer> declaredOids) {
     this.parsed = parsed;
-    this.declaredTypes = declaredTypes;
+    this.declaredOids = declaredOids;
+    declaredTypes = declaredOids.stream().map(PostgresTypes::findType).toList();
+  }
+
+  public int getParameterOid(int index) {
+    if (index < declaredOids.size()
+        && declaredOids.get(index) != 0
+        && declaredOids.get(index) != TypeKind.UNKNOWN.getOid()) {
+      return declaredOids.get(index);
+    }
+    DataType type = getParameterTypes().get(index);
+    return plan != null && plan.binding().arrayIndexes().contains(index)
+        ? PostgresTypes.getArrayOid(type.kind())
+        : PostgresTypes.getOid(type);
   }
 
   public List<DataType> getParameterTypes() {

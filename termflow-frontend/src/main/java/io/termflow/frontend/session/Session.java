@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
-import io.termflow.core.type.DataType;
 import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.memory.MemoryPool;
@@ -85,7 +84,7 @@ public final class Session implements AutoCloseable {
         .toList();
   }
 
-  public void prepareStatement(String name, String sql, List<DataType> parameterTypes) {
+  public void prepareStatement(String name, String sql, List<Integer> parameterOids) {
     if (name.isEmpty()) {
       preparedStatements.removeStatement(name);
     }
@@ -94,7 +93,7 @@ public final class Session implements AutoCloseable {
       throw new TermflowException(
           SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
     }
-    PreparedStatement statement = new PreparedStatement(parsed.getFirst(), parameterTypes);
+    PreparedStatement statement = new PreparedStatement(parsed.getFirst(), parameterOids);
     beginStatement(statement);
     if (requiresCatalog(statement)) {
       bindWithCachedCatalog(statement);
@@ -143,7 +142,10 @@ public final class Session implements AutoCloseable {
     try {
       Execution execution = createExecution(statement, parameters, memory);
       authorizeStatement(statement.parsed.node, false);
-      Result result = dispatchStatement(execution);
+      Result result = dispatchOrDefer(execution);
+      if (transaction != null && transaction.hasDeferredStatement()) {
+        transaction.deferredNode = statement.parsed.node;
+      }
       if (isDescribed) {
         statement.describedColumns = result.columns();
       } else if (statement.describedColumns != null
@@ -194,7 +196,7 @@ public final class Session implements AutoCloseable {
         utility instanceof UtilityStatement.Commit
             && transaction != null
             && !transaction.isFailed
-            && transaction.getPendingTable() != null;
+            && (transaction.getPendingTable() != null || transaction.hasDeferredStatement());
     try {
       if (hasPendingWrite
           || utility instanceof UtilityStatement.RoleStatement
@@ -202,6 +204,9 @@ public final class Session implements AutoCloseable {
         services.catalogCache().getCurrent(cancellation);
       }
       authorizeStatement(utility, hasPendingWrite);
+      if (hasPendingWrite && transaction != null && transaction.deferredNode != null) {
+        authorizeStatement(transaction.deferredNode, false);
+      }
     } catch (TermflowException refusal) {
       if (transaction != null
           && (utility instanceof UtilityStatement.Commit
@@ -210,6 +215,17 @@ public final class Session implements AutoCloseable {
       }
       throw refusal;
     }
+  }
+
+  private Result dispatchOrDefer(Execution execution) {
+    String command = transaction == null ? null : DeferredDefinitions.findCommand(execution.plan);
+    if (transaction == null || command == null) {
+      return dispatchStatement(execution);
+    }
+    checkWritable(command);
+    transaction.checkDeferrable(command, settings);
+    transaction.deferStatement(command, 0, () -> dispatchStatement(execution));
+    return Result.fromTag(command);
   }
 
   private Result dispatchStatement(Execution execution) {
@@ -257,7 +273,13 @@ public final class Session implements AutoCloseable {
     StatementPlan plan = bindWithCachedCatalog(statement);
     Execution execution;
     try {
-      execution = new Execution(this, plan, plan.parseParameters(parameters), nowMicros, memory);
+      execution =
+          new Execution(
+              this,
+              plan.bindArrays(statement, parameters, settings),
+              plan.parseParameters(parameters),
+              nowMicros,
+              memory);
       if (execution.readsOnlyPinnedViews()
           || execution.loadEpochs() <= plan.catalog().getVersion()) {
         return execution;
@@ -266,7 +288,13 @@ public final class Session implements AutoCloseable {
       checkCatalogIsStale(plan.catalog(), failure);
     }
     plan = bindWithCatalog(statement, services.catalogCache().getCurrent(cancellation));
-    execution = new Execution(this, plan, plan.parseParameters(parameters), nowMicros, memory);
+    execution =
+        new Execution(
+            this,
+            plan.bindArrays(statement, parameters, settings),
+            plan.parseParameters(parameters),
+            nowMicros,
+            memory);
     execution.loadEpochs();
     return execution;
   }
@@ -316,6 +344,9 @@ public final class Session implements AutoCloseable {
       throw new TermflowException(
           SqlState.IN_FAILED_SQL_TRANSACTION,
           "current transaction is aborted, commands ignored until end of transaction block");
+    }
+    if (transaction != null && requiresCatalog(statement)) {
+      transaction.checkNothingDeferred();
     }
   }
 

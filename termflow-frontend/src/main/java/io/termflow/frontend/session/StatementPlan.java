@@ -1,5 +1,7 @@
 package io.termflow.frontend.session;
 
+import static java.util.Objects.requireNonNull;
+
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Value;
@@ -7,6 +9,7 @@ import io.termflow.core.type.DataType;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.value.ValueFormat;
 import io.termflow.frontend.cluster.CatalogVersion;
+import io.termflow.frontend.system.PostgresTypes;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.ast.StatementNode;
 import io.termflow.sql.binder.Binder;
@@ -16,8 +19,10 @@ import io.termflow.sql.optimizer.Planner;
 import io.termflow.sql.optimizer.PreparedQuery;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,9 +45,18 @@ record StatementPlan(
 
   static StatementPlan create(
       StatementNode node, List<DataType> declaredTypes, CatalogVersion catalog, Settings settings) {
+    return create(node, declaredTypes, Map.of(), catalog, settings);
+  }
+
+  private static StatementPlan create(
+      StatementNode node,
+      List<DataType> declaredTypes,
+      Map<Integer, Optional<List<Value>>> arrayValues,
+      CatalogVersion catalog,
+      Settings settings) {
     SessionCatalog names = new SessionCatalog(catalog, settings);
     ZoneId zone = settings.getZone();
-    Binding binding = Binder.bindStatement(node, declaredTypes, names, zone);
+    Binding binding = Binder.bindStatement(node, declaredTypes, arrayValues, names, zone);
     BoundStatement.Query query =
         switch (binding.statement()) {
           case BoundStatement.Query select -> select;
@@ -67,6 +81,34 @@ record StatementPlan(
         && !binding.usesSessionFunctions();
   }
 
+  /** Returns the plan for one execution, in which the elements of array parameters are literals. */
+  StatementPlan bindArrays(
+      PreparedStatement statement, List<RawParameter> parameters, Settings settings) {
+    for (int index = 0; index < statement.declaredOids.size(); index++) {
+      if (PostgresTypes.isArrayOid(statement.declaredOids.get(index))
+          && !binding.arrayIndexes().contains(index)) {
+        throw TermflowException.createUnsupported(
+            "using the array parameter $" + (index + 1) + " outside ANY, ALL and unnest");
+      }
+    }
+    if (binding.arrayIndexes().isEmpty() || parameters.size() < binding.parameterTypes().size()) {
+      return this;
+    }
+    Map<Integer, Optional<List<Value>>> arrayValues = new HashMap<>();
+    for (int index : binding.arrayIndexes()) {
+      arrayValues.put(
+          index,
+          ArrayParameters.parseArray(
+              parameters.get(index), binding.parameterTypes().get(index), zone));
+    }
+    return create(
+        requireNonNull(statement.parsed.node),
+        binding.parameterTypes(),
+        arrayValues,
+        catalog,
+        settings);
+  }
+
   List<Value> parseParameters(List<RawParameter> parameters) {
     List<DataType> types = binding.parameterTypes();
     if (parameters.size() < types.size()) {
@@ -77,7 +119,7 @@ record StatementPlan(
     for (int index = 0; index < types.size(); index++) {
       byte[] bytes = parameters.get(index).bytes();
       values.add(
-          bytes == null
+          bytes == null || binding.arrayIndexes().contains(index)
               ? Value.NULL
               : ValueFormat.create(types.get(index), zone)
                   .parseValue(bytes, parameters.get(index).isBinary()));

@@ -159,6 +159,9 @@ final class UtilityExecutor {
                       transaction.getPendingRows(table.id()), null, session.getZone().getId()),
                   transaction.getWriteId()));
         }
+        if (isCommit) {
+          transaction.runDeferredStatement();
+        }
         isCommitted = isCommit;
       } finally {
         settings.finishTransaction(isCommitted);

@@ -10,6 +10,7 @@ import io.termflow.dataflow.plan.Expression;
 import io.termflow.frontend.Limits;
 import io.termflow.frontend.copy.CopyDecoder;
 import io.termflow.frontend.copy.CopyInput;
+import io.termflow.protocol.message.LogMessage.CheckedMutation;
 import io.termflow.protocol.message.LogMessage.ConflictAction;
 import io.termflow.protocol.message.LogMessage.DeleteRows;
 import io.termflow.protocol.message.LogMessage.InsertRows;
@@ -47,9 +48,7 @@ final class WriteExecutor {
     Relation.Table table = insert.table();
     ConflictAction conflict = insert.onConflict();
     session.checkWritable("INSERT");
-    if (conflict != null) {
-      session.checkOutsideTransaction("INSERT ... ON CONFLICT");
-    }
+
     List<Batch> batches =
         switch (insert.source()) {
           case BoundStatement.ConstantRows(Batch constants) -> List.of(constants);
@@ -67,9 +66,10 @@ final class WriteExecutor {
       addRows(table, batch);
     }
     long rowCount =
-        conflict == null
+        conflict == null || table.primaryKey().isEmpty()
             ? appendRows(table)
-            : write(
+            : writeOrDefer(
+                "INSERT ... ON CONFLICT",
                 table,
                 new InsertRows(
                     rows,
@@ -81,10 +81,11 @@ final class WriteExecutor {
 
   Result executeUpdate(BoundStatement.Update update) {
     session.checkWritable("UPDATE");
-    session.checkOutsideTransaction("UPDATE");
+
     return Result.fromTag(
         "UPDATE "
-            + write(
+            + writeOrDefer(
+                "UPDATE",
                 update.table(),
                 new UpdateRows(
                     substituteFilter(update.filter()),
@@ -94,10 +95,13 @@ final class WriteExecutor {
 
   Result executeDelete(BoundStatement.Delete delete) {
     session.checkWritable("DELETE");
-    session.checkOutsideTransaction("DELETE");
+
     return Result.fromTag(
         "DELETE "
-            + write(delete.table(), new DeleteRows(substituteFilter(delete.filter()), timeZone)));
+            + writeOrDefer(
+                "DELETE",
+                delete.table(),
+                new DeleteRows(substituteFilter(delete.filter()), timeZone)));
   }
 
   Result executeCopyFrom(BoundStatement.CopyFrom copy) {
@@ -148,6 +152,23 @@ final class WriteExecutor {
     }
     session.transaction.appendRows(table, rows, writeId);
     return rows.stream().mapToLong(Batch::rowCount).sum();
+  }
+
+  /** In a transaction block, a dry run yields the row count, which COMMIT then requires. */
+  private long writeOrDefer(String command, Relation.Table table, Mutation mutation) {
+    Transaction transaction = session.transaction;
+    if (transaction == null) {
+      return write(table, mutation);
+    }
+    transaction.checkDeferrable(command, session.getSettings());
+    long rowCount =
+        execution
+            .cluster
+            .write(table, new CheckedMutation(mutation, CheckedMutation.DRY_RUN), null)
+            .rowCount();
+    transaction.deferStatement(
+        command, rowBytes, () -> write(table, new CheckedMutation(mutation, rowCount)));
+    return rowCount;
   }
 
   private long write(Relation.Table table, Mutation mutation) {

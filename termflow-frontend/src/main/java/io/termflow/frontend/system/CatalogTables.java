@@ -74,21 +74,8 @@ final class CatalogTables {
           define(
               PG_CATALOG,
               "pg_type",
-              "oid bigint, typname, typnamespace bigint, typlen smallint, typtype, typrelid bigint, typbasetype bigint, typelem bigint, typarray bigint",
-              _ ->
-                  Arrays.stream(TypeKind.values())
-                      .map(
-                          kind ->
-                              createRow(
-                                  kind.getOid(),
-                                  PostgresTypes.getInternalName(kind),
-                                  getSchemaOid(PG_CATALOG),
-                                  PostgresTypes.getLength(DataType.of(kind)),
-                                  "b",
-                                  0,
-                                  0,
-                                  0,
-                                  0))),
+              "oid bigint, typname, typnamespace bigint, typlen smallint, typtype, typrelid bigint, typbasetype bigint, typelem bigint, typarray bigint, typdelim",
+              _ -> Arrays.stream(TypeKind.values()).flatMap(CatalogTables::createTypeRows)),
           define(
               PG_CATALOG,
               "pg_database",
@@ -249,9 +236,41 @@ final class CatalogTables {
         column.definition().isNotNull() ? "NO" : "YES",
         type.kind().getSqlName(),
         PostgresTypes.getInternalName(type.kind()),
-        hasModifier && type.kind() == TypeKind.VARCHAR ? type.precision() : null,
+        hasModifier && (type.kind() == TypeKind.VARCHAR || type.kind() == TypeKind.CHAR)
+            ? type.precision()
+            : null,
         isNumeric ? type.precision() : null,
         isNumeric ? type.scale() : null);
+  }
+
+  /** Returns the type and its array type, which drivers look up to send an array parameter. */
+  private static Stream<List<?>> createTypeRows(TypeKind kind) {
+    String name = PostgresTypes.getInternalName(kind);
+    int arrayOid = kind == TypeKind.UNKNOWN ? 0 : PostgresTypes.getArrayOid(kind);
+    return Stream.of(
+            createRow(
+                kind.getOid(),
+                name,
+                getSchemaOid(PG_CATALOG),
+                PostgresTypes.getLength(DataType.of(kind)),
+                "b",
+                0,
+                0,
+                0,
+                arrayOid,
+                ","),
+            createRow(
+                arrayOid,
+                "_" + name,
+                getSchemaOid(PG_CATALOG),
+                -1,
+                "b",
+                0,
+                0,
+                kind.getOid(),
+                0,
+                ","))
+        .limit(arrayOid == 0 ? 1 : 2);
   }
 
   private static @Nullable String formatDefault(RelationColumn column) {

@@ -3,27 +3,31 @@ package io.termflow.frontend.system;
 import io.termflow.core.TermflowException;
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
+import java.util.Arrays;
 import java.util.Locale;
 import java.util.UUID;
 
 /** How PostgreSQL's protocol and catalog describe types. */
 public final class PostgresTypes {
   private static final int NAME_OID = 19;
-  private static final int BPCHAR_OID = 1042;
+
   private static final int MODIFIER_OFFSET = 4;
 
   private PostgresTypes() {}
 
-  /** Returns the type of a parameter that a client declared; UNKNOWN for the OID 0. */
+  /**
+   * Returns the type of a parameter that a client declared, or of its elements; UNKNOWN for the OID
+   * 0.
+   */
   public static DataType findType(int oid) {
     for (TypeKind kind : TypeKind.values()) {
-      if (kind.getOid() == oid) {
+      if (kind.getOid() == oid || getArrayOid(kind) == oid) {
         return DataType.of(kind);
       }
     }
     return switch (oid) {
       case 0 -> DataType.UNKNOWN;
-      case NAME_OID, BPCHAR_OID -> DataType.TEXT;
+      case NAME_OID -> DataType.TEXT;
       default ->
           throw TermflowException.createUnsupported("a parameter of the type with OID " + oid);
     };
@@ -31,6 +35,32 @@ public final class PostgresTypes {
 
   public static int getOid(DataType type) {
     return (type.kind() == TypeKind.UNKNOWN ? TypeKind.TEXT : type.kind()).getOid();
+  }
+
+  public static boolean isArrayOid(int oid) {
+    return Arrays.stream(TypeKind.values()).anyMatch(kind -> getArrayOid(kind) == oid);
+  }
+
+  /** Returns pg_type.typarray. */
+  public static int getArrayOid(TypeKind kind) {
+    return switch (kind) {
+      case BOOLEAN -> 1000;
+      case SMALLINT -> 1005;
+      case INTEGER -> 1007;
+      case BIGINT -> 1016;
+      case REAL -> 1021;
+      case DOUBLE -> 1022;
+      case NUMERIC -> 1231;
+      case TEXT, UNKNOWN -> 1009;
+      case VARCHAR -> 1015;
+      case CHAR -> 1014;
+      case DATE -> 1182;
+      case TIMESTAMP -> 1115;
+      case TIMESTAMPTZ -> 1185;
+      case INTERVAL -> 1187;
+      case UUID -> 2951;
+      case JSONB -> 3807;
+    };
   }
 
   /** Returns pg_type.typname. */
@@ -42,6 +72,7 @@ public final class PostgresTypes {
       case BIGINT -> "int8";
       case REAL -> "float4";
       case DOUBLE -> "float8";
+      case CHAR -> "bpchar";
       case NUMERIC, TEXT, VARCHAR, DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL, UUID, JSONB, UNKNOWN ->
           kind.name().toLowerCase(Locale.ROOT);
     };
@@ -55,7 +86,7 @@ public final class PostgresTypes {
       case INTEGER, REAL, DATE -> 4;
       case BIGINT, DOUBLE, TIMESTAMP, TIMESTAMPTZ -> 8;
       case INTERVAL, UUID -> 16;
-      case NUMERIC, TEXT, VARCHAR, JSONB, UNKNOWN -> -1;
+      case NUMERIC, TEXT, VARCHAR, CHAR, JSONB, UNKNOWN -> -1;
     };
   }
 
@@ -66,7 +97,7 @@ public final class PostgresTypes {
     }
     return switch (type.kind()) {
       case NUMERIC -> (type.precision() << 16 | type.scale()) + MODIFIER_OFFSET;
-      case VARCHAR -> type.precision() + MODIFIER_OFFSET;
+      case VARCHAR, CHAR -> type.precision() + MODIFIER_OFFSET;
       default -> type.precision();
     };
   }

@@ -7,7 +7,6 @@ import io.termflow.frontend.session.PreparedStatement;
 import io.termflow.frontend.session.RawParameter;
 import io.termflow.frontend.session.ResultColumn;
 import io.termflow.frontend.session.Session;
-import io.termflow.frontend.system.PostgresTypes;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -92,7 +91,7 @@ final class QueryProtocol implements AutoCloseable {
     for (int count = body.readUnsignedShort(); count > 0; count--) {
       oids.add(body.readInt());
     }
-    session.prepareStatement(name, sql, oids.stream().map(PostgresTypes::findType).toList());
+    session.prepareStatement(name, sql, oids);
     writer.sendEmptyMessage('1');
   }
 
@@ -139,7 +138,9 @@ final class QueryProtocol implements AutoCloseable {
     PreparedStatement statement = session.getPreparedStatements().getStatement(body.readString());
     List<ResultColumn> columns = session.describeStatement(statement);
     writer.beginMessage('t').writeShort(statement.getParameterTypes().size());
-    statement.getParameterTypes().forEach(type -> writer.writeInt(PostgresTypes.getOid(type)));
+    for (int index = 0; index < statement.getParameterTypes().size(); index++) {
+      writer.writeInt(statement.getParameterOid(index));
+    }
     writer.finishMessage();
     writer.sendRowDescription(columns, FormatCodes.TEXT);
   }

@@ -4,6 +4,7 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.protocol.client.CoordinatorClient;
+import io.termflow.protocol.message.LogMessage.CheckedMutation;
 import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import io.termflow.protocol.message.LogMessage.EncodedPartitionData;
 import io.termflow.protocol.message.LogMessage.GetLogOffsets;
@@ -58,9 +59,11 @@ public final class RemoteLogClient implements LogClient {
   @Override
   public CompletableFuture<WriteResult> write(
       Relation.Table table, Mutation mutation, @Nullable WriteId writeId) {
+    Mutation statement =
+        mutation instanceof CheckedMutation checked ? checked.mutation() : mutation;
     byte[] payload =
         EncodedBatches.encodePayload(
-            mutation instanceof InsertRows insert ? insert.rows() : List.of());
+            statement instanceof InsertRows insert ? insert.rows() : List.of());
     if (payload.length > MAX_STATEMENT_BYTES) {
       return CompletableFuture.failedFuture(
           new TermflowException(
@@ -73,12 +76,18 @@ public final class RemoteLogClient implements LogClient {
                   + MAX_STATEMENT_BYTES
                   + "; use several statements"));
     }
-    Mutation withoutRows =
-        mutation instanceof InsertRows insert
-            ? new InsertRows(List.of(), insert.onConflict(), insert.timeZone())
-            : mutation;
+
     return window.submitWrite(
-        payload.length, () -> startWrite(table, withoutRows, payload, writeId));
+        payload.length, () -> startWrite(table, removeRows(mutation), payload, writeId));
+  }
+
+  private static Mutation removeRows(Mutation mutation) {
+    return switch (mutation) {
+      case InsertRows insert -> new InsertRows(List.of(), insert.onConflict(), insert.timeZone());
+      case CheckedMutation checked ->
+          new CheckedMutation(removeRows(checked.mutation()), checked.expectedRowCount());
+      default -> mutation;
+    };
   }
 
   private CompletableFuture<WriteResult> startWrite(

@@ -10,6 +10,7 @@ import io.termflow.log.state.Block;
 import io.termflow.log.state.LogState;
 import io.termflow.log.state.PartitionBounds;
 import io.termflow.log.storage.PartitionId;
+import io.termflow.protocol.message.LogMessage.CheckedMutation;
 import io.termflow.protocol.message.LogMessage.DeleteRows;
 import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import io.termflow.protocol.message.LogMessage.InsertRows;
@@ -69,6 +70,7 @@ public final class KeyedTable {
               input.stream().mapToLong(EncodedBatch::rowCount).sum() <= MAX_QUICK_ROW_COUNT;
           case UpdateRows update -> KeyLookup.findKeys(table, update.filter()) != null;
           case DeleteRows delete -> KeyLookup.findKeys(table, delete.filter()) != null;
+          case CheckedMutation checked -> isQuick(checked.mutation(), input);
         };
   }
 
@@ -78,6 +80,22 @@ public final class KeyedTable {
   public Outcome executeStatement(Mutation mutation, List<EncodedBatch> input) {
     ChangeSet changes = computeChanges(mutation, input);
     checkMemory(changes);
+    if (mutation instanceof CheckedMutation(_, long expectedRowCount)) {
+      if (expectedRowCount == CheckedMutation.DRY_RUN) {
+        return new Outcome(
+            EncodedBatches.encodePayload(List.of()), changes.getAffectedRowCount(), -1);
+      }
+      if (expectedRowCount != changes.getAffectedRowCount()) {
+        throw new TermflowException(
+            SqlState.WRITE_CONFLICT,
+            "could not serialize access to table \""
+                + table.name()
+                + "\" due to a concurrent write: the statement reported "
+                + expectedRowCount
+                + " rows, but would now affect "
+                + changes.getAffectedRowCount());
+      }
+    }
     List<Batch> batches = new ArrayList<>();
     appendBatches(changes.getRemoved(), -1, batches);
     appendBatches(changes.getAdded(), 1, batches);
@@ -117,6 +135,9 @@ public final class KeyedTable {
       case DeleteRows delete -> {
         changes = new ChangeSet(rows, delete.timeZone());
         changes.replaceRows(delete.filter(), List.of());
+      }
+      case CheckedMutation checked -> {
+        return computeChanges(checked.mutation(), input);
       }
     }
     changes.removeUnchangedRows();

@@ -51,6 +51,15 @@ public sealed interface LogMessage extends Message {
 
   record DeleteRows(@Nullable Expression filter, String timeZone) implements Mutation {}
 
+  /**
+   * Applies {@code mutation} to a table with a primary key only if it affects {@code
+   * expectedRowCount} rows, and otherwise fails with SQLSTATE 40001.
+   */
+  record CheckedMutation(Mutation mutation, long expectedRowCount) implements Mutation {
+    /** As the expected count: reports the row count or the error, and changes nothing. */
+    public static final long DRY_RUN = -1;
+  }
+
   /** {@code rowCount} is the number for the command tag. */
   record WriteResult(int partition, long endOffset, long rowCount) implements LogMessage {}
 

@@ -14,6 +14,13 @@ private static void refuse(String construct) {
     throw io.termflow.core.TermflowException.createUnsupported(construct);
 }
 
+private static void refuseReturning() {
+    throw new io.termflow.core.TermflowException(
+        io.termflow.core.SqlState.FEATURE_NOT_SUPPORTED,
+        "RETURNING is not supported; remove it (with JDBC, do not request generated keys), and take"
+            + " the row count from the command tag or read the rows with SELECT");
+}
+
 private String getPreviousWord() {
     return _input.LT(-1).getText().toUpperCase(java.util.Locale.ROOT);
 }
@@ -71,7 +78,7 @@ relationKind : 'TABLE' | view='MATERIALIZED' 'VIEW' ;
 alterAction : (IDENTIFIER | 'ALTER' | 'DROP' | 'SET' (IDENTIFIER | 'SCHEMA')) {refuse("ALTER ... " + getPreviousWord());} ;
 tableSuffix : (IDENTIFIER | 'PARTITION' | 'USING' | 'ON') {refuse("CREATE TABLE ... " + getPreviousWord());} ;
 targetTable : 'ONLY'? qualifiedName ('AS'? identifier)? ;
-returning : 'RETURNING' {refuse("RETURNING");} ;
+returning : 'RETURNING' {refuseReturning();} ;
 assignments : assignment (',' assignment)* ;
 assignment : (identifier | identifierList) '=' expression ;
 

@@ -1,7 +1,6 @@
 package io.termflow.sql.binder;
 
 import static io.termflow.sql.binder.Errors.createError;
-import static io.termflow.sql.binder.Errors.quoteName;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
@@ -13,11 +12,13 @@ import io.termflow.sql.ast.ExpressionNode.ArrayConstructor;
 import io.termflow.sql.ast.ExpressionNode.Cast;
 import io.termflow.sql.ast.ExpressionNode.StringConstant;
 import io.termflow.sql.ast.TypeName;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Binds the elements of an array that is written in the statement. There are no array values. */
+/**
+ * Binds the elements of an array that is written in the statement or is a parameter. There are no
+ * array values.
+ */
 final class ArrayBinder {
   private final ExpressionBinder binder;
   private final BindContext context;
@@ -25,6 +26,17 @@ final class ArrayBinder {
   ArrayBinder(ExpressionBinder binder) {
     this.binder = binder;
     this.context = binder.getContext();
+  }
+
+  /** Returns the element type of an array that is empty or NULL. */
+  DataType getEmptyArrayType(ExpressionNode node) {
+    return switch (node) {
+      case Cast(_, TypeName name) ->
+          TypeBinder.bindType(new TypeName(name.name(), name.modifiers(), false));
+      case ExpressionNode.ParameterReference(int number) ->
+          context.getParameterTypes().get(number - 1);
+      default -> DataType.TEXT;
+    };
   }
 
   /** Returns the elements, or null for NULL. Those of a string constant are untyped. */
@@ -42,7 +54,15 @@ final class ArrayBinder {
             .toList();
       }
       case StringConstant(String text) -> {
-        return text == null ? null : binder.bindAll(parseElements(text));
+        return text == null
+            ? null
+            : binder.bindAll(
+                ArrayText.parseElements(text).stream()
+                    .<ExpressionNode>map(StringConstant::new)
+                    .toList());
+      }
+      case ExpressionNode.ParameterReference(int number) -> {
+        return context.createArrayElements(number);
       }
       case Cast(ExpressionNode operand, TypeName name) when name.isArray() -> {
         DataType type = TypeBinder.bindType(new TypeName(name.name(), name.modifiers(), false));
@@ -56,63 +76,7 @@ final class ArrayBinder {
       }
       default ->
           throw TermflowException.createUnsupported(
-              "an array that is not ARRAY[...] or a string constant");
+              "an array that is not ARRAY[...], a string constant or a parameter");
     }
-  }
-
-  /** Parses the text form of a one-dimensional array. */
-  private static List<ExpressionNode> parseElements(String text) {
-    String literal = text.strip();
-    if (!literal.startsWith("{") || !literal.endsWith("}")) {
-      throw createMalformed(text);
-    }
-    List<ExpressionNode> elements = new ArrayList<>();
-    int start = 1;
-    boolean isInQuotes = false;
-    for (int index = 1; index < literal.length(); index++) {
-      char character = literal.charAt(index);
-      if (character == '\\') {
-        index++;
-      } else if (character == '"') {
-        isInQuotes = !isInQuotes;
-      } else if (!isInQuotes && character == '{') {
-        throw TermflowException.createUnsupported("a multidimensional array");
-      } else if (!isInQuotes && (character == ',' || character == '}')) {
-        String element = literal.substring(start, index).strip();
-        boolean isLast = index == literal.length() - 1;
-        if (element.isEmpty() && isLast && elements.isEmpty()) {
-          return elements;
-        }
-        if (element.isEmpty() || (character == '}' && !isLast)) {
-          throw createMalformed(text);
-        }
-        elements.add(
-            new StringConstant(
-                element.equalsIgnoreCase("null") ? null : decodeElement(element, text)));
-        start = index + 1;
-      }
-    }
-    if (start != literal.length()) {
-      throw createMalformed(text);
-    }
-    return elements;
-  }
-
-  private static String decodeElement(String element, String text) {
-    boolean isQuoted = element.startsWith("\"") && element.endsWith("\"");
-    int end = element.length() - (isQuoted ? 1 : 0);
-    StringBuilder value = new StringBuilder();
-    for (int index = isQuoted ? 1 : 0; index < end; index++) {
-      if (element.charAt(index) == '"' || (element.charAt(index) == '\\' && ++index == end)) {
-        throw createMalformed(text);
-      }
-      value.append(element.charAt(index));
-    }
-    return value.toString();
-  }
-
-  private static TermflowException createMalformed(String text) {
-    return createError(
-        SqlState.INVALID_TEXT_REPRESENTATION, "malformed array literal: " + quoteName(text));
   }
 }

@@ -6,6 +6,7 @@ import static io.termflow.sql.binder.Errors.quoteName;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.expression.Expressions;
@@ -16,15 +17,20 @@ import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.dataflow.plan.Expression.Parameter;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.ast.QualifiedName;
+import io.termflow.sql.ast.QueryNode;
 import io.termflow.sql.logical.Assignment;
 import io.termflow.sql.logical.ColumnAllocator;
 import io.termflow.sql.logical.LogicalPlan;
+import io.termflow.sql.optimizer.Planner;
 import io.termflow.sql.parser.SqlLimits;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The state of binding one statement: its columns, parameters, relations and complexity. */
@@ -41,6 +47,13 @@ final class BindContext {
   private final ColumnAllocator allocator = new ColumnAllocator();
   private final List<DataType> parameterTypes;
   private final Map<Long, Relation> relations = new LinkedHashMap<>();
+  private final Map<Integer, Optional<List<Value>>> arrayValues;
+  private final Set<Integer> arrayIndexes = new TreeSet<>();
+  private final Set<Integer> scalarIndexes = new TreeSet<>();
+
+  /** The WITH queries with several references, by identity. It outlives one binding pass. */
+  private final Set<QueryNode.CommonTable> sharedTables;
+
   private boolean hasUntypedParameter;
   private boolean hasParameter;
   private @Nullable String sessionFunction;
@@ -48,7 +61,14 @@ final class BindContext {
   private int joinCount;
   private int depth;
 
-  BindContext(Catalog catalog, ZoneId zone, List<DataType> parameterTypes) {
+  BindContext(
+      Catalog catalog,
+      ZoneId zone,
+      List<DataType> parameterTypes,
+      Map<Integer, Optional<List<Value>>> arrayValues,
+      Set<QueryNode.CommonTable> sharedTables) {
+    this.arrayValues = arrayValues;
+    this.sharedTables = sharedTables;
     this.catalog = catalog;
     this.zone = zone;
     this.resolver = new FunctionResolver(zone);
@@ -151,7 +171,49 @@ final class BindContext {
     return sessionFunction;
   }
 
+  /** Makes all references to a WITH query choose the same rows, if it has several. */
+  LogicalPlan addReference(Environment.CommonTable table, LogicalPlan plan) {
+    if (table.isReferenced) {
+      sharedTables.add(table.definition);
+    }
+    table.isReferenced = true;
+    return sharedTables.contains(table.definition) ? Planner.breakTies(plan, allocator) : plan;
+  }
+
+  /**
+   * Returns the elements of an array parameter, or null for NULL. Until its value is known, the
+   * parameter stands for its only element, so that it takes the type of the elements.
+   */
+  @Nullable List<Expression> createArrayElements(int number) {
+    arrayIndexes.add(number - 1);
+    Parameter parameter = createReference(number);
+    Optional<List<Value>> elements = arrayValues.get(number - 1);
+    if (elements == null) {
+      return List.of(parameter);
+    }
+    return elements
+        .map(
+            values ->
+                values.stream()
+                    .<Expression>map(value -> new Expression.Literal(value, parameter.type()))
+                    .toList())
+        .orElse(null);
+  }
+
+  List<Integer> getArrayIndexes() {
+    return List.copyOf(arrayIndexes);
+  }
+
   Parameter createParameter(int number) {
+    scalarIndexes.add(number - 1);
+    return createReference(number);
+  }
+
+  private Parameter createReference(int number) {
+    if (arrayIndexes.contains(number - 1) && scalarIndexes.contains(number - 1)) {
+      throw TermflowException.createUnsupported(
+          "using the array parameter $" + number + " outside ANY, ALL and unnest");
+    }
     while (parameterTypes.size() < number) {
       parameterTypes.add(DataType.UNKNOWN);
     }

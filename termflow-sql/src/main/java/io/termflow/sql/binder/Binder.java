@@ -2,13 +2,19 @@ package io.termflow.sql.binder;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.sql.ast.FromNode;
 import io.termflow.sql.ast.QueryNode;
 import io.termflow.sql.ast.StatementNode;
 import io.termflow.sql.ast.UtilityStatement;
 import java.time.ZoneId;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 
 /** Resolves the names and types of statements by PostgreSQL's rules. */
 public final class Binder {
@@ -26,13 +32,34 @@ public final class Binder {
    */
   public static Binding bindStatement(
       StatementNode statement, List<DataType> parameterTypes, Catalog catalog, ZoneId zone) {
-    BindContext context = new BindContext(catalog, zone, parameterTypes);
+    return bindStatement(statement, parameterTypes, Map.of(), catalog, zone);
+  }
+
+  /**
+   * Binds a statement for one execution with array parameters.
+   *
+   * @param arrayValues the elements for each of {@link Binding#arrayIndexes}; empty for NULL
+   */
+  public static Binding bindStatement(
+      StatementNode statement,
+      List<DataType> parameterTypes,
+      Map<Integer, Optional<List<Value>>> arrayValues,
+      Catalog catalog,
+      ZoneId zone) {
+    Set<QueryNode.CommonTable> sharedTables = Collections.newSetFromMap(new IdentityHashMap<>());
+    BindContext context = new BindContext(catalog, zone, parameterTypes, arrayValues, sharedTables);
     BoundStatement bound = new Binder(context).bindNode(statement);
-    if (context.hasUntypedParameter()) {
-      // The first pass inferred the types; this one gives every reference to a parameter that type.
-      return bindStatement(statement, context.getParameterTypes(), catalog, zone);
+    if (context.hasUntypedParameter() || !sharedTables.isEmpty()) {
+      // The first pass inferred the parameter types and counted the references to WITH queries.
+      context =
+          new BindContext(catalog, zone, context.getParameterTypes(), arrayValues, sharedTables);
+      bound = new Binder(context).bindNode(statement);
     }
-    return new Binding(bound, context.getParameterTypes(), context.getSessionFunction() != null);
+    return new Binding(
+        bound,
+        context.getParameterTypes(),
+        context.getArrayIndexes(),
+        context.getSessionFunction() != null);
   }
 
   private BoundStatement bindNode(StatementNode statement) {

@@ -7,8 +7,13 @@ import java.util.List;
  * The result of binding a statement.
  *
  * @param parameterTypes the declared or inferred type of each parameter; none is UNKNOWN
+ * @param arrayIndexes the parameters that are arrays of their type; the statement is executable
+ *     only after it is bound again with their values
  * @param usesSessionFunctions whether the statement contains a result of {@link
  *     Catalog#findFunction}, which a later execution must compute again
  */
 public record Binding(
-    BoundStatement statement, List<DataType> parameterTypes, boolean usesSessionFunctions) {}
+    BoundStatement statement,
+    List<DataType> parameterTypes,
+    List<Integer> arrayIndexes,
+    boolean usesSessionFunctions) {}

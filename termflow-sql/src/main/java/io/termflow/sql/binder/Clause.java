@@ -15,8 +15,10 @@ import io.termflow.sql.logical.LogicalPlan;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,11 @@ final class Clause {
   private final String name;
   private final List<Step> steps = new ArrayList<>();
   private final Map<ExpressionNode, Subquery> subqueries = new HashMap<>();
+
+  /** The subqueries whose steps follow a window step, so that no window function can read them. */
+  private final Set<ExpressionNode> lateSubqueries = new HashSet<>();
+
+  private int firstWindowIndex = -1;
   private final BitSet correlatedColumns = new BitSet();
   private @Nullable Grouping grouping;
   private @Nullable WindowBinder windows;
@@ -170,9 +177,12 @@ final class Clause {
   /** Returns the result of binding {@code node}; equal nodes of a clause share one result. */
   Subquery getSubquery(ExpressionNode node, Supplier<Subquery> binder) {
     Subquery subquery = subqueries.get(node);
-    if (subquery == null) {
+    if (subquery == null || (isInWindowCall() && lateSubqueries.remove(node))) {
       subquery = binder.get();
       subqueries.put(node, subquery);
+      if (firstWindowIndex >= 0 && !isInWindowCall()) {
+        lateSubqueries.add(node);
+      }
     }
     return subquery;
   }
@@ -187,9 +197,19 @@ final class Clause {
     return steps;
   }
 
+  /** A subquery inside a window function precedes all window steps. */
   void addStep(Step step) {
     environment.context().countJoin();
-    steps.add(step);
+    steps.add(firstWindowIndex >= 0 && isInWindowCall() ? firstWindowIndex++ : steps.size(), step);
+  }
+
+  void addWindowStep(Step step) {
+    firstWindowIndex = firstWindowIndex < 0 ? steps.size() : firstWindowIndex;
+    addStep(step);
+  }
+
+  private boolean isInWindowCall() {
+    return windows != null && windows.isInCall();
   }
 
   /** Adds the set-returning function, which is evaluated after all steps. */

@@ -91,7 +91,6 @@ final class QueryBinder {
     if (table.isIncomplete) {
       throw TermflowException.createUnsupported("WITH RECURSIVE");
     }
-    table.isReferenced = true;
     BoundRelation relation =
         bindQuery(
             definition.query(),
@@ -99,7 +98,7 @@ final class QueryBinder {
                 ? table.environment.withCommonTable(definition, true)
                 : table.environment);
     return new BoundRelation(
-        relation.plan(),
+        table.environment.context().addReference(table, relation.plan()),
         FromBinder.renameColumns(definition.name(), relation.names(), definition.columnNames()),
         Map.of());
   }

@@ -33,10 +33,13 @@ record SetFunction(List<Expression> arguments, DataType type) {
   }
 
   private static SetFunction bindUnnest(List<ExpressionNode> nodes, ExpressionBinder binder) {
-    List<Expression> elements =
-        nodes.size() == 1 ? new ArrayBinder(binder).bindElements(nodes.getFirst()) : null;
+    if (nodes.size() != 1) {
+      throw TermflowException.createUnsupported("unnest of anything but one array");
+    }
+    ArrayBinder array = new ArrayBinder(binder);
+    List<Expression> elements = array.bindElements(nodes.getFirst());
     if (elements == null || elements.isEmpty()) {
-      throw TermflowException.createUnsupported("unnest of anything but one array with elements");
+      return new SetFunction(List.of(), array.getEmptyArrayType(nodes.getFirst()));
     }
     DataType type = BindContext.findCommonType("unnest", elements);
     return new SetFunction(

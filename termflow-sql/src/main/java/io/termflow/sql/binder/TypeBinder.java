@@ -10,6 +10,7 @@ import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
 import io.termflow.sql.ast.TypeName;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 
@@ -31,6 +32,7 @@ final class TypeBinder {
           Map.entry("numeric", DataType.NUMERIC),
           Map.entry("text", DataType.TEXT),
           Map.entry("varchar", DataType.of(TypeKind.VARCHAR)),
+          Map.entry("bpchar", DataType.of(TypeKind.CHAR)),
           Map.entry("date", DataType.DATE),
           Map.entry("timestamp", DataType.TIMESTAMP),
           Map.entry("timestamptz", DataType.TIMESTAMPTZ),
@@ -48,7 +50,6 @@ final class TypeBinder {
           "bigserial",
           "bit",
           "box",
-          "bpchar",
           "bytea",
           "cidr",
           "circle",
@@ -95,9 +96,7 @@ final class TypeBinder {
     }
     if (type == null || name.isArray()) {
       throw TermflowException.createUnsupported(
-          "type "
-              + (name.name().equals("bpchar") ? "character" : name.name())
-              + (name.isArray() ? "[]" : ""));
+          "type " + name.name() + (name.isArray() ? "[]" : ""));
     }
     return name.modifiers().isEmpty() ? type : applyModifiers(type, name.modifiers());
   }
@@ -117,6 +116,7 @@ final class TypeBinder {
     }
     if (type.kind() != TypeKind.TEXT
         && type.kind() != TypeKind.VARCHAR
+        && type.kind() != TypeKind.CHAR
         && type.kind() != TypeKind.UNKNOWN) {
       throw createError(
           SqlState.DATATYPE_MISMATCH,
@@ -135,18 +135,21 @@ final class TypeBinder {
       }
       return DataType.ofNumeric(precision, scale);
     }
-    if (type.kind() == TypeKind.VARCHAR && modifiers.size() == 1) {
-      checkRange("varchar length", precision, MAX_VARCHAR_LENGTH);
-      return new DataType(TypeKind.VARCHAR, precision, -1);
+    if ((type.kind() == TypeKind.VARCHAR || type.kind() == TypeKind.CHAR)
+        && modifiers.size() == 1) {
+      checkRange(
+          type.kind().name().toLowerCase(Locale.ROOT) + " length", precision, MAX_VARCHAR_LENGTH);
+      return new DataType(type.kind(), precision, -1);
     }
     if (modifiers.size() == 1
         && (type.kind() == TypeKind.TIMESTAMP
             || type.kind() == TypeKind.TIMESTAMPTZ
             || type.kind() == TypeKind.INTERVAL)) {
-      if (precision < MICROSECOND_PRECISION) {
+      if (precision < 0
+          || (precision < MICROSECOND_PRECISION && type.kind() == TypeKind.INTERVAL)) {
         throw TermflowException.createUnsupported("precision " + precision + " for type " + type);
       }
-      return type;
+      return precision < MICROSECOND_PRECISION ? new DataType(type.kind(), precision, -1) : type;
     }
     throw createSyntaxError(
         "type modifier " + modifiers + " is not allowed for type " + quoteName(type));

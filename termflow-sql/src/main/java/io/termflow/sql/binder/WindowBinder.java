@@ -120,18 +120,21 @@ final class WindowBinder {
         });
   }
 
-  /** Reuses a step only if no subquery, which the new call could depend on, comes after it. */
+  boolean isInCall() {
+    return isInCall;
+  }
+
+  /** Functions with the same partitioning and order share a step, so they order ties alike. */
   private WindowStep getStep(List<Expression> partition, List<OrderKey> order) {
-    for (Clause.Step step : binder.getClause().getSteps().reversed()) {
-      if (!(step instanceof WindowStep window)) {
-        break;
-      }
-      if (window.partition().equals(partition) && window.order().equals(order)) {
+    for (Clause.Step step : binder.getClause().getSteps()) {
+      if (step instanceof WindowStep window
+          && window.partition().equals(partition)
+          && window.order().equals(order)) {
         return window;
       }
     }
     WindowStep step = new WindowStep(partition, order, new ArrayList<>());
-    binder.getClause().addStep(step);
+    binder.getClause().addWindowStep(step);
     return step;
   }
 

@@ -254,7 +254,10 @@ public final class AggregateSignatures {
   }
 
   private static boolean isText(DataType type) {
-    return isUnknown(type) || type.kind() == TypeKind.TEXT || type.kind() == TypeKind.VARCHAR;
+    return isUnknown(type)
+        || type.kind() == TypeKind.TEXT
+        || type.kind() == TypeKind.VARCHAR
+        || type.kind() == TypeKind.CHAR;
   }
 
   private static boolean isPosition(DataType type) {

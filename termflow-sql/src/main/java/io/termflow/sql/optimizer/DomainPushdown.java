@@ -3,6 +3,7 @@ package io.termflow.sql.optimizer;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.type.DataType;
+import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Column;
@@ -37,6 +38,10 @@ final class DomainPushdown {
   private final PlannerContext context;
   private final List<Column> outerColumns;
   private final BitSet outerIds;
+
+  /** Whether the subquery must not be computed for values that no outer row has. */
+  private final boolean requiresExactDomain;
+
   private LogicalPlan outerInput;
 
   DomainPushdown(PlannerContext context, LogicalPlan outerInput, LogicalPlan subquery) {
@@ -49,6 +54,41 @@ final class DomainPushdown {
             .distinct()
             .toList();
     outerIds = Columns.collectIds(outerColumns);
+    requiresExactDomain = hasPartialFunction(subquery);
+  }
+
+  /** Filters are exempt, because SQL leaves the order of conditions open. */
+  private boolean hasPartialFunction(LogicalPlan plan) {
+    return isCorrelated(plan)
+        && ((!(plan instanceof Filter)
+                && Plans.getExpressions(plan).stream()
+                    .anyMatch(
+                        expression ->
+                            Expressions.containsNode(
+                                expression, DomainPushdown::isPartialFunction)))
+            || Plans.getInputs(plan).stream().anyMatch(this::hasPartialFunction));
+  }
+
+  /**
+   * Returns whether ordinary values can make a call fail. Overflow does not count: the exact domain
+   * costs a stored copy of the subquery's input, which nearly all arithmetic would then pay.
+   */
+  private static boolean isPartialFunction(Expression expression) {
+    if (!(expression instanceof Expression.Call call) || !Expressions.canFail(call)) {
+      return false;
+    }
+    Expression operand = call.arguments().getLast();
+    return switch (call.name()) {
+      case "/", "%", "div", "mod" ->
+          !(operand instanceof Expression.Literal)
+              && !Expressions.containsNode(
+                  operand, node -> Expressions.isCall(node, Expressions.NULLIF));
+      case Expressions.CAST ->
+          !operand.type().isLong() && operand.type().kind() != TypeKind.NUMERIC;
+      case Expressions.CHECK_SINGLE_ROW, "sqrt", "ln", "log", "log10", "to_date", "to_timestamp" ->
+          true;
+      default -> false;
+    };
   }
 
   LogicalPlan joinSubquery(
@@ -87,7 +127,7 @@ final class DomainPushdown {
 
   private Bound bindUnary(LogicalPlan plan) {
     Bound equated =
-        plan instanceof Filter filter && !isCorrelated(filter.input())
+        plan instanceof Filter filter && !requiresExactDomain && !isCorrelated(filter.input())
             ? bindByEquality(filter)
             : null;
     Bound input = equated != null ? equated : bindPlan(Plans.getInputs(plan).getFirst());

@@ -34,6 +34,10 @@ final class OrderInheritance {
     return plan instanceof Sort ? plan : inheritance.sortResult(plan);
   }
 
+  static LogicalPlan inheritOrders(LogicalPlan plan, ColumnAllocator allocator) {
+    return Plans.rewriteNodes(plan, new OrderInheritance(allocator)::rewriteNode);
+  }
+
   private LogicalPlan sortResult(LogicalPlan plan) {
     LogicalPlan top = plan;
     while (top instanceof Project project) {

@@ -3,6 +3,7 @@ package io.termflow.sql.optimizer;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.protocol.model.Relation;
+import io.termflow.sql.logical.ColumnAllocator;
 import io.termflow.sql.logical.LogicalPlan;
 import java.util.List;
 import java.util.function.Function;
@@ -22,6 +23,11 @@ public final class Planner {
 
   public static PreparedQuery planQuery(LogicalPlan root, String timeZone) {
     return new QueryTemplate(OrderInheritance.rewritePlan(root), timeZone);
+  }
+
+  /** Makes the rows that a bound plan chooses among ties depend only on the rows of its inputs. */
+  public static LogicalPlan breakTies(LogicalPlan plan, ColumnAllocator allocator) {
+    return Plans.makeDeterministic(OrderInheritance.inheritOrders(plan, allocator));
   }
 
   /** Returns one line per operator. {@code relations} resolves the ids of the sources. */

@@ -249,6 +249,18 @@ final class Plans {
                       topN.offset(),
                       topN.limit(),
                       topN.rowNumber());
+              case Sort sort when !sort.isWithTies() ->
+                  new Sort(
+                      sort.input(),
+                      appendColumns(sort.order(), sort.input()),
+                      sort.offset(),
+                      sort.limit(),
+                      false);
+              case DistinctOn distinct ->
+                  new DistinctOn(
+                      distinct.input(),
+                      distinct.keys(),
+                      appendColumns(distinct.order(), distinct.input()));
               case Window window ->
                   new Window(
                       window.input(),

@@ -14,6 +14,7 @@ import io.termflow.sql.grammar.PostgresParser.TypeModifiersContext;
 import io.termflow.sql.grammar.PostgresParser.TypeNameContext;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +66,12 @@ final class NameBuilder {
       throw TermflowException.createUnsupported("an interval type with a field list");
     }
     TypeName type = buildType(context.simpleType());
-    return new TypeName(type.name(), type.modifiers(), context.array != null);
+    boolean isOneCharacter =
+        type.name().equals("bpchar")
+            && type.modifiers().isEmpty()
+            && !context.getText().toLowerCase(Locale.ROOT).contains("bpchar");
+    return new TypeName(
+        type.name(), isOneCharacter ? List.of(1) : type.modifiers(), context.array != null);
   }
 
   static TypeName buildType(SimpleTypeContext context) {

@@ -25,6 +25,7 @@ final class ClusterDatabase implements TestedDatabase {
     try {
       connection = client.getConnection();
       executeStatement("SET TIME ZONE '" + zone + "'");
+      executeStatement("SET statement_timeout = '120s'");
     } catch (SQLException failure) {
       throw new IllegalStateException(failure);
     }
@@ -47,7 +48,13 @@ final class ClusterDatabase implements TestedDatabase {
     for (String statement : statements) {
       executeStatement(statement);
     }
-    executeStatement("FLUSH");
+    try {
+      executeStatement("FLUSH");
+    } catch (SQLException failure) {
+      throw new SQLException(
+          "FLUSH failed with the views " + Answer.runQuery(connection, "TABLE termflow.views"),
+          failure);
+    }
   }
 
   @Override

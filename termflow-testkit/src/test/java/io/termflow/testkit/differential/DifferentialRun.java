@@ -14,6 +14,7 @@ final class DifferentialRun {
   static final int QUERY_COUNT = 10;
 
   private static final int EPOCH_COUNT = 8;
+  private static final int PROGRESS_SEED_COUNT = 100;
   private static final int MAX_QUERY_LENGTH = 3000;
   private static final List<String> ZONES =
       List.of("UTC", "UTC", "America/New_York", "Asia/Kolkata");
@@ -105,6 +106,9 @@ final class DifferentialRun {
     try (ReferenceDatabase reference = new ReferenceDatabase(server, zone);
         TestedDatabase database = databases.apply(zone)) {
       new DifferentialRun(seed, database, reference, report).runEpochs();
+      if (seed % PROGRESS_SEED_COUNT == 0) {
+        System.err.println("checked seed " + seed + "; defects so far: " + report.hasDefects());
+      }
     } catch (SQLException | RuntimeException | OutOfMemoryError failure) {
       throw new IllegalStateException("seed " + seed + " failed: " + failure, failure);
     }

@@ -1,37 +1,79 @@
 package io.termflow.testkit.differential;
 
+import io.termflow.cli.cluster.ClusterLayout;
+import io.termflow.cli.cluster.ClusterSize;
+import io.termflow.cli.cluster.Directories;
+import io.termflow.cli.cluster.LocalCluster;
+import io.termflow.cli.cluster.Ports;
 import java.io.IOException;
-import java.util.function.BiConsumer;
-import java.util.stream.LongStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 
 /** The entry point of bin/termflow-differential. */
 public final class DifferentialRunner {
+  interface Command {
+    void runChecks(PostgresServer server, Report report) throws IOException;
+  }
+
   private DifferentialRunner() {}
 
-  /** The arguments are the first seed and the number of seeds. */
+  /** The arguments are the first seed, the number of seeds and, optionally, --cluster. */
   public static void main(String[] arguments) throws Exception {
+    long firstSeed = Long.parseLong(arguments[0]);
+    int seedCount = Integer.parseInt(arguments[1]);
     runCommand(
-        (server, report) ->
-            runSeeds(server, Long.parseLong(arguments[0]), Integer.parseInt(arguments[1]), report));
+        (server, report) -> {
+          if (arguments.length > 2) {
+            runSeedsOnCluster(server, firstSeed, seedCount, report);
+          } else {
+            runSeeds(server, firstSeed, seedCount, report);
+          }
+        });
+  }
+
+  static void runSeedsOnCluster(PostgresServer server, long firstSeed, int seedCount, Report report)
+      throws IOException {
+    Path directory = Files.createTempDirectory("termflow-differential");
+    ClusterLayout layout =
+        ClusterLayout.create(new ClusterSize(3, 3, 1, 1, 1), Ports.findFreeRange(1), false);
+    try {
+      LocalCluster.start(directory, layout);
+      for (long seed = firstSeed; seed < firstSeed + seedCount; seed++) {
+        DifferentialRun.runSeed(
+            seed, server, zone -> new ClusterDatabase(layout.getSqlAddresses(), zone), report);
+      }
+    } finally {
+      if (LocalCluster.exists(directory)) {
+        LocalCluster.open(directory).killAll();
+      }
+    }
+    // A failure keeps the directory, with the logs of the nodes.
+    Directories.deleteTree(directory);
   }
 
   static void runSeeds(PostgresServer server, long firstSeed, int seedCount, Report report) {
-    LongStream.range(firstSeed, firstSeed + seedCount)
+    AtomicLong nextSeed = new AtomicLong(firstSeed);
+    IntStream.range(0, seedCount)
         .parallel()
-        .forEach(seed -> DifferentialRun.runSeed(seed, server, InProcessDatabase::new, report));
+        .forEach(
+            _ ->
+                DifferentialRun.runSeed(
+                    nextSeed.getAndIncrement(), server, InProcessDatabase::new, report));
   }
 
   /** Prints the report of {@code command}, and exits with status 1 if it found a defect. */
-  static void runCommand(BiConsumer<PostgresServer, Report> command) throws IOException {
+  static void runCommand(Command command) throws IOException {
     if (!PostgresServer.isInstalled()) {
       System.err.println(PostgresServer.MISSING_MESSAGE);
       System.exit(2);
     }
     Report report = new Report();
+    // An interrupted run also prints its report.
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> System.out.print(report.formatReport())));
     try (PostgresServer server = new PostgresServer()) {
-      command.accept(server, report);
-    } finally {
-      System.out.print(report.formatReport());
+      command.runChecks(server, report);
     }
     System.exit(report.hasDefects() ? 1 : 0);
   }

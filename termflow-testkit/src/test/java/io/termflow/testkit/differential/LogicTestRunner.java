@@ -96,7 +96,8 @@ public final class LogicTestRunner {
     try {
       reference.executeStatement(sql);
     } catch (SQLException failure) {
-      report.addToCounter("statements that PostgreSQL rejects", 1);
+      report.addToCounter(
+          "statements that PostgreSQL rejects with SQLSTATE " + failure.getSQLState(), 1);
       return;
     }
     switch (command) {

@@ -190,12 +190,12 @@ final class QueryGenerator {
                   createQuery(null, Term.concatenate(left.columns(), outerColumns), depth));
     } else if (choices.isChosen(10)) {
       Source nested = createJoin(createRelation(outerColumns, 0), outerColumns, 0);
-      right = new Source("(" + nested.sql() + ")", nested.columns());
-    } else {
       right =
-          createRelation(
-              outerColumns,
-              depth + choices.chooseNumber(0, depth > 0 ? 0 : 1) * (choices.isChosen(40) ? 1 : 0));
+          nested.sql().contains(" USING ")
+              ? nested
+              : new Source("(" + nested.sql() + ")", nested.columns());
+    } else {
+      right = createRelation(outerColumns, depth == 0 && choices.isChosen(20) ? 1 : depth);
     }
     List<Term> columns = Term.concatenate(left.columns(), right.columns());
     String sql = left.sql() + " " + kind + " JOIN " + right.sql();

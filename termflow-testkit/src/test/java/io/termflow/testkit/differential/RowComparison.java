@@ -88,6 +88,9 @@ final class RowComparison {
     if (text == null || text.equals("NaN") || text.endsWith("Infinity")) {
       return text;
     }
+    if (typeOid == TypeKind.CHAR.getOid()) {
+      return text.stripTrailing();
+    }
     if (typeOid == TypeKind.NUMERIC.getOid()) {
       return new BigDecimal(text).stripTrailingZeros().toString();
     }

@@ -1,5 +1,6 @@
 package io.termflow.testkit.differential;
 
+
 import java.util.List;
 
 /**
@@ -14,14 +15,14 @@ enum SqlType {
       "numeric(9,2)|numeric(9,2)|numeric(5,0)|numeric(18,6)|numeric(30,4)|numeric",
       "0|1|1.0|1.00|2|2.5|-0.75|3.125|1234.56"),
   TEXT(
-      "text|text|varchar(40)",
+      "text|text|text|varchar(40)|char(40)",
       "a|a|b|ab|B||abc| a b |é|12|a_%|z€😀|a value longer than sixteen bytes"),
   DATE("date", "2027-01-31|2027-02-01|2027-03-14|2024-02-29|1969-12-31"),
   TIMESTAMP(
-      "timestamp",
+      "timestamp|timestamp|timestamp(0)",
       "2027-01-31 23:59:59.5|2027-02-01 00:00:00|2027-03-14 04:30:00|2024-02-29 12:00:01.000001|1969-12-31 23:00:00"),
   TIMESTAMPTZ(
-      "timestamptz",
+      "timestamptz|timestamptz|timestamptz(3)|timestamptz(0)",
       "2027-02-01 00:00:00+00|2027-01-31 19:00:00-05|2027-03-14 07:00:00+00|2020-06-30 10:11:12.131415+02"),
   INTERVAL("interval", "0|1 day|24 hours|1 month|10 seconds|-90 minutes|1 year 2 days 00:00:03.5"),
   UUID(

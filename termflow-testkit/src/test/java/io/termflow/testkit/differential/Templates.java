@@ -27,10 +27,10 @@ final class Templates {
       NUMERIC {NUMERIC} + {NUMERIC} ; {NUMERIC} - {INTEGER} ; {NUMERIC} * {NUMERIC} ; round({NUMERIC} / nullif({NUMERIC}, 0), 4) ; {NUMERIC} % 2 ; round({NUMERIC}, 1) ; trunc({NUMERIC}) ; ceil({NUMERIC}) ; - {NUMERIC} ; sign({NUMERIC})
       NUMERIC {INTEGER}::numeric ; {FLOAT}::numeric ; {NUMERIC}::numeric(18,1) ; coalesce({NUMERIC}, {INTEGER}) ; extract(epoch FROM {TIMESTAMPTZ}) ; extract(second FROM {TIMESTAMP}) ; extract(week FROM {DATE})
       TEXT {TEXT} || {TEXT} ; {TEXT} || {INTEGER} ; concat({TEXT}, {DATE}, {BOOLEAN}) ; concat_ws('-', {TEXT}, {UUID}) ; upper({TEXT}) ; lower({TEXT}) ; initcap({TEXT}) ; substring({TEXT} FROM {INTEGER}::integer FOR 2) ; left({TEXT}, {INTEGER}::integer) ; trim({TEXT}) ; lpad({TEXT}, 4, '*') ; reverse({TEXT})
-      TEXT replace({TEXT}, {TEXT}, 'x') ; split_part({TEXT}, ' ', 2) ; md5({TEXT}) ; regexp_replace({TEXT}, '[ab]', '#', 'g') ; {TEXT}::varchar(2) ; {INTEGER}::text ; {TIMESTAMPTZ}::text ; round({NUMERIC}, 2)::text ; to_char({TIMESTAMP}, 'YYYY-MM-DD HH24:MI') ; {JSONB} ->> 'a' ; {JSONB} #>> '{a,b,0}' ; jsonb_typeof({JSONB})
+      TEXT replace({TEXT}, {TEXT}, 'x') ; split_part({TEXT}, ' ', 2) ; md5({TEXT}) ; regexp_replace({TEXT}, '[ab]', '#', 'g') ; {TEXT}::varchar(2) ; {TEXT}::char(40) ; {INTEGER}::text ; {TIMESTAMPTZ}::text ; round({NUMERIC}, 2)::text ; to_char({TIMESTAMP}, 'YYYY-MM-DD HH24:MI') ; {JSONB} ->> 'a' ; {JSONB} #>> '{a,b,0}' ; jsonb_typeof({JSONB})
       DATE {DATE} + {INTEGER}::smallint ; {TIMESTAMP}::date ; {TIMESTAMPTZ}::date ; current_date
       TIMESTAMP {TIMESTAMP} + INTERVAL '1 month 3 hours' ; {DATE} - INTERVAL '1 day' ; date_trunc('month', {TIMESTAMP}) ; {TIMESTAMPTZ} AT TIME ZONE 'Asia/Kolkata' ; {TIMESTAMPTZ}::timestamp ; localtimestamp
-      TIMESTAMPTZ {TIMESTAMPTZ} + INTERVAL '1 day' ; {TIMESTAMPTZ} - INTERVAL '20 seconds' ; date_trunc('minute', {TIMESTAMPTZ}) ; date_trunc('day', {TIMESTAMPTZ}) ; date_bin('10 seconds', {TIMESTAMPTZ}, '1900-01-01Z') ; {TIMESTAMP}::timestamptz ; now() ; now() - INTERVAL '15 seconds'
+      TIMESTAMPTZ {TIMESTAMPTZ} + INTERVAL '1 day' ; {TIMESTAMPTZ} - INTERVAL '20 seconds' ; date_trunc('minute', {TIMESTAMPTZ}) ; date_trunc('day', {TIMESTAMPTZ}) ; date_bin('10 seconds', {TIMESTAMPTZ}, '1900-01-01Z') ; {TIMESTAMP}::timestamptz ; {TIMESTAMPTZ}::timestamptz(0) ; now() ; now() - INTERVAL '15 seconds'
       INTERVAL {INTERVAL} + {INTERVAL} ; - {INTERVAL} ; {INTERVAL} * {INTEGER} ; {TIMESTAMPTZ} - {TIMESTAMPTZ} ; age({TIMESTAMP}, {TIMESTAMP}) ; make_interval(0, 0, 0, {INTEGER}::integer)
       UUID md5({TEXT})::uuid
       JSONB {JSONB} -> 'a' ; {JSONB} -> 0 ; {JSONB} || {JSONB} ; to_jsonb({TEXT}) ; jsonb_build_object('a', {INTEGER})
@@ -84,6 +84,7 @@ final class Templates {
           "date_bin('10 seconds', {C}, '1900-01-01Z') >= now() - INTERVAL '35 seconds'",
           "{C} >= date_trunc('minute', now())",
           "{C} > now() - INTERVAL '1 day'",
+          "{C}::timestamptz(0) > now() - INTERVAL '20 seconds'",
           "{C}::date = current_date");
 
   private static final Map<String, List<String>> CACHE = new ConcurrentHashMap<>();

@@ -1,0 +1,256 @@
+package io.termflow.testkit;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.termflow.cli.cluster.ClusterLayout;
+import io.termflow.cli.cluster.ClusterSize;
+import io.termflow.cli.cluster.LocalCluster;
+import io.termflow.cli.cluster.Ports;
+import io.termflow.protocol.runtime.Address;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Uses one real cluster through psql, pgJDBC, psycopg and node-postgres. */
+@Timeout(value = 5, unit = TimeUnit.MINUTES)
+final class ClientCompatibilityTest {
+  private static final Path SCRIPTS =
+      Checkout.ROOT.resolve("termflow-testkit/src/test/resources/clients");
+
+  @TempDir static Path directory;
+  private static Address address;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    ClusterLayout layout =
+        ClusterLayout.create(new ClusterSize(1, 1, 1, 1, 1), Ports.findFreeRange(1), false);
+    LocalCluster.start(directory, layout);
+    address = layout.getSqlAddresses().getFirst();
+  }
+
+  @AfterAll
+  static void killCluster() throws IOException {
+    if (LocalCluster.exists(directory)) {
+      LocalCluster.open(directory).killAll();
+    }
+  }
+
+  @Test
+  void psqlLoadsQueriesAndDescribes() throws IOException {
+    assumeInstalled("Debian's package postgresql-client-15", "psql", "--version");
+    Path rows =
+        Files.writeString(
+            directory.resolve("rows.csv"), "code,seen\r\na,2027-01-02 03:04:05.6\r\n");
+    Path script =
+        Files.writeString(
+            directory.resolve("script.sql"),
+            """
+        CREATE TABLE psql_events (code char(2), seen timestamp(0));
+        CREATE MATERIALIZED VIEW psql_latest AS SELECT code, max(seen) FROM psql_events GROUP BY code;
+        \\copy psql_events FROM '%s' CSV HEADER
+        FLUSH;
+        TABLE psql_latest;
+        \\d psql_events
+        \\dt psql*
+        \\dm psql*
+        """
+                .formatted(rows));
+    assertEquals(
+        """
+        a |2027-01-02 03:04:06
+        code|character(2)|||
+        seen|timestamp(0) without time zone|||
+        public|psql_events|table|termflow
+        public|psql_latest|materialized view|termflow
+        """,
+        runClient("psql", "-XqAt", "-v", "ON_ERROR_STOP=1", "-f", script.toString())
+            .replaceAll("(?m)^.* NOTICE: .*\n", ""));
+  }
+
+  @Test
+  void psycopgWorksWithoutAutocommit() throws IOException {
+    assumeInstalled("Debian's package python3-psycopg", "/usr/bin/python3", "-c", "import psycopg");
+    assertEquals("", runClient("/usr/bin/python3", SCRIPTS.resolve("check_psycopg.py").toString()));
+  }
+
+  @Test
+  void nodePostgresWorks() throws IOException {
+    assumeInstalled(
+        "the npm package pg, in a directory of NODE_PATH", "node", "-e", "require('pg')");
+    assertEquals("", runClient("node", SCRIPTS.resolve("check_node_postgres.js").toString()));
+  }
+
+  /** Each line has a declaration, and the type name, JDBC type and size that PostgreSQL reports. */
+  @Test
+  void jdbcDescribesAllColumnTypes() throws SQLException {
+    List<String[]> types =
+        """
+        boolean|t|bool -7 1
+        smallint|1|int2 5 5
+        integer|1|int4 4 10
+        bigint|1|int8 -5 19
+        real|1.5|float4 7 8
+        double precision|1.5|float8 8 17
+        numeric|1.5|numeric 2 0
+        numeric(9,2)|1.50|numeric 2 9
+        text|a|text 12 2147483647
+        varchar(5)|a|varchar 12 5
+        char(2)|ab|bpchar 1 2
+        date|2027-01-02|date 91 13
+        timestamp|2027-01-02 03:04:05|timestamp 93 29
+        timestamp(3)|2027-01-02 03:04:05.678|timestamp 93 26
+        timestamptz|2027-01-02 03:04:05+00|timestamptz 93 35
+        interval|1 day|interval 1111 49
+        uuid|00000000-0000-0000-0000-000000000001|uuid 1111 2147483647
+        jsonb|{"a": 1}|jsonb 1111 2147483647
+        """
+            .lines()
+            .map(line -> line.split("\\|", -1))
+            .toList();
+    try (Connection connection = openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute(
+          IntStream.range(0, types.size())
+              .mapToObj(index -> "c" + index + " " + types.get(index)[0])
+              .collect(Collectors.joining(", ", "CREATE TABLE jdbc_types (", ")")));
+      statement.execute(
+          types.stream()
+              .map(type -> "'" + type[1] + "'")
+              .collect(Collectors.joining(", ", "INSERT INTO jdbc_types VALUES (", ")")));
+      ResultSet row = statement.executeQuery("TABLE jdbc_types");
+      assertTrue(row.next());
+      ResultSetMetaData metadata = row.getMetaData();
+      ResultSet columns = connection.getMetaData().getColumns(null, "public", "jdbc_types", "%");
+      for (int column = 1; column <= types.size(); column++) {
+        String expected = types.get(column - 1)[2];
+        assertTrue(columns.next());
+        assertEquals(
+            expected,
+            columns.getString("TYPE_NAME")
+                + " "
+                + columns.getInt("DATA_TYPE")
+                + " "
+                + columns.getInt("COLUMN_SIZE"));
+        assertEquals(
+            expected,
+            metadata.getColumnTypeName(column)
+                + " "
+                + metadata.getColumnType(column)
+                + " "
+                + metadata.getPrecision(column));
+        assertNotNull(row.getObject(column));
+        assertNotNull(metadata.getColumnClassName(column));
+        assertNotEquals(ResultSetMetaData.columnNoNulls, metadata.isNullable(column));
+        assertFalse(metadata.isAutoIncrement(column));
+        try (PreparedStatement select =
+            connection.prepareStatement(
+                "SELECT 1 FROM jdbc_types WHERE c" + (column - 1) + " = ANY(?)")) {
+          assertEquals(
+              "_" + metadata.getColumnTypeName(column).replace("varchar", "text"),
+              select.getParameterMetaData().getParameterTypeName(1));
+          select.setArray(
+              1,
+              connection.createArrayOf(
+                  metadata.getColumnTypeName(column),
+                  new String[] {types.get(column - 1)[1], null}));
+          assertTrue(select.executeQuery().next(), expected);
+        }
+      }
+    }
+  }
+
+  @Test
+  void jdbcCommitsOneStatementOrNothing() throws SQLException {
+    try (Connection connection = openConnection();
+        Statement statement = connection.createStatement();
+        Connection other = openConnection();
+        Statement concurrent = other.createStatement()) {
+      connection.setAutoCommit(false);
+      statement.execute("CREATE TABLE jdbc_keys (id integer PRIMARY KEY)");
+      connection.rollback();
+      assertEquals(
+          "42P01",
+          assertThrows(SQLException.class, () -> concurrent.execute("TABLE jdbc_keys"))
+              .getSQLState());
+      statement.execute("CREATE TABLE jdbc_keys (id integer PRIMARY KEY)");
+      connection.commit();
+      assertEquals(
+          2,
+          statement.executeUpdate("INSERT INTO jdbc_keys VALUES (1), (2) ON CONFLICT DO NOTHING"));
+      assertFalse(concurrent.executeQuery("TABLE jdbc_keys").next());
+      connection.commit();
+
+      assertEquals(2, statement.executeUpdate("DELETE FROM jdbc_keys"));
+      concurrent.execute("INSERT INTO jdbc_keys VALUES (3)");
+      assertEquals("40001", assertThrows(SQLException.class, connection::commit).getSQLState());
+
+      try (PreparedStatement delete =
+          connection.prepareStatement("DELETE FROM jdbc_keys WHERE id = ANY(?)")) {
+        delete.setObject(1, new int[] {1, 2, 3, 4});
+        assertEquals(3, delete.executeUpdate());
+      }
+      connection.commit();
+      assertFalse(concurrent.executeQuery("TABLE jdbc_keys").next());
+    }
+  }
+
+  private static Connection openConnection() throws SQLException {
+    return DriverManager.getConnection("jdbc:postgresql://" + address + "/termflow?user=termflow");
+  }
+
+  private static void assumeInstalled(String requirement, String... probe) {
+    boolean isInstalled;
+    try {
+      isInstalled = new ProcessBuilder(probe).start().onExit().join().exitValue() == 0;
+    } catch (IOException failure) {
+      isInstalled = false;
+    }
+    assumeTrue(
+        isInstalled, "skipped, because it requires " + requirement + "; .ci/run installs it");
+  }
+
+  private static String runClient(String... command) throws IOException {
+    ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
+    builder.environment().keySet().removeIf(name -> name.startsWith("PG"));
+    builder
+        .environment()
+        .putAll(
+            Map.of(
+                "PGHOST",
+                address.host(),
+                "PGPORT",
+                Integer.toString(address.port()),
+                "PGUSER",
+                "termflow",
+                "PGDATABASE",
+                "termflow"));
+    Process process = builder.start();
+    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    assertEquals(0, process.onExit().join().exitValue(), output);
+    return output;
+  }
+}

@@ -1,0 +1,63 @@
+package io.termflow.testkit.differential;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** Queries that the generator avoids, because ties or errors make most of their kind ambiguous. */
+final class EvaluationOrderTest {
+  /** In table t, a + b is 10, and the key 2 has no row in table u. */
+  private static final String QUERIES =
+      """
+      WITH c AS (SELECT * FROM t ORDER BY k LIMIT 2) SELECT (SELECT sum(a) FROM c) + (SELECT sum(b) FROM c)
+      WITH c AS (SELECT * FROM t LIMIT 1) SELECT (SELECT a FROM c) + (SELECT b FROM c)
+      WITH c AS (SELECT DISTINCT ON (k) * FROM t) SELECT (SELECT sum(a) FROM c) + (SELECT sum(b) FROM c)
+      WITH c AS (SELECT *, row_number() OVER (PARTITION BY k) AS n FROM t) SELECT x.a + y.b FROM c x JOIN c y USING (k, n)
+      WITH c AS (SELECT * FROM (SELECT * FROM t ORDER BY b) s LIMIT 1) SELECT * FROM c x, c y
+      SELECT lag(1) OVER w, (SELECT min(k) FROM u), lag((SELECT min(k) FROM u) + (SELECT max(k) FROM u)) OVER w, row_number() OVER w IN (TABLE u) FROM (SELECT k FROM t) s WINDOW w AS (ORDER BY k)
+      SELECT (SELECT sum(100 / a) FROM t WHERE t.k = u.k) FROM u
+      SELECT (SELECT 100 / min(a) FROM t WHERE t.k = u.k) FROM u
+      SELECT (SELECT max(label::integer) FROM t WHERE t.k = u.k) FROM u
+      SELECT (SELECT 100 / a FROM t WHERE t.k = u.k ORDER BY 1 LIMIT 1) FROM u
+      """;
+
+  @Test
+  void queriesAgreeWithPostgres() throws IOException, SQLException {
+    assumeTrue(PostgresServer.isInstalled(), PostgresServer.MISSING_MESSAGE);
+    ZoneId zone = ZoneId.of("UTC");
+    try (PostgresServer server = new PostgresServer();
+        ReferenceDatabase reference = new ReferenceDatabase(server, zone);
+        InProcessDatabase database = new InProcessDatabase(zone)) {
+      for (String definition :
+          List.of(
+              "CREATE TABLE t (k integer, a integer, b integer, label text)",
+              "CREATE TABLE u (k integer)")) {
+        reference.executeStatement(definition);
+        database.createTable(definition);
+      }
+      reference.executeStatement(
+          "INSERT INTO t VALUES (1, 1, 9, '1'), (1, 2, 8, '2'), (1, 4, 6, '3'), (2, 0, 10, 'x'); INSERT INTO u VALUES (1), (3)");
+      database.applyChanges(List.of(), reference);
+      List<String> differences = new ArrayList<>();
+      for (String sql : QUERIES.lines().toList()) {
+        Answer expected = reference.runQuery(sql, Instant.EPOCH);
+        for (TestedDatabase.Subject subject :
+            List.of(database.createQuery(sql), database.createView(sql, 3, new Random(1)))) {
+          Answer actual = subject.readAnswer();
+          if (Outcome.compareAnswers(expected, actual, false) != Outcome.EQUAL) {
+            differences.add(sql + ": " + RowComparison.describeDifference(expected, actual));
+          }
+        }
+      }
+      assertEquals(List.of(), differences);
+    }
+  }
+}
