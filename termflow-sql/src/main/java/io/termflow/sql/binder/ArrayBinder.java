@@ -41,7 +41,7 @@ final class ArrayBinder {
 
   /** Returns the elements, or null for NULL. Those of a string constant are untyped. */
   @Nullable List<Expression> bindElements(ExpressionNode node) {
-    switch (node) {
+    return switch (node) {
       case ArrayConstructor(List<ExpressionNode> nodes) -> {
         if (nodes.isEmpty()) {
           throw createError(
@@ -49,34 +49,31 @@ final class ArrayBinder {
         }
         List<Expression> elements = binder.bindAll(nodes);
         DataType type = BindContext.findCommonType("ARRAY", elements);
-        return elements.stream()
+        yield elements.stream()
             .map(element -> context.coerceTo(element, type, CastContext.IMPLICIT))
             .toList();
       }
-      case StringConstant(String text) -> {
-        return text == null
-            ? null
-            : binder.bindAll(
-                ArrayText.parseElements(text).stream()
-                    .<ExpressionNode>map(StringConstant::new)
-                    .toList());
-      }
-      case ExpressionNode.ParameterReference(int number) -> {
-        return context.createArrayElements(number);
-      }
+      case StringConstant(String text) ->
+          text == null
+              ? null
+              : binder.bindAll(
+                  ArrayText.parseElements(text).stream()
+                      .<ExpressionNode>map(StringConstant::new)
+                      .toList());
+      case ExpressionNode.ParameterReference(int number) -> context.createArrayElements(number);
       case Cast(ExpressionNode operand, TypeName name) when name.isArray() -> {
         DataType type = TypeBinder.bindType(new TypeName(name.name(), name.modifiers(), false));
         List<Expression> elements =
             operand instanceof ArrayConstructor(List<ExpressionNode> nodes)
                 ? binder.bindAll(nodes)
                 : bindElements(operand);
-        return elements == null
+        yield elements == null
             ? null
             : elements.stream().map(element -> context.resolveCast(element, type)).toList();
       }
       default ->
           throw TermflowException.createUnsupported(
               "an array that is not ARRAY[...], a string constant or a parameter");
-    }
+    };
   }
 }

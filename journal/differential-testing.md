@@ -1,0 +1,46 @@
+# Comparing the SQL with PostgreSQL
+
+## Problem
+
+The operators and the planner were tested against models by the same authors, and an untyped fuzzer
+over three integer columns. Nothing covered the types, the window frames or the real processes together.
+
+## Design
+
+- The generator only writes queries that have one answer: every order that selects rows is total,
+  floats are dyadic, inexact results are rounded, and no expression exposes the scale of a numeric.
+  Results are compared as text first, and by value only if that fails, so the second count stays visible.
+- In process, PostgreSQL executes the writes and the harness diffs its tables. That avoids a second
+  implementation of UPDATE, and costs about 50 ms of CPU per query for 8 epochs and 2 one-off runs.
+  82% of the allocation is the 4,096-row buffers that each restored operator creates.
+- A cluster needs seconds per seed, so it gets few seeds. It still found the worst defect.
+
+## Defects
+
+| Found by | Defect | Fix |
+|---|---|---|
+| Cluster, seed 1 | A view that parsed jsonb stopped every worker that ran it, because the workers' trimmed class path lacked jackson-core | The library stays on the class path |
+| In process, seed 273 | Two window functions with one order, and a subquery between them, paired duplicate rows differently | One step per order; subqueries in window arguments move before it |
+| Review | Two references to a `WITH` query could choose different rows among ties | A query with several references gets all its columns as tie breakers; one with a single reference keeps its column pruning |
+| Review | `(SELECT sum(a / b) ... WHERE t.k = u.k)` failed for a key that no outer row had | Such a subquery joins the outer keys first |
+
+The last fix stores the subquery's input rows, where the usual plan stores one row per key. It therefore
+applies only to division, casts from text, logarithms, roots and nested scalar subqueries, not to
+overflow. Conditions, including the comparison of `IN`, are still evaluated before the join; that, and
+PostgreSQL's skipping of a join input when the other is empty, explain the remaining errors that were read.
+
+Wrong guesses: the operators under retraction and rescaling were the expected source of wrong answers,
+and gave none. The hang of the first cluster run looked like overload, and was the missing class. A first
+`char(n)` "wrong answer" was the comparison's: `'a'` and `'a  '` are equal values.
+
+One early run exhausted a 6 GB heap with 30 small views in memory, on a generator that has since changed.
+The query was not identified. Operators allocate their buffers eagerly, and a plan can have 20,000.
+
+## Runs
+
+The machine had a load average of 100 to 200, so the runs were split over two builds.
+
+| Seeds | Queries | Equal text | Equal values | Both failed | Only PostgreSQL failed | Only Termflow failed | Too large | Wrong |
+|---|---|---|---|---|---|---|---|---|
+| 1 to about 972 | 9,720 | 9,544 | 20 | 105 | 36 | 11 | 3 | 1 (seed 273) |
+| 1 to 3, on a cluster | 30 | 30 | 0 | 0 | 0 | 0 | 0 | 0 |
