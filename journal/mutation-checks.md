@@ -30,7 +30,7 @@ These show that the simulation reaches the code in question.
 | Repeated data is accepted | 88 | The view is suspended |
 | No credit is granted | 125 | The view stalls |
 | An epoch may end inside a statement | 155 | P6 is violated |
-| Lost copies are not replaced | 53 | A committed epoch is unreadable |
+| Lost copies are not replaced | 53 | A committed epoch is unreadable; a run of a few minutes on a later revision found nothing |
 | Two copies instead of three | 16 | The same |
 | Chunks are kept for 15 s instead of 31 s | 5 | A pinned epoch is unreadable |
 | Chunk checksums are ignored | 224 | A read fails |
