@@ -90,7 +90,7 @@ final class NexmarkCommand implements Callable<Integer> {
           "Events per CPU second; the second ratio includes Termflow's CSV parsing and log");
       System.out.printf(
           Locale.ROOT,
-          "%-6s %11s %11s %7s %7s %11s %11s %6s  %s%n",
+          "%-6s %11s %11s %7s %7s %11s %11s %6s %6s  %s%n",
           "Query",
           "Flink",
           "Termflow",
@@ -98,6 +98,7 @@ final class NexmarkCommand implements Callable<Integer> {
           "Ratio",
           "Sink rows",
           "View rows",
+          "Resets",
           "Load",
           "Answer");
       for (int index = 0; index < jobs.size(); index++) {
@@ -158,7 +159,7 @@ final class NexmarkCommand implements Callable<Integer> {
     NexmarkOnTermflow.Result termflow = report.termflow();
     System.out.printf(
         Locale.ROOT,
-        "%-6s %,11.0f %,11.0f %7.1f %7.1f %,11d %,11d %6.0f  %s%n",
+        "%-6s %,11.0f %,11.0f %7.1f %7.1f %,11d %,11d %6d %6.0f  %s%n",
         report.query(),
         report.eventCount() / flinkSeconds,
         report.eventCount() / termflow.viewCpuSeconds(),
@@ -166,6 +167,7 @@ final class NexmarkCommand implements Callable<Integer> {
         flinkSeconds / (termflow.viewCpuSeconds() + termflow.ingestCpuSeconds()),
         report.flink().sinkRowCount(),
         termflow.rowCount(),
+        termflow.resetCount(),
         report.loadAverage(),
         termflow.difference() == null ? "correct" : "WRONG: " + termflow.difference());
   }

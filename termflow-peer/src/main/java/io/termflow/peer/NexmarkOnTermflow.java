@@ -42,6 +42,7 @@ final class NexmarkOnTermflow implements AutoCloseable {
       double viewCpuSeconds,
       double ingestCpuSeconds,
       double elapsedSeconds,
+      long resetCount,
       long rowCount,
       @Nullable String difference) {}
 
@@ -96,6 +97,10 @@ final class NexmarkOnTermflow implements AutoCloseable {
     viewCpuSeconds += getCpuSeconds(Role.WORKER, Role.COORDINATOR);
     ingestCpuSeconds += getCpuSeconds(Role.FRONTEND, Role.LOG);
     double elapsedSeconds = (System.nanoTime() - startNanos) / 1e9;
+    long resetCount =
+        ((Number) queryRows(connection, "SELECT term FROM termflow.views").getFirst()[0])
+                .longValue()
+            - 1;
     List<Object[]> rows = queryRows(connection, "SELECT * FROM " + view.name());
     Optional<String> difference =
         ResultRows.findDifference(
@@ -105,7 +110,12 @@ final class NexmarkOnTermflow implements AutoCloseable {
       execute(connection, "DROP TABLE " + table.name());
     }
     return new Result(
-        viewCpuSeconds, ingestCpuSeconds, elapsedSeconds, rows.size(), difference.orElse(null));
+        viewCpuSeconds,
+        ingestCpuSeconds,
+        elapsedSeconds,
+        resetCount,
+        rows.size(),
+        difference.orElse(null));
   }
 
   private void sendSteps(long firstNanos, long endNanos) throws SQLException, IOException {

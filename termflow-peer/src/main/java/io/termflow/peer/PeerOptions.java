@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.gson.FieldNamingPolicy;
 import com.google.gson.GsonBuilder;
+import com.sun.management.OperatingSystemMXBean;
 import io.termflow.cli.CommandException;
 import io.termflow.cli.cluster.Directories;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -33,8 +35,11 @@ final class PeerOptions {
   @Option(
       names = "--heap",
       paramLabel = "MIB",
-      description = "The heap of all TaskManagers together.")
-  int heapMib = (int) (Runtime.getRuntime().maxMemory() >> 20);
+      description = "The heap of all TaskManagers together; by default a quarter of the memory.")
+  int heapMib =
+      (int)
+          (ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
+              >> 22);
 
   @Option(names = "-D", paramLabel = "KEY=VALUE", description = "Overrides a Flink setting.")
   Map<String, String> overrides = new TreeMap<>();

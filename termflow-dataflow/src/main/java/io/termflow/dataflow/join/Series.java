@@ -2,8 +2,12 @@ package io.termflow.dataflow.join;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.BytesVector;
+import io.termflow.core.batch.LongVector;
 import io.termflow.core.batch.LongVectorBuilder;
 import io.termflow.core.batch.Value;
+import io.termflow.core.batch.Vector;
 import io.termflow.core.batch.VectorBuilder;
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
@@ -17,6 +21,7 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 
@@ -26,40 +31,39 @@ interface Series {
   /** Appends the next value, or returns false at the end of the series. */
   boolean appendNextValue(VectorBuilder output);
 
-  /** Creates the series for {@code arguments}: start, stop and step, of the types {@code types}. */
-  static Series create(
-      List<Value> arguments, List<DataType> types, DataType resultType, ZoneId zone) {
-    if (arguments.contains(Value.NULL)) {
-      return _ -> false;
-    }
-    Value step = arguments.get(2);
-    if (resultType.kind() == TypeKind.NUMERIC) {
-      BigDecimal stop = Numerics.fromValue(arguments.get(1), types.get(1));
-      BigDecimal increment = Numerics.fromValue(step, types.get(2));
-      int direction = checkDirection(increment.signum());
-      return fromValues(
-          Stream.iterate(
-                  Numerics.fromValue(arguments.get(0), types.get(0)),
-                  value -> value.compareTo(stop) != direction,
-                  increment::add)
-              .map(value -> Numerics.toValue(value, resultType))
-              .iterator());
-    }
-    long start = arguments.get(0).getLong();
-    long stop = arguments.get(1).getLong();
-    if (types.get(2).kind() != TypeKind.INTERVAL) {
-      long increment = step.getLong();
-      return new LongSeries(
-          start, stop, checkDirection(Long.signum(increment)), value -> value + increment);
-    }
-    Interval increment = Intervals.fromValue(step);
-    int direction =
-        checkDirection(
-            Integer.signum(
-                ValueOrder.INTERVAL.compareValues(step, Intervals.toValue(new Interval(0, 0, 0)))));
-    ZoneId stepZone = resultType.kind() == TypeKind.TIMESTAMPTZ ? zone : ZoneOffset.UTC;
-    return new LongSeries(
-        start, stop, direction, value -> DateTimes.addInterval(value, increment, stepZone));
+  /**
+   * Returns the series of each row of {@code arguments}, whose columns are the start, stop and
+   * step, of the types {@code types}. A series is valid until the next one is requested.
+   */
+  static IntFunction<Series> createFactory(
+      Batch arguments, List<DataType> types, DataType resultType, ZoneId zone) {
+    IntFunction<Series> factory =
+        resultType.kind() == TypeKind.NUMERIC
+            ? row -> createNumericSeries(arguments.getRow(row), types, resultType)
+            : new LongSeries(
+                    arguments, resultType.kind() == TypeKind.TIMESTAMPTZ ? zone : ZoneOffset.UTC)
+                ::startRow;
+    Vector starts = arguments.getColumn(0);
+    Vector stops = arguments.getColumn(1);
+    Vector steps = arguments.getColumn(2);
+    return row ->
+        starts.isNull(row) || stops.isNull(row) || steps.isNull(row)
+            ? _ -> false
+            : factory.apply(row);
+  }
+
+  private static Series createNumericSeries(
+      List<Value> arguments, List<DataType> types, DataType resultType) {
+    BigDecimal stop = Numerics.fromValue(arguments.get(1), types.get(1));
+    BigDecimal increment = Numerics.fromValue(arguments.get(2), types.get(2));
+    int direction = checkDirection(increment.signum());
+    return fromValues(
+        Stream.iterate(
+                Numerics.fromValue(arguments.get(0), types.get(0)),
+                value -> value.compareTo(stop) != direction,
+                increment::add)
+            .map(value -> Numerics.toValue(value, resultType))
+            .iterator());
   }
 
   private static Series fromValues(Iterator<Value> values) {
@@ -82,17 +86,58 @@ interface Series {
 
   /** Integers or timestamps. It ends where a step overflows or does not advance. */
   final class LongSeries implements Series {
-    private final long stop;
-    private final int direction;
-    private final LongUnaryOperator successor;
+    private final long[] starts;
+    private final long[] stops;
+    private final Vector steps;
+    private final ZoneId zone;
+    private LongUnaryOperator successor = LongUnaryOperator.identity();
+
+    /** The value or dictionary code of the step that {@code successor} adds. */
+    private long stepKey;
+
+    /** The sign of the step, or 0 before the first row. */
+    private int direction;
+
     private long value;
+    private long stop;
     private boolean isExhausted;
 
-    LongSeries(long start, long stop, int direction, LongUnaryOperator successor) {
-      this.stop = stop;
-      this.direction = direction;
-      this.successor = successor;
-      value = start;
+    LongSeries(Batch arguments, ZoneId zone) {
+      starts = ((LongVector) arguments.getColumn(0)).values();
+      stops = ((LongVector) arguments.getColumn(1)).values();
+      steps = arguments.getColumn(2);
+      this.zone = zone;
+    }
+
+    Series startRow(int row) {
+      long key =
+          steps instanceof BytesVector intervals
+              ? intervals.codes()[row]
+              : ((LongVector) steps).values()[row];
+      if (direction == 0 || key != stepKey) {
+        stepKey = key;
+        decodeStep(steps.getValue(row));
+      }
+      value = starts[row];
+      stop = stops[row];
+      isExhausted = false;
+      return this;
+    }
+
+    private void decodeStep(Value step) {
+      if (steps instanceof LongVector) {
+        long increment = step.getLong();
+        direction = checkDirection(Long.signum(increment));
+        successor = current -> current + increment;
+      } else {
+        Interval increment = Intervals.fromValue(step);
+        direction =
+            checkDirection(
+                Integer.signum(
+                    ValueOrder.INTERVAL.compareValues(
+                        step, Intervals.toValue(new Interval(0, 0, 0)))));
+        successor = current -> DateTimes.addInterval(current, increment, zone);
+      }
     }
 
     @Override

@@ -7,12 +7,14 @@ import io.termflow.core.batch.LongVector;
 import io.termflow.core.batch.Vector;
 import io.termflow.core.batch.VectorBuilder;
 import io.termflow.core.type.DataType;
+import io.termflow.dataflow.operator.ColumnLists;
 import io.termflow.dataflow.operator.Operator;
 import io.termflow.dataflow.operator.OperatorContext;
 import io.termflow.dataflow.plan.PlanNode;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Joins each row with the values that a set-returning function yields for it. It has no state. */
@@ -27,6 +29,7 @@ public final class TableFunctionOperator implements Operator {
   /** The number of values that {@code row} has yielded. */
   private long position;
 
+  private @Nullable IntFunction<Series> seriesFactory;
   private @Nullable Series series;
 
   public TableFunctionOperator(OperatorContext context, PlanNode.TableFunction function) {
@@ -39,6 +42,12 @@ public final class TableFunctionOperator implements Operator {
   public void addInput(int inputIndex, Batch batch) {
     input = batch;
     row = 0;
+    if (function.kind() != PlanNode.TableFunction.Kind.UNNEST) {
+      List<Integer> arguments = function.argumentColumns();
+      List<DataType> types = ColumnLists.selectItems(function.input().getOutputTypes(), arguments);
+      seriesFactory =
+          Series.createFactory(batch.selectColumns(arguments), types, function.type(), zone);
+    }
   }
 
   @Override
@@ -78,13 +87,7 @@ public final class TableFunctionOperator implements Operator {
       return position < arguments.size();
     }
     if (position == 0) {
-      List<DataType> types = function.input().getOutputTypes();
-      series =
-          Series.create(
-              batch.selectColumns(arguments).getRow(row),
-              arguments.stream().map(types::get).toList(),
-              function.type(),
-              zone);
+      series = requireNonNull(seriesFactory).apply(row);
     }
     return requireNonNull(series).appendNextValue(values);
   }

@@ -27,3 +27,5 @@ SELECT a, b, lag(b) OVER w, lead(s, 2) OVER w, sum(a) OVER (w ROWS BETWEEN 2 PRE
 SELECT id, lag(id) OVER w, sum(b / 10::float8) OVER (w ROWS 1 PRECEDING) FROM e WHERE ts > now() - INTERVAL '2 minutes' WINDOW w AS (ORDER BY ts, id)
 SELECT id, rank() OVER (ORDER BY b ROWS 1 PRECEDING), count(*) OVER (ORDER BY b ROWS CURRENT ROW) FROM e
 SELECT a, min(ts), max(ts), count(*) FROM (SELECT a, ts, count(*) FILTER (WHERE is_start) OVER (PARTITION BY a ORDER BY ts) AS session_number FROM (SELECT a, ts, coalesce(ts - lag(ts) OVER (PARTITION BY a ORDER BY ts) > INTERVAL '5 seconds', true) AS is_start FROM e WHERE ts > now() - INTERVAL '1 minute') x) y GROUP BY a, session_number
+SELECT id, g FROM t, generate_series(t.id, 4, t.b * 2 - 5) g
+SELECT id, count(*) FROM t, generate_series(TIMESTAMP '2027-01-01', TIMESTAMP '2027-01-02', (t.b * 2 + 1) * INTERVAL '1 hour') g GROUP BY id
