@@ -79,7 +79,6 @@ benchmark), including the start of Netty.
   timed out after 5 s waiting for its appenders; views were 4 s stale. A leader now refuses the vote
   requests that take this path, and steps down from its own thread.
 
-## Not handled
+## Slow and full disks
 
-A leader whose disk hangs while its network works stays leader. A full disk stops the node, which has
-to be started again. The Raft port checks the cluster id but has no authentication or TLS.
+See [audit.md](audit.md).

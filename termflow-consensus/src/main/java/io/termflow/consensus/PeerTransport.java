@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -57,13 +58,16 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
   }
 
   private final VoteGuard guard;
+  private final LeaderDiskMonitor diskMonitor;
   private final PeerListener listener;
   private final Map<Integer, PeerClient> clients = new HashMap<>();
   private final Map<Integer, LogAppender> appenders = new ConcurrentHashMap<>();
   private final Set<Integer> appendingPeers = ConcurrentHashMap.newKeySet();
   private volatile RaftServer.@Nullable Division division;
 
-  PeerTransport(GroupLayout layout, VoteGuard guard) throws IOException {
+  PeerTransport(GroupLayout layout, VoteGuard guard, LeaderDiskMonitor diskMonitor)
+      throws IOException {
+    this.diskMonitor = diskMonitor;
     this.guard = guard;
     listener = new PeerListener(layout);
     layout.getPeerIndexes().forEach(index -> clients.put(index, new PeerClient(layout, index)));
@@ -101,6 +105,16 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
       client.closeConnections();
       throw failure;
     }
+  }
+
+  /** Returns the last entry that at least {@code followerCount} followers have synced, or -1. */
+  long getFollowerQuorumIndex(int followerCount) {
+    return appenders.values().stream()
+        .map(appender -> appender.getFollower().getMatchIndex())
+        .sorted(Comparator.reverseOrder())
+        .skip(followerCount - 1L)
+        .findFirst()
+        .orElse(-1L);
   }
 
   /** Sends the commit index to the followers without waiting for the next entry or heartbeat. */
@@ -179,6 +193,9 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
 
   private byte[] sendRequest(RaftRpcRequestProto header, FrameKind kind, byte[] body)
       throws IOException {
+    if (diskMonitor.hasResigned()) {
+      throw new IOException("the member has resigned because of its slow disk");
+    }
     return requireNonNull(clients.get(getTargetIndex(header)))
         .sendRequest(kind, body, CALL_TIMEOUT_MILLIS);
   }

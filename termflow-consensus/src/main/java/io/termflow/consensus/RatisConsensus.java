@@ -3,11 +3,13 @@ package io.termflow.consensus;
 import io.termflow.core.TermflowException;
 import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.ConsensusGroup;
+import io.termflow.protocol.runtime.Disk;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeEnvironment;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.ToLongFunction;
 
 /**
  * Consensus groups of 1, 3 or 5 members on Apache Ratis.
@@ -20,7 +22,8 @@ public final class RatisConsensus implements ConsensusGroup.Factory, AutoCloseab
   private static final long DEFAULT_SNAPSHOT_INTERVAL_BYTES = 64L << 20;
 
   private final long snapshotIntervalBytes;
-  private final List<RatisGroup> groups = new CopyOnWriteArrayList<>();
+  private final ToLongFunction<Disk> freeBytes;
+  private final List<RestartingGroup> groups = new CopyOnWriteArrayList<>();
 
   public RatisConsensus() {
     this(DEFAULT_SNAPSHOT_INTERVAL_BYTES);
@@ -28,7 +31,12 @@ public final class RatisConsensus implements ConsensusGroup.Factory, AutoCloseab
 
   /** A snapshot is taken after about {@code snapshotIntervalBytes} of entries. */
   public RatisConsensus(long snapshotIntervalBytes) {
+    this(snapshotIntervalBytes, Disk::getFreeBytes);
+  }
+
+  RatisConsensus(long snapshotIntervalBytes, ToLongFunction<Disk> freeBytes) {
     this.snapshotIntervalBytes = snapshotIntervalBytes;
+    this.freeBytes = freeBytes;
     RatisSettings.configureLogging();
   }
 
@@ -41,8 +49,20 @@ public final class RatisConsensus implements ConsensusGroup.Factory, AutoCloseab
       ConsensusGroup.StateMachine stateMachine) {
     GroupLayout layout = GroupLayout.create(environment.getConfig(), members);
     try {
-      RatisGroup group =
-          new RatisGroup(environment, loop, layout, stateMachine, snapshotIntervalBytes);
+      var group =
+          new RestartingGroup(
+              environment,
+              loop,
+              () -> freeBytes.applyAsLong(environment.getDisk()),
+              (applied, failureHandler) ->
+                  new RatisGroup(
+                      environment,
+                      loop,
+                      layout,
+                      stateMachine,
+                      snapshotIntervalBytes,
+                      applied,
+                      failureHandler));
       groups.add(group);
       loop.execute(group::start);
       return group;
@@ -54,6 +74,6 @@ public final class RatisConsensus implements ConsensusGroup.Factory, AutoCloseab
   /** Stops every member that this factory started. */
   @Override
   public void close() {
-    groups.forEach(RatisGroup::close);
+    groups.forEach(RestartingGroup::close);
   }
 }

@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
@@ -41,6 +42,8 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
   private final long snapshotIntervalBytes;
   private final StorageMarker marker;
   private final VoteGuard guard;
+  private final LeaderDiskMonitor diskMonitor;
+  private final Consumer<Throwable> failureHandler;
   private final LeaderLease lease;
   private final PeerTransport transport;
   private final RatisStateMachine stateMachine;
@@ -66,7 +69,9 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
       EventLoop loop,
       GroupLayout layout,
       StateMachine target,
-      long snapshotIntervalBytes)
+      long snapshotIntervalBytes,
+      LogPosition appliedEntry,
+      Consumer<Throwable> failureHandler)
       throws IOException {
     this.environment = environment;
     this.loop = loop;
@@ -78,8 +83,10 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
     guard =
         new VoteGuard(layout.getMemberCount(), marker.verifyStorage(), loop::getMonotonicMillis);
     lease = new LeaderLease(layout.getMajority());
-    transport = new PeerTransport(layout, guard);
-    stateMachine = new RatisStateMachine(loop, target, this, snapshotIntervalBytes);
+    this.failureHandler = failureHandler;
+    diskMonitor = new LeaderDiskMonitor(loop::getMonotonicMillis);
+    transport = new PeerTransport(layout, guard, diskMonitor);
+    stateMachine = new RatisStateMachine(loop, target, this, snapshotIntervalBytes, appliedEntry);
   }
 
   void start() {
@@ -137,11 +144,38 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
     }
   }
 
+  /**
+   * Closes this member while the node keeps running, and completes with the last entry in the
+   * node's state machine once that has received all callbacks.
+   */
+  CompletableFuture<LogPosition> retire() {
+    isClosed = true;
+    loop.execute(this::handleRoleChange);
+    close();
+    return stateMachine.awaitCallbacks();
+  }
+
+  /** Stops the leader's heartbeats, so that the followers elect one of themselves. */
+  private void resignIfDiskLags(long term) {
+    long followerIndex = transport.getFollowerQuorumIndex(layout.getMajority());
+    if (diskMonitor.addSample(
+        term, followerIndex, requireNonNull(division).getRaftLog().getFlushIndex())) {
+      LOG.warn(
+          "Raft member {} resigns in term {}: its disk is more than {} ms behind those of its followers",
+          layout.selfIndex(),
+          term,
+          LeaderDiskMonitor.MAX_LAG_MILLIS);
+    }
+  }
+
   private void monitorPeer(int peerIndex, DivisionInfo info) {
     try {
       while (!isClosed) {
         long term = info.getCurrentTerm();
-        if (guard.needsPeerStatus() || isLeading(term)) {
+        if (isLeading(term)) {
+          resignIfDiskLags(term);
+        }
+        if (guard.needsPeerStatus() || (isLeading(term) && !diskMonitor.hasResigned())) {
           probePeer(peerIndex, guard.needsPeerStatus() ? 0 : term);
         }
         if (guard.finishRecovery(stateMachine.getAppliedEntry()) && !isClosed) {
@@ -178,7 +212,8 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
 
   private boolean isLeading(long term) {
     RaftServer.Division member = division;
-    return member != null
+    return !isClosed
+        && member != null
         && member.getInfo().getCurrentTerm() == term
         && member.getInfo().isLeader()
         && member.getInfo().getCurrentTerm() == term;
@@ -300,7 +335,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
   @Override
   public void handleFailure(Throwable failure) {
     if (!isClosed) {
-      environment.halt(TermflowException.from(failure));
+      failureHandler.accept(failure);
     }
   }
 

@@ -56,7 +56,10 @@ final class RatisStateMachine extends BaseStateMachine {
   private final long snapshotIntervalBytes;
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
   private final Semaphore queueCapacity = new Semaphore(MAX_QUEUED_BYTES);
-  private volatile LogPosition appliedEntry = LogPosition.EMPTY;
+
+  /** Ratis repeats the entries up to this one after it is restarted in a running node. */
+  private volatile LogPosition appliedEntry;
+
   private volatile boolean isClosed;
   private volatile boolean mayHaveSnapshot = true;
 
@@ -72,7 +75,9 @@ final class RatisStateMachine extends BaseStateMachine {
       EventLoop loop,
       ConsensusGroup.StateMachine target,
       Listener listener,
-      long snapshotIntervalBytes) {
+      long snapshotIntervalBytes,
+      LogPosition appliedEntry) {
+    this.appliedEntry = appliedEntry;
     this.loop = loop;
     this.target = target;
     this.listener = listener;
@@ -82,6 +87,13 @@ final class RatisStateMachine extends BaseStateMachine {
   /** Returns the last entry that the node's state machine contains. */
   LogPosition getAppliedEntry() {
     return appliedEntry;
+  }
+
+  /** Completes with the last applied entry, after the callbacks that preceded the detachment. */
+  CompletableFuture<LogPosition> awaitCallbacks() {
+    CompletableFuture<LogPosition> result = new CompletableFuture<>();
+    addOrderedAction(() -> result.complete(appliedEntry));
+    return result;
   }
 
   /** Discards further callbacks, so that Ratis can stop even if the loop has stopped. */
@@ -148,6 +160,9 @@ final class RatisStateMachine extends BaseStateMachine {
     runInOrder(
         () -> {
           queueCapacity.release(weight);
+          if (appliedEntry.isAtLeast(position)) {
+            return;
+          }
           target.applyEntry(position.index(), entry);
           appliedEntry = position;
           bytesSinceSnapshot += weight;
@@ -164,7 +179,7 @@ final class RatisStateMachine extends BaseStateMachine {
     super.notifyTermIndexUpdated(term, index);
     runInOrder(
         () -> {
-          appliedEntry = new LogPosition(term, index);
+          appliedEntry = appliedEntry.selectLater(new LogPosition(term, index));
           listener.handleLeaderReady(term);
         });
   }
@@ -195,6 +210,10 @@ final class RatisStateMachine extends BaseStateMachine {
   }
 
   private void restoreTarget(LogPosition position, byte[] state) {
+    if (appliedEntry.isAtLeast(position)) {
+      previousSnapshotIndex = position.index();
+      return;
+    }
     isRestoring = true;
     target
         .restoreSnapshot(position.index(), state)
@@ -242,6 +261,9 @@ final class RatisStateMachine extends BaseStateMachine {
   }
 
   private int saveSnapshot(LogPosition position, byte[] state, long purgeIndex) throws IOException {
+    if (isClosed) {
+      throw new IOException("the Raft server has stopped");
+    }
     SnapshotFiles.writeSnapshot(storage, position, state);
     mayHaveSnapshot = true;
     if (purgeIndex >= 0) {
@@ -252,12 +274,16 @@ final class RatisStateMachine extends BaseStateMachine {
 
   private void runInOrder(Runnable action) {
     if (!isClosed) {
-      loop.execute(
-          () -> {
-            orderedActions.add(action);
-            runOrderedActions();
-          });
+      addOrderedAction(action);
     }
+  }
+
+  private void addOrderedAction(Runnable action) {
+    loop.execute(
+        () -> {
+          orderedActions.add(action);
+          runOrderedActions();
+        });
   }
 
   private void runOrderedActions() {

@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
@@ -37,7 +38,9 @@ final class TestGroup implements AutoCloseable {
     final List<Integer> values = new CopyOnWriteArrayList<>();
     final SystemEnvironment environment;
     final EventLoop loop;
-    final RatisConsensus consensus = new RatisConsensus(SNAPSHOT_INTERVAL_BYTES);
+    final AtomicLong freeBytes = new AtomicLong(Long.MAX_VALUE);
+    final RatisConsensus consensus =
+        new RatisConsensus(SNAPSHOT_INTERVAL_BYTES, _ -> freeBytes.get());
     volatile ConsensusGroup group;
     volatile long leaderTerm;
     volatile boolean hasRestoredSnapshot;

@@ -94,8 +94,7 @@ public final class CoordinatorNode {
     @Override
     public void handleLeadership(long term) {
       handleStepDown();
-      Leader started =
-          new Leader(environment.getConfig(), loop, state, requireNonNull(group), term);
+      Leader started = new Leader(environment, loop, state, requireNonNull(group), term);
       leader = started;
       started.start();
     }

@@ -31,6 +31,7 @@ import io.termflow.protocol.message.ChangeMessage.GetHolders;
 import io.termflow.protocol.message.ChangeMessage.GetNeededChunks;
 import io.termflow.protocol.message.ChangeMessage.PinInputs;
 import io.termflow.protocol.message.KafkaMessage.GetKafkaTables;
+import io.termflow.protocol.message.MembershipMessage.AdmitLogServer;
 import io.termflow.protocol.message.MembershipMessage.GetClusterStatus;
 import io.termflow.protocol.message.MembershipMessage.GetLogServers;
 import io.termflow.protocol.message.MembershipMessage.Heartbeat;
@@ -45,6 +46,7 @@ import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeConfig;
+import io.termflow.protocol.runtime.NodeEnvironment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -59,6 +61,7 @@ final class Leader {
   private static final long HOLD_TIMEOUT_MILLIS = 2000;
 
   private final NodeConfig config;
+  private final StorageCheck storageCheck;
   private final EventLoop loop;
   private final ClusterState state;
   private final long term;
@@ -72,8 +75,13 @@ final class Leader {
   private boolean isStopped;
   private long tickCount;
 
-  Leader(NodeConfig config, EventLoop loop, ClusterState state, ConsensusGroup group, long term) {
-    this.config = config;
+  Leader(
+      NodeEnvironment environment,
+      EventLoop loop,
+      ClusterState state,
+      ConsensusGroup group,
+      long term) {
+    config = environment.getConfig();
     this.loop = loop;
     this.state = state;
     this.term = term;
@@ -82,6 +90,7 @@ final class Leader {
     membership = new Membership(loop, state, proposer, clock, term);
     waiters = new OffsetWaiters(loop, state);
     changes = new ChangeRequests(loop, state, proposer);
+    storageCheck = new StorageCheck(environment, state, proposer, clock);
     views =
         new ViewRegistry(
             new LeaderContext(loop, state, proposer, membership, clock, new BrokenLinks()),
@@ -91,6 +100,7 @@ final class Leader {
   }
 
   void start() {
+    storageCheck.start();
     views.adoptViews();
     handleTick();
   }
@@ -138,6 +148,7 @@ final class Leader {
   }
 
   CompletableFuture<? extends Message> handleRequest(Connection connection, Request<?> request) {
+    storageCheck.checkRequest(request);
     RelationCatalog catalog = state.getCatalog();
     return switch (request) {
       case GetEpochs(List<Long> viewIds) -> readState(() -> queries.getEpochs(viewIds));
@@ -149,6 +160,7 @@ final class Leader {
               () ->
                   new CatalogSnapshot(
                       catalog.getVersion(), catalog.listRelations(), catalog.listRoles()));
+      case AdmitLogServer admission -> storageCheck.admitLogServer(admission);
       case GetViewPlan(long viewId) ->
           readState(() -> new ViewPlan(catalog.getView(viewId).plan()));
       case GetLogServers _ -> readState(() -> new LogServers(state.getNodes().getLogServers()));

@@ -111,7 +111,10 @@ final class StateQueries {
             .map(
                 node ->
                     new NodeStatus(
-                        node.info(), getNodeState(node), node.getNodeId().equals(leaderId)))
+                        node.info(),
+                        getNodeState(node),
+                        node.getNodeId().equals(leaderId)
+                            || membership.isLogLeader(node.getNodeId())))
             .toList();
     List<ViewStatus> viewStatuses =
         state.getViews().stream()

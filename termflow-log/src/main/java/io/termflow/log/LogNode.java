@@ -12,17 +12,23 @@ import io.termflow.protocol.client.CoordinatorClient;
 import io.termflow.protocol.client.LeaderClient;
 import io.termflow.protocol.client.NodeIdentity;
 import io.termflow.protocol.client.NodeSession;
+import io.termflow.protocol.message.MembershipMessage.AdmitLogServer;
+import io.termflow.protocol.message.MembershipMessage.LogStatus;
+import io.termflow.protocol.message.Message.Done;
 import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeEnvironment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Starts a log server: one loop that orders the writes, and several that serve connections. */
 public final class LogNode {
   private static final int MAX_REQUEST_LOOP_COUNT = 6;
+
+  private static final long ADMISSION_TIMEOUT_MILLIS = 10_000;
 
   private LogNode() {}
 
@@ -36,14 +42,47 @@ public final class LogNode {
         environment, environment.getSeedSource(), environment.getConfig().listenAddress());
     EventLoop loop = environment.createEventLoop("log");
     CoordinatorClient coordinator = new LeaderClient(loop, environment.getConfig().coordinators());
-    Address address =
-        startServer(
+    LogLimits limits = LogLimits.createDefault(environment.getMemoryBytes());
+    checkServerCount(environment);
+    CompletableFuture<Boolean> registration = new CompletableFuture<>();
+    LogReplica replica =
+        new LogReplica(
             environment,
             loop,
-            consensus,
             coordinator,
-            LogLimits.createDefault(environment.getMemoryBytes()));
-    NodeSession.start(environment, loop, address, new NodeSession.Listener() {});
+            limits,
+            entryCount ->
+                registration.thenCompose(
+                    _ ->
+                        requestAdmission(
+                            coordinator,
+                            new AdmitLogServer(environment.getConfig().nodeId(), entryCount))));
+    NodeSession.start(
+        environment,
+        loop,
+        serveReplica(environment, loop, consensus, replica, limits),
+        new NodeSession.Listener() {
+          @Override
+          public LogStatus getLogStatus() {
+            return replica.getStatus();
+          }
+
+          @Override
+          public void handleRegistered(NodeSession session) {
+            registration.complete(true);
+          }
+        });
+  }
+
+  private static CompletableFuture<Done> requestAdmission(
+      CoordinatorClient coordinator, AdmitLogServer request) {
+    return coordinator
+        .call(request, ADMISSION_TIMEOUT_MILLIS)
+        .exceptionallyCompose(
+            failure ->
+                TermflowException.from(failure).getSqlState().isRetryable()
+                    ? requestAdmission(coordinator, request)
+                    : CompletableFuture.failedFuture(failure));
   }
 
   /**
@@ -56,7 +95,17 @@ public final class LogNode {
       CoordinatorClient coordinator,
       LogLimits limits) {
     checkServerCount(environment);
-    LogReplica replica = new LogReplica(environment, loop, coordinator, limits);
+    LogReplica replica =
+        new LogReplica(environment, loop, coordinator, limits, CompletableFuture::completedFuture);
+    return serveReplica(environment, loop, consensus, replica, limits);
+  }
+
+  private static Address serveReplica(
+      NodeEnvironment environment,
+      EventLoop loop,
+      ConsensusGroup.Factory consensus,
+      LogReplica replica,
+      LogLimits limits) {
     FilterRegistry filters = new FilterRegistry();
     BacklogCache backlog = new BacklogCache(limits.cacheBytes() / 2);
     UploadBuffer.Budget uploadBudget =

@@ -13,6 +13,7 @@ import io.termflow.log.storage.SegmentStores;
 import io.termflow.protocol.client.CoordinatorClient;
 import io.termflow.protocol.message.LogMessage.GetLogProgress;
 import io.termflow.protocol.message.LogMessage.LogProgress;
+import io.termflow.protocol.message.MembershipMessage.LogStatus;
 import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.ConnectionPool;
@@ -31,7 +32,13 @@ import org.jspecify.annotations.Nullable;
 final class LogReplica implements ConsensusGroup.StateMachine {
   private static final long PROGRESS_TIMEOUT_MILLIS = 2_000;
 
+  /** Completes, on the main loop, if a single server with this many entries may serve. */
+  interface Admission {
+    CompletableFuture<?> requestAdmission(long entryCount);
+  }
+
   private final NodeEnvironment environment;
+  private final Admission admission;
   private final EventLoop loop;
   private final CoordinatorClient coordinator;
   private final LogLimits limits;
@@ -43,12 +50,16 @@ final class LogReplica implements ConsensusGroup.StateMachine {
   private LogState.StoreRecovery recovery = this::verifyStore;
   private @Nullable ConsensusGroup group;
   private @Nullable LogLeader leader;
+  private volatile long leaderTerm;
+  private volatile long entryCount;
 
   LogReplica(
       NodeEnvironment environment,
       EventLoop loop,
       CoordinatorClient coordinator,
-      LogLimits limits) {
+      LogLimits limits,
+      Admission admission) {
+    this.admission = admission;
     this.environment = environment;
     this.loop = loop;
     this.coordinator = coordinator;
@@ -92,6 +103,12 @@ final class LogReplica implements ConsensusGroup.StateMachine {
   }
 
   /** May be called from any thread. */
+  LogStatus getStatus() {
+    long term = leaderTerm;
+    return term == 0 ? LogStatus.NONE : new LogStatus(term, entryCount);
+  }
+
+  /** May be called from any thread. */
   boolean canServeReads() {
     return lease.isValid();
   }
@@ -118,6 +135,7 @@ final class LogReplica implements ConsensusGroup.StateMachine {
   @Override
   public void applyEntry(long index, byte[] entry) {
     state.applyEntry(entry);
+    entryCount = state.getEntryCount();
     lease.activateGrants();
   }
 
@@ -133,7 +151,19 @@ final class LogReplica implements ConsensusGroup.StateMachine {
 
   @Override
   public void handleLeadership(long term) {
+    if (peers.isEmpty()) {
+      loop.observe(
+          admission.requestAdmission(state.getEntryCount()),
+          _ -> startLeading(term),
+          environment::halt);
+    } else {
+      startLeading(term);
+    }
+  }
+
+  private void startLeading(long term) {
     handleStepDown();
+    leaderTerm = term;
     leader =
         new LogLeader(loop, requireNonNull(group), term, state, coordinator, diskSpace, limits);
     if (peers.isEmpty()) {
@@ -146,6 +176,7 @@ final class LogReplica implements ConsensusGroup.StateMachine {
     if (leader != null) {
       leader.stopLeading();
       leader = null;
+      leaderTerm = 0;
     }
   }
 

@@ -141,6 +141,16 @@ public final class SimulatedCluster {
             .addMember((SimulatedProcess) environment, loop, stateMachine);
   }
 
+  /**
+   * Returns an action that restores the coordinators' present log, which the model keeps off their
+   * disks.
+   */
+  public Runnable copyCoordinatorLog() {
+    return groups
+        .computeIfAbsent(getCoordinators(), members -> new SimulatedConsensus(this, members))
+        .copyLog();
+  }
+
   /** Makes every consensus group sync its entries one at a time, each for {@code syncMicros}. */
   public void setEntrySyncMicros(long syncMicros) {
     entrySyncMicros = syncMicros;

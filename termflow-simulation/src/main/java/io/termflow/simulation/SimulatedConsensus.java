@@ -55,6 +55,18 @@ final class SimulatedConsensus {
     return member;
   }
 
+  /** Returns an action that replaces the group's log with its present content. */
+  Runnable copyLog() {
+    List<byte[]> entries = List.copyOf(committedEntries);
+    Snapshot snapshot = latestSnapshot;
+    return () -> {
+      proposals.clear();
+      committedEntries.clear();
+      committedEntries.addAll(entries);
+      latestSnapshot = snapshot;
+    };
+  }
+
   private boolean areConnected(Member first, Member second) {
     SimulatedNetwork network = cluster.getNetwork();
     return first.process.isActive()

@@ -9,8 +9,10 @@ import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.Proposer;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.protocol.message.MembershipMessage.CoordinatorPosition;
 import io.termflow.protocol.message.MembershipMessage.Heartbeat;
 import io.termflow.protocol.message.MembershipMessage.HeartbeatResult;
+import io.termflow.protocol.message.MembershipMessage.LogStatus;
 import io.termflow.protocol.message.MembershipMessage.NodeInfo;
 import io.termflow.protocol.message.MembershipMessage.Register;
 import io.termflow.protocol.message.MembershipMessage.Registered;
@@ -18,6 +20,7 @@ import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.TaskMessage.RunningTask;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.EventLoop;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -61,6 +64,9 @@ public final class Membership {
 
   /** Nodes that were alive under the previous leader, and have not registered with this one. */
   private final Set<String> awaitedNodeIds = new LinkedHashSet<>();
+
+  /** The Raft term that each log server with a session claims to lead. */
+  private final Map<String, Long> logTerms = new LinkedHashMap<>();
 
   private final int initialWorkerCount;
   private @Nullable Listener listener;
@@ -184,8 +190,33 @@ public final class Membership {
         session != null && session.member().incarnation() == heartbeat.incarnation();
     if (hasSession) {
       detector.recordHeartbeat(heartbeat.nodeId(), heartbeat.stallMillis(), clock.getMillis());
+      recordLogStatus(heartbeat.nodeId(), heartbeat.log());
     }
-    return new HeartbeatResult(hasSession);
+    // Until a log server has registered, this may be an empty replacement of the real coordinator,
+    // which a node that remembered its position would stop.
+    return new HeartbeatResult(
+        hasSession,
+        state.getNodes().getLogServers().isEmpty()
+            ? CoordinatorPosition.NONE
+            : state.getLeaders().getPosition());
+  }
+
+  private void recordLogStatus(String nodeId, LogStatus status) {
+    if (status.leaderTerm() == 0) {
+      logTerms.remove(nodeId);
+      return;
+    }
+    logTerms.put(nodeId, status.leaderTerm());
+    if (state.getNodes().getLogServers().size() == 1
+        && status.entryCount() > state.getNodes().getLogEntryCount()) {
+      proposer.proposeChange(new Change.RecordLogProgress(status.entryCount()), false, _ -> {});
+    }
+  }
+
+  /** Returns whether the node reports leading the log, in a higher term than any other. */
+  public boolean isLogLeader(String nodeId) {
+    return logTerms.containsKey(nodeId)
+        && Collections.max(logTerms.values()).equals(logTerms.get(nodeId));
   }
 
   public void handleClose(Connection connection) {
@@ -279,6 +310,7 @@ public final class Membership {
     if (session != null) {
       sessionsByConnection.remove(session.connection());
       detector.removeNode(nodeId);
+      logTerms.remove(nodeId);
     }
     return session;
   }

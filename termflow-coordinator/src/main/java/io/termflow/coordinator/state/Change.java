@@ -56,4 +56,13 @@ public sealed interface Change {
       List<PartitionRange> offsets,
       List<Checkpoint> checkpoints)
       implements Change {}
+
+  /** The first change of each leadership of a single coordinator; see {@link LeaderHistory}. */
+  record StartLeadership(long leadershipId) implements Change {}
+
+  /** A single log server has synced {@code entryCount} entries. */
+  record RecordLogProgress(long entryCount) implements Change {}
+
+  /** Requires that no table exists, or that {@code entryCount} reaches the recorded progress. */
+  record AdmitLog(String nodeId, long entryCount) implements Change {}
 }

@@ -50,6 +50,7 @@ public final class ClusterState {
       NodeTable.Image nodes,
       ResetHistory.Image resets,
       RetainedEpochs.Image retainedEpochs,
+      LeaderHistory.Image leaders,
       List<ViewRecord> views,
       Map<Long, CatalogChanged> recentResponses,
       List<Long> droppedViewIds,
@@ -60,6 +61,7 @@ public final class ClusterState {
   private final NodeTable nodes = new NodeTable();
   private final ResetHistory resets = new ResetHistory();
   private final RetainedEpochs retainedEpochs = new RetainedEpochs();
+  private final LeaderHistory leaders = new LeaderHistory();
   private final Map<Long, ViewRecord> views = new TreeMap<>();
   private final LinkedHashMap<Long, CatalogChanged> recentResponses = new LinkedHashMap<>();
   private final Deque<Long> droppedViewIds = new ArrayDeque<>();
@@ -72,6 +74,10 @@ public final class ClusterState {
 
   public NodeTable getNodes() {
     return nodes;
+  }
+
+  public LeaderHistory getLeaders() {
+    return leaders;
   }
 
   public Collection<ViewRecord> getViews() {
@@ -139,6 +145,14 @@ public final class ClusterState {
               nodes.registerNode(registration, index, !catalog.listTables().isEmpty());
               yield true;
             }
+            case Change.StartLeadership start -> {
+              leaders.startLeadership(start.leadershipId());
+              yield true;
+            }
+            case Change.RecordLogProgress progress ->
+                nodes.recordLogProgress(progress.entryCount());
+            case Change.AdmitLog admission ->
+                nodes.admitLog(admission, !catalog.listTables().isEmpty());
             case Change.FinishRebalance _ -> {
               isRebalancing = false;
               yield true;
@@ -147,6 +161,8 @@ public final class ClusterState {
       return new Outcome(isApplied, null);
     } catch (TermflowException rejection) {
       return new Outcome(false, rejection);
+    } finally {
+      leaders.recordIndex(index);
     }
   }
 
@@ -316,6 +332,7 @@ public final class ClusterState {
             nodes.createImage(),
             resets.createImage(),
             retainedEpochs.createImage(),
+            leaders.createImage(),
             List.copyOf(views.values()),
             recentResponses,
             listDroppedViewIds(),
@@ -331,6 +348,7 @@ public final class ClusterState {
     state.nodes.loadImage(image.nodes());
     state.resets.loadImage(image.resets());
     state.retainedEpochs.loadImage(image.retainedEpochs());
+    state.leaders.loadImage(image.leaders());
     image.views().forEach(view -> state.views.put(view.viewId(), view));
     state.recentResponses.putAll(image.recentResponses());
     state.droppedViewIds.addAll(image.droppedViewIds());

@@ -19,11 +19,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicated nodes and their incarnations. A method that throws has changed nothing. */
 public final class NodeTable {
-  record Image(List<NodeRecord> nodes, List<Address> logServers, long logStorageId) {}
+  record Image(
+      List<NodeRecord> nodes, List<Address> logServers, long logStorageId, long logEntryCount) {}
 
   private final Map<String, NodeRecord> nodes = new LinkedHashMap<>();
   private List<Address> logServers = List.of();
   private long logStorageId;
+  private long logEntryCount;
 
   /** In the order of their first registration. */
   public Collection<NodeRecord> getNodes() {
@@ -49,6 +51,11 @@ public final class NodeTable {
 
   public List<Address> getLogServers() {
     return logServers;
+  }
+
+  /** Returns how many entries a single log server is known to have synced. */
+  public long getLogEntryCount() {
+    return logEntryCount;
   }
 
   /** Adds the epoch's owners and holders that are alive to {@code endpoints}, by node id. */
@@ -121,6 +128,27 @@ public final class NodeTable {
     logStorageId = info.storageId();
   }
 
+  boolean recordLogProgress(long entryCount) {
+    logEntryCount = Math.max(logEntryCount, entryCount);
+    return true;
+  }
+
+  boolean admitLog(Change.AdmitLog change, boolean hasTables) {
+    if (hasTables && change.entryCount() < logEntryCount) {
+      throw new TermflowException(
+          SqlState.DATA_CORRUPTED,
+          "the only log server, "
+              + change.nodeId()
+              + ", has lost acknowledged writes: its data directory is an older copy, with "
+              + change.entryCount()
+              + " of at least "
+              + logEntryCount
+              + " entries; restore the current directory, or drop every table and start the log server again");
+    }
+    logEntryCount = change.entryCount();
+    return true;
+  }
+
   boolean declareDead(Member member) {
     if (!isAlive(member)) {
       return false;
@@ -149,12 +177,13 @@ public final class NodeTable {
   }
 
   Image createImage() {
-    return new Image(List.copyOf(nodes.values()), logServers, logStorageId);
+    return new Image(List.copyOf(nodes.values()), logServers, logStorageId, logEntryCount);
   }
 
   void loadImage(Image image) {
     image.nodes().forEach(node -> nodes.put(node.getNodeId(), node));
     logServers = image.logServers();
     logStorageId = image.logStorageId();
+    logEntryCount = image.logEntryCount();
   }
 }

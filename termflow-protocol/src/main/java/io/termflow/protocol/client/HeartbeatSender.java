@@ -1,10 +1,12 @@
 package io.termflow.protocol.client;
 
 import io.termflow.protocol.message.MembershipMessage.Heartbeat;
+import io.termflow.protocol.message.MembershipMessage.LogStatus;
 import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.ConnectionPool;
 import io.termflow.protocol.runtime.EventLoop;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,13 +24,22 @@ final class HeartbeatSender {
   private final EventLoop loop;
   private final EventLoop mainLoop;
   private final String nodeId;
+  private final Supplier<LogStatus> logStatus;
+  private final PositionWitness witness;
   private final ConnectionPool connections;
   private @Nullable Target target;
   private long lastResponseMillis;
   private long mainLoopCheckMillis;
   private volatile boolean isMainLoopCheckPending;
 
-  HeartbeatSender(EventLoop loop, EventLoop mainLoop, String nodeId) {
+  HeartbeatSender(
+      EventLoop loop,
+      EventLoop mainLoop,
+      String nodeId,
+      Supplier<LogStatus> logStatus,
+      PositionWitness witness) {
+    this.logStatus = logStatus;
+    this.witness = witness;
     this.loop = loop;
     this.mainLoop = mainLoop;
     this.nodeId = nodeId;
@@ -58,10 +69,13 @@ final class HeartbeatSender {
     Connection connection = connections.getConnection(current.address());
     loop.observe(
         connection.call(
-            new Heartbeat(nodeId, current.incarnation(), measureStall(nowMillis)), TIMEOUT_MILLIS),
+            new Heartbeat(nodeId, current.incarnation(), measureStall(nowMillis), logStatus.get()),
+            TIMEOUT_MILLIS),
         result -> {
           lastResponseMillis = loop.getMonotonicMillis();
-          if (!result.hasSession()) {
+          if (result.hasSession()) {
+            witness.recordPosition(loop, result.position());
+          } else {
             mainLoop.execute(current.onSessionLost());
           }
         },

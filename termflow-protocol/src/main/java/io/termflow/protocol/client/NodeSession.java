@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.protocol.message.MembershipMessage.LogStatus;
 import io.termflow.protocol.message.MembershipMessage.NodeInfo;
 import io.termflow.protocol.message.MembershipMessage.Register;
 import io.termflow.protocol.message.Message;
@@ -31,6 +32,13 @@ public final class NodeSession {
       return List.of();
     }
 
+    /**
+     * Returns what the next heartbeat reports. Unlike the others, it is called on another thread.
+     */
+    default LogStatus getLogStatus() {
+      return LogStatus.NONE;
+    }
+
     /** If the incarnation changed, the node was declared dead in between. */
     default void handleRegistered(NodeSession session) {}
 
@@ -53,6 +61,7 @@ public final class NodeSession {
   private final Listener listener;
   private final LeaderFinder finder;
   private final HeartbeatSender heartbeats;
+  private final PositionWitness witness;
   private @Nullable Connection connection;
   private long leaderTerm;
   private boolean isRegistered;
@@ -67,8 +76,14 @@ public final class NodeSession {
     finder =
         new LeaderFinder(
             loop, environment.getConfig().coordinators(), new SessionHandler(), this::register);
+    witness = new PositionWitness(environment);
     heartbeats =
-        new HeartbeatSender(environment.createEventLoop("heartbeat"), loop, nodeInfo.nodeId());
+        new HeartbeatSender(
+            environment.createEventLoop("heartbeat"),
+            loop,
+            nodeInfo.nodeId(),
+            listener::getLogStatus,
+            witness);
   }
 
   /** Checks the data directory's identity, and starts registering. Call it outside {@code loop}. */
@@ -125,7 +140,8 @@ public final class NodeSession {
             nodeInfo,
             incarnation,
             listener.getRunningTasks(),
-            environment.getConfig().logServers());
+            environment.getConfig().logServers(),
+            witness.getPosition());
     loop.schedule(SUSPICION_MILLIS, this::searchIfUnregistered);
     loop.observe(
         target.call(request, REGISTRATION_TIMEOUT_MILLIS),

@@ -1,5 +1,6 @@
 package io.termflow.protocol.message;
 
+import io.termflow.protocol.message.Message.Done;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.NodeConfig.Role;
@@ -42,12 +43,14 @@ public sealed interface MembershipMessage extends Message {
    *
    * @param incarnation 0 at the first registration of a process
    * @param logServers from a log server: the addresses of all log servers
+   * @param observedPosition the latest one that the node has received with a heartbeat
    */
   record Register(
       NodeInfo node,
       long incarnation,
       List<TaskMessage.RunningTask> tasks,
-      List<Address> logServers)
+      List<Address> logServers,
+      CoordinatorPosition observedPosition)
       implements MembershipMessage, Request<Registered> {}
 
   /** The leader sends nothing on a session before this response. */
@@ -58,11 +61,29 @@ public sealed interface MembershipMessage extends Message {
    *
    * @param stallMillis for how long the node's main event loop has not responded
    */
-  record Heartbeat(String nodeId, long incarnation, long stallMillis)
+  record Heartbeat(String nodeId, long incarnation, long stallMillis, LogStatus log)
       implements MembershipMessage, Request<HeartbeatResult> {}
 
   /** If {@code hasSession} is false, the node must register again. */
-  record HeartbeatResult(boolean hasSession) implements MembershipMessage {}
+  record HeartbeatResult(boolean hasSession, CoordinatorPosition position)
+      implements MembershipMessage {}
+
+  /** An applied entry of a single coordinator's log; {@code leadershipId} is random. */
+  record CoordinatorPosition(long leadershipId, long index) {
+    public static final CoordinatorPosition NONE = new CoordinatorPosition(0, 0);
+  }
+
+  /** The term that a log server leads and the number of its applied entries, or {@link #NONE}. */
+  record LogStatus(long leaderTerm, long entryCount) {
+    public static final LogStatus NONE = new LogStatus(0, 0);
+  }
+
+  /**
+   * Sent by a single log server before it serves. Fails with {@code DATA_CORRUPTED} if the server
+   * has reported more than {@code entryCount} entries before.
+   */
+  record AdmitLogServer(String nodeId, long entryCount)
+      implements MembershipMessage, Request<Done> {}
 
   record GetLogServers() implements MembershipMessage, Request<LogServers> {}
 

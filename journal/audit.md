@@ -1,0 +1,65 @@
+# An independent audit, and the disk faults that it closed
+
+## Problem
+
+The simulator replaces Ratis, Netty, the disk and the frontend with models, and the benchmark's
+checker was written with the engine. Nothing had checked real processes on separate machines.
+
+## The checker
+
+- A write's rows follow from a seed, so the history is small (6 MB for 390 s). The positions of the
+  acknowledged writes must cover each partition exactly once, which finds lost, repeated and leaked
+  rows without reading them.
+- Each view's epochs are replayed in order through an incremental model. Prefix aggregates per write
+  would have needed about 600 MB for 20 minutes.
+- Failures come from a file, not from `termflow.nodes`. Otherwise a coordinator that wrongly declared
+  a worker dead would excuse its own resets.
+- `AuditTest` adds one false event at a time to a real history, and expects each of the 15 rules to
+  report it. The engine itself was not mutated.
+
+Its blind spots: P2 is visible only as a wrong result. A fault on a host excuses all of its nodes for
+10 s longer. Write latency has no limit. About 4% of plain reads match no observed epoch and stay
+unchecked.
+
+## Fixes
+
+| Fault | Options | Choice |
+|---|---|---|
+| A single node returns with an older directory | Inode and change time, as for Raft members: it also refuses a valid backup or a moved directory, and misses an empty one. A plain entry counter for the coordinator: each refused start appends entries, so it would pass eventually | Witnesses. The coordinator records the log's entry count. Nodes remember a random leadership id and an index of the coordinator. The last 200 ms are not covered |
+| A full disk stops a Raft member | Refusing appends near the limit races with other writers, and does not cover the vote file | Close the Ratis server, and start a new one in the same process when there is space. Entries that the state machine has are skipped |
+| A leader with a hung disk stays leader | An absolute sync timeout would also depose leaders when all disks are slow | Compare the leader's synced index with its followers'. After 500 ms behind, it stops sending, and they elect another |
+| `is_leader` is false for log servers | | Heartbeats carry the term that a log server leads |
+
+Also, a single log server used to serve before its registration was accepted, so an empty one could
+have acknowledged a write before it was refused. It now waits.
+
+One mistake in the fix: after a restart of all nodes, a worker registered with an empty coordinator,
+remembered its position, and then stopped the real coordinator when that returned. `OlderDiskTest`
+failed on it. A coordinator now hands out positions only once it knows a log server. Before that, the
+test's four coordinator cases failed because the simulated Raft log is not on the simulated disk.
+
+## Runs
+
+Local runs had 4 workers and 6 views on 10 cores shared with other work (load average 60 to 240).
+
+| Run | Code | Faults | Result |
+|---|---|---|---|
+| Local, seed 1, 30 s | Before the fixes | 7 | No violation; longest gap without a failed member 1,787 ms |
+| `AuditTest` | Before the fixes | 20 s | Passed |
+| Local, seed 2, 200 s | With the fixes | 30: every kind on every role | No violation in 22,132 writes and 3,964 epochs; 1,870 ms |
+
+The other runs used 12 virtual machines of 2 cores and one for the clients, with mutual TLS: 3
+coordinators, 3 log servers, and 6 with 2 workers each. The frontends shared a coordinator's and a
+worker's machine. The load was about 20,000 rows/s into 18 views. Power loss dropped unsynced writes.
+A slow disk had 10 operations per second. Traffic went through tunnels, and processors varied.
+
+**Run 1**, 390 s, commit a46c010, before the fixes. In order: a partition between two workers'
+machines; a one-way partition of the coordinator leader; power loss of one machine; a slow disk on each
+log server; a full disk on a coordinator, on workers and a frontend, and on a log server; power loss of
+all 12; then the loss of a log server, a coordinator and a workers' machine at once, with their disks,
+and their replacement.
+
+No violation in 48,141 writes, 23,298 epochs and 86,844 reads. The longest commit gap was 1,368 ms
+without a failed member, 8,999 ms with one, and 14,167 ms across the total power loss. The log server
+with the full disk stopped and had to be started again. The coordinator's preallocated file
+outlasted its 137 s.

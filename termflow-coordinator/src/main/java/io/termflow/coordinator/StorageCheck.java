@@ -1,0 +1,100 @@
+package io.termflow.coordinator;
+
+import io.termflow.coordinator.membership.ActiveClock;
+import io.termflow.coordinator.state.Change;
+import io.termflow.coordinator.state.ClusterState;
+import io.termflow.coordinator.state.Proposer;
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.protocol.message.MembershipMessage.AdmitLogServer;
+import io.termflow.protocol.message.MembershipMessage.CoordinatorPosition;
+import io.termflow.protocol.message.MembershipMessage.Register;
+import io.termflow.protocol.message.Message;
+import io.termflow.protocol.message.Message.Done;
+import io.termflow.protocol.message.Request;
+import io.termflow.protocol.runtime.NodeConfig;
+import io.termflow.protocol.runtime.NodeEnvironment;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Refuses a single coordinator or log server whose directory is empty or an older copy. Neither has
+ * a peer to catch up from, and continuing would reuse offsets, terms and ids. Each is compared with
+ * what the other nodes have seen of it.
+ */
+final class StorageCheck {
+  /** How long a restarted coordinator serves nothing while no node has confirmed its log. */
+  private static final long WITNESS_TIMEOUT_MILLIS = 5000;
+
+  private final NodeEnvironment environment;
+  private final ClusterState state;
+  private final Proposer proposer;
+  private final ActiveClock clock;
+  private final boolean isSingle;
+  private boolean isAwaitingWitness;
+
+  StorageCheck(
+      NodeEnvironment environment, ClusterState state, Proposer proposer, ActiveClock clock) {
+    this.environment = environment;
+    this.state = state;
+    this.proposer = proposer;
+    this.clock = clock;
+    isSingle = environment.getConfig().coordinators().size() == 1;
+    isAwaitingWitness = isSingle && !state.getNodes().getLogServers().isEmpty();
+  }
+
+  void start() {
+    if (isSingle) {
+      proposer.proposeChange(
+          new Change.StartLeadership(environment.getSeedSource().nextLong() | 1), _ -> {});
+    }
+  }
+
+  /**
+   * Throws unless this coordinator may serve {@code request}, and stops it if it has lost entries.
+   */
+  void checkRequest(Request<?> request) {
+    if (isSingle && request instanceof Register registration) {
+      CoordinatorPosition observed = registration.observedPosition();
+      if (!state.getLeaders().containsPosition(observed)) {
+        environment.halt(
+            new TermflowException(
+                SqlState.DATA_CORRUPTED,
+                "the only coordinator has lost committed changes: node "
+                    + registration.node().nodeId()
+                    + " has seen its entry "
+                    + observed.index()
+                    + ", which "
+                    + environment.getConfig().dataDirectory()
+                    + " lacks; restore the current directory, or stop every node and restore or empty all of their directories"));
+        // The node must not receive the refusal, because it would stop too.
+        throw createWaitError();
+      }
+      isAwaitingWitness &=
+          observed.equals(CoordinatorPosition.NONE)
+              && registration.node().role() != NodeConfig.Role.LOG;
+    }
+    if (isAwaitingWitness && clock.getMillis() < WITNESS_TIMEOUT_MILLIS) {
+      throw createWaitError();
+    }
+  }
+
+  CompletableFuture<Done> admitLogServer(AdmitLogServer request) {
+    CompletableFuture<Done> response = new CompletableFuture<>();
+    proposer.proposeChange(
+        new Change.AdmitLog(request.nodeId(), request.entryCount()),
+        outcome -> {
+          if (outcome.error() != null) {
+            response.completeExceptionally(outcome.error());
+          } else {
+            response.complete(Message.DONE);
+          }
+        });
+    return response;
+  }
+
+  private static TermflowException createWaitError() {
+    return new TermflowException(
+        SqlState.CANNOT_CONNECT_NOW,
+        "the coordinator has restarted, and no other node has confirmed its log yet");
+  }
+}

@@ -1,0 +1,154 @@
+package io.termflow.testkit.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.termflow.coordinator.CoordinatorNode;
+import io.termflow.log.LogNode;
+import io.termflow.protocol.message.CatalogMessage.CreateRelation;
+import io.termflow.protocol.message.MembershipMessage.ClusterStatus;
+import io.termflow.protocol.message.MembershipMessage.GetClusterStatus;
+import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.runtime.NodeConfig.Role;
+import io.termflow.simulation.SimulatedCluster;
+import io.termflow.simulation.SimulatedDisk;
+import io.termflow.simulation.SimulatedMachine;
+import io.termflow.worker.WorkerNode;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A coordinator or log server without peers must stop if its directory has lost entries. */
+final class OlderDiskTest {
+  private static final long TIMEOUT_MILLIS = 60_000;
+
+  private final List<SimulatedMachine> machines = new ArrayList<>();
+  private SimulatedCluster cluster;
+  private SimulatedClient client;
+  private int viewCount;
+  private Runnable emptyLog;
+
+  @ParameterizedTest
+  @CsvSource({
+    "log-0, older, false, has lost acknowledged writes",
+    "log-0, older, true, has lost acknowledged writes",
+    "log-0, empty, false, has lost the acknowledged writes",
+    "coordinator-0, older, false, has lost committed changes",
+    "coordinator-0, older, true, has lost committed changes",
+    "coordinator-0, empty, false, has lost committed changes",
+    "coordinator-0, empty, true, has lost committed changes"
+  })
+  void nodeIsRefusedUntilItsCurrentDirectoryReturns(
+      String name, String diskKind, boolean restartsAll, String expectedError) {
+    startCluster(1);
+    SimulatedMachine machine = cluster.getMachine(name);
+    SimulatedDisk replacement =
+        diskKind.equals("older") ? machine.getDisk().copyDisk() : new SimulatedDisk();
+    Runnable replacementLog = diskKind.equals("older") ? cluster.copyCoordinatorLog() : emptyLog;
+    writeAndCreateView();
+    List<SimulatedMachine> restarted = restartsAll ? machines : List.of(machine);
+    restarted.forEach(SimulatedMachine::losePower);
+    SimulatedDisk current = machine.getDisk();
+    machine.replaceDisk(replacement);
+    Runnable currentLog = cluster.copyCoordinatorLog();
+    boolean isCoordinator = machine.getConfig().role() == Role.COORDINATOR;
+    if (isCoordinator) {
+      replacementLog.run();
+    }
+
+    // Each start appends entries, which must not make the older log acceptable.
+    for (int attempt = 0; attempt < 20; attempt++) {
+      machine.expectHalt();
+      startStoppedNodes();
+      cluster.runUntil(() -> !machine.isRunning(), TIMEOUT_MILLIS);
+      assertTrue(
+          machine.getHaltCause().getMessage().contains(expectedError),
+          machine.getHaltCause().getMessage());
+    }
+
+    machine.replaceDisk(current);
+    if (isCoordinator) {
+      currentLog.run();
+    }
+    startStoppedNodes();
+    cluster.runFor(2000);
+    writeAndCreateView();
+    assertEquals(2, getStatus().views().size());
+    assertTrue(machines.stream().allMatch(SimulatedMachine::isRunning));
+  }
+
+  @Test
+  void copyOfAStoppedClusterIsAccepted() {
+    startCluster(1);
+    writeAndCreateView();
+    machines.forEach(SimulatedMachine::losePower);
+    machines.forEach(machine -> machine.replaceDisk(machine.getDisk().copyDisk()));
+    startStoppedNodes();
+    writeAndCreateView();
+    assertTrue(machines.stream().allMatch(SimulatedMachine::isRunning));
+  }
+
+  @Test
+  void statusNamesTheLogLeader() {
+    startCluster(3);
+    List<String> leaders = listLogLeaders();
+    assertEquals(1, leaders.size());
+    cluster.getMachine(leaders.getFirst()).setPaused(true);
+    cluster.runFor(3000);
+    assertEquals(1, listLogLeaders().size());
+    assertNotEquals(leaders, listLogLeaders());
+  }
+
+  private List<String> listLogLeaders() {
+    return getStatus().nodes().stream()
+        .filter(node -> node.isLeader() && node.node().role() == Role.LOG)
+        .map(node -> node.node().nodeId())
+        .toList();
+  }
+
+  private void startCluster(int logServerCount) {
+    cluster = new SimulatedCluster(1, 1, logServerCount);
+    emptyLog = cluster.copyCoordinatorLog();
+    machines.add(cluster.addMachine("coordinator-0", Role.COORDINATOR, "host"));
+    machines.add(cluster.addMachine("worker-0", Role.WORKER, "host"));
+    for (int index = 0; index < logServerCount; index++) {
+      machines.add(cluster.addMachine("log-" + index, Role.LOG, "host"));
+    }
+    startStoppedNodes();
+    client =
+        new SimulatedClient(
+            cluster.addMachine("client", Role.FRONTEND, "client").startProcess(), new History());
+    cluster.runFor(2000);
+    for (Relation table : List.of(Workload.EVENTS, Workload.LABELS)) {
+      cluster.await(client.changeCatalog(new CreateRelation(table, 0)), TIMEOUT_MILLIS);
+    }
+  }
+
+  /** Returns after a write has succeeded and the witnesses have saved a later position. */
+  private void writeAndCreateView() {
+    client.createView(Workload.SHAPES.getFirst(), 1, _ -> {});
+    client.stop();
+    client.writeEvents("producer", ++viewCount, 10, false);
+    cluster.runUntil(client::isIdle, TIMEOUT_MILLIS);
+    cluster.runFor(3000);
+  }
+
+  private ClusterStatus getStatus() {
+    return cluster.await(client.callCoordinator(new GetClusterStatus()), TIMEOUT_MILLIS);
+  }
+
+  private void startStoppedNodes() {
+    for (SimulatedMachine machine : machines) {
+      if (!machine.isRunning()) {
+        switch (machine.getConfig().role()) {
+          case COORDINATOR -> CoordinatorNode.start(machine.startProcess(), cluster.getConsensus());
+          case LOG -> LogNode.start(machine.startProcess(), cluster.getConsensus());
+          default -> WorkerNode.start(machine.startProcess());
+        }
+      }
+    }
+  }
+}
