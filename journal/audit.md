@@ -63,3 +63,29 @@ No violation in 48,141 writes, 23,298 epochs and 86,844 reads. The longest commi
 without a failed member, 8,999 ms with one, and 14,167 ms across the total power loss. The log server
 with the full disk stopped and had to be started again. The coordinator's preallocated file
 outlasted its 137 s.
+
+**Run 2**, 1,200 s, commit 5301843 plus the fixes, without the correction for an empty coordinator. A seeded schedule
+gave 42 faults over 18.7 of the 20 minutes, one at a time, each for 5 to 14 s unless stated:
+
+| Fault | Count |
+|---|---|
+| Loss of a machine with its disk, and replacement after 37 s (workers; a coordinator) | 2 |
+| Power loss of one machine; of all 12, for 4 s | 4; 2 |
+| Partition of one machine: full; outgoing; incoming | 6; 2; 3 |
+| Partition between two workers' machines | 3 |
+| Frozen machine | 4 |
+| Slow disk | 5 |
+| Full disk (log servers, coordinators, workers, frontends) | 7 |
+| Clock step of +120, +20 or -20 s, and back | 4 |
+
+No violation in 156,919 writes (22 million rows), 72,549 epochs, 270,603 reads and 149 resets. No read
+failed except through a failed frontend. The longest commit gap was 1,597 ms without a failed member,
+9,547 ms with one, and 19,909 ms without a majority. No node stopped by itself. Members with a full
+disk rejoined within 0.5 s of getting space, and a log leader with a slow disk was replaced in 1.3 s.
+
+## Open
+
+- During elections, `NodeTls` sometimes warns of a failed handshake and blames the credentials, which
+  are correct. No effect was seen.
+- Every fault on separate machines was tested alone, apart from the three lost machines of run 1.
+  Single nodes, groups of five, views on views, subscriptions and Kafka input were not audited there.
