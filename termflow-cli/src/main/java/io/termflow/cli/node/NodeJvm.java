@@ -155,7 +155,7 @@ public final class NodeJvm {
               // monitors.
               "-XX:AsyncDeflationInterval=10000",
               "-XX:ActiveProcessorCount=" + Math.ceilDiv(processorCount, workerCount)));
-      options.addAll(getWorkerCompilerOptions(workerCount, processorCount));
+      options.addAll(getWorkerDensityOptions(workerCount, processorCount));
     } else if (role == Role.LOG) {
       // Every cached block outlives a young collection, and copying them stopped all views for 200
       // ms.
@@ -178,17 +178,19 @@ public final class NodeJvm {
     options.addAll(
         List.of(
             "-Xmn" + youngMib + "m",
-            "-Xms" + Math.min(3 * youngMib, maximumMib) + "m",
+            "-Xms" + Math.min(youngMib * (role == Role.WORKER ? 2 : 3), maximumMib) + "m",
             "-Xmx" + maximumMib + "m"));
     return options;
   }
 
   /** The measurements are in journal/worker-jit-and-wake-ups.md. */
-  private static List<String> getWorkerCompilerOptions(int workerCount, int processorCount) {
+  private static List<String> getWorkerDensityOptions(int workerCount, int processorCount) {
     // The optimizing compiler makes operators 1.6 times faster, but takes each JVM over 10 s of CPU
     // time. With many workers per core, that starves the views for many minutes.
     return workerCount > MAX_OPTIMIZED_WORKERS_PER_CORE * processorCount
-        ? List.of("-XX:TieredStopAtLevel=1", "-XX:ReservedCodeCacheSize=64m")
+        // Touching the heaps at the start keeps hundreds of JVMs from faulting them in under the
+        // first load.
+        ? List.of("-XX:TieredStopAtLevel=1", "-XX:ReservedCodeCacheSize=64m", "-XX:+AlwaysPreTouch")
         // Less inlining saves a third of the compile time, and no speed in batch loops.
         : List.of("-XX:MaxInlineLevel=4", "-XX:FreqInlineSize=60", "-XX:InlineSmallCode=600");
   }
