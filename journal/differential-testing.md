@@ -44,3 +44,17 @@ The machine had a load average of 100 to 200, so the runs were split over two bu
 |---|---|---|---|---|---|---|---|---|
 | 1 to about 972 | 9,720 | 9,544 | 20 | 105 | 36 | 11 | 3 | 1 (seed 273) |
 | 1 to 3, on a cluster | 30 | 30 | 0 | 0 | 0 | 0 | 0 | 0 |
+
+`bin/termflow-sqllogictest 50` took 30,319 queries from all 622 files, each as a query and as a view:
+
+| Outcome | Queries |
+|---|---|
+| Equal to PostgreSQL; 6 of them differ from the corpus's expectation | 29,927 |
+| Refused: the query reads a `CREATE VIEW` | 319 (1.05%) |
+| Refused: its table has a `UNIQUE` constraint | 17 (0.06%) |
+| Failed in both systems, 45 of them for a unary plus on text or NULL | 55 |
+| Failed only in PostgreSQL, by an integer overflow; the answer equals the corpus's | 1 |
+| Wrong | 0 |
+
+Both causes of refusal remain. `CREATE VIEW` needs a third kind of relation in the catalog, and `UNIQUE`
+a second index on the log server.

@@ -67,7 +67,7 @@ final class PostgresServer implements AutoCloseable {
             + port
             + " -h "
             + Ports.LOOPBACK
-            + " -c unix_socket_directories= -c fsync=off -c jit=off -c autovacuum=off -c log_min_messages=fatal -c max_parallel_workers_per_gather=0");
+            + " -c unix_socket_directories= -c fsync=off -c jit=off -c max_connections=500 -c autovacuum=off -c log_min_messages=fatal -c max_parallel_workers_per_gather=0");
   }
 
   static boolean isInstalled() {

@@ -34,7 +34,8 @@ final class Report {
             outcome,
             _ ->
                 new TreeSet<>(
-                    Comparator.comparing(String::length).thenComparing(Comparator.naturalOrder())));
+                    Comparator.comparingInt(String::length)
+                        .thenComparing(Comparator.naturalOrder())));
     shortest.add(queryDescription + "\n  " + RowComparison.describeDifference(expected, actual));
     if (shortest.size() > MAX_EXAMPLE_COUNT) {
       shortest.pollLast();
