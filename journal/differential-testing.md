@@ -43,7 +43,16 @@ The machine had a load average of 100 to 200, so the runs were split over two bu
 | Seeds | Queries | Equal text | Equal values | Both failed | Only PostgreSQL failed | Only Termflow failed | Too large | Wrong |
 |---|---|---|---|---|---|---|---|---|
 | 1 to about 972 | 9,720 | 9,544 | 20 | 105 | 36 | 11 | 3 | 1 (seed 273) |
-| 1 to 3, on a cluster | 30 | 30 | 0 | 0 | 0 | 0 | 0 | 0 |
+| 973 to 2000 | 10,280 | 10,081 | 39 | 111 | 22 | 14 | 12 | 1 (seed 1935) |
+| 1 to 11, on a cluster | 110 | 109 | 0 | 0 | 1 | 0 | 0 | 0 |
+
+"Too large" includes one query per run that Termflow refused: one for the harness's limit of 256 MiB of
+state, and one for the limit of 20,000 operators. Seed 273 passes after its fix.
+
+Seed 1935 is PostgreSQL 15's defect, so a run that includes it still exits with status 1. With
+`WHERE x = 1` below `GROUP BY CUBE (y, x) ORDER BY x DESC NULLS LAST`, its planner drops the sort key as
+constant, although the grouping sets make it NULL. It returns 1, NULL, NULL, 1, and `LIMIT 3` keeps the
+wrong rows.
 
 `bin/termflow-sqllogictest 50` took 30,319 queries from all 622 files, each as a query and as a view:
 
