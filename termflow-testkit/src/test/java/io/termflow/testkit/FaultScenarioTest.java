@@ -115,7 +115,7 @@ final class FaultScenarioTest {
                 System.out::println)
             .run((_, _, _) -> {});
     assertEquals(List.of(), report.wrongAnswers());
-    assertEquals(2, report.checks().checkedCounts().get(Sample.Kind.FINAL));
+    assertEquals(3, report.checks().checkedCounts().get(Sample.Kind.FINAL));
   }
 
   private static Report runBenchmark(String... arguments) throws Exception {
