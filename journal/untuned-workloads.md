@@ -1,0 +1,46 @@
+# Workloads that the engine was not tuned for
+
+## Problem
+
+The freight workload has integer keys, bounded state and one way to write. Other shapes and
+interfaces could be slow without anybody noticing. Every figure below is one run on 10 shared vCPUs
+with a load average of 50 to over 400, so elapsed times are pessimistic.
+
+## Interfaces
+
+`bin/termflow-workload interfaces`, with one connection and 2 workers. CPU time is that of all nodes,
+and includes their JIT compilation.
+
+| Operation | Rows/s, size 1 | Rows/s, size 10 | CPU µs per row, size 10 |
+|---|---|---|---|
+| `INSERT`, one row each | 136 | 222 | 4,860 |
+| `INSERT`, batches with autocommit | 308 | 419 | 1,940 |
+| `INSERT`, batches of 500 in transactions | 2,694 | 3,053 | 233 |
+| `COPY FROM`, text | 1,555,000 | 2,201,000 | 0.44 |
+| `COPY FROM`, csv | 2,041,000 | 2,668,000 | 0.34 |
+| `COPY FROM`, binary | 1,793,000 | 3,415,000 | 0.30 |
+| View over a backlog (1.5 or 15 million rows), 1,000 groups | 1,461,000 | 6,397,000 | 0.27 |
+| The same with one group per row | 839,000 | 1,403,000 | 1.03 |
+| `COPY TO` from that view | 3,137,000 | 1,636,000 | 1.17 |
+| `SELECT *` from it, with a fetch size | 3,178,000 | 3,012,000 | 0.66 |
+| Lookups by key in it, the first 100 | 90 | 146 | 13,700 |
+
+The worst gap is `INSERT`: even in a transaction, where a batch is one durable write, a row costs
+about 700 times as much CPU as in `COPY`. It has not been profiled or fixed. With autocommit, each
+statement of a batch also waits for its own sync. The lookups ran on cold code.
+
+## Storefront
+
+At size 1, with 12 views, 2 workers and 60,000 events/s, both runs kept the rate and every checked
+answer was right.
+
+| Load average | Worker cores | Staleness p50 | Staleness p99 |
+|---|---|---|---|
+| About 110 | 1.11 | 0.22 s | 2.8 s |
+| 65 to 220 | 0.84 | 19.9 s | 42.4 s |
+
+Hash index probes and insertions were 29% of a worker's samples in the better run. The stalest views
+were the join of two streams on text and the `EXCEPT`.
+
+Size 10 has no result. In a run with 6 views at 150,000 events/s the machine ran out of memory and
+CPU under other work; the views were mostly not running, and it was stopped.
