@@ -47,6 +47,9 @@ Local runs had 4 workers and 6 views on 10 cores shared with other work (load av
 | Local, seed 1, 30 s | Before the fixes | 7 | No violation; longest gap without a failed member 1,787 ms |
 | `AuditTest` | Before the fixes | 20 s | Passed |
 | Local, seed 2, 200 s | With the fixes | 30: every kind on every role | No violation in 22,132 writes and 3,964 epochs; 1,870 ms |
+| `SimulationTest`, twice | With the fixes | 600 seeds | No result: stopped by time limits of 130 and 400 s on the overloaded machine |
+| `bin/termflow-simulate 1001 200` | 5cb3dfd | 200 seeds | None failed |
+| Local, seed 3, 40 s | 5cb3dfd | 11 | No violation; 316 ms. A worker killed together with the coordinator leader stalled its own views for 4 s |
 
 The other runs used 12 virtual machines of 2 cores and one for the clients, with mutual TLS: 3
 coordinators, 3 log servers, and 6 with 2 workers each. The frontends shared a coordinator's and a
