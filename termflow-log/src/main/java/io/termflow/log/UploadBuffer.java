@@ -18,7 +18,8 @@ final class UploadBuffer {
   record Budget(long capacityBytes, AtomicLong usedBytes) {}
 
   private final Budget budget;
-  private final Map<Connection, Map<Long, List<byte[]>>> uploads = new IdentityHashMap<>();
+  private final IdentityHashMap<Connection, Map<Long, List<byte[]>>> uploads =
+      new IdentityHashMap<>();
 
   UploadBuffer(Budget budget) {
     this.budget = budget;

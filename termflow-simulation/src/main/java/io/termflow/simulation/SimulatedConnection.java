@@ -124,7 +124,9 @@ public final class SimulatedConnection extends FramedConnection {
   private @Nullable SimulatedConnection acceptAtPeer() {
     SimulatedProcess target = cluster.findProcess(peerName);
     Handler handler =
-        target == null || !isOpen() && framesInFlight.size() <= 1 ? null : target.getNextHandler();
+        target == null || (!isOpen() && framesInFlight.size() <= 1)
+            ? null
+            : target.getNextHandler();
     if (target != null && handler != null) {
       peer = new SimulatedConnection(cluster, target, process.getName(), handler);
       peer.peer = this;

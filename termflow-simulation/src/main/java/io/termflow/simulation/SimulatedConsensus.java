@@ -9,10 +9,8 @@ import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -138,7 +136,7 @@ final class SimulatedConsensus {
     private final EventLoop loop;
     private final StateMachine stateMachine;
     private final Map<Long, CompletableFuture<Boolean>> futuresByIndex = new HashMap<>();
-    private final Set<CompletableFuture<Boolean>> openFutures = new LinkedHashSet<>();
+    private final List<CompletableFuture<Boolean>> openFutures = new ArrayList<>();
     private long appliedIndex;
     private long snapshotIndex;
     private long ledTerm;
@@ -192,7 +190,7 @@ final class SimulatedConsensus {
       }
       CompletableFuture<Boolean> future = new CompletableFuture<>();
       openFutures.add(future);
-      future.whenComplete((_, _) -> openFutures.remove(future));
+      future.whenComplete((_, _) -> openFutures.removeIf(open -> open == future));
       return future;
     }
 

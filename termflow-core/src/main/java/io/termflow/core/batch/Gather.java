@@ -22,7 +22,8 @@ final class Gather {
     boolean[] result = new boolean[rowCount];
     boolean hasNull = false;
     for (int index = 0; index < rowCount; index++) {
-      hasNull |= result[index] = nulls[rows[index]];
+      result[index] = nulls[rows[index]];
+      hasNull |= result[index];
     }
     return hasNull ? result : null;
   }

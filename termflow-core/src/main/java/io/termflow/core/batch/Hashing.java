@@ -20,7 +20,7 @@ public final class Hashing {
   }
 
   public static long hashBytes(byte[] data, int start, int end) {
-    long hash = end - start;
+    long hash = (long) end - start;
     int position = start;
     for (; position + Long.BYTES <= end; position += Long.BYTES) {
       hash = combineHash(hash, (long) LONGS.get(data, position));

@@ -24,27 +24,81 @@ public sealed interface Value {
     return value == null ? NULL : new BytesValue(value.getBytes(StandardCharsets.UTF_8));
   }
 
-  default boolean isNull() {
-    return this instanceof NullValue;
+  // A default method would make the records initialize this interface, which can deadlock with
+  // NULL.
+  boolean isNull();
+
+  long getLong();
+
+  byte[] getBytes();
+
+  String getString();
+
+  record NullValue() implements Value {
+    @Override
+    public boolean isNull() {
+      return true;
+    }
+
+    @Override
+    public long getLong() {
+      throw new IllegalStateException("NULL is not a long");
+    }
+
+    @Override
+    public byte[] getBytes() {
+      throw new IllegalStateException("NULL has no bytes");
+    }
+
+    @Override
+    public String getString() {
+      throw new IllegalStateException("NULL is not a string");
+    }
   }
 
-  default long getLong() {
-    return ((LongValue) this).value();
+  record LongValue(long value) implements Value {
+    @Override
+    public boolean isNull() {
+      return false;
+    }
+
+    @Override
+    public long getLong() {
+      return value;
+    }
+
+    @Override
+    public byte[] getBytes() {
+      throw new IllegalStateException("long " + value + " has no bytes");
+    }
+
+    @Override
+    public String getString() {
+      throw new IllegalStateException("long " + value + " is not a string");
+    }
   }
-
-  default byte[] getBytes() {
-    return ((BytesValue) this).value();
-  }
-
-  default String getString() {
-    return new String(getBytes(), StandardCharsets.UTF_8);
-  }
-
-  record NullValue() implements Value {}
-
-  record LongValue(long value) implements Value {}
 
   record BytesValue(byte[] value) implements Value {
+    @Override
+    public boolean isNull() {
+      return false;
+    }
+
+    @Override
+    public long getLong() {
+      throw new IllegalStateException("bytes are not a long");
+    }
+
+    @Override
+    public byte[] getBytes() {
+      return value;
+    }
+
+    @Override
+    public String getString() {
+      return new String(value, StandardCharsets.UTF_8);
+    }
+
     @Override
     public boolean equals(@Nullable Object other) {
       return other instanceof BytesValue bytes && Arrays.equals(value, bytes.value);

@@ -143,10 +143,10 @@ public final class BatchCodec {
       int code = vector.codes()[row];
       if (newCodesPlusOne[code] == 0) {
         usedCodes[usedCount] = code;
-        lengths[usedCount] = dictionary.getEnd(code) - dictionary.getStart(code);
+        lengths[usedCount] = (long) dictionary.getEnd(code) - dictionary.getStart(code);
         newCodesPlusOne[code] = ++usedCount;
       }
-      codes[row] = newCodesPlusOne[code] - 1;
+      codes[row] = newCodesPlusOne[code] - 1L;
     }
     output.writeVarLong(usedCount);
     writeLongs(output, lengths, usedCount);

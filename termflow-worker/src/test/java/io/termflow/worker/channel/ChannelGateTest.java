@@ -78,7 +78,7 @@ class ChannelGateTest {
   void refusesRequestsOfOlderTermsWithTheCurrentTerm() {
     deployTerm(5);
     for (int count = 0; count < 5000; count++) {
-      long term = 3 + count % 2;
+      long term = 3L + count % 2;
       assertEquals(
           new ChannelRefused(getChannel(term), RefusalReason.STALE_TERM, 5),
           openChannel(term).getNow(null));
