@@ -132,7 +132,7 @@ final class Leader {
         ViewRegistry.TICK_MILLIS - clock.getMillis() % ViewRegistry.TICK_MILLIS, this::handleTick);
     views.handleTick();
     if (++tickCount % TICKS_PER_DEADLINE_CHECK == 0) {
-      membership.checkDeadlines();
+      membership.checkDeadlines(views.getTypicalLatencyMillis());
     }
   }
 

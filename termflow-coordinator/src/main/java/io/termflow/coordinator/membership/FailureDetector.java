@@ -17,6 +17,7 @@ final class FailureDetector {
   private static final long MIN_TIMEOUT_MILLIS = 1000;
   private static final long MAX_TIMEOUT_MILLIS = 8000;
   private static final long CALM_GAP_MILLIS = 300;
+  private static final long CALM_LATENCY_MILLIS = 150;
   private static final long LATE_MILLIS = 500;
   private static final long MAX_STALL_MILLIS = 15_000;
   private static final long WARM_UP_MILLIS = 10_000;
@@ -45,11 +46,17 @@ final class FailureDetector {
   }
 
   private final Map<String, History> histories = new LinkedHashMap<>();
+  private long commitLatencyMillis;
 
   void addNode(NodeInfo node, boolean isNewProcess, long nowMillis) {
     histories.put(
         node.nodeId(),
         new History(node.hostId(), nowMillis, isNewProcess ? nowMillis + WARM_UP_MILLIS : 0));
+  }
+
+  /** {@code latencyMillis} is the time that most views recently needed to commit an epoch. */
+  void setCommitLatency(long latencyMillis) {
+    commitLatencyMillis = latencyMillis;
   }
 
   void removeNode(String nodeId) {
@@ -121,6 +128,13 @@ final class FailureDetector {
             .findFirst()
             .orElse(0L);
     // Under overload the gaps have a long tail, so the timeout grows much faster than they do.
-    return MIN_TIMEOUT_MILLIS + 8 * Math.max(0, typicalGapMillis - CALM_GAP_MILLIS);
+    // Slow commits show overload even before any gap does: a starved collector pauses a JVM
+    // abruptly.
+    return MIN_TIMEOUT_MILLIS
+        + Math.max(
+            0,
+            Math.max(
+                8 * (typicalGapMillis - CALM_GAP_MILLIS),
+                16 * (commitLatencyMillis - CALM_LATENCY_MILLIS)));
   }
 }

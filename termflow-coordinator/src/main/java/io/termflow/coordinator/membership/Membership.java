@@ -236,7 +236,8 @@ public final class Membership {
   }
 
   /** Called about ten times a second. */
-  public void checkDeadlines() {
+  public void checkDeadlines(long commitLatencyMillis) {
+    detector.setCommitLatency(commitLatencyMillis);
     boolean isGraceOver = isInGracePeriod && hasGraceExpired();
     if (isConfirmingFailures
         || (!isGraceOver && detector.findFailedNodes(clock.getMillis()).isEmpty())) {

@@ -12,6 +12,7 @@ final class LoadMeter {
   private long lastEpochMillis;
   private long freshMicros;
   private long latencyMillis;
+  private long peakLatencyMillis;
 
   LoadMeter(int taskCount, long nowMillis, long lastEpochMillis, long freshMicros) {
     this.freshMicros = freshMicros;
@@ -29,6 +30,7 @@ final class LoadMeter {
     long epochMillis =
         Math.clamp((wallMicros - epoch.startMicros()) / 1000, 0, EpochTimer.MAX_INTERVAL_MILLIS);
     latencyMillis += (epochMillis - latencyMillis) / 8;
+    peakLatencyMillis = Math.max(epochMillis, peakLatencyMillis * 15 / 16);
     double elapsedMillis = Math.max(1e-3, (double) (nowMillis - lastEpochMillis));
     double weight = 1 - Math.exp(-elapsedMillis / SMOOTHING_MILLIS);
     lastEpochMillis = nowMillis;
@@ -61,6 +63,11 @@ final class LoadMeter {
   /** Returns the smoothed time from a barrier to its commit. */
   long getLatencyMillis() {
     return latencyMillis;
+  }
+
+  /** Returns the longest recent time from a barrier to its commit, fading over a few seconds. */
+  long getPeakLatencyMillis() {
+    return peakLatencyMillis;
   }
 
   long getAgeMillis(long nowMillis) {

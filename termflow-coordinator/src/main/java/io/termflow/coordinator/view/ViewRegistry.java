@@ -168,6 +168,19 @@ public final class ViewRegistry implements Membership.Listener {
         : driver.describeProgress(offsets);
   }
 
+  /**
+   * Returns the median over the views of their recent peak commit latency. Only epochs that commit
+   * count, so a silent worker does not raise it.
+   */
+  public long getTypicalLatencyMillis() {
+    long[] latencies =
+        supervisors.values().stream()
+            .mapToLong(supervisor -> supervisor.getMeter().getPeakLatencyMillis())
+            .sorted()
+            .toArray();
+    return latencies.length == 0 ? 0 : latencies[(latencies.length - 1) / 2];
+  }
+
   /** Returns for how long the view has committed nothing. */
   public long getIdleMillis(long viewId) {
     return requireNonNull(supervisors.get(viewId)).getIdleMillis();

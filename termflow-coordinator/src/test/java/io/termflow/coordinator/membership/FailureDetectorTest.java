@@ -51,6 +51,13 @@ class FailureDetectorTest {
   }
 
   @Test
+  void timeoutGrowsWhileCommitsAreSlow() {
+    addNodes(false);
+    detector.setCommitLatency(250);
+    assertEquals(2700, measureDetectionMillis(0));
+  }
+
+  @Test
   void timeoutGrowsWithTheGapsThatOtherNodesSurvived() {
     addNodes(false);
     for (long nowMillis = 200; nowMillis <= 800; nowMillis += 200) {

@@ -1,6 +1,5 @@
 package io.termflow.core.type;
 
-
 /**
  * The SQL types and their physical values. A LONG value is stored in a {@code LongVector}, a BYTES
  * value in a {@code BytesVector}.

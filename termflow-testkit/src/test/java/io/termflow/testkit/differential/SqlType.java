@@ -1,6 +1,5 @@
 package io.termflow.testkit.differential;
 
-
 import java.util.List;
 
 /**
