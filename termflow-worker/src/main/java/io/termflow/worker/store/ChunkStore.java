@@ -103,8 +103,8 @@ public final class ChunkStore {
       if (location == null) {
         break;
       }
-      if (request.selection() == Selection.ALL
-          || (request.selection() == Selection.RESULT && location.isResult())) {
+      // A copy is confirmed only by its checksum, so even chunks that are not returned are read.
+      if (request.selection() != Selection.RESULT || location.isResult()) {
         selected.add(location);
         byteCount += location.length();
       }
@@ -116,7 +116,10 @@ public final class ChunkStore {
                 chunks.size() == selected.size()
                     ? CompletableFuture.completedFuture(
                         new FetchedChunks(
-                            nextSequence, chunks.stream().map(NamedChunk::chunk).toList()))
+                            nextSequence,
+                            request.selection() == Selection.NONE
+                                ? List.of()
+                                : chunks.stream().map(NamedChunk::chunk).toList()))
                     : fetchChunks(request));
   }
 

@@ -103,8 +103,8 @@ class ChunkStoreTest {
     assertEquals(2, fetchChunks(0, 3, Selection.RESULT).chunks().size());
     Disk.File file = machine.getDisk().openFile(SegmentFile.getPath(0));
     file.write(file.getSize() - 1, new byte[] {(byte) ~file.read(file.getSize() - 1, 1)[0]}, 0, 1);
-    assertEquals(2, fetchChunks(0, 3, Selection.ALL).nextSequence());
     assertEquals(2, fetchChunks(0, 3, Selection.NONE).nextSequence());
+    assertEquals(2, fetchChunks(0, 3, Selection.ALL).nextSequence());
   }
 
   @Test
