@@ -1,9 +1,6 @@
 package io.termflow.cli;
 
-import io.termflow.cli.cluster.Ports;
-import io.termflow.cli.cluster.SqlConnections;
 import io.termflow.cli.cluster.Waiting;
-import io.termflow.protocol.runtime.Address;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -13,7 +10,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /**
@@ -22,12 +19,7 @@ import picocli.CommandLine.Parameters;
 abstract class PlacementCommand implements Callable<Integer> {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
-  @Option(
-      names = "--frontend",
-      paramLabel = "HOST:PORT",
-      description =
-          "The SQL address of any frontend. PGUSER, PGPASSWORD, PGSSLMODE and PGSSLROOTCERT apply as in psql.")
-  Address frontend = new Address(Ports.LOOPBACK, 4566);
+  @Mixin FrontendOption frontend = new FrontendOption();
 
   @Command(
       name = "drain",
@@ -77,7 +69,7 @@ abstract class PlacementCommand implements Callable<Integer> {
   /** Returns the exit code. */
   int callProcedure(String sql, @Nullable String argument, String successMessage)
       throws SQLException {
-    try (Connection connection = SqlConnections.connect(frontend, Duration.ZERO);
+    try (Connection connection = frontend.openConnection();
         PreparedStatement statement = connection.prepareStatement(sql)) {
       if (argument != null) {
         statement.setString(1, argument);

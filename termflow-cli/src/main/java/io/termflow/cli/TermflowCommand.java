@@ -1,5 +1,7 @@
 package io.termflow.cli;
 
+import io.termflow.cli.backup.BackupCommand;
+import io.termflow.cli.backup.RestoreCommand;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
 
@@ -22,7 +24,9 @@ import picocli.CommandLine.ScopeType;
       CredentialsCommand.class,
       PlacementCommand.Drain.class,
       PlacementCommand.Undrain.class,
-      PlacementCommand.Rebalance.class
+      PlacementCommand.Rebalance.class,
+      BackupCommand.class,
+      RestoreCommand.class
     })
 public final class TermflowCommand {
   /** Lists the demo in the help text. */

@@ -51,6 +51,8 @@ final class CommandLineTest {
             "termflow node",
             "termflow credentials create",
             "termflow drain",
+            "termflow backup",
+            "termflow restore",
             "termflow cluster",
             "termflow cluster start",
             "termflow cluster start-node",

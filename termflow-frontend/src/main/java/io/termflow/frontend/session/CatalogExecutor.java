@@ -115,6 +115,10 @@ final class CatalogExecutor {
   }
 
   Result callProcedure(BoundStatement.CallProcedure call) {
+    Result backupResult = BackupProcedures.tryCall(execution, call);
+    if (backupResult != null) {
+      return backupResult;
+    }
     if (new PlacementProcedures(execution).tryCall(call)) {
       return Result.fromTag("CALL");
     }

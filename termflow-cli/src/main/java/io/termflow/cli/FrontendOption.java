@@ -1,0 +1,24 @@
+package io.termflow.cli;
+
+import io.termflow.cli.cluster.Ports;
+import io.termflow.cli.cluster.SqlConnections;
+import io.termflow.protocol.runtime.Address;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import picocli.CommandLine.Option;
+
+/** The option of the commands that are SQL clients. */
+public final class FrontendOption {
+  @Option(
+      names = "--frontend",
+      paramLabel = "HOST:PORT",
+      description =
+          "The SQL address of any frontend. PGUSER, PGPASSWORD, PGSSLMODE and PGSSLROOTCERT apply as in psql.")
+  Address address = new Address(Ports.LOOPBACK, 4566);
+
+  /** Statements on the connection have no timeout. */
+  public Connection openConnection() throws SQLException {
+    return SqlConnections.connect(address, Duration.ZERO);
+  }
+}

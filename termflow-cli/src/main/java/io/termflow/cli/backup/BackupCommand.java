@@ -1,0 +1,73 @@
+package io.termflow.cli.backup;
+
+import io.termflow.cli.FrontendOption;
+import io.termflow.frontend.backup.BackupFormat;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Instant;
+import java.util.concurrent.Callable;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyOut;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Saves the output of termflow.backup in a directory. */
+@Command(
+    name = "backup",
+    description =
+        "Save the tables, views and roles of a running cluster, as of one instant, in a directory.")
+public final class BackupCommand implements Callable<Integer> {
+  @Parameters(
+      paramLabel = "DIRECTORY",
+      description = "A new or empty directory on this machine.",
+      showDefaultValue = Visibility.NEVER)
+  Path directory = Path.of("");
+
+  @Mixin FrontendOption frontend = new FrontendOption();
+
+  @Option(
+      names = "--rebuild-from-retained-rows",
+      description = "Accept that restored views lack the input rows that retention has removed.")
+  boolean allowsRemovedRows;
+
+  @Option(
+      names = "--skip-kafka-rows",
+      description = "Accept that Kafka tables are restored empty, and read their topics again.")
+  boolean skipsKafkaRows;
+
+  @Override
+  public Integer call() throws IOException, SQLException {
+    var backup = new BackupDirectory(directory);
+    backup.checkEmpty();
+    Instant startTime = Instant.now();
+    try (Connection connection = frontend.openConnection()) {
+      CopyOut copy =
+          connection
+              .unwrap(PGConnection.class)
+              .getCopyAPI()
+              .copyOut(
+                  "CALL termflow.backup("
+                      + BackupFormat.VERSION
+                      + ", "
+                      + allowsRemovedRows
+                      + ", "
+                      + skipsKafkaRows
+                      + ")");
+      long byteCount = backup.saveBackup(copy, startTime);
+      System.out.println(
+          "The backup in "
+              + directory
+              + " is complete: "
+              + copy.getHandledRowCount()
+              + " rows, "
+              + byteCount
+              + " bytes.");
+    }
+    return 0;
+  }
+}

@@ -1,0 +1,31 @@
+package io.termflow.frontend.backup;
+
+import io.termflow.core.batch.Batch;
+import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.SqlRole;
+import java.util.List;
+
+/**
+ * One record of a backup. A backup has all tables, then their rows, the views in dependency order,
+ * the roles, the warnings and one {@link EndOfBackup}. A change to the components of these records,
+ * or of the records in them, requires a new {@link BackupFormat#VERSION}.
+ */
+public sealed interface BackupRecord {
+  record SavedTable(Relation.Table table) implements BackupRecord {}
+
+  /** {@code tableId} is the table's id in the source cluster. The batch has no weights. */
+  record SavedRows(long tableId, Batch batch) implements BackupRecord {}
+
+  /** A view without its plan, because a restore plans {@code query} again. */
+  record SavedView(
+      String name, List<Relation.ColumnDefinition> columns, String query, String timeZone)
+      implements BackupRecord {}
+
+  record SavedRole(SqlRole role) implements BackupRecord {}
+
+  /** A difference between the source cluster and a restored one, which the restore reports. */
+  record SavedWarning(String message) implements BackupRecord {}
+
+  /** {@code rowCount} is the total of all {@link SavedRows}. */
+  record EndOfBackup(long rowCount) implements BackupRecord {}
+}

@@ -1,0 +1,60 @@
+package io.termflow.frontend.backup;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.Value;
+import io.termflow.core.type.DataType;
+import io.termflow.dataflow.plan.Expression;
+import io.termflow.protocol.model.AccessLevel;
+import io.termflow.protocol.model.KafkaSource;
+import io.termflow.protocol.model.Password;
+import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.SqlRole;
+import java.io.ByteArrayOutputStream;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Test;
+
+final class BackupFormatTest {
+  /** Backups outlive releases, so a change to a saved record must raise the format version. */
+  @Test
+  void encodingOfVersionOneIsStable() {
+    Expression defaultValue =
+        new Expression.Call(
+            "f",
+            List.of(new Expression.Now(), new Expression.Literal(Value.of("a"), DataType.TEXT)),
+            DataType.TEXT);
+    List<Relation.ColumnDefinition> columns =
+        List.of(new Relation.ColumnDefinition("note", DataType.TEXT, true, defaultValue));
+    KafkaSource kafka =
+        new KafkaSource("topic", "broker:9092", null, KafkaSource.Format.CSV, ',', 2, "Z");
+    var frames = new ByteArrayOutputStream();
+    for (BackupRecord record :
+        List.of(
+            new BackupRecord.SavedTable(
+                new Relation.Table(1, "events", columns, List.of(0), 1, -1, kafka)),
+            new BackupRecord.SavedRows(
+                1,
+                Batch.fromRows(
+                    List.of(DataType.TEXT, DataType.BIGINT),
+                    List.of(
+                        List.of(Value.of("a"), Value.of(300)), List.of(Value.NULL, Value.of(-1))))),
+            new BackupRecord.SavedView("notes", columns, "TABLE events", "Z"),
+            new BackupRecord.SavedRole(
+                new SqlRole(
+                    1,
+                    "loader",
+                    AccessLevel.WRITER,
+                    true,
+                    new Password.StoredPassword("verifier"))),
+            new BackupRecord.SavedWarning("warning"),
+            new BackupRecord.EndOfBackup(2))) {
+      frames.writeBytes(BackupFormat.encodeFrame(record));
+    }
+    var checksum = new CRC32C();
+    checksum.update(frames.toByteArray());
+    assertEquals(1, BackupFormat.VERSION);
+    assertEquals(454203163L, checksum.getValue());
+  }
+}
