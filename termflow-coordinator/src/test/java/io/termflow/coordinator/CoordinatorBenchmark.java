@@ -271,6 +271,11 @@ final class CoordinatorBenchmark {
     }
 
     @Override
+    public long getHeapBytes() {
+      return 0;
+    }
+
+    @Override
     public long getMemoryBytes() {
       return parent.getMemoryBytes();
     }

@@ -54,6 +54,11 @@ public final class SimulatedProcess implements NodeEnvironment, EventLoop {
   }
 
   @Override
+  public long getHeapBytes() {
+    return 0;
+  }
+
+  @Override
   public long getMemoryBytes() {
     return machine.getMemoryBytes();
   }

@@ -23,6 +23,11 @@ final class FailureDetector {
   private static final long WARM_UP_MILLIS = 10_000;
   private static final long WARM_UP_TIMEOUT_MILLIS = 2500;
 
+  /**
+   * A collection stops heartbeats for a time in proportion to the heap, which it may have to move.
+   */
+  private static final long PAUSE_MILLIS_PER_HEAP_MIB = 2;
+
   /** A recorded gap shrinks by 1 ms in this many. */
   private static final long GAP_DECAY_DIVISOR = 20;
 
@@ -33,6 +38,7 @@ final class FailureDetector {
     long peakGapMillis;
     long peakTimeMillis;
     long stallMillis;
+    long maxPauseMillis;
 
     History(String hostId, long nowMillis, long warmUpEndMillis) {
       this.hostId = hostId;
@@ -74,6 +80,11 @@ final class FailureDetector {
     history.stallMillis = stallMillis;
   }
 
+  void setHeapSize(String nodeId, long heapBytes) {
+    requireNonNull(histories.get(nodeId)).maxPauseMillis =
+        (heapBytes >> 20) * PAUSE_MILLIS_PER_HEAP_MIB;
+  }
+
   /** Returns whether the node has missed heartbeats, so that it should get no new work. */
   boolean isLate(String nodeId, long nowMillis) {
     History history = histories.get(nodeId);
@@ -96,7 +107,7 @@ final class FailureDetector {
         }
         long ownTimeoutMillis =
             Math.max(
-                2 * history.getRecentGapMillis(nowMillis),
+                Math.max(2 * history.getRecentGapMillis(nowMillis), history.maxPauseMillis),
                 nowMillis < history.warmUpEndMillis ? WARM_UP_TIMEOUT_MILLIS : 0);
         if (silenceMillis
             > Math.min(MAX_TIMEOUT_MILLIS, Math.max(clusterTimeoutMillis, ownTimeoutMillis))) {

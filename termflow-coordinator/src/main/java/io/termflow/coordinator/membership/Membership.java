@@ -190,6 +190,7 @@ public final class Membership {
         session != null && session.member().incarnation() == heartbeat.incarnation();
     if (hasSession) {
       detector.recordHeartbeat(heartbeat.nodeId(), heartbeat.stallMillis(), clock.getMillis());
+      detector.setHeapSize(heartbeat.nodeId(), heartbeat.heapBytes());
       recordLogStatus(heartbeat.nodeId(), heartbeat.log());
     }
     // Until a log server has registered, this may be an empty replacement of the real coordinator,

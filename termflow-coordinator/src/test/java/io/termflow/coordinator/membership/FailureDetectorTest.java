@@ -51,6 +51,13 @@ class FailureDetectorTest {
   }
 
   @Test
+  void timeoutGrowsWithTheHeap() {
+    addNodes(false);
+    detector.setHeapSize("a", 2000L << 20);
+    assertEquals(4100, measureDetectionMillis(0));
+  }
+
+  @Test
   void timeoutGrowsWhileCommitsAreSlow() {
     addNodes(false);
     detector.setCommitLatency(250);

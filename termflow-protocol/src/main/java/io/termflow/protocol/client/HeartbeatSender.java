@@ -6,6 +6,7 @@ import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.ConnectionPool;
 import io.termflow.protocol.runtime.EventLoop;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,7 @@ final class HeartbeatSender {
   private final EventLoop loop;
   private final EventLoop mainLoop;
   private final String nodeId;
+  private final LongSupplier heapBytes;
   private final Supplier<LogStatus> logStatus;
   private final PositionWitness witness;
   private final ConnectionPool connections;
@@ -37,7 +39,9 @@ final class HeartbeatSender {
       EventLoop mainLoop,
       String nodeId,
       Supplier<LogStatus> logStatus,
-      PositionWitness witness) {
+      PositionWitness witness,
+      LongSupplier heapBytes) {
+    this.heapBytes = heapBytes;
     this.logStatus = logStatus;
     this.witness = witness;
     this.loop = loop;
@@ -69,7 +73,12 @@ final class HeartbeatSender {
     Connection connection = connections.getConnection(current.address());
     loop.observe(
         connection.call(
-            new Heartbeat(nodeId, current.incarnation(), measureStall(nowMillis), logStatus.get()),
+            new Heartbeat(
+                nodeId,
+                current.incarnation(),
+                measureStall(nowMillis),
+                logStatus.get(),
+                heapBytes.getAsLong()),
             TIMEOUT_MILLIS),
         result -> {
           lastResponseMillis = loop.getMonotonicMillis();

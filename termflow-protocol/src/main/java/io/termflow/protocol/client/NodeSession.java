@@ -83,7 +83,8 @@ public final class NodeSession {
             loop,
             nodeInfo.nodeId(),
             listener::getLogStatus,
-            witness);
+            witness,
+            environment::getHeapBytes);
   }
 
   /** Checks the data directory's identity, and starts registering. Call it outside {@code loop}. */

@@ -60,8 +60,9 @@ public sealed interface MembershipMessage extends Message {
    * Sent every 200 ms on a second connection, from a thread that does nothing else.
    *
    * @param stallMillis for how long the node's main event loop has not responded
+   * @param heapBytes the current size of the node's heap, which bounds a collector pause
    */
-  record Heartbeat(String nodeId, long incarnation, long stallMillis, LogStatus log)
+  record Heartbeat(String nodeId, long incarnation, long stallMillis, LogStatus log, long heapBytes)
       implements MembershipMessage, Request<HeartbeatResult> {}
 
   /** If {@code hasSession} is false, the node must register again. */

@@ -20,6 +20,9 @@ public interface NodeEnvironment {
   /** Returns the maximum heap size. */
   long getMemoryBytes();
 
+  /** Returns the size to which the heap has grown; callable from any thread. */
+  long getHeapBytes();
+
   /** Returns a thread-safe generator for identifiers and seeds. */
   RandomGenerator getSeedSource();
 

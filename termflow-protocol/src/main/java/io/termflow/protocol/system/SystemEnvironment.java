@@ -112,6 +112,11 @@ public final class SystemEnvironment implements NodeEnvironment, AutoCloseable {
   }
 
   @Override
+  public long getHeapBytes() {
+    return Runtime.getRuntime().totalMemory();
+  }
+
+  @Override
   public long getMemoryBytes() {
     return Runtime.getRuntime().maxMemory();
   }

@@ -38,7 +38,7 @@ final class SecuredCluster implements AutoCloseable {
 
   static final String SCRIPT =
       Path.of(System.getProperty("termflow.root"), "bin", "termflow").toString();
-  static final int NODE_COUNT = 12;
+  static final int PROCESS_COUNT = 12;
 
   private final Path directory;
   private final int firstPort = Ports.findFreeRange(15);
@@ -94,7 +94,7 @@ final class SecuredCluster implements AutoCloseable {
                               .map(process -> String.valueOf(process.pid()))
                               .collect(Collectors.joining(","))
                           + ")")
-                  .equals(String.valueOf(NODE_COUNT));
+                  .equals(String.valueOf(PROCESS_COUNT));
             }
           });
     }
