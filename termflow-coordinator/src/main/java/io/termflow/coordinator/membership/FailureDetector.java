@@ -16,6 +16,7 @@ import java.util.Map;
 final class FailureDetector {
   private static final long MIN_TIMEOUT_MILLIS = 1000;
   private static final long MAX_TIMEOUT_MILLIS = 8000;
+  private static final long MAX_OVERLOAD_TIMEOUT_MILLIS = 3000;
   private static final long CALM_GAP_MILLIS = 300;
   private static final long CALM_LATENCY_MILLIS = 150;
   private static final long LATE_MILLIS = 500;
@@ -141,11 +142,11 @@ final class FailureDetector {
     // Under overload the gaps have a long tail, so the timeout grows much faster than they do.
     // Slow commits show overload even before any gap does: a starved collector pauses a JVM
     // abruptly.
-    return MIN_TIMEOUT_MILLIS
-        + Math.max(
-            0,
-            Math.max(
-                8 * (typicalGapMillis - CALM_GAP_MILLIS),
-                16 * (commitLatencyMillis - CALM_LATENCY_MILLIS)));
+    long extraMillis =
+        Math.max(
+            8 * (typicalGapMillis - CALM_GAP_MILLIS),
+            16 * (commitLatencyMillis - CALM_LATENCY_MILLIS));
+    return Math.clamp(
+        MIN_TIMEOUT_MILLIS + extraMillis, MIN_TIMEOUT_MILLIS, MAX_OVERLOAD_TIMEOUT_MILLIS);
   }
 }

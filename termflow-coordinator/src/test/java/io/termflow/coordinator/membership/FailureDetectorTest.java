@@ -70,7 +70,7 @@ class FailureDetectorTest {
     for (long nowMillis = 200; nowMillis <= 800; nowMillis += 200) {
       detector.recordHeartbeat("a", 0, nowMillis);
     }
-    assertEquals(3600, measureDetectionMillis(800));
+    assertEquals(3100, measureDetectionMillis(800));
   }
 
   @Test
