@@ -10,6 +10,8 @@
         <exclude>termflow-audit</exclude>
         <exclude>termflow-simulate</exclude>
         <exclude>termflow-peer</exclude>
+        <exclude>termflow-differential</exclude>
+        <exclude>termflow-sqllogictest</exclude>
       </excludes>
     </fileSet>
     <fileSet>

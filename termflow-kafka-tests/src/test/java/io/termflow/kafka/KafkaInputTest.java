@@ -5,6 +5,9 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.termflow.cli.Commands;
+import io.termflow.cli.backup.BackupCommand;
+import io.termflow.cli.backup.RestoreCommand;
 import io.termflow.cli.cluster.ClusterLayout;
 import io.termflow.cli.cluster.ClusterSize;
 import io.termflow.cli.cluster.LocalCluster;
@@ -137,6 +140,29 @@ final class KafkaInputTest {
           text);
     }
     sql.execute("DROP TABLE events CASCADE");
+  }
+
+  @Test
+  void restoredTableReadsItsTopicOnce() throws Exception {
+    broker.createTopic("saved", 1);
+    createTable("saved", "id bigint", "csv");
+    sql.execute("CREATE MATERIALIZED VIEW saved_total AS SELECT sum(id) FROM saved");
+    try (var producer = broker.createProducer(Map.of())) {
+      producer.send(new ProducerRecord<>("saved", "5")).get();
+    }
+    sql.waitForResult("TABLE saved_total", "5");
+    String backupDirectory = directory.resolve("backup").toString();
+    String frontend = "--frontend=" + cluster.getLayout().getSqlAddresses().getFirst();
+    assertEquals(1, Commands.execute(new BackupCommand(), backupDirectory, frontend));
+    assertEquals(
+        0, Commands.execute(new BackupCommand(), backupDirectory, frontend, "--skip-kafka-rows"));
+    sql.execute("DROP TABLE saved CASCADE");
+    assertEquals(0, Commands.execute(new RestoreCommand(), backupDirectory, frontend));
+    try (var producer = broker.createProducer(Map.of())) {
+      producer.send(new ProducerRecord<>("saved", "7")).get();
+    }
+    sql.waitForResult("TABLE saved_total", "12");
+    sql.execute("DROP TABLE saved CASCADE");
   }
 
   @Test
