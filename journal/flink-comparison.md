@@ -45,3 +45,13 @@ The figures are in docs/comparison.md. In the later of the two runs the worker h
 | q11 | Two window operators and `min` and `max` under retraction each store every row. It needs a session operator. |
 | q15 | Hash lookups for `DISTINCT`. JIT compilation was 55% of the measured time. |
 | q21 | 40% of samples are in the regular expression engine. |
+
+## Runs on idle machines
+
+The table in docs/comparison.md replaces the runs above, which were made at a load average of 69 to
+338. Under that load Flink suffered more than Termflow: five queries reached 5 times Flink there, and
+two do on an idle machine. q9, q11 and q13 still reset 8, 13 and 5 times on the idle machine, so the
+load was not the cause of those resets. With a heartbeat timeout that grows with the heap, q9 went
+from 152,000 to 491,000 events per CPU second and q11 from 75,000 to 316,000, both without a reset.
+q13 was not repeated. q22 at 40 s of input exceeded the frontend's memory limit when its whole result
+was read, so it ran with 20 s.

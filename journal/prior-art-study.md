@@ -23,3 +23,5 @@ Materialize, Hazelcast Jet, Arroyo and Feldera, with 25 bugs that they had.
    signal at once, and silence after one second.
 7. Restoring "something older" when a checkpoint is missing hides data loss. We restore exactly the
    committed epoch, or wait, or suspend.
+
+[prior-art-bugs.md](prior-art-bugs.md) gives the test for each of the 25 bugs.

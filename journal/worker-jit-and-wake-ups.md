@@ -31,7 +31,7 @@ On 400 workers:
 | C1 only, with the changes below, 200,000 events/s | Steady after 50 s; an epoch takes 15 ms |
 
 The guess that recorded profiles would make warm-up cheap was wrong: they remove the profiling, but
-not the compilation, and that is the larger cost. So a machine with more than 3 workers per core runs
+not the compilation, and that is the larger cost. So a machine with more than 2 workers per core runs
 them on C1 only, and others use C2 with less inlining. The training run stays, for linked classes and
 lambdas and for the profiles on uncrowded machines; its gain alone was not isolated.
 

@@ -15,10 +15,10 @@ import org.jspecify.annotations.Nullable;
 public final class Ports {
   public static final String LOOPBACK = "127.0.0.1";
 
-  /** Below Linux's ephemeral range, so an outgoing connection cannot take a stopped node's port. */
-  private static final int FIRST_PORT = 20_000;
+  /** Below common ephemeral ranges, so an outgoing connection cannot take a stopped node's port. */
+  private static final int FIRST_PORT = 10_000;
 
-  private static final int END_PORT = 32_000;
+  private static final int END_PORT = 16_000;
   private static final int MAX_ATTEMPT_COUNT = 200;
 
   private Ports() {}

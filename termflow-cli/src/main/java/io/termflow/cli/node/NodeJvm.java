@@ -33,7 +33,7 @@ public final class NodeJvm {
           "(ratis|scram|saslprep|stringprep|antlr|calcite|gson|jackson-(annotations|databind)|prometheus|kafka|zstd|lz4|snappy|termflow-(sql|frontend|coordinator|consensus|log-\\d)).*");
   private static final Pattern COLLECTOR_OPTION = Pattern.compile("-XX:\\+Use\\w+GC");
 
-  private static final int MAX_OPTIMIZED_WORKERS_PER_CORE = 3;
+  private static final int MAX_OPTIMIZED_WORKERS_PER_CORE = 2;
 
   private NodeJvm() {}
 
@@ -144,7 +144,9 @@ public final class NodeJvm {
     if (role == Role.WORKER) {
       // The young generations of all workers take at most an eighth of memory. Heap maximums
       // overlap, because state is uneven and an untouched heap costs only address space.
-      youngMib = Math.clamp(memoryMib / 8 / workerCount, 16, 384);
+      youngMib =
+          Math.clamp(
+              memoryMib / 8 / workerCount, 16, isCrowded(workerCount, processorCount) ? 64 : 384);
       maximumMib = Math.clamp(memoryMib / 2 / workerCount, Math.min(6144, memoryMib / 2), 30720);
       options.addAll(
           List.of(
@@ -187,12 +189,16 @@ public final class NodeJvm {
   private static List<String> getWorkerDensityOptions(int workerCount, int processorCount) {
     // The optimizing compiler makes operators 1.6 times faster, but takes each JVM over 10 s of CPU
     // time. With many workers per core, that starves the views for many minutes.
-    return workerCount > MAX_OPTIMIZED_WORKERS_PER_CORE * processorCount
+    return isCrowded(workerCount, processorCount)
         // Touching the heaps at the start keeps hundreds of JVMs from faulting them in under the
         // first load.
         ? List.of("-XX:TieredStopAtLevel=1", "-XX:ReservedCodeCacheSize=64m", "-XX:+AlwaysPreTouch")
         // Less inlining saves a third of the compile time, and no speed in batch loops.
         : List.of("-XX:MaxInlineLevel=4", "-XX:FreqInlineSize=60", "-XX:InlineSmallCode=600");
+  }
+
+  private static boolean isCrowded(int workerCount, int processorCount) {
+    return workerCount > MAX_OPTIMIZED_WORKERS_PER_CORE * processorCount;
   }
 
   private static boolean isMatch(Pattern pattern, Path entry) {
