@@ -1,18 +1,18 @@
 package io.termflow.consensus;
 
+import static io.termflow.core.codec.Checksums.computeChecksum;
+import static io.termflow.protocol.system.FileSystemDisk.syncPath;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.core.codec.DiskFormat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
-import java.util.zip.CRC32C;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.statemachine.SnapshotRetentionPolicy;
@@ -22,7 +22,6 @@ import org.apache.ratis.util.MD5FileUtil;
 
 /** Snapshot files in Ratis's directory: a format version, a CRC-32C and the state. */
 final class SnapshotFiles {
-  private static final int FORMAT_VERSION = 1;
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
   private static final SnapshotRetentionPolicy RETENTION =
       new SnapshotRetentionPolicy() {
@@ -42,7 +41,7 @@ final class SnapshotFiles {
     Path temporaryPath = path.resolveSibling("snapshot-in-progress");
     byte[] content =
         ByteBuffer.allocate(HEADER_BYTES + state.length)
-            .putInt(FORMAT_VERSION)
+            .putInt(DiskFormat.RAFT_SNAPSHOT.getVersion())
             .putInt(computeChecksum(state))
             .put(state)
             .array();
@@ -65,17 +64,7 @@ final class SnapshotFiles {
     syncPath(requireNonNull(directory.getParent()));
     ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(path));
     if (content.remaining() >= HEADER_BYTES) {
-      int version = content.getInt();
-      if (version > FORMAT_VERSION) {
-        throw new TermflowException(
-            SqlState.CONFIG_FILE_ERROR,
-            "snapshot "
-                + path
-                + " has format "
-                + version
-                + ", but the newest supported is "
-                + FORMAT_VERSION);
-      }
+      DiskFormat.RAFT_SNAPSHOT.checkVersion(content.getInt(), "snapshot " + path);
       byte[] state = Arrays.copyOfRange(content.array(), HEADER_BYTES, content.limit());
       if (content.getInt() == computeChecksum(state)) {
         return state;
@@ -83,17 +72,5 @@ final class SnapshotFiles {
     }
     throw new TermflowException(
         SqlState.DATA_CORRUPTED, "snapshot " + path + " fails its checksum");
-  }
-
-  private static int computeChecksum(byte[] state) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(state);
-    return (int) checksum.getValue();
-  }
-
-  private static void syncPath(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
-      channel.force(true);
-    }
   }
 }

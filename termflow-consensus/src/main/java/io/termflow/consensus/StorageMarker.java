@@ -2,11 +2,14 @@ package io.termflow.consensus;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.core.codec.DiskFormat;
 import io.termflow.protocol.runtime.Disk;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Records that a member has recovered on this very directory.
@@ -16,7 +19,7 @@ import java.nio.file.Path;
  * restored image of the whole block device is indistinguishable from the original.
  */
 final class StorageMarker {
-  private static final int FORMAT_VERSION = 1;
+  private static final Pattern VERSION_PATTERN = Pattern.compile("format (\\d{1,9})");
   private static final String IDENTITY_PATH = "raft-identity";
   private static final String RECOVERED_PATH = "raft-recovered";
 
@@ -32,11 +35,19 @@ final class StorageMarker {
     String identity =
         "format %d, member %d of %d, group %s"
             .formatted(
-                FORMAT_VERSION, layout.selfIndex(), layout.getMemberCount(), layout.groupId());
+                DiskFormat.RAFT_STORAGE.getVersion(),
+                layout.selfIndex(),
+                layout.getMemberCount(),
+                layout.groupId());
     if (!disk.exists(IDENTITY_PATH)) {
       disk.replaceFile(IDENTITY_PATH, identity.getBytes(StandardCharsets.UTF_8));
     }
     String storedIdentity = readText(IDENTITY_PATH);
+    Matcher version = VERSION_PATTERN.matcher(storedIdentity);
+    if (version.lookingAt()) {
+      DiskFormat.RAFT_STORAGE.checkVersion(
+          Long.parseLong(version.group(1)), "the Raft storage in " + dataDirectory);
+    }
     if (!storedIdentity.equals(identity)) {
       throw new TermflowException(
           SqlState.CONFIG_FILE_ERROR,

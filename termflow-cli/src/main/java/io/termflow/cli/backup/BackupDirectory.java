@@ -2,8 +2,10 @@ package io.termflow.cli.backup;
 
 import io.termflow.cli.CommandException;
 import io.termflow.cli.cluster.Directories;
+import io.termflow.core.codec.DiskFormat;
 import io.termflow.frontend.backup.BackupFormat;
 import io.termflow.frontend.backup.BackupFormat.MessageType;
+import io.termflow.protocol.system.FileSystemDisk;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -73,7 +75,7 @@ public final class BackupDirectory {
   /** Syncs {@code data}, and then makes the backup complete. */
   private void commitBackup(FileChannel data, Instant startTime) throws IOException {
     data.force(true);
-    syncDirectory(directory);
+    FileSystemDisk.syncPath(directory);
     Path temporaryFile = directory.resolve("manifest.new");
     try (FileChannel manifest = createFile(temporaryFile)) {
       String text =
@@ -91,8 +93,8 @@ public final class BackupDirectory {
       manifest.force(true);
     }
     Files.move(temporaryFile, directory.resolve("manifest"), StandardCopyOption.ATOMIC_MOVE);
-    syncDirectory(directory);
-    syncDirectory(directory.resolve(".."));
+    FileSystemDisk.syncPath(directory);
+    FileSystemDisk.syncPath(directory.resolve(".."));
   }
 
   /**
@@ -105,14 +107,7 @@ public final class BackupDirectory {
         Files.isRegularFile(manifestFile),
         directory + " has no manifest, so it is not a backup or the backup is incomplete");
     List<String> lines = Files.readAllLines(manifestFile, StandardCharsets.ISO_8859_1);
-    long version = parseNumber(lines, VERSION_KEY);
-    CommandException.check(
-        version == BackupFormat.VERSION,
-        directory
-            + " has backup format version "
-            + version
-            + ", and this release reads only version "
-            + BackupFormat.VERSION);
+    DiskFormat.BACKUP.checkVersion(parseNumber(lines, VERSION_KEY), "backup " + directory);
     long expectedBytes = parseNumber(lines, SIZE_KEY);
     long actualBytes = Files.size(getDataFile());
     CommandException.check(
@@ -161,11 +156,5 @@ public final class BackupDirectory {
         file,
         Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE),
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-  }
-
-  private static void syncDirectory(Path directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
-      channel.force(true);
-    }
   }
 }

@@ -3,6 +3,7 @@ package io.termflow.cli.cluster;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.cli.CommandException;
+import io.termflow.core.codec.DiskFormat;
 import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.protocol.runtime.NodeConfig.Role;
@@ -24,7 +25,6 @@ import java.util.UUID;
  */
 public record ClusterLayout(
     String clusterId, int sqlPort, boolean isFaultInjectionEnabled, List<Node> nodes) {
-  private static final int FORMAT_VERSION = 1;
 
   /**
    * One node. {@code port} is a frontend's HTTP port, and 0 for a worker, which selects a free one.
@@ -66,15 +66,8 @@ public record ClusterLayout(
   static ClusterLayout read(Path file) throws IOException {
     List<String[]> lines = Files.readAllLines(file).stream().map(line -> line.split(" ")).toList();
     try {
-      int version = Integer.parseInt(lines.getFirst()[1]);
-      CommandException.check(
-          version == FORMAT_VERSION,
-          file
-              + " has format version "
-              + version
-              + ", and this release reads version "
-              + FORMAT_VERSION
-              + "; use a newer release of Termflow");
+      DiskFormat.CLUSTER_LAYOUT.checkVersion(
+          Integer.parseInt(lines.getFirst()[1]), file.toString());
       List<Node> nodes =
           lines.stream()
               .skip(4)
@@ -106,7 +99,7 @@ public record ClusterLayout(
     List<String> lines =
         new ArrayList<>(
             List.of(
-                "format-version " + FORMAT_VERSION,
+                "format-version " + DiskFormat.CLUSTER_LAYOUT.getVersion(),
                 "cluster-id " + clusterId,
                 "sql-port " + sqlPort,
                 "fault-injection " + isFaultInjectionEnabled));

@@ -4,8 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
-import io.termflow.core.codec.ByteWriter;
-import io.termflow.core.codec.RecordCodec;
+import io.termflow.core.codec.DiskFormat;
 import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.message.CatalogMessage.CatalogChange;
 import io.termflow.protocol.message.CatalogMessage.CatalogChanged;
@@ -323,9 +322,7 @@ public final class ClusterState {
   }
 
   public byte[] encodeSnapshot() {
-    ByteWriter output = LogEntry.createOutput();
-    RecordCodec.write(
-        output,
+    return DiskFormat.COORDINATOR_STATE.encodeRecord(
         Image.class,
         new Image(
             catalog.createImage(),
@@ -337,12 +334,14 @@ public final class ClusterState {
             recentResponses,
             listDroppedViewIds(),
             channelHolds,
-            isRebalancing));
-    return output.toByteArray();
+            isRebalancing),
+        1024);
   }
 
   public static ClusterState decodeSnapshot(byte[] snapshot) {
-    Image image = RecordCodec.read(LogEntry.createInput(snapshot), Image.class);
+    Image image =
+        DiskFormat.COORDINATOR_STATE.decodeRecord(
+            Image.class, snapshot, "the coordinator's snapshot");
     ClusterState state = new ClusterState();
     state.catalog.loadImage(image.catalog());
     state.nodes.loadImage(image.nodes());

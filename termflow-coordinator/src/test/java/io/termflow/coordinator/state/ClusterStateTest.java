@@ -143,6 +143,6 @@ class ClusterStateTest {
     assertTrue(
         assertThrows(TermflowException.class, () -> ClusterState.decodeSnapshot(snapshot))
             .getMessage()
-            .contains("format version 2"));
+            .contains("format version " + snapshot[0]));
   }
 }

@@ -5,6 +5,7 @@ import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.codec.ByteReader;
 import io.termflow.core.codec.ByteWriter;
+import io.termflow.core.codec.DiskFormat;
 import io.termflow.dataflow.task.StateDelta;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,7 +21,6 @@ import java.util.List;
  * the live state.
  */
 final class CheckpointChain {
-  private static final int FORMAT_VERSION = 2;
   private static final int TARGET_CHUNK_BYTES = 128 * 1024;
 
   /** The cost of storing and fetching one more chunk, which keeps small tables' chains short. */
@@ -103,16 +103,7 @@ final class CheckpointChain {
   }
 
   void applyChunk(byte[] chunk) {
-    ByteReader input = new ByteReader(chunk);
-    int version = input.readByte();
-    if (version != FORMAT_VERSION) {
-      throw new TermflowException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "checkpoint chunk has format version "
-              + version
-              + ", but this release reads version "
-              + FORMAT_VERSION);
-    }
+    ByteReader input = DiskFormat.CHECKPOINT_CHUNK.openInput(chunk, "a checkpoint chunk");
     long chunkSweepNumber = input.readVarLong();
     if (chunkSweepNumber != sweepNumber) {
       startSweep(chunkSweepNumber);
@@ -159,7 +150,7 @@ final class CheckpointChain {
       return;
     }
     ByteWriter header = new ByteWriter(16);
-    header.writeByte(FORMAT_VERSION);
+    header.writeByte(DiskFormat.CHECKPOINT_CHUNK.getVersion());
     header.writeVarLong(sweepNumber);
     byte[] bytes = Arrays.copyOf(header.getBuffer(), header.getLength() + output.getLength());
     System.arraycopy(output.getBuffer(), 0, bytes, header.getLength(), output.getLength());

@@ -1,19 +1,21 @@
 package io.termflow.frontend.backup;
 
+import static io.termflow.core.codec.Checksums.computeChecksum;
+
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.core.codec.DiskFormat;
 import io.termflow.core.codec.RecordCodec;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
 
 /**
  * The encoding of a backup. Each record is one frame: the big-endian length and CRC-32C of its
  * payload, followed by the payload.
  */
 public final class BackupFormat {
-  public static final int VERSION = 1;
+  public static final int VERSION = DiskFormat.BACKUP.getVersion();
   public static final int HEADER_BYTES = 2 * Integer.BYTES;
   private static final int MAX_PAYLOAD_BYTES = 256 << 20;
 
@@ -94,11 +96,5 @@ public final class BackupFormat {
       throw createCorruption("its data is truncated");
     }
     return bytes;
-  }
-
-  private static int computeChecksum(byte[] payload) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(payload);
-    return (int) checksum.getValue();
   }
 }

@@ -2,9 +2,9 @@ package io.termflow.log.leader;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.core.codec.DiskFormat;
 import io.termflow.log.state.LogCommand;
 import io.termflow.log.state.LogCommand.LogEntry;
-import io.termflow.log.storage.FormatVersion;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Message.Done;
 import io.termflow.protocol.runtime.ConsensusGroup;
@@ -60,7 +60,7 @@ final class CommandAppender {
       return;
     }
     byte[] entry =
-        FormatVersion.encodeRecord(
+        DiskFormat.LOG.encodeRecord(
             LogEntry.class, new LogEntry(loop.getWallMicros(), commands), byteCount);
     CompletableFuture<Done> result = applied;
     commands = new ArrayList<>();

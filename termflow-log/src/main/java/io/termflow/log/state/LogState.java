@@ -1,5 +1,6 @@
 package io.termflow.log.state;
 
+import io.termflow.core.codec.DiskFormat;
 import io.termflow.log.client.EncodedBatches;
 import io.termflow.log.state.LogCommand.CommitStatement;
 import io.termflow.log.state.LogCommand.DiscardPieces;
@@ -8,7 +9,6 @@ import io.termflow.log.state.LogCommand.LogEntry;
 import io.termflow.log.state.LogCommand.NoOperation;
 import io.termflow.log.state.LogCommand.StorePiece;
 import io.termflow.log.state.LogCommand.TrimPartition;
-import io.termflow.log.storage.FormatVersion;
 import io.termflow.log.storage.PartitionId;
 import io.termflow.log.storage.SegmentStore;
 import io.termflow.log.storage.SegmentStores;
@@ -102,7 +102,7 @@ public final class LogState {
   }
 
   public void applyEntry(byte[] bytes) {
-    LogEntry entry = FormatVersion.decodeRecord(LogEntry.class, bytes);
+    LogEntry entry = DiskFormat.LOG.decodeRecord(LogEntry.class, bytes, "an entry of the log");
     for (LogCommand command : entry.commands()) {
       switch (command) {
         case StorePiece piece ->
@@ -122,7 +122,7 @@ public final class LogState {
     List<Partition> current = List.copyOf(partitions.values());
     current.forEach(Partition::sealTail);
     byte[] snapshot =
-        FormatVersion.encodeRecord(
+        DiskFormat.LOG.encodeRecord(
             LogSnapshot.class,
             new LogSnapshot(
                 entryCount,
@@ -138,7 +138,8 @@ public final class LogState {
 
   /** Readers see the previous state until every store has the snapshot's rows. */
   public CompletableFuture<?> restoreSnapshot(byte[] bytes, StoreRecovery recovery) {
-    LogSnapshot snapshot = FormatVersion.decodeRecord(LogSnapshot.class, bytes);
+    LogSnapshot snapshot =
+        DiskFormat.LOG.decodeRecord(LogSnapshot.class, bytes, "the log's snapshot");
     CompletableFuture<?> recovered = stores.deleteTables(new HashSet<>(snapshot.droppedTableIds()));
     for (PartitionBounds bounds : snapshot.partitions()) {
       recovered = recovered.thenCompose(_ -> recovery.recoverStore(bounds));

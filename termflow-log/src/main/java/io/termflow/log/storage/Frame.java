@@ -1,12 +1,14 @@
 package io.termflow.log.storage;
 
+import static io.termflow.core.codec.Checksums.computeChecksum;
+
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.codec.ByteReader;
 import io.termflow.core.codec.ByteWriter;
+import io.termflow.core.codec.DiskFormat;
 import io.termflow.protocol.runtime.Disk;
 import java.util.function.Consumer;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +38,7 @@ record Frame(
     int length = output.getLength() - start - HEADER_BYTES;
     int checksum = computeChecksum(output.getBuffer(), start + HEADER_BYTES, length);
     ByteWriter header = new ByteWriter(HEADER_BYTES);
-    header.writeByte(FormatVersion.CURRENT);
+    header.writeByte(DiskFormat.LOG.getVersion());
     header.writeByte(isStatementEnd ? 1 : 0);
     header.writeLong(first);
     header.writeInt(count);
@@ -68,7 +70,7 @@ record Frame(
         || frame.payloadLength < 0) {
       return null;
     }
-    FormatVersion.checkVersion(version, "log file " + path);
+    DiskFormat.LOG.checkVersion(version, "log file " + path);
     return frame;
   }
 
@@ -114,11 +116,5 @@ record Frame(
 
   ByteReader openPayload(byte[] bytes, int frameStart) {
     return new ByteReader(bytes, frameStart + HEADER_BYTES, frameStart + getByteCount());
-  }
-
-  private static int computeChecksum(byte[] bytes, int start, int length) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes, start, length);
-    return (int) checksum.getValue();
   }
 }

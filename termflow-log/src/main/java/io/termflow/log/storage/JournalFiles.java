@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.codec.ByteReader;
 import io.termflow.core.codec.ByteWriter;
+import io.termflow.core.codec.DiskFormat;
 import io.termflow.protocol.runtime.Disk;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -135,7 +136,7 @@ final class JournalFiles {
     Frame damaged = Frame.parseHeader(bytes, damagedPosition, path);
     long start = (long) damagedPosition + (damaged == null ? 1 : damaged.getByteCount());
     for (long position = start; position < bytes.length; position++) {
-      if (bytes[(int) position] == FormatVersion.CURRENT) {
+      if (bytes[(int) position] == DiskFormat.LOG.getVersion()) {
         Frame frame = Frame.parseHeader(bytes, (int) position, path);
         if (frame != null && frame.first() >= nextIndex) {
           return true;

@@ -2,6 +2,7 @@ package io.termflow.protocol.client;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.core.codec.DiskFormat;
 import io.termflow.protocol.message.MembershipMessage.NodeInfo;
 import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.Disk;
@@ -14,7 +15,6 @@ import java.util.random.RandomGenerator;
 /** The file that ties a data directory to its cluster and node. */
 public final class NodeIdentity {
   private static final String PATH = "identity";
-  private static final int FORMAT_VERSION = 1;
 
   private NodeIdentity() {}
 
@@ -28,7 +28,7 @@ public final class NodeIdentity {
     Disk disk = environment.getDisk();
     if (!disk.exists(PATH)) {
       String content =
-          FORMAT_VERSION
+          DiskFormat.NODE_IDENTITY.getVersion()
               + "\n"
               + config.clusterId()
               + "\n"
@@ -40,12 +40,12 @@ public final class NodeIdentity {
     }
     List<String> lines = new String(disk.readFile(PATH), StandardCharsets.UTF_8).lines().toList();
     String subject = "data directory " + config.dataDirectory();
-    if (lines.size() != 4 || !lines.getFirst().equals(String.valueOf(FORMAT_VERSION))) {
+    if (!lines.isEmpty() && lines.getFirst().matches("\\d{1,9}")) {
+      DiskFormat.NODE_IDENTITY.checkVersion(Long.parseLong(lines.getFirst()), subject);
+    }
+    if (!String.join("\n", lines).matches("\\d{1,9}\n.+\n.+\n-?\\d+")) {
       throw new TermflowException(
-          SqlState.DATA_CORRUPTED,
-          subject
-              + " is damaged or was written by a newer release; this release reads format version "
-              + FORMAT_VERSION);
+          SqlState.DATA_CORRUPTED, "file " + PATH + " of " + subject + " is corrupt");
     }
     if (!lines.get(1).equals(config.clusterId()) || !lines.get(2).equals(config.nodeId())) {
       throw new TermflowException(

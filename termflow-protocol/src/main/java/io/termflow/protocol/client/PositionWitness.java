@@ -1,13 +1,11 @@
 package io.termflow.protocol.client;
 
-import io.termflow.core.SqlState;
-import io.termflow.core.TermflowException;
+import io.termflow.core.codec.DiskFormat;
 import io.termflow.protocol.message.MembershipMessage.CoordinatorPosition;
 import io.termflow.protocol.runtime.Disk;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.protocol.runtime.NodeEnvironment;
-import java.nio.ByteBuffer;
 
 /**
  * The latest position of a single coordinator that this node has seen, which lets that coordinator
@@ -15,7 +13,6 @@ import java.nio.ByteBuffer;
  */
 final class PositionWitness {
   private static final String PATH = "coordinator-position";
-  private static final int FORMAT_VERSION = 1;
   private static final long SAVE_INTERVAL_MILLIS = 2000;
 
   private final Disk disk;
@@ -32,15 +29,11 @@ final class PositionWitness {
     disk = environment.getDisk();
     isDurable = config.role() == NodeConfig.Role.LOG;
     if (isDurable && disk.exists(PATH)) {
-      ByteBuffer content = ByteBuffer.wrap(disk.readFile(PATH));
-      if (content.remaining() != 1 + 2 * Long.BYTES || content.get() != FORMAT_VERSION) {
-        throw new TermflowException(
-            SqlState.DATA_CORRUPTED,
-            config.dataDirectory().resolve(PATH)
-                + " is damaged or was written by a newer release; this release reads format version "
-                + FORMAT_VERSION);
-      }
-      position = new CoordinatorPosition(content.getLong(), content.getLong());
+      position =
+          DiskFormat.COORDINATOR_POSITION.decodeRecord(
+              CoordinatorPosition.class,
+              disk.readFile(PATH),
+              config.dataDirectory().resolve(PATH).toString());
     }
   }
 
@@ -58,11 +51,7 @@ final class PositionWitness {
         && loop.getMonotonicMillis() >= nextSaveMillis) {
       nextSaveMillis = Long.MAX_VALUE;
       byte[] content =
-          ByteBuffer.allocate(1 + 2 * Long.BYTES)
-              .put((byte) FORMAT_VERSION)
-              .putLong(latest.leadershipId())
-              .putLong(latest.index())
-              .array();
+          DiskFormat.COORDINATOR_POSITION.encodeRecord(CoordinatorPosition.class, latest, 32);
       var _ =
           loop.runBlocking(
                   () -> {

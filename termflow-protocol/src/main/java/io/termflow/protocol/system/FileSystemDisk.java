@@ -113,11 +113,12 @@ public final class FileSystemDisk implements Disk {
     }
   }
 
-  private static Path syncPath(Path directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(directory)) {
+  /** Syncs a file or directory, and returns {@code path}. */
+  public static Path syncPath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
       channel.force(true);
     }
-    return directory;
+    return path;
   }
 
   private static <T> T runOperation(Operation<T> operation) {

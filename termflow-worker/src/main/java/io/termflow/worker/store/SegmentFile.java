@@ -1,16 +1,17 @@
 package io.termflow.worker.store;
 
-import io.termflow.core.SqlState;
+import static io.termflow.core.codec.Checksums.computeChecksum;
+
 import io.termflow.core.TermflowException;
 import io.termflow.core.codec.ByteReader;
 import io.termflow.core.codec.ByteWriter;
+import io.termflow.core.codec.DiskFormat;
 import io.termflow.dataflow.task.StateDelta;
 import io.termflow.protocol.message.TaskMessage.TaskId;
 import io.termflow.protocol.runtime.Disk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +27,6 @@ final class SegmentFile {
   static final int RECORD_HEADER_BYTES = 41;
 
   private static final int MAGIC = 0x4B434654;
-  private static final int FORMAT_VERSION = 1;
   private static final int FILE_HEADER_BYTES = 8;
 
   /** A chunk and its name. */
@@ -68,7 +68,7 @@ final class SegmentFile {
     SegmentFile segment = open(disk, number);
     ByteWriter header = new ByteWriter(FILE_HEADER_BYTES);
     header.writeInt(MAGIC);
-    header.writeInt(FORMAT_VERSION);
+    header.writeInt(DiskFormat.CHECKPOINT_SEGMENT.getVersion());
     try {
       segment.file.write(0, header.getBuffer(), 0, header.getLength());
       disk.syncDirectory(DIRECTORY);
@@ -190,27 +190,13 @@ final class SegmentFile {
     ByteReader header = new ByteReader(file.read(0, FILE_HEADER_BYTES));
     int magic = header.readInt();
     int version = header.readInt();
-    if (magic == MAGIC && version > FORMAT_VERSION) {
-      throw new TermflowException(
-          SqlState.DATA_CORRUPTED,
-          "checkpoint file "
-              + getPath(number)
-              + " has format version "
-              + version
-              + ", but this release reads up to "
-              + FORMAT_VERSION
-              + "; run a newer release");
+    if (magic == MAGIC && version != 0) {
+      DiskFormat.CHECKPOINT_SEGMENT.checkVersion(version, "checkpoint file " + getPath(number));
     }
   }
 
   private int computeHeaderChecksum(byte[] bytes, int headerStart) {
     return computeChecksum(bytes, headerStart, RECORD_HEADER_BYTES - Integer.BYTES)
         ^ Long.hashCode(number);
-  }
-
-  private static int computeChecksum(byte[] bytes, int start, int length) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes, start, length);
-    return (int) checksum.getValue();
   }
 }

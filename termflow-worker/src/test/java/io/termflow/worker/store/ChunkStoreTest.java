@@ -112,11 +112,11 @@ class ChunkStoreTest {
     createMachine(1);
     cluster.await(storeChunk(0, 100), 1000);
     machine.killProcess();
-    machine.getDisk().openFile(SegmentFile.getPath(0)).write(4, new byte[] {2}, 0, 1);
+    machine.getDisk().openFile(SegmentFile.getPath(0)).write(4, new byte[] {99}, 0, 1);
     assertTrue(
         assertThrows(TermflowException.class, this::startStore)
             .getMessage()
-            .contains("format version 2"));
+            .contains("format version 99"));
   }
 
   @Test

@@ -1,0 +1,76 @@
+package io.termflow.core.codec;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+
+/**
+ * Every format that is stored on a disk, and the one version of it that this release reads and
+ * writes. A format includes the records that it encodes with {@link RecordCodec}. After a change,
+ * raise the version here and in docs/disk-formats.md, and write the test fixture again.
+ */
+public enum DiskFormat {
+  CLUSTER_LAYOUT(1),
+  NODE_IDENTITY(1),
+  COORDINATOR_POSITION(2),
+  RAFT_STORAGE(1),
+  RAFT_SNAPSHOT(1),
+  /** The coordinator's entries and snapshots, which include the plans of the views. */
+  COORDINATOR_STATE(1),
+  /** The log server's frames, entries and snapshots. */
+  LOG(1),
+  CHECKPOINT_SEGMENT(1),
+  /** The header of a chunk, and the state tables of every operator. */
+  CHECKPOINT_CHUNK(2),
+  BACKUP(1);
+
+  private final int version;
+
+  DiskFormat(int version) {
+    this.version = version;
+  }
+
+  public int getVersion() {
+    return version;
+  }
+
+  /** Refuses any other version than this release's; {@code subject} names the file or data. */
+  public void checkVersion(long storedVersion, String subject) {
+    if (storedVersion != version) {
+      throw new TermflowException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          subject
+              + " has format version "
+              + storedVersion
+              + ", but this release reads only version "
+              + version
+              + "; use the "
+              + (storedVersion > version ? "newer" : "older")
+              + " release that wrote it");
+    }
+  }
+
+  /** Returns a buffer that starts with the version. */
+  public ByteWriter createOutput(int expectedBytes) {
+    ByteWriter output = new ByteWriter(expectedBytes);
+    output.writeByte(version);
+    return output;
+  }
+
+  /** Checks the version that {@link #createOutput} wrote, and returns a reader of the rest. */
+  public ByteReader openInput(byte[] bytes, String subject) {
+    ByteReader input = new ByteReader(bytes);
+    checkVersion(input.readByte(), subject);
+    return input;
+  }
+
+  /** Returns the version followed by {@code value}. */
+  public <T> byte[] encodeRecord(Class<T> type, T value, int expectedBytes) {
+    ByteWriter output = createOutput(expectedBytes);
+    RecordCodec.write(output, type, value);
+    return output.toByteArray();
+  }
+
+  public <T> T decodeRecord(Class<T> type, byte[] bytes, String subject) {
+    return RecordCodec.read(openInput(bytes, subject), type);
+  }
+}
