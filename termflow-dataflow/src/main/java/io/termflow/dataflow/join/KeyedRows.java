@@ -86,6 +86,7 @@ public final class KeyedRows {
                     .setWeightColumn(weightColumn)
                     .setPartitionColumns(input.partitionKeys())
                     .setDerivedWordCount(1));
+    table.setDerivedWordCleaner(this::clearTouchWords);
   }
 
   public void beginEpoch(long newTimeMicros) {
@@ -237,6 +238,15 @@ public final class KeyedRows {
         && insertedCount >= MIN_SAMPLE_ROW_COUNT
         && insertedCount == batch.rowCount()) {
       unmergedRowCredit = UNMERGED_ROWS_PER_SAMPLE * insertedCount;
+    }
+  }
+
+  /** The list's array also holds the rows that were taken but not finished. */
+  private void clearTouchWords() {
+    for (int row : touchedRows.getArray()) {
+      if (row < table.getRowLimit()) {
+        table.setWord(row, touchWord, 0);
+      }
     }
   }
 

@@ -31,6 +31,11 @@ public final class VersionedResultStore implements ResultStore {
     versionsByEpoch.put(epoch, result.table().getUndoLog().getVersion());
   }
 
+  /** Forgets the epochs that a rollback to {@code epoch} aborts. */
+  public void discardEpochsAfter(long epoch) {
+    versionsByEpoch.tailMap(epoch, false).clear();
+  }
+
   @Override
   public boolean hasEpoch(long epoch) {
     return versionsByEpoch.containsKey(epoch);

@@ -29,6 +29,9 @@ final class CheckpointChain {
   /** Bounds that cost in bytes, so that the chunks of wide rows do not cause their own rewrite. */
   private static final int MAX_CHUNK_OVERHEAD_BYTES = 32 * 1024;
 
+  /** The counters of the chain between two epochs. */
+  record Position(long sweepNumber, long sweepCellCount, long sweepChunkCount, long chainLength) {}
+
   final List<TableCheckpoint> tables = new ArrayList<>();
   private final int[] rows = new int[Batch.TARGET_ROW_COUNT];
   private final long[] words = new long[Batch.TARGET_ROW_COUNT];
@@ -43,6 +46,7 @@ final class CheckpointChain {
   private long totalChunkBytes;
   private boolean hasChanges;
   private int nextTableIndex;
+  private ByteReader openChunk = new ByteReader(new byte[0]);
 
   /** Selects what the epoch's delta contains. */
   void planDelta() {
@@ -102,30 +106,64 @@ final class CheckpointChain {
     return delta;
   }
 
+  Position getPosition() {
+    return new Position(sweepNumber, sweepCellCount, sweepChunkCount, chainLength);
+  }
+
+  /** Forgets the deltas after {@code position}, including an unfinished one. */
+  void rewindTo(Position position) {
+    tables.forEach(table -> table.abortWrites(sweepNumber != position.sweepNumber));
+    sweepNumber = position.sweepNumber;
+    sweepCellCount = position.sweepCellCount;
+    sweepChunkCount = position.sweepChunkCount;
+    chainLength = position.chainLength;
+    chunks.clear();
+    output.truncate(0);
+  }
+
+  /** Applies a chunk to tables that have no indexes yet. */
   void applyChunk(byte[] chunk) {
+    openChunk(chunk);
+    while (hasOpenChunk()) {
+      applySection(false);
+    }
+  }
+
+  /** Starts a chunk, whose sections {@link #applySection} then applies. */
+  void openChunk(byte[] chunk) {
     ByteReader input = DiskFormat.CHECKPOINT_CHUNK.openInput(chunk, "a checkpoint chunk");
     long chunkSweepNumber = input.readVarLong();
     if (chunkSweepNumber != sweepNumber) {
+      // The writer dropped all chunks before the sweep that it had completed.
+      chainLength = sweepChunkCount;
       startSweep(chunkSweepNumber);
     }
     chainLength++;
     totalChunkBytes += chunk.length;
     sweepChunkCount++;
-    while (input.getRemaining() > 0) {
-      int tableIndex = input.readVarInt();
-      if (tableIndex < 0 || tableIndex >= tables.size()) {
-        throw new TermflowException(
-            SqlState.DATA_CORRUPTED,
-            "checkpoint chunk names table " + tableIndex + ", but the plan has " + tables.size());
-      }
-      sweepCellCount += tables.get(tableIndex).applySection(input, rows, words);
+    openChunk = input;
+  }
+
+  boolean hasOpenChunk() {
+    return openChunk.getRemaining() > 0;
+  }
+
+  void applySection(boolean isIndexed) {
+    int tableIndex = openChunk.readVarInt();
+    if (tableIndex < 0 || tableIndex >= tables.size()) {
+      throw new TermflowException(
+          SqlState.DATA_CORRUPTED,
+          "checkpoint chunk names table " + tableIndex + ", but the plan has " + tables.size());
     }
+    sweepCellCount += tables.get(tableIndex).applySection(openChunk, rows, words, isIndexed);
   }
 
   /** Resumes the sweep of the applied chunks, so that frequent restores cannot lengthen a chain. */
   void finishChunks() {
     tables.forEach(TableCheckpoint::finishSections);
-    finishSweepIfComplete();
+    if (sweepChunkCount > 0) {
+      finishSweepIfComplete();
+    }
   }
 
   private void finishSweepIfComplete() {

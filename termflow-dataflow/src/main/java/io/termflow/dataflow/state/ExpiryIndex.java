@@ -70,6 +70,18 @@ final class ExpiryIndex {
     return count;
   }
 
+  /**
+   * Discards some entries up to {@code second} of a table whose expired rows another task deletes;
+   * returns true if no more can be discarded. {@code rows} is scratch space.
+   */
+  boolean discardStaleEntries(long second, int[] rows) {
+    int count = pollRows(second, rows);
+    for (int index = 0; index < count; index++) {
+      scheduleRow(rows[index]);
+    }
+    return count > 0 || !hasDueBucket(second);
+  }
+
   long getMemoryBytes() {
     return 6 * entryCount + 128L * buckets.size();
   }

@@ -15,6 +15,7 @@ final class HashIndex {
   private static final int WINDOW_SIZE = 128;
 
   private static final int MIN_SLOT_COUNT = 64;
+  private static final int SLOTS_PER_STEP = 1 << 17;
   private static final int MAX_UNSEGMENTED_ENTRY_COUNT = 1 << 15;
 
   /** A slot holds the hash in its high half and the id plus 1 in its low half, or 0. */
@@ -87,15 +88,8 @@ final class HashIndex {
     }
     int segment = hash & (segments.length - 1);
     long[] slots = segments[segment];
-    if (++segmentSizes[segment] > getCapacity(slots.length)) {
-      long[] grown = new long[slots.length * 2];
-      for (long entry : slots) {
-        if (entry != 0) {
-          storeEntry(grown, entry);
-        }
-      }
-      slotCount += slots.length;
-      segments[segment] = slots = grown;
+    if (++segmentSizes[segment] > getCapacity(slots.length, segment)) {
+      slots = growSegment(segment, slots.length * 2);
     }
     storeEntry(slots, createEntry(hash, id));
   }
@@ -123,15 +117,32 @@ final class HashIndex {
     entryCount--;
   }
 
+  /**
+   * Sizes a part of an index for {@code expectedCount} entries; returns true when it is complete.
+   */
+  boolean reserveEntriesGradually(int expectedCount) {
+    if (segments.length == 1) {
+      reserveEntries(Math.min(expectedCount, 2 * MAX_UNSEGMENTED_ENTRY_COUNT));
+    }
+    long allocatedSlotCount = 0;
+    for (int segment = 0; segments.length > 1 && segment < segments.length; segment++) {
+      int length = findLength(expectedCount / segments.length, segment);
+      if (segments[segment].length < length) {
+        if (allocatedSlotCount >= SLOTS_PER_STEP) {
+          return false;
+        }
+        allocatedSlotCount += growSegment(segment, length).length;
+      }
+    }
+    return true;
+  }
+
   /** Sizes an unsegmented index for {@code expectedCount} entries. */
-  void reserveEntries(int expectedCount) {
+  private void reserveEntries(int expectedCount) {
     long[] oldSlots = segments[0];
     int segmentCount = expectedCount > MAX_UNSEGMENTED_ENTRY_COUNT ? 1 << SEGMENT_BITS : 1;
     segments = new long[segmentCount][];
-    int length = MIN_SLOT_COUNT;
-    while (getCapacity(length) < expectedCount / segmentCount * 17L / 16) {
-      length *= 2;
-    }
+    int length = findLength(expectedCount / segmentCount, 0);
     for (int segment = 0; segment < segmentCount; segment++) {
       segments[segment] = new long[length];
     }
@@ -163,9 +174,36 @@ final class HashIndex {
     return slotCount * Long.BYTES;
   }
 
-  /** A cache-resident index is limited by mispredicted probes, so it gets a lower load factor. */
-  private int getCapacity(int length) {
-    return segments.length == 1 && length <= 1 << 14 ? length / 4 : length / 8 * 5;
+  /**
+   * A cache-resident index is limited by mispredicted probes, so it gets a lower load factor. That
+   * of a segment is from 1/2 to 3/4, because with equal ones all segments would grow in the same
+   * epoch.
+   */
+  private int getCapacity(int length, int segment) {
+    if (segments.length == 1) {
+      return length <= 1 << 14 ? length / 4 : length / 8 * 5;
+    }
+    return length / 2 + (int) ((long) length * segment >> (SEGMENT_BITS + 2));
+  }
+
+  private int findLength(int expectedCount, int segment) {
+    int length = MIN_SLOT_COUNT;
+    while (getCapacity(length, segment) < expectedCount * 17L / 16) {
+      length *= 2;
+    }
+    return length;
+  }
+
+  private long[] growSegment(int segment, int length) {
+    long[] grown = new long[length];
+    for (long entry : segments[segment]) {
+      if (entry != 0) {
+        storeEntry(grown, entry);
+      }
+    }
+    slotCount += length - segments[segment].length;
+    segments[segment] = grown;
+    return grown;
   }
 
   /** Also loads a slot a few positions on, as probes often continue into the next cache line. */

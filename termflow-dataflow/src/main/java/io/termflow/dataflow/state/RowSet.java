@@ -80,6 +80,14 @@ final class RowSet {
     return count;
   }
 
+  int countRows() {
+    int count = 0;
+    for (long word : words) {
+      count += Long.bitCount(word);
+    }
+    return count;
+  }
+
   void clear() {
     if (isUsed) {
       Arrays.fill(words, 0);

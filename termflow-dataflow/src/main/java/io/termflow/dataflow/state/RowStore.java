@@ -277,17 +277,25 @@ public sealed class RowStore permits StateTable {
 
   /** Copies a row of a store with the same columns to an unused row. */
   final void copyRow(int row, RowStore source, int sourceRow) {
+    copyWords(row, source, sourceRow, source.stride);
+    retainValues(row);
+  }
+
+  /** Copies the columns, but no derived word, without changing reference counts. */
+  final void copyColumns(int row, RowStore source, int sourceRow) {
+    copyWords(row, source, sourceRow, types.size());
+  }
+
+  private void copyWords(int row, RowStore source, int sourceRow, int wordCount) {
     long[] page = getPage(row);
     int offset = getOffset(row);
-    long[] sourcePage = source.getPage(sourceRow);
-    int sourceOffset = source.getOffset(sourceRow);
-    System.arraycopy(sourcePage, sourceOffset, page, offset, source.stride);
+    System.arraycopy(
+        source.getPage(sourceRow), source.getOffset(sourceRow), page, offset, wordCount);
     if (hasLiteralCells || source.hasLiteralCells) {
       for (int column = 0; column < types.size(); column++) {
         storeWord(row, column, page[offset + column], source.isNull(sourceRow, column));
       }
     }
-    retainValues(row);
   }
 
   final void retainValues(int row) {

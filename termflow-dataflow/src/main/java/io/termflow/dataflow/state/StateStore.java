@@ -1,5 +1,6 @@
 package io.termflow.dataflow.state;
 
+import io.termflow.core.Checks;
 import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.task.StateDelta;
 import java.util.ArrayDeque;
@@ -19,9 +20,22 @@ public final class StateStore {
   private final CheckpointChain chain = new CheckpointChain();
   private final ArrayDeque<ForeignChain> foreignChains = new ArrayDeque<>();
   private final int[] rows = new int[Batch.TARGET_ROW_COUNT];
+  private final RollbackLog rollbackLog = new RollbackLog(chain);
+
+  /** The tables whose derived words have yet to be set to 0, from {@code restoreRow} on. */
+  private final ArrayDeque<StateTable> uncleanTables = new ArrayDeque<>();
+
+  private int createdTableCount;
   private boolean isRedistributing;
-  private int restoreTableIndex = -1;
+
+  /** Whether the loaded rows are indexed; further chunks then maintain the indexes. */
+  private boolean isIndexed;
+
+  private int restoreTableIndex;
   private int restoreRow;
+
+  /** The rows of table {@code restoreTableIndex} while its index is sized, and otherwise -1. */
+  private int loadedRowCount = -1;
 
   public StateStore(int taskIndex, int taskCount) {
     this.taskIndex = taskIndex;
@@ -30,9 +44,10 @@ public final class StateStore {
 
   /** Creates a checkpointed table. The order of calls must depend on nothing but the plan. */
   public StateTable createTable(TableSpec spec) {
-    StateTable table = createTransientTable(spec);
-    chain.tables.add(new TableCheckpoint(table));
-    return table;
+    if (createdTableCount == chain.tables.size()) {
+      chain.tables.add(new TableCheckpoint(createTransientTable(spec)));
+    }
+    return chain.tables.get(createdTableCount++).table;
   }
 
   /** Creates a table that is not checkpointed, and therefore empty after a restore. */
@@ -44,6 +59,11 @@ public final class StateStore {
 
   /** See {@code TaskProgram.restoreChunk}. */
   public void restoreChunk(int writerIndex, int writerCount, byte[] chunk) {
+    if (isIndexed) {
+      Checks.checkState(!chain.hasOpenChunk(), "the previous chunk is not applied yet");
+      chain.openChunk(chunk);
+      return;
+    }
     if (writerCount == taskCount) {
       chain.applyChunk(chunk);
       return;
@@ -58,29 +78,85 @@ public final class StateStore {
     }
   }
 
-  /** Builds a part of the indexes of the restored rows; returns true when all are complete. */
+  /**
+   * Applies a part of a chunk that followed {@link #finishVersion}; returns false if none is left.
+   */
+  public boolean runChunkStep() {
+    boolean hasWork = chain.hasOpenChunk();
+    if (hasWork) {
+      chain.applySection(true);
+    }
+    return hasWork;
+  }
+
+  /**
+   * Does a part of making the restored rows a readable version; returns true when they are.
+   *
+   * @param second the time of the restored epoch, up to which all rows have expired
+   */
+  public boolean finishVersion(long second) {
+    if (!indexRows() || !pool.collectGarbage()) {
+      return false;
+    }
+    for (TableCheckpoint table : chain.tables) {
+      ExpiryIndex expiryIndex = table.table.getExpiryIndex();
+      if (expiryIndex != null && !expiryIndex.discardStaleEntries(second, rows)) {
+        return false;
+      }
+    }
+    finishTables();
+    return true;
+  }
+
+  /** Does a part of preparing the tables for the first epoch; returns true when they are ready. */
   public boolean finishRestore() {
     if (!foreignChains.isEmpty()) {
       moveForeignRows();
       return false;
     }
-    if (!isRedistributing && restoreTableIndex < 0) {
-      chain.finishChunks();
-      restoreTableIndex = 0;
-    }
-    while (!isRedistributing && restoreTableIndex < chain.tables.size()) {
-      StateTable table = chain.tables.get(restoreTableIndex).table;
-      int count = table.scanRows(restoreRow, rows);
-      if (count > 0) {
-        restoreRow = rows[count - 1] + 1;
-        table.indexLoadedRows(rows, count);
+    if (!isRedistributing) {
+      if (!indexRows() || rollbackLog.runStep() || clearDerivedWords()) {
         return false;
       }
-      restoreTableIndex++;
-      restoreRow = 0;
+      chain.finishChunks();
     }
     finishTables();
     return true;
+  }
+
+  /** See {@code TaskProgram.createSavepoint}. */
+  public void createSavepoint(long epoch, long committedEpoch) {
+    rollbackLog.createSavepoint(epoch, committedEpoch);
+  }
+
+  /** Starts a rollback, which {@link #finishRestore} completes; false if it has no savepoint. */
+  public boolean beginRollback(long epoch) {
+    if (!rollbackLog.beginRollback(epoch)) {
+      return false;
+    }
+    // The savepoint is that of an epoch of the task's own chain.
+    isRedistributing = false;
+    isIndexed = true;
+    return true;
+  }
+
+  /**
+   * Takes the tables from their operators: {@link #createTable} returns them again, in the same
+   * order, and {@link #finishRestore} sets their derived words to 0. Transient tables are dropped.
+   *
+   * @param hasDerivedWords whether the operators may have set a derived word
+   */
+  public void detachOperators(boolean hasDerivedWords) {
+    List<StateTable> keptTables = chain.tables.stream().map(table -> table.table).toList();
+    allTables.stream().filter(table -> !keptTables.contains(table)).forEach(StateTable::clear);
+    allTables.retainAll(keptTables);
+    createdTableCount = 0;
+    if (hasDerivedWords) {
+      restoreRow = 0;
+      keptTables.stream()
+          .filter(table -> !table.runDerivedWordCleaner())
+          .forEach(uncleanTables::add);
+    }
   }
 
   /** Starts the checkpoint of an epoch whose operators have finished. */
@@ -104,6 +180,48 @@ public final class StateStore {
       byteCount += table.getMemoryBytes();
     }
     return byteCount;
+  }
+
+  /** Builds a part of the indexes of the loaded rows; returns true when all are complete. */
+  private boolean indexRows() {
+    for (; !isIndexed && restoreTableIndex < chain.tables.size(); restoreTableIndex++) {
+      StateTable table = chain.tables.get(restoreTableIndex).table;
+      if (restoreRow == 0) {
+        loadedRowCount = loadedRowCount < 0 ? table.liveRows.countRows() : loadedRowCount;
+        if (!table.reserveIndex(loadedRowCount)) {
+          return false;
+        }
+        loadedRowCount = -1;
+      }
+      int count = scanNextRows(table);
+      if (count > 0) {
+        table.indexLoadedRows(rows, count);
+        return false;
+      }
+    }
+    isIndexed = true;
+    return !runChunkStep();
+  }
+
+  /** Clears the derived words of some rows; returns false if none is left. */
+  private boolean clearDerivedWords() {
+    StateTable table = uncleanTables.peek();
+    if (table == null) {
+      return false;
+    }
+    int count = scanNextRows(table);
+    table.resetWords(
+        table.types.size(), table.types.size() + table.spec.derivedWordCount, rows, count);
+    if (count == 0) {
+      uncleanTables.remove();
+    }
+    return true;
+  }
+
+  private int scanNextRows(StateTable table) {
+    int count = table.scanRows(restoreRow, rows);
+    restoreRow = count == 0 ? 0 : rows[count - 1] + 1;
+    return count;
   }
 
   private void finishTables() {

@@ -35,7 +35,9 @@ public final class StateTable extends RowStore {
 
   private final @Nullable ChainIndex chainIndex;
   private final @Nullable ExpiryIndex expiryIndex;
-  private final @Nullable UndoLog undoLog;
+  private @Nullable UndoLog undoLog;
+  private boolean canRollBack;
+  private @Nullable Runnable derivedWordCleaner;
   private int rowCount;
   private int rowLimit;
   private int freeRowSearchStart;
@@ -90,6 +92,14 @@ public final class StateTable extends RowStore {
     return requireNonNull(undoLog);
   }
 
+  /**
+   * Names an action that sets all derived words to 0 faster than a pass over the table. It runs
+   * when the table passes to another operator, possibly in the middle of an epoch.
+   */
+  public void setDerivedWordCleaner(Runnable cleaner) {
+    derivedWordCleaner = cleaner;
+  }
+
   /** Stores the lowest live ids from {@code startRow} on in {@code rows}; returns their number. */
   public int scanRows(int startRow, int[] rows) {
     return liveRows.collectRows(startRow, rows);
@@ -123,7 +133,10 @@ public final class StateTable extends RowStore {
     KeyIndex index = isChainKey ? requireNonNull(chainIndex).heads : requireNonNull(keyIndex);
     keys.loadBatch(key, index.columns.length, pool, false);
     index.findRows(keys, first);
-    for (int row = first[0]; row >= 0; row = isChainKey ? getNextInChain(row) : -1) {
+    // While rows are overwritten by id, two live rows can have the same unique key.
+    for (int row = first[0];
+        row >= 0;
+        row = isChainKey ? getNextInChain(row) : index.hashIndex.findNext(keys.hashes[0], row)) {
       candidates.add(row);
     }
     int liveCount = candidates.size();
@@ -293,7 +306,12 @@ public final class StateTable extends RowStore {
    * number, which may be 0. The caller deletes them or calls {@link #setExpiry}.
    */
   public int pollExpiredRows(long second, int[] rows) {
-    return requireNonNull(expiryIndex).pollRows(second, rows);
+    int count = requireNonNull(expiryIndex).pollRows(second, rows);
+    if (canRollBack) {
+      // A rollback schedules only changed rows again.
+      markUpdated(rows, count);
+    }
+    return count;
   }
 
   /** Deletes all rows of a transient table without expiry and history. */
@@ -322,12 +340,48 @@ public final class StateTable extends RowStore {
     reserveRows(rowLimit);
   }
 
-  void reserveIndex(int expectedRowCount) {
+  /** Sizes a part of the empty index for the restored rows; returns true when it is complete. */
+  boolean reserveIndex(int expectedRowCount) {
     KeyIndex index = getFullKeyIndex();
-    if (index != null) {
-      index.hashIndex.reserveEntries(expectedRowCount);
-    } else if (chainIndex != null) {
-      chainIndex.heads.hashIndex.reserveEntries(expectedRowCount);
+    if (index == null && chainIndex != null) {
+      index = chainIndex.heads;
+    }
+    return index == null || index.hashIndex.reserveEntriesGradually(expectedRowCount);
+  }
+
+  /** Makes the table log the images of changed rows from now on. Called between epochs. */
+  UndoLog enableRollback() {
+    canRollBack = true;
+    if (undoLog == null) {
+      undoLog = new UndoLog(this, -1);
+    }
+    return undoLog;
+  }
+
+  /** Returns true if the derived words are now 0, and false if that takes a pass over the rows. */
+  boolean runDerivedWordCleaner() {
+    if (derivedWordCleaner != null) {
+      derivedWordCleaner.run();
+    }
+    return derivedWordCleaner != null || spec.derivedWordCount == 0;
+  }
+
+  @Nullable ExpiryIndex getExpiryIndex() {
+    return expiryIndex;
+  }
+
+  /** Logs the insertion of an unused row id. The caller stores, counts and indexes the row. */
+  void claimRow(int row) {
+    if (row >= rowLimit) {
+      reserveRowIds(row + 1);
+    }
+    if (!changedRows.contains(row)) {
+      recordChange(row, false);
+    }
+    liveRows.add(row);
+    insertedRows.add(row);
+    if (undoLog != null) {
+      undoLog.saveInsertion(row);
     }
   }
 
@@ -430,17 +484,7 @@ public final class StateTable extends RowStore {
   private int allocateRow() {
     int row = liveRows.findAbsent(freeRowSearchStart);
     freeRowSearchStart = row + 1;
-    if (row >= rowLimit) {
-      reserveRowIds(row + 1);
-    }
-    if (!changedRows.contains(row)) {
-      recordChange(row, false);
-    }
-    liveRows.add(row);
-    insertedRows.add(row);
-    if (undoLog != null) {
-      undoLog.saveInsertion(row);
-    }
+    claimRow(row);
     rowCount++;
     return row;
   }

@@ -3,6 +3,7 @@ package io.termflow.dataflow.state;
 import io.termflow.core.codec.ByteReader;
 import io.termflow.core.codec.ByteWriter;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes and applies the changes of one table as sections of chunks. Sections address rows by id,
@@ -35,6 +36,10 @@ final class TableCheckpoint {
   private int pendingKindIndex = SECTION_KINDS.size();
   private int nextRow;
   private long unsweptRowCount;
+  private @Nullable RowOverwriter overwriter;
+
+  /** While a rollback is possible, the rows that were written in full since the last savepoint. */
+  private @Nullable IntList writtenRows;
 
   TableCheckpoint(StateTable table) {
     this.table = table;
@@ -112,6 +117,11 @@ final class TableCheckpoint {
         continue;
       }
       nextRow = rows[count - 1] + 1;
+      for (int index = 0;
+          writtenRows != null && pendingKindIndex == SectionKind.ROWS.ordinal() && index < count;
+          index++) {
+        writtenRows.add(rows[index]);
+      }
       output.writeVarLong(tableIndex);
       output.writeByte(pendingKindIndex);
       output.writeVarLong(count);
@@ -129,38 +139,86 @@ final class TableCheckpoint {
   /**
    * Applies a section whose table index was read, and returns its cells. An update of a row whose
    * insertion precedes the chain has no effect, because the sweep writes that row later.
+   *
+   * @param isIndexed whether the table has its indexes and readers, which the section then
+   *     maintains
    */
-  long applySection(ByteReader input, int[] rows, long[] words) {
+  long applySection(ByteReader input, int[] rows, long[] words, boolean isIndexed) {
     SectionKind kind = SECTION_KINDS.get(input.readByte());
     int count = input.readVarInt();
     ColumnCodec.readRowIds(input, rows, count, words);
-    table.reserveRowIds(rows[count - 1] + 1);
-    for (int column = getFirstColumn(kind); column < table.types.size(); column++) {
-      table.scatterColumn(column, rows, count, ColumnCodec.readColumn(input, count, words));
+    if (!isIndexed) {
+      loadRows(kind, input, rows, count, words);
+    } else if (kind == SectionKind.DELETIONS) {
+      getOverwriter().deleteRows(rows, count);
+    } else {
+      getOverwriter()
+          .decodeRows(getFirstColumn(kind), kind == SectionKind.ROWS, input, rows, count, words);
     }
-    for (int index = 0; kind != SectionKind.UPDATES && index < count; index++) {
-      if (kind == SectionKind.ROWS) {
-        table.liveRows.add(rows[index]);
-        sweptRows.add(rows[index]);
-      } else {
-        table.liveRows.remove(rows[index]);
-        sweptRows.remove(rows[index]);
-      }
-    }
+    updateRowSet(sweptRows, kind, rows, count);
     return count * countCells(kind);
   }
 
-  /** Ends the application of sections, and sizes the table's index. */
+  /** Makes the live rows the base of the next checkpoint. */
   void finishSections() {
-    int rowCount = 0;
     unsweptRowCount = 0;
     for (int index = 0; index < getWordCount(); index++) {
       long live = table.liveRows.getWord(index);
       persistedRows.setWord(index, live);
-      rowCount += Long.bitCount(live);
+      sweptRows.setWord(index, sweptRows.getWord(index) & live);
       unsweptRowCount += Long.bitCount(live & ~sweptRows.getWord(index));
     }
-    table.reserveIndex(rowCount);
+    table.insertedRows.clear();
+  }
+
+  /** Returns a list that collects the rows that are written in full until the next call. */
+  IntList startRecordingWrites() {
+    writtenRows = new IntList();
+    return writtenRows;
+  }
+
+  /**
+   * Discards the planned delta, and takes the sweep back to a savepoint, except for the rows that
+   * the caller passes to {@link #markUnswept}.
+   *
+   * @param hasSweepEnded whether the sweep of the savepoint was completed after it
+   */
+  void abortWrites(boolean hasSweepEnded) {
+    RowSet plannedRows = pendingRows.get(SectionKind.ROWS.ordinal());
+    for (int index = 0; index < getWordCount(); index++) {
+      sweptRows.setWord(
+          index, (hasSweepEnded ? -1 : sweptRows.getWord(index)) & ~plannedRows.getWord(index));
+    }
+    pendingRows.forEach(RowSet::clear);
+  }
+
+  void markUnswept(int row) {
+    sweptRows.remove(row);
+  }
+
+  RowOverwriter getOverwriter() {
+    if (overwriter == null) {
+      overwriter = new RowOverwriter(table);
+    }
+    return overwriter;
+  }
+
+  private void loadRows(SectionKind kind, ByteReader input, int[] rows, int count, long[] words) {
+    table.reserveRowIds(rows[count - 1] + 1);
+    for (int column = getFirstColumn(kind); column < table.types.size(); column++) {
+      table.scatterColumn(column, rows, count, ColumnCodec.readColumn(input, count, words));
+    }
+    updateRowSet(table.liveRows, kind, rows, count);
+  }
+
+  private static void updateRowSet(RowSet set, SectionKind kind, int[] rows, int count) {
+    for (int index = 0; kind != SectionKind.UPDATES && index < count; index++) {
+      if (kind == SectionKind.ROWS) {
+        set.add(rows[index]);
+      } else {
+        set.remove(rows[index]);
+      }
+    }
   }
 
   private long planWord(SectionKind kind, int index, long word) {

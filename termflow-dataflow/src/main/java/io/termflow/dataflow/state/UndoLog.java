@@ -55,6 +55,12 @@ public final class UndoLog {
 
   private long lastInsertionSequence;
 
+  /** The oldest version that readers need. */
+  private long oldestReadVersion;
+
+  /** The oldest version that a rollback can need. */
+  private long oldestRollbackVersion = Long.MAX_VALUE;
+
   UndoLog(StateTable table, int versionWord) {
     this.table = table;
     this.versionWord = versionWord;
@@ -154,9 +160,25 @@ public final class UndoLog {
 
   /** Discards the images that only versions before {@code version} need. */
   public void releaseVersionsBefore(long version) {
-    while (!retainedSegments.isEmpty() && retainedSegments.getFirst().sequence <= version) {
-      releaseSegment(retainedSegments.removeFirst());
+    oldestReadVersion = version;
+    releaseSegments();
+  }
+
+  /** Retains the images that {@link #listImagesAfter} needs for {@code version} and later ones. */
+  void retainForRollback(long version) {
+    oldestRollbackVersion = version;
+    releaseSegments();
+  }
+
+  /** Returns the images of the completed versions after {@code version}, newest first. */
+  IntList listImagesAfter(long version) {
+    IntList found = new IntList();
+    for (Segment segment : retainedSegments.reversed()) {
+      for (int index = segment.changeCount - 1; segment.sequence > version && index >= 0; index--) {
+        found.add(getImage(segment, index));
+      }
     }
+    return found;
   }
 
   void saveRow(int row, boolean isLive) {
@@ -204,11 +226,10 @@ public final class UndoLog {
   }
 
   void finishEpoch() {
-    if (versionWord < 0) {
-      releaseSegment(current);
-    } else if (current.changeCount > 0) {
+    if (current.changeCount > 0) {
       retainedSegments.add(current);
     }
+    releaseSegments();
     // Frees the pages of an exceptionally large epoch gradually.
     int minimumPageLimit = Math.max(pageLimit - 1 - pageLimit / 64, current.pages.size());
     while (pageLimit > minimumPageLimit && !usedPages.contains(pageLimit - 1)) {
@@ -229,6 +250,16 @@ public final class UndoLog {
     pageLimit = Math.max(pageLimit, page + 1);
     images.reserveRows(pageLimit << RowStore.PAGE_BITS);
     nextImage = page << RowStore.PAGE_BITS;
+  }
+
+  private void releaseSegments() {
+    long version =
+        versionWord < 0
+            ? oldestRollbackVersion
+            : Math.min(oldestRollbackVersion, oldestReadVersion);
+    while (!retainedSegments.isEmpty() && retainedSegments.getFirst().sequence <= version) {
+      releaseSegment(retainedSegments.removeFirst());
+    }
   }
 
   private void releaseSegment(Segment segment) {

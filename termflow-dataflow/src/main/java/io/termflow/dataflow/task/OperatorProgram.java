@@ -2,9 +2,12 @@ package io.termflow.dataflow.task;
 
 import io.termflow.core.Checks;
 import io.termflow.core.batch.Batch;
+import io.termflow.dataflow.operator.OperatorContext;
 import io.termflow.dataflow.result.VersionedResultStore;
 import io.termflow.dataflow.state.StateStore;
 import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a task's operators and then its checkpoint. A step gives each operator one turn, inputs
@@ -19,7 +22,8 @@ final class OperatorProgram implements TaskProgram {
     IDLE,
     RUNNING,
     CHECKPOINTING,
-    COMPLETE
+    COMPLETE,
+    REPLACED
   }
 
   private final StateStore state;
@@ -27,6 +31,7 @@ final class OperatorProgram implements TaskProgram {
   private final int sourceCount;
   private final List<OperatorDriver> drivers;
   private final VersionedResultStore result;
+  private final Function<ExchangeOutput, TaskProgram> successorFactory;
   private Phase phase = Phase.RESTORING;
   private boolean areTablesRestored;
   private int restoredOperatorCount;
@@ -37,7 +42,9 @@ final class OperatorProgram implements TaskProgram {
       List<BatchQueue> inputs,
       int sourceCount,
       List<OperatorDriver> drivers,
-      VersionedResultStore result) {
+      VersionedResultStore result,
+      Function<ExchangeOutput, TaskProgram> successorFactory) {
+    this.successorFactory = successorFactory;
     this.state = state;
     this.inputs = inputs;
     this.sourceCount = sourceCount;
@@ -57,6 +64,34 @@ final class OperatorProgram implements TaskProgram {
   }
 
   @Override
+  public boolean publishRestoredEpoch(long epoch, long timeMicros) {
+    checkPhase(Phase.RESTORING, "publishRestoredEpoch");
+    boolean isFinished = state.finishVersion(OperatorContext.getEpochSecond(timeMicros));
+    if (isFinished) {
+      result.publishEpoch(epoch);
+    }
+    return isFinished;
+  }
+
+  @Override
+  public void createSavepoint(long committedEpoch) {
+    checkPhase(Phase.IDLE, "createSavepoint");
+    state.createSavepoint(currentEpoch, committedEpoch);
+  }
+
+  @Override
+  public @Nullable TaskProgram createSuccessor(long epoch, ExchangeOutput output) {
+    Checks.checkState(phase != Phase.REPLACED, "the program already has a successor");
+    if (phase != Phase.RESTORING && !state.beginRollback(epoch)) {
+      return null;
+    }
+    phase = Phase.REPLACED;
+    state.detachOperators(areTablesRestored);
+    result.discardEpochsAfter(epoch);
+    return successorFactory.apply(output);
+  }
+
+  @Override
   public boolean finishRestore(long epoch, long timeMicros) {
     checkPhase(Phase.RESTORING, "finishRestore");
     restoreTables();
@@ -69,6 +104,7 @@ final class OperatorProgram implements TaskProgram {
       return false;
     }
     result.publishEpoch(epoch);
+    currentEpoch = epoch;
     phase = Phase.IDLE;
     return true;
   }
@@ -134,7 +170,7 @@ final class OperatorProgram implements TaskProgram {
       return true;
     }
     if (phase != Phase.RUNNING) {
-      return false;
+      return phase == Phase.RESTORING && state.runChunkStep();
     }
     boolean hasProgress = false;
     boolean isFinished = true;

@@ -44,18 +44,43 @@ final class ProgramBuilder {
 
   ProgramBuilder(
       DataflowPlan plan, int taskIndex, int taskCount, TaskProgram.ExchangeOutput exchangeOutput) {
+    this(plan, taskIndex, taskCount, exchangeOutput, new StateStore(taskIndex, taskCount));
+  }
+
+  private ProgramBuilder(
+      DataflowPlan plan,
+      int taskIndex,
+      int taskCount,
+      TaskProgram.ExchangeOutput exchangeOutput,
+      StateStore state) {
     this.plan = plan;
     this.taskIndex = taskIndex;
     this.taskCount = taskCount;
     this.exchangeOutput = exchangeOutput;
-    state = new StateStore(taskIndex, taskCount);
+    this.state = state;
     plan.sources().forEach(_ -> inputs.add(new BatchQueue()));
   }
 
   OperatorProgram buildProgram() {
-    ResultTable result = buildResult();
+    return createProgram(new VersionedResultStore(buildResult()));
+  }
+
+  private OperatorProgram createProgram(VersionedResultStore result) {
     return new OperatorProgram(
-        state, inputs, plan.sources().size(), drivers, new VersionedResultStore(result));
+        state,
+        inputs,
+        plan.sources().size(),
+        drivers,
+        result,
+        output -> buildSuccessor(output, result));
+  }
+
+  /** The successor keeps the result store, so readers keep their epochs and cursors. */
+  private OperatorProgram buildSuccessor(
+      TaskProgram.ExchangeOutput output, VersionedResultStore result) {
+    ProgramBuilder builder = new ProgramBuilder(plan, taskIndex, taskCount, output, state);
+    builder.buildResult();
+    return builder.createProgram(result);
   }
 
   /** If the result is a cheap projection of the last operator's table, it is read from there. */

@@ -2,6 +2,7 @@ package io.termflow.dataflow.task;
 
 import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.plan.DataflowPlan;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The operators and state of one task, driven in short steps by one thread. It performs no I/O.
@@ -46,6 +47,29 @@ public interface TaskProgram {
    * keeps the entries that it owns, and its next delta holds its whole state.
    */
   void restoreChunk(int writerIndex, int writerCount, byte[] chunk);
+
+  /**
+   * Makes the chunks so far readable as {@code epoch}; called until it returns true. The
+   * parallelism must be unchanged. The chunks of later epochs may follow, at a cost that depends
+   * only on their size; after each, {@link #runStep} is called until it returns false. This keeps a
+   * standby current.
+   */
+  boolean publishRestoredEpoch(long epoch, long timeMicros);
+
+  /**
+   * Between epochs, lets {@link #createSuccessor} return to the last one, and discards the
+   * savepoints before {@code committedEpoch}. From the first call on, every changed row is copied
+   * once per epoch. It must not be called for an epoch that was restored from another parallelism.
+   */
+  void createSavepoint(long committedEpoch);
+
+  /**
+   * Moves the state and the result to a new program, which continues with the restore of {@code
+   * epoch}; this one must not be used again. A program that has finished its restore rolls back to
+   * {@code epoch} in the successor's {@link #finishRestore}, which needs no chunks. Returns null,
+   * and changes nothing, if it has no such savepoint. The parallelism must be unchanged.
+   */
+  @Nullable TaskProgram createSuccessor(long epoch, ExchangeOutput output);
 
   /**
    * Rebuilds derived structures; called until it returns true. The result is then readable at

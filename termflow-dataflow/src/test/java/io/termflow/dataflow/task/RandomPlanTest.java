@@ -25,8 +25,8 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 /**
- * Runs random changes through random plans on 1 to 4 tasks, with restores and changes of
- * parallelism, and compares every way of reading the result with a model.
+ * Runs random changes through random plans on 1 to 4 tasks, with restores, rollbacks, standbys and
+ * changes of parallelism, and compares every way of reading the result with a model.
  */
 class RandomPlanTest {
   private static final int SEED_COUNT = Integer.getInteger("termflow.seedCount", 400);
@@ -57,6 +57,7 @@ class RandomPlanTest {
     private final List<List<Value>> sourceRows = new ArrayList<>();
     private final TreeMap<Long, List<List<Value>>> expectedRows = new TreeMap<>();
     private long timeMicros;
+    private boolean hasOwnChain;
 
     Scenario(int seed, int maxChangeCount, int keyCount) {
       this.seed = seed;
@@ -77,7 +78,9 @@ class RandomPlanTest {
           checkReads(tasks.loadResults(), tasks.getEpoch());
           checkSlices();
           if (random.nextInt(4) == 0) {
-            tasks.restoreTasks(random.nextBoolean() ? tasks.getTaskCount() : random.nextInt(1, 5));
+            int taskCount = random.nextBoolean() ? tasks.getTaskCount() : random.nextInt(1, 5);
+            hasOwnChain = taskCount == tasks.getTaskCount();
+            tasks.restoreTasks(taskCount);
             expectedRows.headMap(tasks.getEpoch()).clear();
           }
           expectedRows.headMap(tasks.getEpoch() - random.nextInt(3)).clear();
@@ -126,10 +129,18 @@ class RandomPlanTest {
       expectedRows.headMap(tasks.getEpoch()).clear();
       tasks.getResults().forEach(result -> result.releaseEpochsBefore(tasks.getEpoch()));
       List<List<Value>> oldRows = new ArrayList<>();
+      List<Batch> changes = createChanges();
+      if (hasOwnChain && random.nextBoolean()) {
+        tasks.recoverTasks(changes);
+      }
+      hasOwnChain = true;
       tasks.runEpoch(
           timeMicros,
-          createChanges(),
+          changes,
           () -> {
+            if (!tasks.getStandbyResults().isEmpty() && random.nextInt(maxChangeCount / 4) == 0) {
+              checkReads(tasks.getStandbyResults(), tasks.getEpoch() - 1);
+            }
             if (random.nextInt(8) == 0) {
               ResultReads.readBatch(cursors.get(random.nextInt(cursors.size())), oldRows);
             }

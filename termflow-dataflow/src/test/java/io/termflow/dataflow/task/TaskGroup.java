@@ -1,5 +1,6 @@
 package io.termflow.dataflow.task;
 
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.core.batch.Batch;
@@ -22,6 +23,11 @@ final class TaskGroup {
 
   /** For each task and input, the undelivered batches. */
   private final List<List<ArrayDeque<Batch>>> queues = new ArrayList<>();
+
+  /**
+   * By task, the programs that follow the deltas; empty unless {@link #recoverTasks} was called.
+   */
+  private final List<TaskProgram> standbys = new ArrayList<>();
 
   private int[] barrierCounts = new int[0];
   private long epoch;
@@ -75,6 +81,7 @@ final class TaskGroup {
   /** Replaces the tasks by restored ones; an epoch must run before the chains are used again. */
   void restoreTasks(int taskCount) {
     programs.clear();
+    standbys.clear();
     queues.clear();
     for (int task = 0; task < taskCount; task++) {
       TaskProgram program = new TaskPrograms().createProgram(plan, task, taskCount, new Output());
@@ -100,6 +107,70 @@ final class TaskGroup {
     }
   }
 
+  List<ResultStore> getStandbyResults() {
+    return standbys.stream().map(TaskProgram::getResult).toList();
+  }
+
+  /**
+   * Runs up to two epochs, the first with {@code batches}, and aborts them at a random step. Each
+   * task then rolls back or is replaced by its standby. The last epoch must have run at this
+   * parallelism.
+   */
+  void recoverTasks(List<Batch> batches) {
+    programs.forEach(program -> program.createSavepoint(epoch));
+    int stepLimit = random.nextInt(1 << random.nextInt(12));
+    for (int count = 1;
+        count <= 2
+            && runSteps(
+                epoch + count,
+                timeMicros + count * RandomPlans.SECOND,
+                count == 1 ? batches : List.of(),
+                stepLimit,
+                () -> {});
+        count++) {
+      programs.forEach(TaskProgram::takeDelta);
+      programs.forEach(program -> program.createSavepoint(epoch));
+    }
+    queues.forEach(inputs -> inputs.forEach(ArrayDeque::clear));
+    for (int task = 0; task < programs.size(); task++) {
+      if (task == standbys.size()) {
+        standbys.add(createStandby(task));
+      }
+      TaskProgram program = programs.get(task);
+      if (random.nextBoolean()) {
+        program = standbys.set(task, createStandby(task));
+      }
+      program = requireNonNull(program.createSuccessor(epoch, new Output()));
+      while (!program.finishRestore(epoch, timeMicros)) {
+        // A further reset supersedes the restore.
+        if (random.nextInt(32) == 0) {
+          program = requireNonNull(program.createSuccessor(epoch, new Output()));
+        }
+      }
+      programs.set(task, program);
+    }
+  }
+
+  private TaskProgram createStandby(int task) {
+    TaskProgram standby =
+        new TaskPrograms().createProgram(plan, task, programs.size(), new Output());
+    advanceStandby(standby, task, chains.get(task), () -> {});
+    return standby;
+  }
+
+  private void advanceStandby(
+      TaskProgram standby, int task, List<StateDelta.Chunk> chunks, Runnable observer) {
+    for (StateDelta.Chunk chunk : chunks) {
+      standby.restoreChunk(task, programs.size(), chunk.bytes());
+      while (standby.runStep()) {
+        observer.run();
+      }
+    }
+    while (!standby.publishRestoredEpoch(epoch, timeMicros)) {
+      observer.run();
+    }
+  }
+
   void runEpoch(long newTimeMicros, List<Batch> batches) {
     runEpoch(newTimeMicros, batches, () -> {});
   }
@@ -108,27 +179,40 @@ final class TaskGroup {
   void runEpoch(long newTimeMicros, List<Batch> batches, Runnable observer) {
     epoch++;
     timeMicros = newTimeMicros;
+    runSteps(epoch, timeMicros, batches, Integer.MAX_VALUE, observer);
+    deltaBytes = 0;
+    for (int task = 0; task < programs.size(); task++) {
+      StateDelta delta = programs.get(task).takeDelta();
+      deltaBytes += delta.countBytes();
+      List<StateDelta.Chunk> chain = chains.get(task);
+      chain.addAll(delta.chunks());
+      chain.subList(0, chain.size() - (int) delta.chainLength()).clear();
+      if (!standbys.isEmpty()) {
+        advanceStandby(standbys.get(task), task, delta.chunks(), observer);
+      }
+    }
+  }
+
+  /** Returns whether the epoch completed within {@code stepLimit} steps. */
+  private boolean runSteps(
+      long newEpoch, long epochTimeMicros, List<Batch> batches, int stepLimit, Runnable observer) {
     batches.forEach(batch -> queues.get(random.nextInt(queues.size())).getFirst().add(batch));
     barrierCounts = new int[programs.getFirst().getExchangeCount()];
     boolean[][] isFinished = new boolean[programs.size()][queues.getFirst().size()];
-    programs.forEach(program -> program.beginEpoch(epoch, timeMicros));
-    for (int idleCount = 0;
+    programs.forEach(program -> program.beginEpoch(newEpoch, epochTimeMicros));
+    for (int idleCount = 0, step = 0;
         !programs.stream().allMatch(TaskProgram::isEpochComplete);
         idleCount++) {
+      if (step++ == stepLimit) {
+        return false;
+      }
       assertTrue(idleCount < 10_000, "the tasks make no progress");
       int task = random.nextInt(programs.size());
       deliverInput(task, isFinished[task]);
       idleCount = programs.get(task).runStep() ? 0 : idleCount;
       observer.run();
     }
-    deltaBytes = 0;
-    for (int task = 0; task < programs.size(); task++) {
-      StateDelta delta = programs.get(task).takeDelta();
-      deltaBytes += delta.chunks().stream().mapToLong(chunk -> chunk.bytes().length).sum();
-      List<StateDelta.Chunk> chain = chains.get(task);
-      chain.addAll(delta.chunks());
-      chain.subList(0, chain.size() - (int) delta.chainLength()).clear();
-    }
+    return true;
   }
 
   private void deliverInput(int task, boolean[] isFinished) {

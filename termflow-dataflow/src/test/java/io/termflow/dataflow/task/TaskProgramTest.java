@@ -172,14 +172,17 @@ class TaskProgramTest {
       long snapshotBytes = countChainBytes(tasks);
       int updateCount = Math.max(10, keyCount / 10);
       long[] hotKeys = random.longs(updateCount).toArray();
-      for (int epoch = 0; epoch < 100; epoch++) {
+      for (int epoch = 0; epoch < 150; epoch++) {
         tasks.runEpoch(
             0, List.of(createBatch(1, hotKeys, random.longs(updateCount, 0, 1 << 20).toArray())));
         assertTrue(
             countChainBytes(tasks) < 5 * snapshotBytes,
             "chain of " + countChainBytes(tasks) + " bytes for a snapshot of " + snapshotBytes);
-        if (epoch % 3 == 0) {
+        if (epoch % 3 == 0 && epoch < 50) {
           tasks.restoreTasks(1);
+        } else if (epoch % 3 == 0) {
+          tasks.recoverTasks(
+              List.of(createBatch(1, hotKeys, random.longs(updateCount, 0, 1 << 20).toArray())));
         }
       }
     }

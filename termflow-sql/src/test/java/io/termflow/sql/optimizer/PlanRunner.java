@@ -1,5 +1,6 @@
 package io.termflow.sql.optimizer;
 
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.termflow.core.batch.Batch;
@@ -24,6 +25,7 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a plan on several tasks, with their steps and batches interleaved at random. */
 final class PlanRunner {
@@ -32,10 +34,12 @@ final class PlanRunner {
   private final Random random;
   private List<Task> tasks = List.of();
   private long epoch;
+  private boolean hasOwnChain;
   private long timeMicros;
 
   private final class Task implements TaskProgram.ExchangeOutput {
-    final TaskProgram program;
+    TaskProgram program;
+    @Nullable TaskProgram standby;
     final List<StateDelta.Chunk> chain = new ArrayList<>();
     final List<ArrayDeque<Batch>> inputs = new ArrayList<>();
 
@@ -61,6 +65,38 @@ final class PlanRunner {
     @Override
     public void sendBarrier(int exchangeIndex) {
       tasks.forEach(task -> task.missingBarrierCounts[plan.sources().size() + exchangeIndex]--);
+    }
+
+    /** Rolls back to the last epoch, or promotes the standby. */
+    void recover(int index) {
+      inputs.forEach(ArrayDeque::clear);
+      if (standby == null) {
+        standby = new TaskPrograms().createProgram(plan, index, tasks.size(), this);
+        advanceStandby(chain);
+      }
+      if (random.nextInt(3) == 0) {
+        program = standby;
+        standby = null;
+      }
+      program = requireNonNull(program.createSuccessor(epoch, this));
+      for (boolean isRestored = false; !isRestored; ) {
+        isRestored = program.finishRestore(epoch, timeMicros);
+      }
+    }
+
+    void advanceStandby(List<StateDelta.Chunk> chunks) {
+      if (standby == null) {
+        return;
+      }
+      for (StateDelta.Chunk chunk : chunks) {
+        standby.restoreChunk(tasks.indexOf(this), tasks.size(), chunk.bytes());
+        for (boolean hasWork = true; hasWork; ) {
+          hasWork = standby.runStep();
+        }
+      }
+      for (boolean isPublished = false; !isPublished; ) {
+        isPublished = standby.publishRestoredEpoch(epoch, timeMicros);
+      }
     }
 
     void runStep() {
@@ -105,6 +141,7 @@ final class PlanRunner {
   /** Replaces the tasks by {@code taskCount} new ones, restored from the checkpoints. */
   void restoreTasks(int taskCount) {
     List<Task> writers = tasks;
+    hasOwnChain &= writers.size() == taskCount;
     tasks = IntStream.range(0, taskCount).mapToObj(index -> new Task(index, taskCount)).toList();
     for (int index = 0; index < taskCount; index++) {
       Task task = tasks.get(index);
@@ -125,25 +162,43 @@ final class PlanRunner {
     }
   }
 
-  /** Processes all rows in the first epoch, and the database's changes in later ones. */
+  /**
+   * Processes all rows in the first epoch, and the database's changes in later ones. Some epochs
+   * are first aborted at a random step.
+   */
   void runEpoch(long newTimeMicros) {
+    if (hasOwnChain && random.nextBoolean()) {
+      tasks.forEach(task -> task.program.createSavepoint(epoch));
+      runSteps(newTimeMicros, random.nextInt(1 << random.nextInt(9)));
+      for (int index = 0; index < tasks.size(); index++) {
+        tasks.get(index).recover(index);
+      }
+    }
+    runSteps(newTimeMicros, Integer.MAX_VALUE);
     timeMicros = newTimeMicros;
     epoch++;
+    hasOwnChain = true;
     for (Task task : tasks) {
-      task.program.beginEpoch(epoch, timeMicros);
+      StateDelta delta = task.program.takeDelta();
+      task.chain.addAll(delta.chunks());
+      task.chain.subList(0, task.chain.size() - (int) delta.chainLength()).clear();
+      task.advanceStandby(delta.chunks());
+    }
+  }
+
+  private void runSteps(long newTimeMicros, int stepLimit) {
+    for (Task task : tasks) {
+      task.program.beginEpoch(epoch + 1, newTimeMicros);
       Arrays.setAll(
           task.missingBarrierCounts, input -> input < plan.sources().size() ? 0 : tasks.size());
     }
     for (int source = 0; source < plan.sources().size(); source++) {
       distributeInput(source);
     }
-    while (!tasks.stream().allMatch(task -> task.program.isEpochComplete())) {
+    for (int step = 0;
+        step < stepLimit && !tasks.stream().allMatch(task -> task.program.isEpochComplete());
+        step++) {
       tasks.get(random.nextInt(tasks.size())).runStep();
-    }
-    for (Task task : tasks) {
-      StateDelta delta = task.program.takeDelta();
-      task.chain.addAll(delta.chunks());
-      task.chain.subList(0, task.chain.size() - (int) delta.chainLength()).clear();
     }
   }
 
@@ -179,7 +234,7 @@ final class PlanRunner {
   private void distributeInput(int sourceIndex) {
     DataflowPlan.Source source = plan.sources().get(sourceIndex);
     Map<List<Value>, Long> changes =
-        epoch > 1
+        epoch > 0
             ? database.getChanges(source.relationId())
             : database.getRows(source.relationId()).stream()
                 .collect(

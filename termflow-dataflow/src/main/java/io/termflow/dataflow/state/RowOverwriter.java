@@ -1,0 +1,122 @@
+package io.termflow.dataflow.state;
+
+import io.termflow.core.batch.Batch;
+import io.termflow.core.codec.ByteReader;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Sets the rows of an indexed table by id, for a standby or a rollback. The indexes and the undo
+ * log are maintained, so earlier versions stay readable. Derived words are unspecified afterwards,
+ * unless all were 0.
+ */
+final class RowOverwriter {
+  private static final int[] FIRST_ROWS = IntStream.range(0, Batch.TARGET_ROW_COUNT).toArray();
+
+  private final StateTable table;
+  private final int[] indexedColumns;
+  private final RowStore decodedRows;
+  private final int[] selectedRows = new int[Batch.TARGET_ROW_COUNT];
+
+  RowOverwriter(StateTable table) {
+    this.table = table;
+    List<Integer> chainColumns = table.spec.chainColumns;
+    indexedColumns =
+        IntStream.range(0, table.types.size())
+            .filter(
+                column ->
+                    column < table.spec.keyCount
+                        || (chainColumns != null && chainColumns.contains(column)))
+            .toArray();
+    decodedRows = new RowStore(table.types, 0, table.pool);
+    decodedRows.reserveRows(Batch.TARGET_ROW_COUNT);
+  }
+
+  /** Deletes those of the distinct {@code rows} that are live. */
+  void deleteRows(int[] rows, int count) {
+    int liveCount = 0;
+    for (int index = 0; index < count; index++) {
+      selectedRows[liveCount] = rows[index];
+      liveCount += table.isLive(rows[index]) ? 1 : 0;
+    }
+    table.deleteRows(selectedRows, liveCount);
+  }
+
+  /**
+   * Sets distinct rows to the encoded columns from {@code firstColumn} on. Unless {@code
+   * isWholeRow}, the rows are live and keep their keys. {@code words} is scratch space.
+   */
+  void decodeRows(
+      int firstColumn, boolean isWholeRow, ByteReader input, int[] rows, int count, long[] words) {
+    for (int column = firstColumn; column < table.types.size(); column++) {
+      decodedRows.scatterColumn(
+          column, FIRST_ROWS, count, ColumnCodec.readColumn(input, count, words));
+    }
+    if (isWholeRow) {
+      copyRows(rows, count, decodedRows, FIRST_ROWS, false);
+    } else {
+      table.prefetchRows(rows, count);
+      for (int index = 0; index < count; index++) {
+        updateRow(firstColumn, rows[index], decodedRows, index, false);
+      }
+    }
+  }
+
+  /**
+   * Sets distinct rows, live or not, to rows of {@code source}.
+   *
+   * @param isExpiryLost whether the expiry index may lack the entry of a live row
+   */
+  void copyRows(int[] rows, int count, RowStore source, int[] sourceRows, boolean isExpiryLost) {
+    int replacedCount = 0;
+    for (int index = 0; index < count; index++) {
+      if (table.isLive(rows[index]) && !hasSameKeys(rows[index], source, sourceRows[index])) {
+        selectedRows[replacedCount++] = rows[index];
+      }
+    }
+    table.deleteRows(selectedRows, replacedCount);
+    int insertedCount = 0;
+    for (int index = 0; index < count; index++) {
+      int row = rows[index];
+      if (table.isLive(row)) {
+        updateRow(0, row, source, sourceRows[index], isExpiryLost);
+      } else {
+        table.claimRow(row);
+        table.copyColumns(row, source, sourceRows[index]);
+        selectedRows[insertedCount++] = row;
+      }
+    }
+    table.resetWords(
+        table.types.size(),
+        table.types.size() + table.spec.derivedWordCount,
+        selectedRows,
+        insertedCount);
+    table.indexLoadedRows(selectedRows, insertedCount);
+  }
+
+  private boolean hasSameKeys(int row, RowStore source, int sourceRow) {
+    for (int column : indexedColumns) {
+      if (!table.hasSameValue(row, column, source, sourceRow)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** A row that a sweep rewrites unchanged is not logged. */
+  private void updateRow(
+      int firstColumn, int row, RowStore source, int sourceRow, boolean isExpiryLost) {
+    ExpiryIndex expiryIndex = table.getExpiryIndex();
+    long oldExpiry = expiryIndex == null ? 0 : table.getWord(row, table.spec.expiryColumn);
+    for (int column = firstColumn; column < table.types.size(); column++) {
+      if (!table.hasSameValue(row, column, source, sourceRow)) {
+        table.markUpdated(row);
+        table.copyValue(row, column, source, sourceRow, column);
+      }
+    }
+    if (expiryIndex != null
+        && (isExpiryLost || table.getWord(row, table.spec.expiryColumn) < oldExpiry)) {
+      expiryIndex.scheduleRow(row);
+    }
+  }
+}
