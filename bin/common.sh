@@ -80,6 +80,12 @@ find_libraries() {
 prepare_java_command() {
   find_java
   find_libraries "$1"
+  # A node recognizes a full disk by the C library's message, which must not be translated.
+  if [[ -n ${LC_ALL:-} ]]; then
+    export LC_CTYPE=$LC_ALL
+    unset LC_ALL
+  fi
+  export LC_MESSAGES=C
   java_command=("$java_home/bin/java" --enable-native-access=ALL-UNNAMED -XX:-UsePerfData
     "-Dtermflow.root=$root_directory" -cp "$library_directory/*")
 }

@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,6 +21,7 @@ import org.slf4j.LoggerFactory;
 /** Serves the Raft port, with one thread per connection; each peer opens a few connections. */
 final class PeerListener {
   private static final Logger LOG = LoggerFactory.getLogger(PeerListener.class);
+  private static final long ACCEPT_RETRY_NANOS = 100_000_000;
   private static final int IDLE_TIMEOUT_MILLIS = 60_000;
   private static final int HANDSHAKE_TIMEOUT_MILLIS = 5000;
 
@@ -72,6 +74,8 @@ final class PeerListener {
             .start(() -> serveConnection(peerSocket, handler));
       } catch (IOException failure) {
         LOG.debug("cannot accept a Raft connection", failure);
+        // Without a free file descriptor, the next call would fail at once.
+        LockSupport.parkNanos(ACCEPT_RETRY_NANOS);
       }
     }
   }

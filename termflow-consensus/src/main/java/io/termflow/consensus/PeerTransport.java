@@ -57,6 +57,7 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
     }
   }
 
+  private final RaftLogFiles logFiles;
   private final VoteGuard guard;
   private final LeaderDiskMonitor diskMonitor;
   private final PeerListener listener;
@@ -65,9 +66,11 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
   private final Set<Integer> appendingPeers = ConcurrentHashMap.newKeySet();
   private volatile RaftServer.@Nullable Division division;
 
-  PeerTransport(GroupLayout layout, VoteGuard guard, LeaderDiskMonitor diskMonitor)
+  PeerTransport(
+      GroupLayout layout, RaftLogFiles logFiles, VoteGuard guard, LeaderDiskMonitor diskMonitor)
       throws IOException {
     this.diskMonitor = diskMonitor;
+    this.logFiles = logFiles;
     this.guard = guard;
     listener = new PeerListener(layout);
     layout.getPeerIndexes().forEach(index -> clients.put(index, new PeerClient(layout, index)));
@@ -140,7 +143,9 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
               "no vote in term " + request.getCandidateTerm() + ": the member is the leader");
         }
         checkVote(request);
-        yield server.requestVote(request).toByteArray();
+        RequestVoteReplyProto reply = server.requestVote(request);
+        syncVote(request);
+        yield reply.toByteArray();
       }
       case APPEND_ENTRIES -> {
         AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(frame.body());
@@ -181,6 +186,12 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
     }
   }
 
+  private void syncVote(RequestVoteRequestProto request) throws IOException {
+    if (!request.getPreVote()) {
+      logFiles.syncVote();
+    }
+  }
+
   private void checkLeader(long leaderTerm) throws IOException {
     if (!guard.admitLeader(leaderTerm)) {
       throw new IOException("the recovering member cannot follow the leader of term " + leaderTerm);
@@ -203,6 +214,7 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     checkVote(request);
+    syncVote(request);
     return RequestVoteReplyProto.parseFrom(
         sendRequest(request.getServerRequest(), FrameKind.REQUEST_VOTE, request.toByteArray()));
   }

@@ -41,6 +41,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
   private final StateMachine target;
   private final long snapshotIntervalBytes;
   private final StorageMarker marker;
+  private final RaftLogFiles logFiles;
   private final VoteGuard guard;
   private final LeaderDiskMonitor diskMonitor;
   private final Consumer<Throwable> failureHandler;
@@ -80,13 +81,15 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
     this.snapshotIntervalBytes = snapshotIntervalBytes;
     marker =
         new StorageMarker(environment.getDisk(), environment.getConfig().dataDirectory(), layout);
+    logFiles = new RaftLogFiles(marker.getGroupDirectory());
     guard =
         new VoteGuard(layout.getMemberCount(), marker.verifyStorage(), loop::getMonotonicMillis);
     lease = new LeaderLease(layout.getMajority());
     this.failureHandler = failureHandler;
     diskMonitor = new LeaderDiskMonitor(loop::getMonotonicMillis);
-    transport = new PeerTransport(layout, guard, diskMonitor);
-    stateMachine = new RatisStateMachine(loop, target, this, snapshotIntervalBytes, appliedEntry);
+    transport = new PeerTransport(layout, logFiles, guard, diskMonitor);
+    stateMachine =
+        new RatisStateMachine(loop, target, this, logFiles, snapshotIntervalBytes, appliedEntry);
   }
 
   void start() {
@@ -104,6 +107,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
     if (isClosed) {
       return;
     }
+    logFiles.recoverLog();
     RaftGroup group = layout.toRaftGroup();
     RaftServer server =
         RaftServer.newBuilder()

@@ -53,6 +53,7 @@ final class RatisStateMachine extends BaseStateMachine {
   private final EventLoop loop;
   private final ConsensusGroup.StateMachine target;
   private final Listener listener;
+  private final RaftLogFiles logFiles;
   private final long snapshotIntervalBytes;
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
   private final Semaphore queueCapacity = new Semaphore(MAX_QUEUED_BYTES);
@@ -75,12 +76,14 @@ final class RatisStateMachine extends BaseStateMachine {
       EventLoop loop,
       ConsensusGroup.StateMachine target,
       Listener listener,
+      RaftLogFiles logFiles,
       long snapshotIntervalBytes,
       LogPosition appliedEntry) {
     this.appliedEntry = appliedEntry;
     this.loop = loop;
     this.target = target;
     this.listener = listener;
+    this.logFiles = logFiles;
     this.snapshotIntervalBytes = snapshotIntervalBytes;
   }
 
@@ -171,6 +174,17 @@ final class RatisStateMachine extends BaseStateMachine {
         });
     updateLastAppliedTermIndex(position.term(), position.index());
     return CompletableFuture.completedFuture(Message.EMPTY);
+  }
+
+  /** Ratis awaits this on its writer thread whenever it syncs entries. */
+  @Override
+  public CompletableFuture<Void> flush(long logIndex) {
+    try {
+      logFiles.syncDirectoryIfChanged();
+      return CompletableFuture.completedFuture(null);
+    } catch (IOException failure) {
+      return CompletableFuture.failedFuture(failure);
+    }
   }
 
   /** Reports an entry of Ratis's own; each leader's first entry is one. */

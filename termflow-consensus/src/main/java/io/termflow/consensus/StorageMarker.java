@@ -83,7 +83,7 @@ final class StorageMarker {
     disk.replaceFile(RECOVERED_PATH, computeFingerprint().getBytes(StandardCharsets.UTF_8));
   }
 
-  private Path getGroupDirectory() {
+  Path getGroupDirectory() {
     return getRaftDirectory().resolve(layout.groupId().toString());
   }
 

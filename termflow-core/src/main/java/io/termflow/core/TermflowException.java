@@ -39,7 +39,10 @@ public class TermflowException extends RuntimeException {
       case TermflowException expected -> expected;
       case UncheckedIOException unchecked -> from(requireNonNull(unchecked.getCause()));
       case IOException io -> {
-        boolean isDiskFull = String.valueOf(io.getMessage()).contains("No space left");
+        // The JDK reports errno only as text, which bin/termflow keeps in English.
+        String message = String.valueOf(io.getMessage());
+        boolean isDiskFull =
+            message.contains("No space left") || message.contains("Disk quota exceeded");
         yield new TermflowException(
             isDiskFull ? SqlState.DISK_FULL : SqlState.IO_ERROR, io.toString(), io);
       }

@@ -25,6 +25,8 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Recovery, corruption, retention and limits of a single server. */
 class LogStorageTest {
@@ -197,6 +199,29 @@ class LogStorageTest {
     log.restartAfterPowerLoss();
     assertEquals(
         SimulatedLog.createRows(0, 10), SimulatedLog.listRows(log.fetchPartition(TABLE, 0)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".wal", ".segment"})
+  void losesNothingThroughAFailedSyncAndALaterPowerLoss(String suffix) {
+    log.insertRows(TABLE, 0, 5);
+    log.cluster.runFor(1_000);
+    server.getDisk().failNextSync(suffix);
+    server.expectHalt();
+    // Enough rows for a new segment, which syncs the previous one.
+    int rowCount = suffix.equals(".wal") ? 5 : 20_000;
+    var write =
+        log.client.write(
+            TABLE, SimulatedLog.createInsert(TABLE, SimulatedLog.createRows(5, rowCount)), null);
+    log.cluster.runUntil(() -> !server.isRunning(), 10_000);
+    log.startServer(server);
+    log.await(write);
+    log.insertRows(TABLE, 5L + rowCount, rowCount);
+    log.cluster.runFor(1_000);
+    log.restartAfterPowerLoss();
+    assertEquals(
+        SimulatedLog.createRows(0, 5 + 2 * rowCount),
+        SimulatedLog.listRows(log.fetchPartition(TABLE, 0)));
   }
 
   @Test

@@ -45,12 +45,21 @@ public final class SimulatedDisk implements Disk {
   private final NavigableMap<String, MemoryFile> syncedFiles = new TreeMap<>();
   private final List<DirectoryChange> unsyncedChanges = new ArrayList<>();
   private long capacityBytes = 1L << 40;
+  private @Nullable String failingSuffix;
 
   /** Returns an independent disk with the current content, like a backup. */
   public SimulatedDisk copyDisk() {
     SimulatedDisk copy = new SimulatedDisk();
     files.keySet().forEach(path -> copy.replaceFile(path, readFile(path)));
     return copy;
+  }
+
+  /**
+   * Fails the next sync of a file whose path ends with {@code suffix}. As on Linux, its writes stay
+   * readable, and no later sync makes them durable.
+   */
+  public void failNextSync(String suffix) {
+    failingSuffix = suffix;
   }
 
   /** Writes that would exceed the capacity fail with {@code DISK_FULL}. */
@@ -173,6 +182,14 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public void sync() {
+      String suffix = failingSuffix;
+      if (suffix != null
+          && files.entrySet().stream()
+              .anyMatch(entry -> entry.getValue() == this && entry.getKey().endsWith(suffix))) {
+        failingSuffix = null;
+        unsyncedWrites.clear();
+        throw new TermflowException(SqlState.IO_ERROR, "Input/output error");
+      }
       unsyncedWrites.forEach(change -> applyChange(syncedContent, change));
       unsyncedWrites.clear();
     }

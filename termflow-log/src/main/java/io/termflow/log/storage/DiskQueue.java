@@ -42,11 +42,20 @@ public final class DiskQueue {
     return operation.result();
   }
 
-  /** Syncs a file. The state of its pages after a failure is unknown, so that is never retried. */
-  static void syncFile(Disk.File file, String path) {
+  /**
+   * Syncs a file. After a failure, Linux keeps the unwritten pages in its cache and reports the
+   * next sync as successful. So a failure is never retried, and the bytes from {@code syncedBytes}
+   * on are removed, which a restart would otherwise take for durable.
+   */
+  static void syncFile(Disk.File file, String path, long syncedBytes) {
     try {
       file.sync();
     } catch (TermflowException failure) {
+      try {
+        file.truncate(syncedBytes);
+      } catch (TermflowException secondFailure) {
+        LOGGER.error("cannot truncate log file {}: {}", path, secondFailure.getMessage());
+      }
       throw new TermflowException(
           SqlState.IO_ERROR, "cannot sync log file " + path + ": " + failure.getMessage(), failure);
     }

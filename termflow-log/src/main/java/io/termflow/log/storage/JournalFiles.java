@@ -74,7 +74,7 @@ final class JournalFiles {
     Frame.writeFrame(
         buffer, nextIndex, entries.size(), false, 0, output -> entries.forEach(output::writeBytes));
     file.write(activeSize, buffer.getBuffer(), 0, buffer.getLength());
-    DiskQueue.syncFile(file, activePath);
+    DiskQueue.syncFile(file, activePath, activeSize);
     activeSize += buffer.getLength();
     nextIndex += entries.size();
   }
@@ -103,7 +103,7 @@ final class JournalFiles {
     activeFile = disk.openFile(activePath);
     activeFile.truncate(size);
     activeSize = size;
-    DiskQueue.syncFile(activeFile, activePath);
+    DiskQueue.syncFile(activeFile, activePath, size);
     disk.syncDirectory(DIRECTORY);
   }
 

@@ -42,6 +42,9 @@ public final class SegmentStore {
   private boolean isOpen;
   private volatile boolean isDirty;
 
+  /** The size of the active segment when it was last synced or opened. */
+  private volatile long syncedBytes;
+
   SegmentStore(Disk disk, String directory, PartitionId id, long segmentBytes) {
     this.disk = disk;
     this.id = id;
@@ -83,6 +86,7 @@ public final class SegmentStore {
         file.truncate(last.getByteCount());
       }
       isDirty = true;
+      syncedBytes = last.getByteCount();
     }
     active = last;
     deleteSegmentsBelowFloor();
@@ -151,8 +155,9 @@ public final class SegmentStore {
     if (isDirty && segment != null) {
       String path = files.getPath(segment.getStartOffset());
       try (Disk.File file = disk.openFile(path)) {
-        DiskQueue.syncFile(file, path);
+        DiskQueue.syncFile(file, path, syncedBytes);
       }
+      syncedBytes = segment.getByteCount();
       disk.syncDirectory(files.directory());
       isDirty = false;
     }
@@ -252,6 +257,7 @@ public final class SegmentStore {
 
   private synchronized SegmentIndex startSegment(long startOffset) {
     segmentStarts.add(startOffset);
+    syncedBytes = 0;
     active = new SegmentIndex(startOffset);
     return active;
   }

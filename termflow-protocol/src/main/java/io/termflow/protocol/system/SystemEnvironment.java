@@ -2,8 +2,6 @@ package io.termflow.protocol.system;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ServerSocketChannel;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
@@ -137,20 +135,7 @@ public final class SystemEnvironment implements NodeEnvironment, AutoCloseable {
   public Address listen(List<Acceptor> acceptors) {
     ServerSocketChannel server = NettyEventLoop.createServerChannel();
     server.config().setReuseAddress(true);
-    server
-        .pipeline()
-        .addLast(
-            new ChannelInboundHandlerAdapter() {
-              private int nextAcceptor;
-
-              @Override
-              public void channelRead(ChannelHandlerContext context, Object channel) {
-                Acceptor acceptor = acceptors.get(nextAcceptor);
-                nextAcceptor = (nextAcceptor + 1) % acceptors.size();
-                ((NettyEventLoop) acceptor.loop())
-                    .acceptChannel((Channel) channel, acceptor.handler());
-              }
-            });
+    server.pipeline().addLast(new AcceptHandler(acceptors));
     ((NettyEventLoop) acceptors.getFirst().loop())
         .getNettyLoop()
         .register(server)
