@@ -5,6 +5,12 @@ package io.termflow.consensus;
  *
  * @param isRecovered whether the member's log is known to hold all that it ever acknowledged
  * @param isLeaseGranted whether it will refuse all votes for {@link VoteGuard#VOTE_DELAY_MILLIS}
+ * @param isLeaderSilent whether it is a follower that has lost contact with its leader, and can
+ *     vote and stand for election
  */
 record MemberStatus(
-    long term, LogPosition lastEntry, boolean isRecovered, boolean isLeaseGranted) {}
+    long term,
+    LogPosition lastEntry,
+    boolean isRecovered,
+    boolean isLeaseGranted,
+    boolean isLeaderSilent) {}

@@ -11,7 +11,7 @@ import java.nio.charset.StandardCharsets;
 
 /** A blocking stream of frames between two members; each request frame has one response frame. */
 final class PeerSocket implements AutoCloseable {
-  private static final int PROTOCOL_VERSION = 1;
+  private static final int PROTOCOL_VERSION = 2;
   private static final int MAX_FRAME_BYTES = 16 << 20;
 
   /** Encoded by ordinal. */

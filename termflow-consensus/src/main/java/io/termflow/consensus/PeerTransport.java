@@ -28,6 +28,7 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcFactory;
 import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.ServerFactory;
@@ -165,14 +166,27 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
     long term = member.getInfo().getCurrentTerm();
     if (leaderTerm > 0) {
       // Reading the log takes a lock that a slow disk can hold, and a leader has no use for it.
-      return new MemberStatus(term, LogPosition.EMPTY, false, guard.grantLease(leaderTerm, term));
+      return new MemberStatus(
+          term, LogPosition.EMPTY, false, guard.grantLease(leaderTerm, term), false);
     }
+    return describeMember(member);
+  }
+
+  MemberStatus describeMember(RaftServer.Division member) {
+    long term = member.getInfo().getCurrentTerm();
     LogPosition lastEntry = LogPosition.fromTermIndex(member.getRaftLog().getLastEntryTermIndex());
     SnapshotInfo snapshot = member.getStateMachine().getLatestSnapshot();
     if (snapshot != null) {
       lastEntry = lastEntry.selectLater(LogPosition.fromTermIndex(snapshot.getTermIndex()));
     }
-    return new MemberStatus(term, lastEntry, guard.isRecovered(), false);
+    return new MemberStatus(
+        term, lastEntry, guard.isRecovered(), false, isLeaderSilent(member.getInfo()));
+  }
+
+  boolean isLeaderSilent(DivisionInfo info) {
+    return info.isFollower()
+        && guard.getSilenceMillis() >= VoteGuard.VOTE_DELAY_MILLIS
+        && !diskMonitor.hasResigned();
   }
 
   private void checkVote(RequestVoteRequestProto request) throws IOException {

@@ -18,15 +18,20 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +39,9 @@ import org.slf4j.LoggerFactory;
 /** One member: its Ratis server, its leadership as the event loop sees it, and its lease. */
 final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(RatisGroup.class);
+
+  /** Replaces the lease renewal interval while an election is imminent or in progress. */
+  private static final long ELECTION_POLL_MILLIS = 10;
 
   private final NodeEnvironment environment;
   private final EventLoop loop;
@@ -46,6 +54,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
   private final LeaderDiskMonitor diskMonitor;
   private final Consumer<Throwable> failureHandler;
   private final LeaderLease lease;
+  private final CandidateSelector selector;
   private final PeerTransport transport;
   private final RatisStateMachine stateMachine;
   private final ExecutorService submitter =
@@ -85,6 +94,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
     guard =
         new VoteGuard(layout.getMemberCount(), marker.verifyStorage(), loop::getMonotonicMillis);
     lease = new LeaderLease(layout.getMajority());
+    selector = new CandidateSelector(layout.selfIndex(), layout.getMajority());
     this.failureHandler = failureHandler;
     diskMonitor = new LeaderDiskMonitor(loop::getMonotonicMillis);
     transport = new PeerTransport(layout, logFiles, guard, diskMonitor);
@@ -181,6 +191,9 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
         }
         if (guard.needsPeerStatus() || (isLeading(term) && !diskMonitor.hasResigned())) {
           probePeer(peerIndex, guard.needsPeerStatus() ? 0 : term);
+        } else if (transport.isLeaderSilent(info)) {
+          probePeer(peerIndex, 0);
+          standForElectionIfSelected();
         }
         if (guard.finishRecovery(stateMachine.getAppliedEntry()) && !isClosed) {
           marker.markRecovered();
@@ -189,10 +202,56 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
               layout.selfIndex(),
               stateMachine.getAppliedEntry());
         }
-        Thread.sleep(LeaderLease.RENEWAL_INTERVAL_MILLIS);
+        long overdueMillis = guard.getSilenceMillis() - VoteGuard.VOTE_DELAY_MILLIS;
+        Thread.sleep(
+            info.isLeader() || overdueMillis > VoteGuard.VOTE_DELAY_MILLIS
+                ? LeaderLease.RENEWAL_INTERVAL_MILLIS
+                : Math.clamp(
+                    -overdueMillis, ELECTION_POLL_MILLIS, LeaderLease.RENEWAL_INTERVAL_MILLIS));
       }
     } catch (IOException | InterruptedException | RuntimeException failure) {
       handleFailure(failure);
+    }
+  }
+
+  /**
+   * Uses Ratis's leadership transfer in the name of the silent leader, which requires an entry of
+   * that leader's term.
+   */
+  private synchronized void standForElectionIfSelected() {
+    RaftServer.Division member = requireNonNull(division);
+    RaftPeerId leaderId = member.getInfo().getLeaderId();
+    try {
+      MemberStatus own = transport.describeMember(member);
+      if (isClosed
+          || leaderId == null
+          || own.lastEntry().term() != own.term()
+          || !selector.isSelected(own, loop.getMonotonicMillis())) {
+        return;
+      }
+      LOG.info(
+          "Raft member {} stands for election: the leader of term {} has been silent for {} ms",
+          layout.selfIndex(),
+          own.term(),
+          guard.getSilenceMillis());
+      member
+          .getRaftServer()
+          .startLeaderElection(
+              StartLeaderElectionRequestProto.newBuilder()
+                  .setServerRequest(
+                      RaftRpcRequestProto.newBuilder()
+                          .setRequestorId(leaderId.toByteString())
+                          .setReplyId(member.getId().toByteString())
+                          .setRaftGroupId(
+                              ProtoUtils.toRaftGroupIdProtoBuilder(
+                                  member.getMemberId().getGroupId())))
+                  .setLeaderLastEntry(
+                      TermIndexProto.newBuilder()
+                          .setTerm(own.term())
+                          .setIndex(own.lastEntry().index()))
+                  .build());
+    } catch (IOException failure) {
+      LOG.debug("cannot start an election", failure);
     }
   }
 
@@ -203,6 +262,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
       MemberStatus status = transport.probePeer(peerIndex, term);
       if (term == 0) {
         guard.addPeerStatus(peerIndex, status);
+        selector.addPeerStatus(peerIndex, status, requestMillis);
       } else if (status.isLeaseGranted()) {
         lease.addGrant(peerIndex, term, requestMillis);
         if (hasWaitingReads) {

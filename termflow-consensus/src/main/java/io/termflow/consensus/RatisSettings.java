@@ -11,10 +11,10 @@ import org.apache.ratis.util.TimeDuration;
 
 /** The settings that differ from Ratis's defaults; journal/raft-on-ratis.md gives the reasons. */
 final class RatisSettings {
-  /** A follower detects a silent leader after one to two election timeouts. */
-  static final long MIN_ELECTION_TIMEOUT_MILLIS = 300;
+  /** Ratis starts an election after one to two of these, unless {@link CandidateSelector} has. */
+  private static final long MIN_ELECTION_TIMEOUT_MILLIS = 450;
 
-  private static final long MAX_ELECTION_TIMEOUT_MILLIS = 420;
+  private static final long MAX_ELECTION_TIMEOUT_MILLIS = 600;
   private static final TimeDuration NEVER = TimeDuration.valueOf(3650, TimeUnit.DAYS);
 
   private RatisSettings() {}

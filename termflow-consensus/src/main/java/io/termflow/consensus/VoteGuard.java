@@ -18,7 +18,9 @@ import java.util.function.LongSupplier;
  * <p>Leases: after granting a lease to a leader, the member refuses all votes for a while.
  */
 final class VoteGuard {
-  static final long VOTE_DELAY_MILLIS = RatisSettings.MIN_ELECTION_TIMEOUT_MILLIS;
+  /** Also the silence after which followers replace their leader. */
+  static final long VOTE_DELAY_MILLIS = 400;
+
   static final long RECOVERY_TIMEOUT_MILLIS = 5000;
 
   private final int memberCount;
@@ -50,6 +52,11 @@ final class VoteGuard {
 
   synchronized boolean isRecovered() {
     return isRecovered;
+  }
+
+  /** Returns the time since a leader's last message, or 0 while the member cannot vote. */
+  synchronized long getSilenceMillis() {
+    return needsPeerStatus() ? 0 : clock.getAsLong() - lastLeaderContactMillis;
   }
 
   /** Returns whether the member still needs the statuses of its peers. */

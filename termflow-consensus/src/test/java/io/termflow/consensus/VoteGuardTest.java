@@ -18,8 +18,8 @@ class VoteGuardTest {
   }
 
   private static void reportPeers(VoteGuard guard) {
-    guard.addPeerStatus(1, new MemberStatus(3, OLDER_ENTRY, true, false));
-    guard.addPeerStatus(2, new MemberStatus(5, LATEST_ENTRY, true, false));
+    guard.addPeerStatus(1, new MemberStatus(3, OLDER_ENTRY, true, false, false));
+    guard.addPeerStatus(2, new MemberStatus(5, LATEST_ENTRY, true, false, false));
   }
 
   @Test
@@ -51,9 +51,9 @@ class VoteGuardTest {
   void oneOfFiveNeedsThreeRecoveredPeers() {
     VoteGuard guard = createGuard(5, false);
     reportPeers(guard);
-    guard.addPeerStatus(3, new MemberStatus(0, LogPosition.EMPTY, false, false));
+    guard.addPeerStatus(3, new MemberStatus(0, LogPosition.EMPTY, false, false, false));
     assertTrue(guard.needsPeerStatus());
-    guard.addPeerStatus(3, new MemberStatus(5, LATEST_ENTRY, true, false));
+    guard.addPeerStatus(3, new MemberStatus(5, LATEST_ENTRY, true, false, false));
     assertFalse(guard.needsPeerStatus());
   }
 

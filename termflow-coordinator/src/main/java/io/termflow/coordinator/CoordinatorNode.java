@@ -33,6 +33,9 @@ public final class CoordinatorNode {
   /** The connections that the current leader has served. */
   private final Set<Connection> leaderConnections = new LinkedHashSet<>();
 
+  /** The connections that have asked for the leader. */
+  private final Set<Connection> subscribers = new LinkedHashSet<>();
+
   private ClusterState state = new ClusterState();
   private @Nullable ConsensusGroup group;
   private @Nullable Leader leader;
@@ -97,6 +100,7 @@ public final class CoordinatorNode {
       Leader started = new Leader(environment, loop, state, requireNonNull(group), term);
       leader = started;
       started.start();
+      List.copyOf(subscribers).forEach(connection -> connection.send(new LeaderStatus(true, term)));
     }
 
     @Override
@@ -116,6 +120,7 @@ public final class CoordinatorNode {
     public CompletableFuture<? extends Message> handleRequest(
         Connection connection, Request<?> request) {
       if (request instanceof GetLeader) {
+        subscribers.add(connection);
         return CompletableFuture.completedFuture(
             new LeaderStatus(leader != null, leader == null ? 0 : leader.getTerm()));
       } else if (leader == null) {
@@ -136,6 +141,7 @@ public final class CoordinatorNode {
 
     @Override
     public void handleClose(Connection connection) {
+      subscribers.remove(connection);
       if (leaderConnections.remove(connection) && leader != null) {
         leader.handleClose(connection);
       }

@@ -136,7 +136,7 @@ final class LogReplica implements ConsensusGroup.StateMachine {
   public void applyEntry(long index, byte[] entry) {
     state.applyEntry(entry);
     entryCount = state.getEntryCount();
-    lease.activateGrants();
+    lease.handleEntryApplied();
   }
 
   @Override

@@ -16,6 +16,7 @@ import java.util.function.Supplier;
  */
 final class ReadLease {
   private static final long RENEW_INTERVAL_MILLIS = 150;
+  private static final long EARLY_RENEW_INTERVAL_MILLIS = 20;
   private static final long DURATION_MILLIS = 800;
 
   private record Grant(long entryCount, long expiryMillis) {}
@@ -23,6 +24,8 @@ final class ReadLease {
   private final EventLoop loop;
   private final LogState state;
   private final Deque<Grant> pendingGrants = new ArrayDeque<>();
+  private Supplier<List<CompletableFuture<LogProgress>>> askLeader = List::of;
+  private long nextEarlyRenewalMillis = Long.MIN_VALUE;
   private volatile long expiryMillis = Long.MIN_VALUE;
 
   ReadLease(EventLoop loop, LogState state) {
@@ -40,25 +43,37 @@ final class ReadLease {
     expiryMillis = Long.MAX_VALUE;
   }
 
-  /** {@code askLeader} asks every server that could be the leader. */
-  void startRenewing(Supplier<List<CompletableFuture<LogProgress>>> askLeader) {
-    loop.scheduleRepeating(
-        RENEW_INTERVAL_MILLIS,
-        () -> {
-          long grantExpiryMillis = loop.getMonotonicMillis() + DURATION_MILLIS;
-          for (CompletableFuture<LogProgress> response : askLeader.get()) {
-            var _ =
-                response.thenAccept(
-                    progress -> {
-                      pendingGrants.add(new Grant(progress.appliedEntryCount(), grantExpiryMillis));
-                      activateGrants();
-                    });
-          }
-        });
+  /** {@code newAskLeader} asks every server that could be the leader. */
+  void startRenewing(Supplier<List<CompletableFuture<LogProgress>>> newAskLeader) {
+    askLeader = newAskLeader;
+    loop.scheduleRepeating(RENEW_INTERVAL_MILLIS, this::requestGrants);
   }
 
-  /** Called after entries have been applied. */
-  void activateGrants() {
+  /** An entry that follows unanswered renewals is from a new leader, which is asked at once. */
+  void handleEntryApplied() {
+    activateGrants();
+    long nowMillis = loop.getMonotonicMillis();
+    if (expiryMillis < nowMillis + DURATION_MILLIS / 2
+        && pendingGrants.isEmpty()
+        && nowMillis >= nextEarlyRenewalMillis) {
+      nextEarlyRenewalMillis = nowMillis + EARLY_RENEW_INTERVAL_MILLIS;
+      requestGrants();
+    }
+  }
+
+  private void requestGrants() {
+    long grantExpiryMillis = loop.getMonotonicMillis() + DURATION_MILLIS;
+    for (CompletableFuture<LogProgress> response : askLeader.get()) {
+      var _ =
+          response.thenAccept(
+              progress -> {
+                pendingGrants.add(new Grant(progress.appliedEntryCount(), grantExpiryMillis));
+                activateGrants();
+              });
+    }
+  }
+
+  private void activateGrants() {
     while (!pendingGrants.isEmpty()) {
       Grant grant = pendingGrants.getFirst();
       if (grant.entryCount() <= state.getEntryCount()) {

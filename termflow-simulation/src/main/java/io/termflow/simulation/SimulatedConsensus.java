@@ -167,6 +167,10 @@ final class SimulatedConsensus {
 
     @Override
     public CompletableFuture<?> confirmLeadership(long expectedTerm) {
+      // A valid lease completes the future before the caller sees it.
+      if (isLeading(expectedTerm) && hasQuorum(this) && loop.getRandom().nextBoolean()) {
+        return CompletableFuture.completedFuture(true);
+      }
       CompletableFuture<Boolean> future = createFuture(expectedTerm);
       confirmWithQuorum(expectedTerm, future);
       return future;

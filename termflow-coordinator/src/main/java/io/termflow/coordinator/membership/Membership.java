@@ -144,6 +144,36 @@ public final class Membership {
           "another running process has node id \"" + info.nodeId() + "\"");
     }
     CompletableFuture<Registered> response = new CompletableFuture<>();
+    if (isCurrentIncarnation(request)) {
+      // After a change of leader there is nothing to record; the lease fences a deposed leader.
+      // The caller must hold the response before it completes, or barriers would overtake it.
+      loop.observe(
+          proposer.confirmLeadership().thenRunAsync(() -> {}, loop),
+          _ -> {
+            if (isCurrentIncarnation(request)) {
+              openSession(connection, request, response);
+            } else {
+              recordRegistration(connection, request, response);
+            }
+          },
+          response::completeExceptionally);
+    } else {
+      recordRegistration(connection, request, response);
+    }
+    return response;
+  }
+
+  private boolean isCurrentIncarnation(Register request) {
+    NodeRecord node = state.getNodes().findNode(request.node().nodeId());
+    return node != null
+        && node.isAlive()
+        && node.incarnation() == request.incarnation()
+        && node.info().equals(request.node());
+  }
+
+  private void recordRegistration(
+      Connection connection, Register request, CompletableFuture<Registered> response) {
+    NodeInfo info = request.node();
     proposer.proposeChange(
         new Change.RegisterNode(info, request.logServers()),
         outcome -> {
@@ -154,7 +184,6 @@ public final class Membership {
             openSession(connection, request, response);
           }
         });
-    return response;
   }
 
   private void openSession(
@@ -170,7 +199,11 @@ public final class Membership {
     sessions.put(node.getNodeId(), session);
     sessionsByConnection.put(connection, session);
     detector.addNode(node.info(), isNewProcess, clock.getMillis());
-    awaitedNodeIds.remove(node.getNodeId());
+    if (awaitedNodeIds.remove(node.getNodeId())
+        && node.isWorker()
+        && awaitedNodeIds.stream().noneMatch(id -> state.getNodes().getNode(id).isWorker())) {
+      LOG.info("all workers have registered with the leader of term {}", leaderTerm);
+    }
     response.complete(new Registered(leaderTerm, node.incarnation()));
     if (node.isWorker()) {
       hasSurvivingWorker |= !isNewProcess;

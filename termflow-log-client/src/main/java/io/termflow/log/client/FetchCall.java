@@ -50,7 +50,7 @@ final class FetchCall extends RetriedCall<FetchedPartitions> {
     if (replica == null || !(isStorageFailure || state.isRetryable())) {
       return state.isRetryable();
     }
-    servers.handleReplicaFailure(replica);
+    servers.handleReplicaFailure(replica, state == SqlState.CONNECTION_FAILURE);
     if (isStorageFailure) {
       replicasWithoutRows.add(replica);
       storageFailure = failure;

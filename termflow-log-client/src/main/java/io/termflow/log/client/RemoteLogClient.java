@@ -129,19 +129,19 @@ public final class RemoteLogClient implements LogClient {
         new GetLogOffsets(
             tables.stream().map(Relation.Table::id).toList(),
             tables.stream().map(Relation.Table::partitionCount).toList());
-    return callLeader(request).thenApply(LogOffsets::ranges);
+    return queryLeader(request).thenApply(LogOffsets::ranges);
   }
 
   @Override
   public CompletableFuture<Map<String, Long>> getSequences(Relation.Table table) {
-    return callLeader(new GetSequences(table.id())).thenApply(Sequences::sequences);
+    return queryLeader(new GetSequences(table.id())).thenApply(Sequences::sequences);
   }
 
-  private <R extends Message> CompletableFuture<R> callLeader(Request<R> request) {
+  private <R extends Message> CompletableFuture<R> queryLeader(Request<R> request) {
     return new RetriedCall<R>(loop, servers) {
       @Override
       CompletableFuture<R> startAttempt() {
-        return servers.findLeader().thenCompose(leader -> callServer(leader, request));
+        return servers.findLeader().thenCompose(leader -> callLeader(leader, request));
       }
 
       @Override

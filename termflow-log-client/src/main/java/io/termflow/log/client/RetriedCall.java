@@ -12,9 +12,9 @@ import java.util.concurrent.CompletableFuture;
 /** One operation on the log, repeated until it succeeds, fails for good or times out. */
 abstract class RetriedCall<R> {
   private static final long TIMEOUT_MILLIS = 30_000;
-  private static final long PROBE_DELAY_MILLIS = 300;
+  private static final long PROBE_DELAY_MILLIS = 200;
   private static final long PROBE_TIMEOUT_MILLIS = 400;
-  private static final long MAX_BACKOFF_MILLIS = 100;
+  private static final long MAX_BACKOFF_MILLIS = 60;
 
   /** With no other server to turn to, probes only have to notice a connection that is dead. */
   private static final int SINGLE_SERVER_PROBE_SCALE = 8;
@@ -87,6 +87,13 @@ abstract class RetriedCall<R> {
             connection.close();
           }
         });
+  }
+
+  /** Like {@link #callServer}, and also fails as soon as another server leads. */
+  final <T extends Message> CompletableFuture<T> callLeader(Connection leader, Request<T> request) {
+    CompletableFuture<T> response = callServer(leader, request);
+    servers.watchForSuccessor(leader, response);
+    return response;
   }
 
   private void scheduleProbe(Connection connection, CompletableFuture<?> response) {

@@ -6,11 +6,14 @@ import io.termflow.protocol.client.CoordinatorClient;
 import io.termflow.protocol.message.LogMessage.FetchPartitions;
 import io.termflow.protocol.message.LogMessage.GetLogProgress;
 import io.termflow.protocol.message.MembershipMessage.GetLogServers;
+import io.termflow.protocol.message.Message.Ping;
 import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.ConnectionPool;
 import io.termflow.protocol.runtime.EventLoop;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +22,7 @@ final class ServerDirectory {
   private static final long LOOKUP_TIMEOUT_MILLIS = 5_000;
   private static final long REFRESH_INTERVAL_MILLIS = 1_000;
   private static final long DISCOVERY_INTERVAL_MILLIS = 50;
+  private static final long LATE_RESPONSE_MILLIS = 300;
   private static final int DISCOVERY_ROUND_COUNT = 10;
   private static final long RETURN_INTERVAL_MILLIS = 10_000;
 
@@ -27,11 +31,16 @@ final class ServerDirectory {
   private final ConnectionPool readConnections;
   private final ConnectionPool leaderConnections;
   private final int preferredIndex;
+
+  /** Replicas whose connection has failed, until they answer again. */
+  private final Set<Address> silentReplicas = new HashSet<>();
+
   private List<Address> addresses = List.of();
   private long nextRefreshMillis = Long.MIN_VALUE;
   private @Nullable CompletableFuture<Connection> leader;
   private int replicaIndex;
   private long nextReturnMillis;
+  private long nextSuccessorCheckMillis = Long.MIN_VALUE;
 
   ServerDirectory(EventLoop loop, CoordinatorClient coordinator) {
     this.loop = loop;
@@ -67,12 +76,36 @@ final class ServerDirectory {
     return readConnections.getConnection(address);
   }
 
-  void handleReplicaFailure(Address address) {
+  /**
+   * Moves to the next replica that is not silent; a return to a frozen one would cost a timeout.
+   */
+  void handleReplicaFailure(Address address, boolean isSilent) {
+    if (isSilent && addresses.size() > 1 && silentReplicas.add(address)) {
+      pingSilentReplica(address);
+    }
     if (address.equals(getAddress(replicaIndex))) {
-      replicaIndex++;
+      do {
+        replicaIndex++;
+      } while (silentReplicas.contains(getAddress(replicaIndex))
+          && !silentReplicas.containsAll(addresses));
       nextReturnMillis = loop.getMonotonicMillis() + RETURN_INTERVAL_MILLIS;
     }
     refreshAddresses();
+  }
+
+  private void pingSilentReplica(Address address) {
+    Connection connection = connectToReplica(address);
+    loop.observe(
+        connection.call(new Ping(), LOOKUP_TIMEOUT_MILLIS),
+        _ -> silentReplicas.remove(address),
+        _ -> {
+          connection.close();
+          if (addresses.contains(address)) {
+            loop.schedule(REFRESH_INTERVAL_MILLIS, () -> pingSilentReplica(address));
+          } else {
+            silentReplicas.remove(address);
+          }
+        });
   }
 
   /** Returns an open connection to a server that has confirmed its leadership. */
@@ -97,6 +130,42 @@ final class ServerDirectory {
   void handleLeaderFailure() {
     if (leader != null && leader.isDone()) {
       leader = null;
+    }
+  }
+
+  /**
+   * While {@code response} is late, asks the other servers whether they lead, and closes {@code
+   * connection} if one does. Its calls then fail and are repeated, without waiting for a timeout.
+   */
+  void watchForSuccessor(Connection connection, CompletableFuture<?> response) {
+    if (addresses.size() > 1) {
+      scheduleSuccessorCheck(connection, response, LATE_RESPONSE_MILLIS);
+    }
+  }
+
+  private void scheduleSuccessorCheck(
+      Connection connection, CompletableFuture<?> response, long delayMillis) {
+    EventLoop.Timer timer =
+        loop.schedule(
+            delayMillis,
+            () -> {
+              askForSuccessor(connection);
+              scheduleSuccessorCheck(connection, response, DISCOVERY_INTERVAL_MILLIS);
+            });
+    var _ = response.whenComplete((_, _) -> timer.cancel());
+  }
+
+  private void askForSuccessor(Connection suspect) {
+    if (!suspect.isOpen() || loop.getMonotonicMillis() < nextSuccessorCheckMillis) {
+      return;
+    }
+    nextSuccessorCheckMillis = loop.getMonotonicMillis() + DISCOVERY_INTERVAL_MILLIS / 2;
+    for (Address address : addresses) {
+      Connection connection = leaderConnections.getConnection(address);
+      if (connection != suspect) {
+        var _ =
+            connection.call(new GetLogProgress(), LOOKUP_TIMEOUT_MILLIS).thenRun(suspect::close);
+      }
     }
   }
 

@@ -55,10 +55,10 @@ final class WriteCall extends RetriedCall<WriteResult> {
     byte[] piece =
         end - start == payload.length ? payload : Arrays.copyOfRange(payload, start, end);
     if (end < payload.length) {
-      return callServer(leader, new UploadPiece(uploadId, piece))
+      return callLeader(leader, new UploadPiece(uploadId, piece))
           .thenCompose(_ -> sendPieces(leader, uploadId, end));
     }
-    return callServer(
+    return callLeader(
             leader,
             new WriteStatement(
                 table,

@@ -2,28 +2,32 @@ package io.termflow.protocol.client;
 
 import io.termflow.protocol.message.MembershipMessage.GetLeader;
 import io.termflow.protocol.message.MembershipMessage.LeaderStatus;
+import io.termflow.protocol.message.Message;
+import io.termflow.protocol.message.Request;
 import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.Connection;
-import io.termflow.protocol.runtime.ConnectionPool;
 import io.termflow.protocol.runtime.EventLoop;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Finds the coordinator leader by asking all coordinators, over one connection to each. */
+/**
+ * Finds the coordinator leader by asking all coordinators. It then keeps a connection to each, on
+ * which a new leader announces itself, so a change of leader needs no timeout here.
+ */
 final class LeaderFinder {
   private static final long PROBE_TIMEOUT_MILLIS = 2000;
   private static final long MIN_PROBE_INTERVAL_MILLIS = 50;
   private static final long MAX_PROBE_INTERVAL_MILLIS = 200;
+  private static final long RECONNECT_DELAY_MILLIS = 1000;
 
   record Leader(Address address, long term, Connection connection) {}
 
   private final EventLoop loop;
-  private final List<Address> coordinators;
-  private final ConnectionPool connections;
+  private final List<Link> links;
+  private final Connection.Handler handler;
   private final Consumer<Leader> listener;
-  private final Set<Address> probedAddresses = new HashSet<>();
   private long highestTerm;
   private boolean isSearching;
   private boolean isProbeScheduled;
@@ -35,9 +39,9 @@ final class LeaderFinder {
       Connection.Handler handler,
       Consumer<Leader> listener) {
     this.loop = loop;
-    this.coordinators = coordinators;
-    this.connections = new ConnectionPool(loop, handler);
+    this.handler = handler;
     this.listener = listener;
+    links = coordinators.stream().map(Link::new).toList();
   }
 
   /** Probes until a coordinator that is not known to be deposed says it leads, and reports it. */
@@ -54,28 +58,15 @@ final class LeaderFinder {
 
   private void probeCoordinators() {
     isProbeScheduled = isSearching;
-    if (!isSearching) {
-      return;
+    if (isSearching) {
+      links.forEach(Link::sendProbe);
+      loop.schedule(
+          loop.getRandom().nextLong(MIN_PROBE_INTERVAL_MILLIS, MAX_PROBE_INTERVAL_MILLIS),
+          this::probeCoordinators);
     }
-    for (Address address : coordinators) {
-      if (probedAddresses.add(address)) {
-        Connection connection = connections.getConnection(address);
-        loop.observe(
-            connection.call(new GetLeader(), PROBE_TIMEOUT_MILLIS),
-            status -> handleStatus(address, connection, status),
-            failure -> {
-              probedAddresses.remove(address);
-              lastError = failure.getMessage();
-            });
-      }
-    }
-    loop.schedule(
-        loop.getRandom().nextLong(MIN_PROBE_INTERVAL_MILLIS, MAX_PROBE_INTERVAL_MILLIS),
-        this::probeCoordinators);
   }
 
   private void handleStatus(Address address, Connection connection, LeaderStatus status) {
-    probedAddresses.remove(address);
     if (!status.isLeader()) {
       lastError = "coordinator " + address + " is not the leader";
     } else if (status.leaderTerm() > highestTerm
@@ -83,6 +74,67 @@ final class LeaderFinder {
       highestTerm = status.leaderTerm();
       isSearching = false;
       listener.accept(new Leader(address, highestTerm, connection));
+    }
+  }
+
+  /** The successive connections to one coordinator. */
+  private final class Link implements Connection.Handler {
+    private final Address address;
+    private @Nullable Connection connection;
+    private boolean isProbing;
+    private boolean isReconnectScheduled;
+
+    Link(Address address) {
+      this.address = address;
+    }
+
+    void sendProbe() {
+      if (isProbing) {
+        return;
+      }
+      isProbing = true;
+      Connection target =
+          connection != null && connection.isOpen() ? connection : loop.connect(address, this);
+      connection = target;
+      loop.observe(
+          target.call(new GetLeader(), PROBE_TIMEOUT_MILLIS),
+          status -> {
+            isProbing = false;
+            handleStatus(address, target, status);
+          },
+          failure -> {
+            isProbing = false;
+            lastError = failure.getMessage();
+          });
+    }
+
+    @Override
+    public void handleMessage(Connection source, Message message) {
+      if (message instanceof LeaderStatus status) {
+        handleStatus(address, source, status);
+      } else {
+        handler.handleMessage(source, message);
+      }
+    }
+
+    @Override
+    public CompletableFuture<? extends Message> handleRequest(
+        Connection source, Request<?> request) {
+      return handler.handleRequest(source, request);
+    }
+
+    @Override
+    public void handleClose(Connection source) {
+      if (links.size() > 1 && !isReconnectScheduled) {
+        isReconnectScheduled = true;
+        loop.schedule(
+            loop.getRandom().nextLong(RECONNECT_DELAY_MILLIS, 2 * RECONNECT_DELAY_MILLIS),
+            () -> {
+              isReconnectScheduled = false;
+              sendProbe();
+            });
+      }
+      handler.handleClose(source);
     }
   }
 }

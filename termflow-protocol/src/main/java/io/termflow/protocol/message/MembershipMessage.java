@@ -15,6 +15,10 @@ import org.jspecify.annotations.Nullable;
  * connections.
  */
 public sealed interface MembershipMessage extends Message {
+  /**
+   * If the coordinator becomes the leader later, it sends a {@link LeaderStatus} on the same
+   * connection.
+   */
   record GetLeader() implements MembershipMessage, Request<LeaderStatus> {}
 
   record LeaderStatus(boolean isLeader, long leaderTerm) implements MembershipMessage {}
