@@ -19,7 +19,9 @@ final class Rows {
   Rows(int count, List<Vector> columns, long nowMicros) {
     this.count = count;
     this.nowMicros = nowMicros;
-    this.columns = columns.toArray(new Vector[0]);
+    // The quick compiler does not optimize the reflection in toArray.
+this.columns = new @Nullable Vector[columns.size()];
+for (int index = 0; index < this.columns.length; index++) { this.columns[index] = columns.get(index); }
     parent = null;
     parentRows = null;
   }

@@ -10,7 +10,7 @@ import io.termflow.dataflow.state.TableSpec;
  * a third, rows bypass it for a while.
  */
 public abstract class PreReduction implements Operator {
-  private static final int MAX_ROW_COUNT = 1 << 15;
+  protected static final int MAX_ROW_COUNT = 1 << 15;
   private static final int MIN_REDUCTION_FACTOR = 3;
   private static final int BYPASS_FACTOR = 128;
 
@@ -18,7 +18,7 @@ public abstract class PreReduction implements Operator {
   protected final int[] rows = new int[Batch.TARGET_ROW_COUNT];
   protected long timeMicros;
   private final OperatorContext context;
-  private long inputRowCount;
+  private long inputRowCount; private long outputRowCount;
   private long remainingBypassRowCount;
   private int nextEmittedRow = -1;
 
@@ -33,7 +33,10 @@ public abstract class PreReduction implements Operator {
   /** Returns what the consumer receives for the table's {@code rows[0..count)}. */
   protected abstract Batch readReducedRows(int count);
 
-  /** Returns what the consumer receives for input rows that bypass the table. */
+  /** Empties the table after all of its rows were read, which gave {@code rowCount} rows. */
+protected void resetTable(long rowCount) { table.clear(); }
+
+/** Returns what the consumer receives for input rows that bypass the table. */
   protected abstract Batch bypassRows(Batch batch);
 
   @Override
@@ -57,11 +60,7 @@ public abstract class PreReduction implements Operator {
 
   @Override
   public final void finishInputs() {
-    if (inputRowCount < (long) MIN_REDUCTION_FACTOR * table.getRowCount()) {
-      remainingBypassRowCount = BYPASS_FACTOR * inputRowCount;
-    }
-    inputRowCount = 0;
-    nextEmittedRow = table.getRowCount() > 0 ? 0 : -1;
+nextEmittedRow = inputRowCount > 0 && table.getRowCount() > 0 ? 0 : -1;
   }
 
   @Override
@@ -73,9 +72,13 @@ public abstract class PreReduction implements Operator {
   public final void runStep() {
     int count = table.scanRows(nextEmittedRow, rows);
     nextEmittedRow += count;
-    context.emitBatch(readReducedRows(count));
-    if (nextEmittedRow == table.getRowCount()) {
-      table.clear();
+    Batch reduced = readReducedRows(count);
+outputRowCount += reduced.rowCount();
+context.emitBatch(reduced);
+if (nextEmittedRow == table.getRowCount()) {
+ if (inputRowCount < MIN_REDUCTION_FACTOR * outputRowCount) { remainingBypassRowCount = BYPASS_FACTOR * inputRowCount; }
+ resetTable(outputRowCount);
+ inputRowCount = outputRowCount = 0;
       nextEmittedRow = -1;
     }
   }

@@ -65,26 +65,10 @@ final class DirectKeyCache {
 
   /** Stores the cached row of each key, or -1, and reduces {@code keys} to those that missed. */
   void findRows(KeyBatch keys, int[] rows) {
-    int count = keys.count;
-    long[] codes = computeCodes(keys);
-    int[] entries = slots;
-    for (int index = 0; index < count; index++) {
-      rows[index] = entries[(int) codes[index] & (entries.length - 1)];
-    }
-    int[] positions = keys.positions;
-    int tagShift = indexBitCount;
-    int rowShift = tagBitCount;
-    int missCount = 0;
-    for (int index = 0; index < count; index++) {
-      int entry = rows[index];
-      long tagDifference = (codes[index] >>> tagShift) ^ (entry & ((1 << rowShift) - 1));
-      int row = ((entry >>> rowShift) - 1) | (int) (-tagDifference >> 63);
-      rows[index] = row;
-      positions[missCount] = index;
-      missCount += row >>> 31;
-    }
-    keys.selectPositions(missCount);
-  }
+long[] codes = computeCodes(keys);
+keys.selectPositions(tagBitCount == 0 ? KeyKernels.findUntaggedRows(slots, codes, keys.count, rows, keys.positions)
+ : KeyKernels.findTaggedRows(slots, tagBitCount, codes, keys.count, rows, keys.positions));
+}
 
   /** Caches the row, or -1, of each key that {@link #findRows} left in {@code keys}. */
   void storeRows(KeyBatch keys, int[] rows) {
@@ -203,22 +187,14 @@ final class DirectKeyCache {
   /** Returns the code of each key, or -1 if it is outside a range. */
   private long[] computeCodes(KeyBatch keys) {
     long[] codes = keys.wideScratch;
-    Arrays.fill(codes, 0, keys.count, 0);
-    for (Range range : ranges) {
-      appendOffsets(range, keys.words[range.column], keys.count, codes);
-    }
+if (ranges.isEmpty()) { Arrays.fill(codes, 0, keys.count, 0); }
+for (int index = 0; index < ranges.size(); index++) {
+ Range range = ranges.get(index);
+ long[] words = keys.words[range.column];
+ if (index == 0) { KeyKernels.storeOffsets(words, keys.count, range.base, range.stride, range.bitCount, codes); }
+ else if (range.stride.divisor() == 1) { KeyKernels.appendUnitOffsets(words, keys.count, range.base, range.bitCount, codes); }
+ else { KeyKernels.appendOffsets(words, keys.count, range.base, range.stride, range.bitCount, codes); }
+}
     return codes;
-  }
-
-  private static void appendOffsets(Range range, long[] words, int count, long[] codes) {
-    long base = range.base;
-    long inverse = range.stride.inverse();
-    int shift = range.stride.shift();
-    int bitCount = range.bitCount;
-    for (int index = 0; index < count; index++) {
-      long offset = Long.rotateRight((words[index] - base) * inverse, shift);
-      long code = codes[index];
-      codes[index] = (code << bitCount) | offset | ((code | -(offset >>> bitCount)) >> 63);
-    }
   }
 }

@@ -29,11 +29,12 @@ public final class Partitioner {
           vector instanceof LongVector longs
               ? longs.values()
               : hashValues((BytesVector) vector, rowCount);
-      boolean[] nulls = vector.nulls();
-      for (int row = 0; row < rowCount; row++) {
-        long word = nulls != null && nulls[row] ? RowStore.NULL_WORD : words[row];
-        hashes[row] = Hashing.combineHash(hashes[row] + SEED, word);
-      }
+boolean[] nulls = vector.nulls();
+if (nulls != null) {
+ words = Arrays.copyOf(words, rowCount);
+ for (int row = 0; row < rowCount; row++) { words[row] = nulls[row] ? RowStore.NULL_WORD : words[row]; }
+}
+combineHashes(hashes, words);
     }
     for (int row = 0; row < rowCount; row++) {
       tasks[row] = (int) (((hashes[row] >>> Integer.SIZE) * taskCount) >>> Integer.SIZE);
@@ -46,12 +47,16 @@ public final class Partitioner {
     int count = 0;
     for (int row = 0; row < tasks.length; row++) {
       positions[count] = row;
-      count += tasks[row] == task ? 1 : 0;
+      count += ((tasks[row] ^ task) - 1) >>> 31;
     }
     return count;
   }
 
-  private static long[] hashValues(BytesVector vector, int rowCount) {
+  private static void combineHashes(long[] hashes, long[] words) {
+ for (int row = 0; row < hashes.length; row++) { hashes[row] = Hashing.combineHash(hashes[row] + SEED, words[row]); }
+}
+
+private static long[] hashValues(BytesVector vector, int rowCount) {
     BytesDictionary dictionary = vector.dictionary();
     long[] hashes = new long[rowCount];
     long[] entryHashes = new long[dictionary.entryCount() < rowCount ? dictionary.entryCount() : 0];

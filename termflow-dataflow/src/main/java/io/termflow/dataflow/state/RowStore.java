@@ -31,7 +31,7 @@ public sealed class RowStore permits StateTable {
   final int stride;
   final int[] bytesColumns;
   private final boolean[] isBytes;
-  private final boolean[] isNullable;
+  private final boolean[] isNullable; private final long[] initialWords;
   private final Set<Long> literalCells = new HashSet<>();
   private long[][] pages = new long[4][];
   private int pageCount;
@@ -46,10 +46,10 @@ public sealed class RowStore permits StateTable {
     this.pool = pool;
     stride = types.size() + derivedWordCount;
     isBytes = new boolean[stride];
-    isNullable = new boolean[stride];
+    isNullable = new boolean[stride]; initialWords = new long[stride];
     for (int column = 0; column < types.size(); column++) {
       isBytes[column] = !types.get(column).isLong();
-      isNullable[column] = !types.get(column).equals(TableSpec.WORD);
+      isNullable[column] = !types.get(column).equals(TableSpec.WORD); initialWords[column] = isNullable[column] ? NULL_WORD : 0;
     }
     bytesColumns = IntStream.range(0, stride).filter(column -> isBytes[column]).toArray();
   }
@@ -211,7 +211,13 @@ public sealed class RowStore permits StateTable {
     return new Batch(count, columns, weights);
   }
 
-  /** Loads both ends of each row without branching on them, so that the cache misses overlap. */
+  /** Gives the columns from {@code startColumn} on the values that they have in a new row. */
+public final void resetColumns(int startColumn, int[] rows, int count) {
+ for (int column : bytesColumns) { for (int index = 0; column >= startColumn && index < count; index++) { pool.releaseId(getWord(rows[index], column)); } }
+ resetWords(startColumn, types.size(), rows, count);
+}
+
+/** Loads both ends of each row without branching on them, so that the cache misses overlap. */
   public final void prefetchRows(int[] rows, int count) {
     if (stride == 0) {
       return;
@@ -268,12 +274,15 @@ public sealed class RowStore permits StateTable {
 
   /** Sets the words {@code [startColumn, endColumn)} to NULL, or to 0 if they cannot be NULL. */
   final void resetWords(int startColumn, int endColumn, int[] rows, int count) {
-    for (int column = startColumn; column < endColumn; column++) {
-      for (int index = 0; index < count; index++) {
-        storeWord(rows[index], column, 0, isNullable[column]);
-      }
-    }
-  }
+for (int index = 0; index < count; index++) {
+ long[] page = getPage(rows[index]);
+ int offset = getOffset(rows[index]);
+ for (int column = startColumn; column < endColumn; column++) { page[offset + column] = initialWords[column]; }
+}
+for (int index = 0; hasLiteralCells && index < count; index++) {
+ for (int column = startColumn; column < endColumn; column++) { literalCells.remove(getCellId(rows[index], column)); }
+}
+}
 
   /** Copies a row of a store with the same columns to an unused row. */
   final void copyRow(int row, RowStore source, int sourceRow) {

@@ -56,25 +56,7 @@ public final class AggregateOperator extends TableOperator {
 
   /** Creates the operator for the exchange below {@code node}; its output starts with the keys. */
   public static Operator createPreReduction(OperatorContext context, PlanNode.Aggregate node) {
-    AggregateLayout layout = new AggregateLayout(node);
-    return new PreReduction(context, new TableSpec(layout.types).setKeyCount(layout.keyCount)) {
-      @Override
-      protected void reduceRows(Batch batch) {
-        Batch input = batch.selectColumns(layout.inputColumns);
-        table.findOrInsertRows(Batches.selectFirstColumns(input, layout.keyCount), rows);
-        layout.accumulateRows(table, rows, input, false);
-      }
-
-      @Override
-      protected Batch readReducedRows(int count) {
-        return layout.readStates(table, rows, count);
-      }
-
-      @Override
-      protected Batch bypassRows(Batch batch) {
-        return batch.selectColumns(layout.inputColumns);
-      }
-    };
+    return new AggregatePreReduction(context, new AggregateLayout(node));
   }
 
   @Override

@@ -16,7 +16,13 @@ import java.util.List;
  * Keeps the minimum or maximum of an append-only input, or the current one of a {@link ValueHeap}.
  */
 final class ExtremeAccumulator extends Accumulator {
-  private final DataType type;
+  /** A buffered value has at most this many bits besides its sign. */
+private static final int MAX_BUFFERED_VALUE_BITS = 61;
+
+/** Makes every buffered value positive, so that 0 stands for none. */
+private static final long BUFFER_BIAS = (1L << MAX_BUFFERED_VALUE_BITS) + 1;
+
+private final DataType type;
   private final ValueOrder order;
   private final int sign;
 
@@ -47,7 +53,22 @@ final class ExtremeAccumulator extends Accumulator {
   }
 
   @Override
-  void mergeStates(StateTable table, int[] rows, Batch states) {
+boolean bufferRows(long[] buffer, int[] rows, Batch batch) {
+ if (order != ValueOrder.INTEGER || !(batch.getColumn(argument) instanceof LongVector(long[] values, boolean[] nulls)) || nulls != null || !AggregateKernels.fitsBits(values, batch.rowCount(), MAX_BUFFERED_VALUE_BITS)) { return false; }
+ AggregateKernels.maximizeValues(rows, batch.rowCount(), values, getMask(), BUFFER_BIAS, buffer);
+ return true;
+}
+
+@Override
+void flushBuffer(StateTable table, long[] buffer, int groupCount) {
+ long mask = getMask();
+ for (int row = 0; row < groupCount; row++) {
+  long rank = buffer[row] - BUFFER_BIAS;
+  if (buffer[row] != 0 && (table.isNull(row, column) || rank > (table.getWord(row, column) ^ mask))) { table.setLong(row, column, rank ^ mask); }
+ }
+}
+
+@Override void mergeStates(StateTable table, int[] rows, Batch states) {
     addValues(table, rows, states.rowCount(), states.getColumn(column));
   }
 
@@ -61,15 +82,17 @@ final class ExtremeAccumulator extends Accumulator {
     return store.hasSameValue(row, column, otherStore, otherRow);
   }
 
-  private void addValues(StateTable table, int[] rows, int count, Vector vector) {
+  /** Complementing both operands reverses their order, so a greater masked value always wins. */
+private long getMask() { return sign > 0 ? 0 : -1; }
+
+private void addValues(StateTable table, int[] rows, int count, Vector vector) {
     if (vector instanceof BytesVector bytes) {
       addBytes(table, rows, count, bytes);
       return;
     }
     long[] values = ((LongVector) vector).values();
     boolean[] nulls = vector.nulls();
-    // Complementing both operands reverses their order.
-    long mask = sign > 0 ? 0 : -1;
+    long mask = getMask();
     for (int position = 0; position < count; position++) {
       int row = rows[position];
       long word = table.getWord(row, column);

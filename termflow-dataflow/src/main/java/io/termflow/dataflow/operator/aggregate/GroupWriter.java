@@ -35,7 +35,7 @@ final class GroupWriter {
                 Expressions.remapColumns(inputExpiry, node.groupKeys()::indexOf), context);
   }
 
-  /** Returns the rows that have not expired as accumulators read them, and stores their groups. */
+  /** Returns the rows that have not expired, if accumulators read them, and stores their groups. */
   Batch addRows(Batch batch, int[] rows, long timeMicros) {
     Batch input = isInputReduced ? batch : batch.selectColumns(layout.inputColumns);
     Batch keys = Batches.selectFirstColumns(input, layout.keyCount);
@@ -47,7 +47,8 @@ final class GroupWriter {
                 keys.gather(table.getInsertedIndexes(), insertedCount), timeMicros),
             rows,
             OperatorContext.getEpochSecond(timeMicros))) {
-      input = dropDeletedGroups(input, rows);
+      // Without calls, nothing reads the rows again.
+input = layout.accumulators.isEmpty() && layout.heapAccumulators.isEmpty() ? input.slice(0, 0) : dropDeletedGroups(input, rows);
     }
     layout.accumulateRows(table, rows, input, true);
     return input;

@@ -22,7 +22,7 @@ import java.util.List;
 abstract class SumAccumulator extends Accumulator {
   final DataType resultType;
   final int wordCount;
-  private final boolean isInputAppendOnly;
+  final boolean isInputAppendOnly;
 
   SumAccumulator(
       int column, int argument, DataType resultType, int wordCount, boolean isInputAppendOnly) {
@@ -62,7 +62,7 @@ abstract class SumAccumulator extends Accumulator {
   }
 
   @Override
-  final Vector readOutput(RowStore store, int[] rows, int count) {
+  Vector readOutput(RowStore store, int[] rows, int count) {
     VectorBuilder output = VectorBuilder.create(resultType, count);
     for (int index = 0; index < count; index++) {
       long[] page = store.getPage(rows[index]);

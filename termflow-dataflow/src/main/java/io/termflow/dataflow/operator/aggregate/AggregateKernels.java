@@ -1,0 +1,57 @@
+package io.termflow.dataflow.operator.aggregate;
+
+/** Loops that add rows of weight 1 to an array with one word per group. */
+final class AggregateKernels {
+  private AggregateKernels() {}
+
+  static void markGroups(int[] groups, int count, boolean[] marks) { for (int index = 0; index < count; index++) { marks[groups[index]] = true; } }
+
+static void countRows(int[] groups, int count, long[] counts) {
+    for (int index = 0; index < count; index++) {
+      counts[groups[index]]++;
+    }
+  }
+
+  static void countValues(int[] groups, int count, boolean[] nulls, long[] counts) {
+    for (int index = 0; index < count; index++) {
+      counts[groups[index]] += nulls[index] ? 0 : 1;
+    }
+  }
+
+  /** Each word of {@code sums} is twice the sum, plus 1 if the group has a value. */
+  static void sumValues(int[] groups, int count, long[] values, long[] sums) {
+    for (int index = 0; index < count; index++) {
+      int group = groups[index];
+      sums[group] = (sums[group] + (values[index] << 1)) | 1;
+    }
+  }
+
+  static void sumNullableValues(int[] groups, int count, long[] values, boolean[] nulls, long[] sums) {
+    for (int index = 0; index < count; index++) {
+      int group = groups[index];
+      long presence = nulls[index] ? 0 : 1;
+      sums[group] = (sums[group] + (values[index] << 1 & -presence)) | presence;
+    }
+  }
+
+  /** Keeps the greatest {@code (value ^ mask) + bias} of each group. */
+  static void maximizeValues(int[] groups, int count, long[] values, long mask, long bias, long[] maxima) {
+    for (int index = 0; index < count; index++) {
+      int group = groups[index];
+      long rank = (values[index] ^ mask) + bias;
+      if (rank > maxima[group]) {
+        maxima[group] = rank;
+      }
+    }
+  }
+
+  /** Returns whether all values are in {@code [-2^bitCount, 2^bitCount)}. */
+  static boolean fitsBits(long[] values, int count, int bitCount) {
+    long bound = 1L << bitCount;
+    long bits = 0;
+    for (int index = 0; index < count; index++) {
+      bits |= values[index] + bound;
+    }
+    return bits >>> bitCount >>> 1 == 0;
+  }
+}
