@@ -6,7 +6,7 @@ The freight views filter about 290 million rows a second, in 400 small JVMs wher
 
 ## Choice
 
-An expression is a tree of evaluators over a few shared loops. No code is generated, because generated code starts cold exactly when a view moves and must catch up. Overloads are defined by name on first use, so a worker links only the lambdas that its views call, and never loads RE2/J or Jackson unless a view needs them.
+An expression is a tree of evaluators over a few shared loops. Generated code starts cold exactly when a view moves and must catch up, so it [only replaces long arithmetic later](generated-loops-or-shared-kernels.md). Overloads are defined by name on first use, so a worker links only the lambdas that its views call, and never loads RE2/J or Jackson unless a view needs them.
 
 - Kernels ignore NULL flags. A cheap kernel runs on all rows, and only if it fails is it run again without the NULL rows. Other kernels get the rows without NULL at once.
 - A comparison with a constant is a wrapping range test, so one loop without branches serves all six operators.

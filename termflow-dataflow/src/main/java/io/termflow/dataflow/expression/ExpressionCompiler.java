@@ -23,38 +23,47 @@ import java.util.List;
 /** Compiles resolved expressions that have no parameters. Column indexes are batch positions. */
 public final class ExpressionCompiler {
   /**
- * Which subtrees get a generated loop.
- *
- * @param minCallCount the least number of calls in the subtree
- * @param kernelRowCount the rows that shared kernels take before the loop is generated
- */
-record Fusion(int minCallCount, long kernelRowCount) {
- /** See journal/generated-loops-or-shared-kernels.md. */
- static final Fusion DEFAULT = new Fusion(2, 1 << 20);
+   * Which subtrees get a generated loop.
+   *
+   * @param minCallCount the least number of calls in the subtree
+   * @param kernelRowCount the rows that shared kernels take before the loop is generated
+   */
+  record Fusion(int minCallCount, long kernelRowCount) {
+    /** See journal/generated-loops-or-shared-kernels.md. */
+    static final Fusion DEFAULT = new Fusion(3, 1 << 22);
 
- static final Fusion NEVER = new Fusion(Integer.MAX_VALUE, 0);
-}
+    static final Fusion NEVER = new Fusion(Integer.MAX_VALUE, 0);
+  }
 
-/** Keeps a loop well below the size at which the JVM stops inlining and compiling. */
-private static final int MAX_FUSED_CALL_COUNT = 32;
+  /** Keeps a loop well below the size at which the JVM stops inlining and compiling. */
+  private static final int MAX_FUSED_CALL_COUNT = 32;
 
-private final ZoneId zone;
-private final Fusion fusion;
+  private final ZoneId zone;
+  private final Fusion fusion;
 
-private ExpressionCompiler(ZoneId zone, Fusion fusion) { this.zone = zone.normalized(); this.fusion = fusion; }
+  private ExpressionCompiler(ZoneId zone, Fusion fusion) {
+    this.zone = zone.normalized();
+    this.fusion = fusion;
+  }
 
-  public static CompiledExpression compile(Expression expression, ZoneId zone) { return compile(expression, zone, Fusion.DEFAULT); }
+  public static CompiledExpression compile(Expression expression, ZoneId zone) {
+    return compile(expression, zone, Fusion.DEFAULT);
+  }
 
-static CompiledExpression compile(Expression expression, ZoneId zone, Fusion fusion) { Evaluator root = new ExpressionCompiler(zone, fusion).compileNode(expression);
+  static CompiledExpression compile(Expression expression, ZoneId zone, Fusion fusion) {
+    Evaluator root = new ExpressionCompiler(zone, fusion).compileNode(expression);
     return (batch, nowMicros) ->
         batch.rowCount() == 0
             ? VectorBuilder.create(expression.type(), 0).build()
             : root.evaluate(new Rows(batch.rowCount(), batch.columns(), nowMicros));
   }
 
-  public static CompiledPredicate compilePredicate(Expression predicate, ZoneId zone) { return compilePredicate(predicate, zone, Fusion.DEFAULT); }
+  public static CompiledPredicate compilePredicate(Expression predicate, ZoneId zone) {
+    return compilePredicate(predicate, zone, Fusion.DEFAULT);
+  }
 
-static CompiledPredicate compilePredicate(Expression predicate, ZoneId zone, Fusion fusion) { Evaluator root = new ExpressionCompiler(zone, fusion).compileNode(predicate);
+  static CompiledPredicate compilePredicate(Expression predicate, ZoneId zone, Fusion fusion) {
+    Evaluator root = new ExpressionCompiler(zone, fusion).compileNode(predicate);
     return (batch, nowMicros, selectedRows) ->
         batch.rowCount() == 0
             ? 0
@@ -88,8 +97,13 @@ static CompiledPredicate compilePredicate(Expression predicate, ZoneId zone, Fus
           throw new TermflowException(
               SqlState.UNDEFINED_PARAMETER,
               "there is no value for parameter $" + (parameter.index() + 1));
-      case Call call when shouldFuse(call) -> new FusedEvaluator(call, new ExpressionCompiler(zone, Fusion.NEVER).compileCall(call), fusion.kernelRowCount);
-case Call call -> { Evaluator evaluator = compileCall(call);
+      case Call call when shouldFuse(call) ->
+          new FusedEvaluator(
+              call,
+              new ExpressionCompiler(zone, Fusion.NEVER).compileCall(call),
+              fusion.kernelRowCount);
+      case Call call -> {
+        Evaluator evaluator = compileCall(call);
         yield Expressions.containsNode(call, node -> node instanceof Column)
             ? evaluator
             : new ConstantEvaluator(evaluator, Expressions.containsNow(call));
@@ -98,11 +112,13 @@ case Call call -> { Evaluator evaluator = compileCall(call);
   }
 
   private boolean shouldFuse(Call call) {
- int callCount = FusedEvaluator.countFusibleCalls(call);
- return callCount >= fusion.minCallCount && callCount <= MAX_FUSED_CALL_COUNT && Expressions.containsNode(call, node -> node instanceof Column);
-}
+    int callCount = FusedEvaluator.countFusibleCalls(call);
+    return callCount >= fusion.minCallCount
+        && callCount <= MAX_FUSED_CALL_COUNT
+        && Expressions.containsNode(call, node -> node instanceof Column);
+  }
 
-private Evaluator compileCall(Call call) {
+  private Evaluator compileCall(Call call) {
     List<Expression> arguments = call.arguments();
     if (call.name().equals(Expressions.IN)) {
       return compileIn(arguments);

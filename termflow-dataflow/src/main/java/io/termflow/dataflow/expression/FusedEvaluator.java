@@ -1,17 +1,15 @@
 package io.termflow.dataflow.expression;
 
 import io.termflow.core.batch.LongVector;
-import io.termflow.core.batch.Value;
 import io.termflow.core.batch.Vector;
 import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.plan.Expression;
-import io.termflow.dataflow.value.ValueOrder;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-
 import io.termflow.dataflow.plan.Expression.Call;
 import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.dataflow.plan.Expression.Literal;
+import io.termflow.dataflow.value.ValueOrder;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces a tree of shared kernels with one generated loop once the tree has seen enough rows. The
@@ -37,12 +35,17 @@ final class FusedEvaluator implements Evaluator {
   /** Returns the number of calls in {@code expression}, or -1 if a loop cannot compute it. */
   static int countFusibleCalls(Expression expression) {
     if (!(expression instanceof Call call)) {
-      boolean isValue = expression instanceof Column || (expression instanceof Literal literal && !literal.value().isNull());
+      boolean isValue =
+          expression instanceof Column
+              || (expression instanceof Literal literal && !literal.value().isNull());
       return isValue && expression.type().isLong() ? 0 : -1;
     }
     List<Expression> operands = call.arguments();
     int count = 1;
-    if (call.name().equals(Expressions.CAST) && isInteger(call) && Expressions.isCall(operands.getFirst(), "floor") && isDouble(operands.getFirst())) {
+    if (call.name().equals(Expressions.CAST)
+        && isInteger(call)
+        && Expressions.isCall(operands.getFirst(), "floor")
+        && isDouble(operands.getFirst())) {
       operands = Expressions.getArguments(operands.getFirst());
       count++;
     } else if (!isFusible(call)) {
@@ -67,7 +70,9 @@ final class FusedEvaluator implements Evaluator {
   @Override
   public int selectRows(Rows rows, int @Nullable [] candidates, int count, int[] output) {
     LongVector matches = runLoop(rows.createSubset(candidates, count));
-    return matches == null ? kernels.selectRows(rows, candidates, count, output) : Selections.selectTrue(matches, candidates, count, output);
+    return matches == null
+        ? kernels.selectRows(rows, candidates, count, output)
+        : Selections.selectTrue(matches, candidates, count, output);
   }
 
   private @Nullable LongVector runLoop(Rows rows) {
@@ -103,11 +108,16 @@ final class FusedEvaluator implements Evaluator {
     boolean hasIntegers = isInteger(left) && isInteger(right);
     boolean hasDoubles = isDouble(left) && isDouble(right);
     return switch (call.name()) {
-      case Expressions.AND, Expressions.OR -> true;
       case "+", "-", "*" -> isBinary && (hasIntegers || hasDoubles);
-      case "/" -> hasIntegers && right instanceof Literal(Value.LongValue(long divisor), _) && divisor > 0;
-      case Expressions.CAST -> isInteger(call) ? hasIntegers || hasDoubles : isDouble(call) && hasIntegers;
-      default -> Expressions.isComparison(call.name()) && (hasIntegers || hasDoubles || (left.type().equals(right.type()) && ValueOrder.of(left.type()) == ValueOrder.INTEGER));
+
+      case Expressions.CAST ->
+          isInteger(call) ? hasIntegers || hasDoubles : isDouble(call) && hasIntegers;
+      default ->
+          Expressions.isComparison(call.name())
+              && (hasIntegers
+                  || hasDoubles
+                  || (left.type().equals(right.type())
+                      && ValueOrder.of(left.type()) == ValueOrder.INTEGER));
     };
   }
 

@@ -28,12 +28,6 @@ final class FusedKernels {
     return roundToInteger(value) - isLessDouble(value, value + ROUNDING_SHIFT - ROUNDING_SHIFT);
   }
 
-  /** Divides a value in {@code [0, 2^32)}; {@code reciprocal} is {@code 2^32 / divisor}. */
-  static long divideSmall(long value, long divisor, long reciprocal) {
-    long quotient = value * reciprocal >>> Integer.SIZE;
-    return quotient + ((divisor - 1 - value + quotient * divisor) >>> 63);
-  }
-
   static long isLess(long left, long right) {
     long difference = left - right;
     return (difference ^ ((left ^ right) & (difference ^ left))) >>> 63;

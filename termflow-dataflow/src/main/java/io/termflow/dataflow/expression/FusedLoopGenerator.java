@@ -1,17 +1,16 @@
 package io.termflow.dataflow.expression;
 
-import io.termflow.core.TermflowException;
-import io.termflow.core.type.DataType;
-import io.termflow.core.type.TypeKind;
-import io.termflow.dataflow.plan.Expression;
-import java.util.List;
-
 import static java.lang.constant.ConstantDescs.CD_Double;
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_double;
 import static java.lang.constant.ConstantDescs.CD_long;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
 import static java.lang.constant.ConstantDescs.MTD_void;
+
+import io.termflow.core.TermflowException;
+import io.termflow.core.type.DataType;
+import io.termflow.core.type.TypeKind;
+import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Call;
 import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.dataflow.plan.Expression.Literal;
@@ -21,6 +20,7 @@ import java.lang.classfile.Label;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodHandles;
+import java.util.List;
 
 /**
  * Generates the {@link FusedLoop} of an expression that {@link FusedEvaluator#countFusibleCalls}
@@ -44,14 +44,33 @@ final class FusedLoopGenerator {
 
   /** The class is hidden, so it is unloaded with its last evaluator. */
   static FusedLoop generateLoop(Expression expression, List<Integer> columns) {
-    byte[] classFile = ClassFile.of().build(
-        ClassDesc.of(FusedLoop.class.getPackageName(), "GeneratedKernels"),
-        builder -> builder.withInterfaceSymbols(ClassDesc.of(FusedLoop.class.getName()))
-            .withMethodBody(INIT_NAME, MTD_void, ClassFile.ACC_PUBLIC, code -> code.aload(0).invokespecial(CD_Object, INIT_NAME, MTD_void).return_())
-            .withMethodBody("computeRows", MethodTypeDesc.of(CD_long, CD_long.arrayType(2), CD_long.arrayType()), ClassFile.ACC_PUBLIC,
-                code -> new FusedLoopGenerator(code, columns).emitLoop(expression)));
+    byte[] classFile =
+        ClassFile.of()
+            .build(
+                ClassDesc.of(FusedLoop.class.getPackageName(), "GeneratedKernels"),
+                builder ->
+                    builder
+                        .withInterfaceSymbols(ClassDesc.of(FusedLoop.class.getName()))
+                        .withMethodBody(
+                            INIT_NAME,
+                            MTD_void,
+                            ClassFile.ACC_PUBLIC,
+                            code ->
+                                code.aload(0)
+                                    .invokespecial(CD_Object, INIT_NAME, MTD_void)
+                                    .return_())
+                        .withMethodBody(
+                            "computeRows",
+                            MethodTypeDesc.of(CD_long, CD_long.arrayType(2), CD_long.arrayType()),
+                            ClassFile.ACC_PUBLIC,
+                            code -> new FusedLoopGenerator(code, columns).emitLoop(expression)));
     try {
-      return (FusedLoop) MethodHandles.lookup().defineHiddenClass(classFile, true).lookupClass().getConstructor().newInstance();
+      return (FusedLoop)
+          MethodHandles.lookup()
+              .defineHiddenClass(classFile, true)
+              .lookupClass()
+              .getConstructor()
+              .newInstance();
     } catch (ReflectiveOperationException failure) {
       throw TermflowException.from(failure);
     }
@@ -86,7 +105,7 @@ final class FusedLoopGenerator {
       case Literal literal when isDouble(literal) -> code.loadConstant(getDouble(literal));
       case Literal literal -> code.loadConstant(literal.value().getLong());
       case Call call when Expressions.isComparison(call.name()) -> emitComparison(call);
-      case Call call when call.type().kind() == TypeKind.BOOLEAN -> emitConnective(call);
+
       case Call call when call.name().equals(Expressions.CAST) -> emitCast(call);
       case Call call when isDouble(call) -> emitDoubleOperator(call);
       default -> emitIntegerOperator((Call) expression);
@@ -101,27 +120,16 @@ final class FusedLoopGenerator {
         emitMagnitudeCheck(0, Double.MAX_VALUE);
       }
     }
-    String method = switch (call.name()) {
-      case Expressions.LESS, Expressions.GREATER_OR_EQUAL -> "isLess";
-      case Expressions.GREATER, Expressions.LESS_OR_EQUAL -> "isGreater";
-      default -> "isUnequal";
-    };
+    String method =
+        switch (call.name()) {
+          case Expressions.LESS, Expressions.GREATER_OR_EQUAL -> "isLess";
+          case Expressions.GREATER, Expressions.LESS_OR_EQUAL -> "isGreater";
+          default -> "isUnequal";
+        };
     ClassDesc type = isDouble ? CD_double : CD_long;
     emitKernelCall(isDouble ? method + "Double" : method, type, type);
     if (call.name().endsWith(Expressions.EQUAL)) {
       code.lconst_1().lxor();
-    }
-  }
-
-  private void emitConnective(Call call) {
-    emitNode(call.arguments().getFirst());
-    for (Expression operand : call.arguments().subList(1, call.arguments().size())) {
-      emitNode(operand);
-      if (call.name().equals(Expressions.AND)) {
-        code.land();
-      } else {
-        code.lor();
-      }
     }
   }
 
@@ -159,14 +167,6 @@ final class FusedLoopGenerator {
   }
 
   private void emitIntegerOperator(Call call) {
-    if (call.name().equals("/")) {
-      long divisor = ((Literal) call.arguments().getLast()).value().getLong();
-      emitNode(call.arguments().getFirst());
-      emitRangeCheck(0, (1L << Integer.SIZE) - 1);
-      code.loadConstant(divisor).loadConstant((1L << Integer.SIZE) / divisor);
-      emitKernelCall("divideSmall", CD_long, CD_long, CD_long);
-      return;
-    }
     long bound = 1L << (call.name().equals("*") ? 31 : 61);
     for (Expression operand : call.arguments()) {
       emitNode(operand);
@@ -195,7 +195,11 @@ final class FusedLoopGenerator {
   }
 
   private void emitMagnitudeCheck(double low, double high) {
-    emitCheck("checkMagnitude", CD_double, Double.doubleToRawLongBits(low), Double.doubleToRawLongBits(high));
+    emitCheck(
+        "checkMagnitude",
+        CD_double,
+        Double.doubleToRawLongBits(low),
+        Double.doubleToRawLongBits(high));
   }
 
   /** Checks the value on top of the stack, and leaves it there. */

@@ -4,15 +4,14 @@ import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.LongVector;
 import io.termflow.core.batch.Vector;
 import io.termflow.core.type.DataType;
+import io.termflow.dataflow.expression.ExpressionCompiler.Fusion;
 import io.termflow.dataflow.function.FunctionResolver;
 import io.termflow.dataflow.plan.Expression;
+import java.lang.management.ManagementFactory;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-
-import io.termflow.dataflow.expression.ExpressionCompiler.Fusion;
-import java.lang.management.ManagementFactory;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
@@ -28,9 +27,9 @@ final class FusionBenchmark {
   private static final int ROW_COUNT = Batch.TARGET_ROW_COUNT;
   private static final FunctionResolver RESOLVER = new FunctionResolver(ZoneOffset.UTC);
   private static final Expression REGION = new Expression.Column(0, DataType.SMALLINT);
-  private static final Expression SPEED = new Expression.Column(1, DataType.SMALLINT);
-  private static final Expression LATITUDE = new Expression.Column(2, DataType.DOUBLE);
-  private static final Expression LONGITUDE = new Expression.Column(3, DataType.DOUBLE);
+
+  private static final Expression LATITUDE = new Expression.Column(1, DataType.DOUBLE);
+  private static final Expression LONGITUDE = new Expression.Column(2, DataType.DOUBLE);
 
   private FusionBenchmark() {}
 
@@ -39,10 +38,14 @@ final class FusionBenchmark {
     SplittableRandom random = new SplittableRandom(1);
     List<Batch> batches = new ArrayList<>();
     for (int index = 0; index < 32; index++) {
-      batches.add(new Batch(ROW_COUNT, List.of(
-          createColumn(() -> random.nextInt(12)), createColumn(() -> random.nextInt(140)),
-          createColumn(() -> Double.doubleToLongBits(random.nextDouble(40, 55))),
-          createColumn(() -> Double.doubleToLongBits(random.nextDouble(24)))), null));
+      batches.add(
+          new Batch(
+              ROW_COUNT,
+              List.of(
+                  createColumn(() -> random.nextInt(12)),
+                  createColumn(() -> Double.doubleToLongBits(random.nextDouble(40, 55))),
+                  createColumn(() -> Double.doubleToLongBits(random.nextDouble(24)))),
+              null));
     }
     if (arguments[2].equals("warm")) {
       runBatches(compileTask(createExpression(arguments[1], "4"), fusion), batches, 1 << 13);
@@ -66,25 +69,30 @@ final class FusionBenchmark {
     Expression number = Expressions.createNumber(constant);
     return switch (name) {
       case "region" -> resolveCall("=", REGION, number);
-      case "speeding" -> resolveCall("and", resolveCall("=", REGION, number), resolveCall(">", SPEED, Expressions.createNumber("120")));
       case "geofence" -> {
         Expression north = resolveCall("-", LATITUDE, Expressions.createNumber("47"));
         Expression east = resolveCall("-", LONGITUDE, number);
-        yield resolveCall("<", resolveCall("+", resolveCall("*", north, north), resolveCall("*", east, east)), Expressions.createNumber("0.25"));
+        yield resolveCall(
+            "<",
+            resolveCall("+", resolveCall("*", north, north), resolveCall("*", east, east)),
+            Expressions.createNumber("0.25"));
       }
-      case "grid" -> RESOLVER.resolveCast(resolveCall("floor", resolveCall("*", LATITUDE, number)), DataType.INTEGER);
-      case "histogram" -> resolveCall("*", resolveCall("/", SPEED, number), number);
+      case "grid" ->
+          RESOLVER.resolveCast(
+              resolveCall("floor", resolveCall("*", LATITUDE, number)), DataType.INTEGER);
       default -> throw new IllegalArgumentException("unknown expression " + name);
     };
   }
 
   private static Expression resolveCall(String name, Expression... arguments) {
-    return Expressions.foldConstants(RESOLVER.resolveCall(name, List.of(arguments)), ZoneOffset.UTC);
+    return Expressions.foldConstants(
+        RESOLVER.resolveCall(name, List.of(arguments)), ZoneOffset.UTC);
   }
 
   private static Consumer<Batch> compileTask(Expression expression, Fusion fusion) {
     if (expression.type().equals(DataType.BOOLEAN)) {
-      CompiledPredicate predicate = ExpressionCompiler.compilePredicate(expression, ZoneOffset.UTC, fusion);
+      CompiledPredicate predicate =
+          ExpressionCompiler.compilePredicate(expression, ZoneOffset.UTC, fusion);
       int[] selectedRows = new int[ROW_COUNT];
       return batch -> predicate.selectRows(batch, 0, selectedRows);
     }
