@@ -3,6 +3,7 @@ package io.termflow.benchmark;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.benchmark.check.AnswerChecker;
+import io.termflow.benchmark.client.LoadMachines;
 import io.termflow.benchmark.client.SystemTables.ViewStatus;
 import io.termflow.benchmark.fault.Fault;
 import io.termflow.benchmark.history.History;
@@ -61,9 +62,10 @@ public final class Benchmark {
     Path directory = options.workloadDirectory;
     schema =
         Schema.read(
-            directory != null ? directory : getFreightDirectory(),
-            options.viewPattern,
-            options.viewStride);
+                directory != null ? directory : getFreightDirectory(),
+                options.viewPattern,
+                options.viewStride)
+            .copyViews(options.viewCopyCount);
     source =
         directory != null
             ? new InputFiles(
@@ -102,12 +104,15 @@ public final class Benchmark {
                   options.seconds, Math.ceil(10.0 * rowCount / options.eventsPerSecond) / 10);
       long endNanos = (long) (seconds * 1e9);
       double warmUpSeconds = options.getWarmUpSeconds(seconds);
-      var resources = new ResourceMonitor(cluster);
+      var resources =
+          cluster != null ? new ResourceMonitor(cluster) : new ResourceMonitor(frontends);
       LoadClock clock;
       List<Fault> faults;
       long unexplainedResetCount;
       int workerCount;
-      try (var driver = new LoadDriver(options, schema, source, history, frontends, progress)) {
+      try (resources;
+          var driver = new LoadDriver(options, schema, source, history, frontends, progress);
+          var machines = connectMachines(frontends)) {
         progress.accept(
             "creating " + schema.views().size() + " views and loading the reference data");
         driver.createSchema();
@@ -120,7 +125,10 @@ public final class Benchmark {
                 options.eventsPerSecond,
                 seconds,
                 options.seed));
-        clock = LoadClock.startAfter(CONNECT_TIME);
+        clock =
+            options.loadMachineCount > 1
+                ? machines.startLoad()
+                : LoadClock.startAfter(CONNECT_TIME);
         faults =
             driver.runLoad(
                 clock,
@@ -129,6 +137,9 @@ public final class Benchmark {
                 resources,
                 cluster,
                 () -> observer.observeLoad(frontends, clock, endNanos));
+        if (options.loadMachineCount > 1) {
+          resources.addLoadGeneratorCores(machines.collectWrites(source.getSteps(), history));
+        }
         progress.accept("reading the last epoch of every view");
         driver.readFinalSamples();
         unexplainedResetCount = countUnexplainedResets(viewsBefore, driver.getViews(), faults);
@@ -161,7 +172,12 @@ public final class Benchmark {
               Runtime.getRuntime().availableProcessors());
       var analysis = new RunAnalysis(settings, history, clock.start(), faults);
       analysis.analyzeReads(writes, options.seriesFile);
-      Report report = analysis.createReport(resources.getUsage(), checks, unexplainedResetCount);
+      Report report =
+          analysis.createReport(
+              resources.getUsage(),
+              resources.getNetworkBytesPerSecond(),
+              checks,
+              unexplainedResetCount);
       if (!options.keepsLogs
           && report.wrongAnswerCount() == 0
           && report.getAllCriteria().stream()
@@ -170,6 +186,35 @@ public final class Benchmark {
       }
       return report;
     }
+  }
+
+  /** Sends this machine's share of the events, in a run that load machine 0 controls. */
+  void sendEvents() throws SQLException {
+    List<Address> frontends = requireNonNull(options.frontends);
+    try (var driver = new LoadDriver(options, schema, source, history, frontends, progress);
+        var machines = connectMachines(frontends);
+        var resources = new ResourceMonitor()) {
+      progress.accept("waiting for load machine 0");
+      LoadClock clock = machines.joinLoad(options.loadMachineIndex);
+      progress.accept("sending events");
+      driver.runWriters(
+          clock,
+          (long) (options.getWarmUpSeconds(options.seconds) * 1e9),
+          (long) (options.seconds * 1e9),
+          resources);
+      machines.publishWrites(
+          options.loadMachineIndex,
+          history.getWrites(),
+          requireNonNull(resources.getUsage().get(ResourceMonitor.LOAD_GENERATOR)).cores());
+      progress.accept(
+          history.getWrites().size()
+              + " writes were acknowledged; errors: "
+              + history.getClientErrors());
+    }
+  }
+
+  private LoadMachines connectMachines(List<Address> frontends) {
+    return new LoadMachines(frontends, options.loadMachineCount, options.formatWriteSettings());
   }
 
   private LocalCluster openCluster(Workspace workspace) throws IOException {

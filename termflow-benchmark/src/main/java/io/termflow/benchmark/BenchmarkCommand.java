@@ -43,7 +43,12 @@ public final class BenchmarkCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, SQLException {
-    Report report = new Benchmark(options, this::printProgress).run(this::printStatus);
+    var benchmark = new Benchmark(options, this::printProgress);
+    if (options.loadMachineIndex > 0) {
+      benchmark.sendEvents();
+      return 0;
+    }
+    Report report = benchmark.run(this::printStatus);
     ReportWriter.printTable(report, System.out);
     if (options.reportFile != null) {
       Files.writeString(options.reportFile, ReportWriter.formatJson(report));

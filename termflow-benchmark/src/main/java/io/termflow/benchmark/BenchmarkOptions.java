@@ -12,6 +12,7 @@ import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.NodeConfig.Role;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -96,6 +97,12 @@ public final class BenchmarkOptions {
   int viewStride = 1;
 
   @Option(
+      names = "--view-copies",
+      paramLabel = "N",
+      description = "Create each of those views N times.")
+  int viewCopyCount = 1;
+
+  @Option(
       names = "--seed",
       paramLabel = "N",
       showDefaultValue = CommandLine.Help.Visibility.NEVER,
@@ -168,8 +175,29 @@ public final class BenchmarkOptions {
       names = "--connect",
       split = ",",
       paramLabel = "HOST:PORT",
-      description = "Use the running cluster with these frontends; without faults and engine cost.")
+      description = "Use the running cluster with these frontends. Faults need --fault-targets.")
   @Nullable List<Address> frontends;
+
+  @Option(
+      names = "--fault-targets",
+      split = ",",
+      paramLabel = "ID",
+      description =
+          "With --connect: the host or node that you fail for each fault, when the run asks for it.")
+  List<String> faultTargets = new ArrayList<>();
+
+  @Option(
+      names = "--load-machines",
+      paramLabel = "N",
+      description =
+          "With --connect: the number of machines that run this command. If there are several, machine 0 reads and checks, and the others write the events.")
+  int loadMachineCount = 1;
+
+  @Option(
+      names = "--load-machine-index",
+      paramLabel = "I",
+      description = "This machine's index among --load-machines, from 0.")
+  int loadMachineIndex;
 
   @Option(
       names = "--temporary-dir",
@@ -218,6 +246,10 @@ public final class BenchmarkOptions {
                 seconds,
                 "--view-stride",
                 viewStride,
+                "--view-copies",
+                viewCopyCount,
+                "--load-machines",
+                loadMachineCount,
                 "--readers",
                 getReaderCount(),
                 "--writers",
@@ -236,8 +268,27 @@ public final class BenchmarkOptions {
         frontends == null || clusterDirectory == null,
         "--connect and --cluster exclude each other");
     CommandException.check(
-        frontends == null || getFaultCount() == 0,
-        "faults need the nodes on this machine; use --cluster instead of --connect");
+        frontends != null || (faultTargets.isEmpty() && loadMachineCount == 1),
+        "--fault-targets and --load-machines need --connect");
+    CommandException.check(
+        frontends == null || getFaultCount() == faultTargets.size(),
+        "with --connect, each of the "
+            + getFaultCount()
+            + " faults needs an entry in --fault-targets, which has "
+            + faultTargets.size());
+    CommandException.check(
+        frontends == null || getScenarios().stream().allMatch(Scenario::isSingleLoss),
+        "--scenario is "
+            + getScenarios()
+            + "; with --connect, only those that kill or freeze once are possible");
+    CommandException.check(
+        loadMachineIndex >= 0 && loadMachineIndex < loadMachineCount,
+        "--load-machine-index is "
+            + loadMachineIndex
+            + "; it must be at least 0 and less than --load-machines");
+    CommandException.check(
+        getWriterCount() <= LoadDriver.MAX_WRITER_COUNT,
+        "--writers is " + getWriterCount() + "; it must be at most " + LoadDriver.MAX_WRITER_COUNT);
     for (Path file : Arrays.asList(reportFile, seriesFile)) {
       CommandException.check(
           file == null || Files.isDirectory(requireNonNull(file.toAbsolutePath().getParent())),
@@ -250,7 +301,22 @@ public final class BenchmarkOptions {
   }
 
   int getFaultCount() {
-    return faultCount != null ? faultCount : scenarios == null ? 0 : scenarios.size();
+    return faultCount != null
+        ? faultCount
+        : !faultTargets.isEmpty() || scenarios == null ? faultTargets.size() : scenarios.size();
+  }
+
+  /** Returns the options that determine the writes and their division between the load machines. */
+  String formatWriteSettings() {
+    return String.format(
+        Locale.ROOT,
+        "--seed %d --rate %d --seconds %d --warm-up %.0f --writers %d --load-machines %d",
+        seed,
+        eventsPerSecond,
+        seconds,
+        getWarmUpSeconds(seconds),
+        getWriterCount(),
+        loadMachineCount);
   }
 
   int getReaderCount() {

@@ -10,6 +10,7 @@ import io.termflow.benchmark.client.ViewQueries;
 import io.termflow.benchmark.fault.Fault;
 import io.termflow.benchmark.fault.FaultContext;
 import io.termflow.benchmark.fault.FaultInjector;
+import io.termflow.benchmark.fault.Scenario;
 import io.termflow.benchmark.history.Epoch;
 import io.termflow.benchmark.history.History;
 import io.termflow.benchmark.history.LoadClock;
@@ -33,7 +34,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -42,8 +42,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Drives one workload on a running cluster: its schema, writers, readers, samples and faults. */
 final class LoadDriver implements AutoCloseable {
+  /** Producer names end in two digits of this base, which is the multiplier of String.hashCode. */
+  private static final int PRODUCER_BASE = 31;
+
+  static final int MAX_WRITER_COUNT = PRODUCER_BASE * PRODUCER_BASE;
+
   private static final Duration WRITE_GRACE_TIME = Duration.ofSeconds(10);
-  private static final Duration RESOURCE_SAMPLE_INTERVAL = Duration.ofSeconds(2);
 
   private final BenchmarkOptions options;
   private final Schema schema;
@@ -52,7 +56,7 @@ final class LoadDriver implements AutoCloseable {
   private final List<Address> frontends;
   private final Consumer<String> progress;
   private final SystemTables tables;
-  private final String producerPrefix = "bench-" + UUID.randomUUID() + "-";
+
   private final List<String> dropStatements = new ArrayList<>();
 
   LoadDriver(
@@ -92,8 +96,7 @@ final class LoadDriver implements AutoCloseable {
     }
     createViews();
     try (var writer =
-        new StepWriter(
-            new SqlClient(frontends, 0), producerPrefix + "reference", source, history)) {
+        new StepWriter(new SqlClient(frontends, 0), "bench-reference", source, history)) {
       writer.sendSteps(
           source.getSteps().stream().filter(Step::isBeforeLoad).toList(),
           LoadClock.startAfter(Duration.ZERO),
@@ -162,7 +165,7 @@ final class LoadDriver implements AutoCloseable {
       tasks.submit(() -> readRandomSamples(clock, endNanos, sampleRandom));
       tasks.submit(() -> monitorResources(clock, warmUpNanos, endNanos, resources));
       tasks.submit(observer);
-      if (cluster != null && options.getFaultCount() > 0) {
+      if (options.getFaultCount() > 0) {
         var context =
             new FaultContext(
                 cluster,
@@ -180,9 +183,18 @@ final class LoadDriver implements AutoCloseable {
     return faults;
   }
 
+  /** Runs only this machine's writers. */
+  void runWriters(LoadClock clock, long warmUpNanos, long endNanos, ResourceMonitor resources) {
+    try (var tasks = new TaskGroup("load", Integer.MAX_VALUE)) {
+      startWriters(tasks, clock, endNanos);
+      tasks.submit(() -> monitorResources(clock, warmUpNanos, endNanos, resources));
+      tasks.awaitAll();
+    }
+  }
+
   /**
-   * Waits until every view has all writes, and samples each. An epoch that lacks a write is a wrong
-   * answer.
+   * Waits until every view has all writes, and samples each, or one of its copies. An epoch that
+   * lacks a write is a wrong answer.
    */
   void readFinalSamples() {
     tables.execute("FLUSH");
@@ -200,7 +212,10 @@ final class LoadDriver implements AutoCloseable {
                     write,
                     (left, right) -> left.endOffset() > right.endOffset() ? left : right));
     try (var readers = new TaskGroup("final", 4)) {
-      for (ViewHistory view : history.getViews()) {
+      List<ViewHistory> views = history.getViews();
+      int originalCount = views.size() / options.viewCopyCount;
+      for (int index = 0; index < originalCount; index++) {
+        ViewHistory view = views.get(index + originalCount * (index % options.viewCopyCount));
         readers.submit(
             () -> {
               try (var client = new SqlClient(frontends, 0)) {
@@ -239,13 +254,25 @@ final class LoadDriver implements AutoCloseable {
             IntStream.iterate(first, index -> index < steps.size(), index -> index + writerCount)
                 .mapToObj(steps::get)
                 .toList();
-        // Consecutive last characters give consecutive hash codes, and so spread over the
-        // partitions.
+        // Consecutive hash codes spread the producers over the partitions.
         String producer =
-            producerPrefix + (nextWriterIndex - first % 16) + (char) ('a' + first % 16);
+            "bench-" + (char) ('`' + first / PRODUCER_BASE) + (char) ('`' + first % PRODUCER_BASE);
+        int writerIndex = nextWriterIndex++;
+        int eventMachineCount = options.loadMachineCount - 1;
+        int machineIndex =
+            table.hasPrimaryKey() || eventMachineCount == 0
+                ? 0
+                : 1 + writerIndex % eventMachineCount;
+        if (machineIndex != options.loadMachineIndex) {
+          continue;
+        }
         var writer =
-            new StepWriter(new SqlClient(frontends, nextWriterIndex), producer, source, history);
-        nextWriterIndex++;
+            new StepWriter(
+                new SqlClient(
+                    frontends, writerIndex / Math.max(1, eventMachineCount) + machineIndex),
+                producer,
+                source,
+                history);
         tasks.submit(
             () -> {
               try (writer) {
@@ -274,7 +301,7 @@ final class LoadDriver implements AutoCloseable {
     clock.sleepUntil(warmUpNanos);
     resources.startMeasurement();
     for (long nanos = warmUpNanos; nanos < endNanos; ) {
-      nanos = Math.min(endNanos, nanos + RESOURCE_SAMPLE_INTERVAL.toNanos());
+      nanos = Math.min(endNanos, nanos + resources.getSampleInterval().toNanos());
       clock.sleepUntil(nanos);
       resources.takeSample();
     }
@@ -297,9 +324,14 @@ final class LoadDriver implements AutoCloseable {
                   + " faults; raise --seconds");
           return;
         }
-        faults.add(
-            injector.injectFault(
-                options.getScenarios().get(index % options.getScenarios().size())));
+        Scenario scenario = options.getScenarios().get(index % options.getScenarios().size());
+        if (options.faultTargets.isEmpty()) {
+          faults.add(injector.injectFault(scenario));
+        } else {
+          injector
+              .observeFault(scenario, options.faultTargets.get(index), endNanos)
+              .ifPresent(faults::add);
+        }
       }
     }
   }

@@ -2,6 +2,7 @@ package io.termflow.cli;
 
 import io.termflow.cli.cluster.Ports;
 import io.termflow.cli.node.NodeJvm;
+import io.termflow.protocol.model.LogGroups;
 import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.protocol.runtime.NodeConfig.Role;
@@ -61,7 +62,8 @@ final class NodeCommand implements Callable<Integer> {
       split = ",",
       paramLabel = "HOST:PORT",
       showDefaultValue = Visibility.NEVER,
-      description = "The advertised addresses of all log servers. Required on a log server.")
+      description =
+          "The advertised addresses of all log servers. Required on a log server. More than 5 form a replication group from each 3.")
   List<Address> logServers = new ArrayList<>();
 
   @Option(
@@ -116,6 +118,13 @@ final class NodeCommand implements Callable<Integer> {
   boolean isPlaintextAllowed;
 
   @Option(
+      names = "--machine-workers",
+      paramLabel = "N",
+      description =
+          "The number of workers on this machine, which sizes a worker's heap and compiler.")
+  int machineWorkerCount = 1;
+
+  @Option(
       names = "--fault-injection",
       description = "Enable termflow.hold_channels and termflow.release_channels.")
   boolean isFaultInjectionEnabled;
@@ -137,6 +146,10 @@ final class NodeCommand implements Callable<Integer> {
         "--log-servers must include this log server's address "
             + advertised
             + "; set --listen and --advertise-host to one of its entries");
+    CommandException.check(
+        machineWorkerCount > 0,
+        "--machine-workers is " + machineWorkerCount + "; it must be at least 1");
+    LogGroups.checkServerCount(logServers.size());
     var config =
         new NodeConfig(
             clusterId,
@@ -164,7 +177,8 @@ final class NodeCommand implements Callable<Integer> {
       throw new CommandException(
           "system property termflow.command.file is not set; start the node with bin/termflow");
     }
-    List<String> command = NodeJvm.buildCommand(config, NodeJvm.getOwnClassPath(), 1, null);
+    List<String> command =
+        NodeJvm.buildCommand(config, NodeJvm.getOwnClassPath(), machineWorkerCount, null);
     Files.writeString(Path.of(commandFile), String.join("\0", command) + "\0");
     return 0;
   }

@@ -14,6 +14,7 @@ import io.termflow.protocol.client.CoordinatorClient;
 import io.termflow.protocol.message.LogMessage.GetLogProgress;
 import io.termflow.protocol.message.LogMessage.LogProgress;
 import io.termflow.protocol.message.MembershipMessage.LogStatus;
+import io.termflow.protocol.model.LogGroups;
 import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.ConnectionPool;
@@ -38,6 +39,7 @@ final class LogReplica implements ConsensusGroup.StateMachine {
   }
 
   private final NodeEnvironment environment;
+  private final GroupAssignment assignment;
   private final Admission admission;
   private final EventLoop loop;
   private final CoordinatorClient coordinator;
@@ -59,6 +61,7 @@ final class LogReplica implements ConsensusGroup.StateMachine {
       CoordinatorClient coordinator,
       LogLimits limits,
       Admission admission) {
+    assignment = GroupAssignment.create(environment.getConfig());
     this.admission = admission;
     this.environment = environment;
     this.loop = loop;
@@ -72,7 +75,8 @@ final class LogReplica implements ConsensusGroup.StateMachine {
 
   /** Starts recovery. {@code address} is this server's entry in the configured log servers. */
   void joinGroup(ConsensusGroup.Factory consensus, Address address) {
-    List<Address> members = environment.getConfig().logServers();
+    List<Address> members =
+        LogGroups.getMembers(environment.getConfig().logServers(), assignment.group());
     if (members.size() <= 1) {
       group = new LocalJournal(environment, loop, this, limits.snapshotIntervalBytes());
       return;
@@ -88,6 +92,10 @@ final class LogReplica implements ConsensusGroup.StateMachine {
                 : peers.stream()
                     .map(peer -> askProgress(connections.getConnection(peer)))
                     .toList());
+  }
+
+  GroupAssignment getAssignment() {
+    return assignment;
   }
 
   Disk getDisk() {

@@ -51,7 +51,10 @@ final class RequestHandler implements Connection.Handler {
         uploads.addPiece(connection, piece);
         yield CompletableFuture.completedFuture(Message.DONE);
       }
-      case GetLogOffsets offsets -> replica.callLeader(loop, leader -> leader.getOffsets(offsets));
+      case GetLogOffsets offsets ->
+          replica
+              .callLeader(loop, leader -> leader.getOffsets(offsets))
+              .thenApply(replica.getAssignment()::selectOwnOffsets);
       case GetDiskUsage _ -> loop.runBlocking(() -> DiskUsage.measureDisk(replica.getDisk()));
       case GetSequences(long tableId) ->
           replica.callLeader(loop, leader -> leader.getSequences(tableId));
@@ -72,6 +75,9 @@ final class RequestHandler implements Connection.Handler {
       throw new TermflowException(
           SqlState.CANNOT_CONNECT_NOW,
           "the log server is catching up, or has no contact with a leader");
+    }
+    for (PartitionRead read : reads) {
+      replica.getAssignment().checkPartition(read.tableId(), read.partition());
     }
     try {
       return fetches.fetchPartitions(reads);
@@ -99,6 +105,9 @@ final class RequestHandler implements Connection.Handler {
   }
 
   private CompletableFuture<WriteResult> submitStatement(Statement statement) {
+    replica
+        .getAssignment()
+        .checkPartition(statement.request().table().id(), statement.request().partition());
     return replica.callLeader(loop, leader -> leader.writeStatement(statement));
   }
 }

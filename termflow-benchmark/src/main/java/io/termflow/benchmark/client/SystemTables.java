@@ -28,6 +28,17 @@ public final class SystemTables implements AutoCloseable {
   /** A row of {@code termflow.tasks}. */
   public record TaskPlacement(String view, String nodeId) {}
 
+  /** A row of {@code termflow.node_usage}. */
+  public record NodeUsage(
+      String nodeId,
+      String role,
+      String hostId,
+      long pid,
+      long cpuMillis,
+      long memoryBytes,
+      long sentBytes,
+      long interfaceSentBytes) {}
+
   private final SqlClient client;
 
   public SystemTables(List<Address> frontends) {
@@ -50,6 +61,21 @@ public final class SystemTables implements AutoCloseable {
                     Objects.toString(row.getString(7), "")))
         .forEach(view -> views.put(view.name(), view));
     return views;
+  }
+
+  public synchronized List<NodeUsage> getNodeUsage() {
+    return client.queryRows(
+        "SELECT node_id, role, host_id, pid, cpu_ms, memory_bytes, sent_bytes, interface_sent_bytes FROM termflow.node_usage",
+        row ->
+            new NodeUsage(
+                row.getString(1),
+                row.getString(2),
+                row.getString(3),
+                row.getLong(4),
+                row.getLong(5),
+                row.getLong(6),
+                row.getLong(7),
+                row.getLong(8)));
   }
 
   public synchronized List<TaskPlacement> getTasks() {

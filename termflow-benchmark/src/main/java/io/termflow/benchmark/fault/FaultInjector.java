@@ -24,6 +24,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
@@ -71,6 +72,19 @@ public final class FaultInjector implements AutoCloseable {
         case LOG_FREEZE -> failReplica(session, "log", Signal.STOP);
       }
       return session.finish(scenario);
+    }
+  }
+
+  /**
+   * Measures a fault that the operator causes on {@code target}, a host or node id. Returns nothing
+   * if it has not failed by {@code deadlineNanos}.
+   */
+  public Optional<Fault> observeFault(Scenario scenario, String target, long deadlineNanos)
+      throws IOException {
+    try (var session = new FaultSession(context, tables)) {
+      return session.waitForFailure(target, deadlineNanos)
+          ? Optional.of(session.finish(scenario))
+          : Optional.empty();
     }
   }
 
@@ -218,7 +232,7 @@ public final class FaultInjector implements AutoCloseable {
    */
   private void injectOverlap(FaultSession session) {
     Map<String, List<String>> workersByHost =
-        context.cluster().getLayout().getNodes(Role.WORKER).stream()
+        context.getCluster().getLayout().getNodes(Role.WORKER).stream()
             .collect(
                 Collectors.groupingBy(
                     ClusterLayout.Node::hostId,

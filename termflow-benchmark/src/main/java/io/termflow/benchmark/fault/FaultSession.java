@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.termflow.benchmark.client.SystemTables;
 import io.termflow.benchmark.client.SystemTables.TaskPlacement;
 import io.termflow.benchmark.client.SystemTables.ViewStatus;
+import io.termflow.benchmark.workload.SqlText;
 import io.termflow.cli.CommandException;
 import io.termflow.cli.cluster.NodeProcess.Signal;
 import io.termflow.cli.cluster.Waiting;
@@ -34,6 +35,12 @@ final class FaultSession implements AutoCloseable {
 
   private static final Duration SETTLE_TIME = Duration.ofSeconds(2);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+  /**
+   * The time of an operator's fault is unknown, so its period starts this long before its
+   * detection.
+   */
+  private static final Duration DETECTION_ALLOWANCE = Duration.ofSeconds(2);
 
   private final FaultContext context;
   private final SystemTables tables;
@@ -89,17 +96,7 @@ final class FaultSession implements AutoCloseable {
 
   /** Kills or freezes nodes, after listing the views that have a task on them. */
   void failNodes(List<String> nodeIds, Signal signal, String reason) {
-    Map<String, ViewStatus> views = tables.getViews();
-    List<String> hostedViews =
-        getLiveTasks().stream()
-            .filter(task -> nodeIds.contains(task.nodeId()))
-            .map(TaskPlacement::view)
-            .distinct()
-            .toList();
-    for (String view : hostedViews) {
-      addAffectedView(view);
-      failedTerms.put(view, requireNonNull(views.get(view)).term());
-    }
+    List<String> hostedViews = addHostedViews(nodeIds);
     if (startNanos < 0) {
       // Probes open their connections, and record the state just before the failure.
       Waiting.sleepFor(Duration.ofMillis(300 + context.random().nextInt(300)));
@@ -113,18 +110,59 @@ final class FaultSession implements AutoCloseable {
                 reason,
                 hostedViews.size()));
     for (String nodeId : nodeIds) {
-      context.cluster().signalNode(nodeId, signal);
+      context.getCluster().signalNode(nodeId, signal);
       failedNodes.put(nodeId, signal);
     }
+  }
+
+  /**
+   * Probes the views of a host or node, and returns whether it is declared dead by the deadline.
+   */
+  boolean waitForFailure(String target, long deadlineNanos) {
+    String condition = SqlText.quoteLiteral(target) + " IN (host_id, node_id)";
+    List<String> nodeIds = tables.getNodeIds(condition + " AND state <> 'DEAD'");
+    CommandException.check(
+        !nodeIds.isEmpty(),
+        "no live node has the host id or node id \"" + target + "\" of --fault-targets");
+    int viewCount = addHostedViews(nodeIds).size();
+    Waiting.sleepFor(DETECTION_ALLOWANCE);
+    context.progress().accept("fail " + target + " now");
+    if (!Waiting.waitUntil(
+        Duration.ofNanos(deadlineNanos - context.clock().getNanos()),
+        POLL_INTERVAL,
+        () ->
+            !Collections.disjoint(nodeIds, tables.getNodeIds(condition + " AND state = 'DEAD'")))) {
+      return false;
+    }
+    recordFailure(
+        "%s is lost, with %d nodes and tasks of %d views"
+            .formatted(target, nodeIds.size(), viewCount));
+    startNanos -= DETECTION_ALLOWANCE.toNanos();
+    return true;
+  }
+
+  private List<String> addHostedViews(List<String> nodeIds) {
+    Map<String, ViewStatus> views = tables.getViews();
+    List<String> hostedViews =
+        getLiveTasks().stream()
+            .filter(task -> nodeIds.contains(task.nodeId()))
+            .map(TaskPlacement::view)
+            .distinct()
+            .toList();
+    for (String view : hostedViews) {
+      addAffectedView(view);
+      failedTerms.put(view, requireNonNull(views.get(view)).term());
+    }
+    return hostedViews;
   }
 
   /** Restarts the killed nodes and resumes the frozen ones. */
   void restoreNodes() throws IOException {
     for (Map.Entry<String, Signal> node : failedNodes.entrySet()) {
       if (node.getValue() == Signal.KILL) {
-        context.cluster().startNode(node.getKey());
+        context.getCluster().startNode(node.getKey());
       } else {
-        context.cluster().signalNode(node.getKey(), Signal.CONTINUE);
+        context.getCluster().signalNode(node.getKey(), Signal.CONTINUE);
       }
     }
     failedNodes.clear();
@@ -199,6 +237,8 @@ final class FaultSession implements AutoCloseable {
   @Override
   public void close() {
     prober.close();
-    failedNodes.keySet().forEach(nodeId -> context.cluster().signalNode(nodeId, Signal.CONTINUE));
+    failedNodes
+        .keySet()
+        .forEach(nodeId -> context.getCluster().signalNode(nodeId, Signal.CONTINUE));
   }
 }

@@ -11,6 +11,7 @@ import io.termflow.benchmark.history.Epoch;
 import io.termflow.benchmark.history.Read;
 import io.termflow.benchmark.history.Sample;
 import io.termflow.benchmark.history.ViewHistory;
+import io.termflow.cli.cluster.Waiting;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Deque;
@@ -61,7 +62,7 @@ final class Prober implements AutoCloseable {
     timers.submit(
         () -> {
           try (var tables = new SystemTables(context.frontends())) {
-            repeatUntilStopped(() -> statuses = tables.getViews());
+            repeatUntilStopped(() -> refreshStatuses(tables));
           }
         });
   }
@@ -89,6 +90,15 @@ final class Prober implements AutoCloseable {
       action.run();
       context.clock().sleepUntil(nextNanos);
     }
+  }
+
+  /** With thousands of views the query is expensive, so a pause of up to 200 ms follows it. */
+  private void refreshStatuses(SystemTables tables) {
+    long startNanos = context.clock().getNanos();
+    statuses = tables.getViews();
+    Waiting.sleepFor(
+        Duration.ofNanos(
+            Math.min(3 * (context.clock().getNanos() - startNanos), 4 * INTERVAL.toNanos())));
   }
 
   private void startProbes() {

@@ -25,6 +25,11 @@ public enum Scenario {
     return compareTo(COORDINATOR_KILL) >= 0;
   }
 
+  /** Returns whether the fault is one kill or silent failure, which an operator can cause. */
+  public boolean isSingleLoss() {
+    return this == KILL || this == FREEZE || needsReplicas();
+  }
+
   @Override
   public String toString() {
     return getName();

@@ -31,6 +31,7 @@ public record Report(
     double engineCores,
     long engineMemoryMib,
     double loadGeneratorCores,
+    double networkBytesPerEvent,
     Map<String, ResourceMonitor.Usage> usageByRole,
     int checkedAnswerCount,
     int wrongAnswerCount,

@@ -114,12 +114,24 @@ public final class ReportWriter {
             (role, usage) ->
                 output.printf(
                     Locale.ROOT,
-                    "  %-24s %6.2f cores %,8d MiB%n",
+                    "  %-24s %6.2f cores %,8d MiB%s%n",
                     role.equals(ResourceMonitor.LOAD_GENERATOR)
                         ? "  (load generator)"
                         : "  " + role,
                     usage.cores(),
-                    usage.peakMemoryMib()));
+                    usage.peakMemoryMib(),
+                    usage.sentBytesPerSecond() == 0
+                        ? ""
+                        : String.format(
+                            Locale.ROOT,
+                            " %,8.1f bytes sent per event",
+                            usage.sentBytesPerSecond() / report.achievedEventsPerSecond())));
+    if (report.networkBytesPerEvent() > 0) {
+      output.printf(
+          Locale.ROOT,
+          "  Network                  %,.1f bytes per event%n",
+          report.networkBytesPerEvent());
+    }
     output.println(
         "  Stalest views (p99)      "
             + report.stalestViews().stream()

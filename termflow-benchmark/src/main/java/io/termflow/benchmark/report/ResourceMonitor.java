@@ -1,25 +1,40 @@
 package io.termflow.benchmark.report;
 
+import io.termflow.benchmark.client.SystemTables;
+import io.termflow.benchmark.client.SystemTables.NodeUsage;
 import io.termflow.cli.cluster.ClusterLayout;
 import io.termflow.cli.cluster.LocalCluster;
 import io.termflow.cli.cluster.NodeProcess;
+import io.termflow.protocol.runtime.Address;
+import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Accumulates the CPU time and peak memory of each role, and of this process, from /proc.
- * Thread-safe.
+ * Accumulates the CPU time and peak memory of each role, and of this process: from /proc, or for
+ * other machines from {@code termflow.node_usage}, which also has network traffic. Thread-safe.
  */
-public final class ResourceMonitor {
+public final class ResourceMonitor implements AutoCloseable {
   public static final String LOAD_GENERATOR = "load_generator";
 
-  /** The average number of busy cores, and the highest sum of resident memory, of one role. */
-  public record Usage(double cores, long peakMemoryMib) {}
+  /**
+   * The average number of busy cores, and the highest sum of resident memory, of one role.
+   *
+   * @param sentBytesPerSecond to other nodes, without Raft traffic; 0 for a local cluster
+   */
+  public record Usage(double cores, long peakMemoryMib, double sentBytesPerSecond) {}
 
   private final @Nullable LocalCluster cluster;
+  private final @Nullable SystemTables remoteTables;
+  private final Map<List<Object>, NodeUsage> lastUsage = new HashMap<>();
+  private final Map<String, Long> lastInterfaceBytes = new HashMap<>();
+  private final Map<String, Long> sentBytes = new HashMap<>();
+  private long networkBytes;
   private final NodeProcess ownProcess = NodeProcess.identify(ProcessHandle.current().pid());
   private final Map<NodeProcess, Double> lastCpuSeconds = new HashMap<>();
   private final Map<String, Double> recentCores = new HashMap<>();
@@ -29,15 +44,33 @@ public final class ResourceMonitor {
   private long startNanos = System.nanoTime();
   private long sampleNanos = startNanos;
 
-  /** Without a {@code cluster} on this machine, only the load generator is measured. */
-  public ResourceMonitor(@Nullable LocalCluster cluster) {
+  /** Measures only this process. */
+  public ResourceMonitor() {
+    cluster = null;
+    remoteTables = null;
+  }
+
+  public ResourceMonitor(LocalCluster cluster) {
     this.cluster = cluster;
+    remoteTables = null;
+  }
+
+  public ResourceMonitor(List<Address> frontends) {
+    cluster = null;
+    remoteTables = new SystemTables(frontends);
+  }
+
+  /** A remote sample wakes every node, so it is taken less often. */
+  public Duration getSampleInterval() {
+    return Duration.ofSeconds(remoteTables == null ? 2 : 10);
   }
 
   /** Discards what was accumulated so far. */
   public synchronized void startMeasurement() {
     takeSample();
     cpuSeconds.clear();
+    sentBytes.clear();
+    networkBytes = 0;
     peakMemoryBytes.clear();
     startNanos = sampleNanos;
   }
@@ -59,6 +92,9 @@ public final class ResourceMonitor {
                         addProcess(node.role().name().toLowerCase(Locale.ROOT), process)
                             / intervalSeconds));
       }
+    }
+    if (remoteTables != null) {
+      addRemoteNodes(remoteTables.getNodeUsage());
     }
     memoryBytes.forEach((role, bytes) -> peakMemoryBytes.merge(role, bytes, Math::max));
   }
@@ -83,8 +119,46 @@ public final class ResourceMonitor {
                 role,
                 new Usage(
                     seconds * 1e9 / (sampleNanos - startNanos),
-                    peakMemoryBytes.getOrDefault(role, 0L) >> 20)));
+                    peakMemoryBytes.getOrDefault(role, 0L) >> 20,
+                    sentBytes.getOrDefault(role, 0L) * 1e9 / (sampleNanos - startNanos))));
     return usage;
+  }
+
+  /** Returns what the network interfaces of all hosts sent; 0 for a local cluster. */
+  public synchronized double getNetworkBytesPerSecond() {
+    return networkBytes * 1e9 / (sampleNanos - startNanos);
+  }
+
+  /** Adds the average load of the other load machines, after the last sample. */
+  public synchronized void addLoadGeneratorCores(double cores) {
+    cpuSeconds.merge(LOAD_GENERATOR, cores * (sampleNanos - startNanos) / 1e9, Double::sum);
+  }
+
+  @Override
+  public void close() {
+    if (remoteTables != null) {
+      remoteTables.close();
+    }
+  }
+
+  /** A process counts from the first sample that it answers. */
+  private void addRemoteNodes(List<NodeUsage> nodes) {
+    Map<String, Long> interfaceBytes = new HashMap<>();
+    for (NodeUsage node : nodes) {
+      NodeUsage last =
+          Objects.requireNonNullElse(lastUsage.put(List.of(node.nodeId(), node.pid()), node), node);
+      cpuSeconds.merge(node.role(), (node.cpuMillis() - last.cpuMillis()) / 1e3, Double::sum);
+      sentBytes.merge(node.role(), node.sentBytes() - last.sentBytes(), Long::sum);
+      memoryBytes.merge(node.role(), node.memoryBytes(), Long::sum);
+      interfaceBytes.merge(node.hostId(), node.interfaceSentBytes(), Math::max);
+    }
+    interfaceBytes.forEach(
+        (host, bytes) ->
+            networkBytes +=
+                Math.max(
+                    0,
+                    bytes
+                        - Objects.requireNonNullElse(lastInterfaceBytes.put(host, bytes), bytes)));
   }
 
   private double addProcess(String role, NodeProcess process) {

@@ -143,6 +143,7 @@ public final class RunAnalysis {
    */
   public Report createReport(
       Map<String, ResourceMonitor.Usage> usage,
+      double networkBytesPerSecond,
       AnswerChecker.Result checks,
       long unexplainedResetCount) {
     var writeLatency = new Durations();
@@ -198,7 +199,7 @@ public final class RunAnalysis {
     Map<String, ResourceMonitor.Usage> engine = new TreeMap<>(usage);
     ResourceMonitor.Usage generator =
         Objects.requireNonNullElse(
-            engine.remove(ResourceMonitor.LOAD_GENERATOR), new ResourceMonitor.Usage(0, 0));
+            engine.remove(ResourceMonitor.LOAD_GENERATOR), new ResourceMonitor.Usage(0, 0, 0));
     List<String> wrongAnswers = history.getWrongAnswers();
     return new Report(
         settings,
@@ -221,6 +222,7 @@ public final class RunAnalysis {
         engine.values().stream().mapToDouble(ResourceMonitor.Usage::cores).sum(),
         engine.values().stream().mapToLong(ResourceMonitor.Usage::peakMemoryMib).sum(),
         generator.cores(),
+        networkBytesPerSecond / Math.max(1, eventRate),
         usage,
         checks.checkedCounts().values().stream().mapToInt(Integer::intValue).sum(),
         wrongAnswers.size(),

@@ -75,6 +75,27 @@ public record Schema(List<Table> tables, List<View> views) {
             .toList());
   }
 
+  /** Returns this schema with its views repeated {@code copyCount} times, under new names. */
+  public Schema copyViews(int copyCount) {
+    List<View> copies = new ArrayList<>(views);
+    for (int copy = 2; copy <= copyCount; copy++) {
+      for (View view : views) {
+        String name = view.name() + "_copy_" + copy;
+        copies.add(
+            new View(
+                name,
+                "CREATE MATERIALIZED VIEW "
+                    + SqlText.quoteIdentifier(name)
+                    + view.columnList()
+                    + " AS "
+                    + view.query(),
+                view.columnList(),
+                view.query()));
+      }
+    }
+    return new Schema(tables, copies);
+  }
+
   public Optional<Table> findTable(String name) {
     return tables.stream().filter(table -> table.name().equals(name)).findFirst();
   }

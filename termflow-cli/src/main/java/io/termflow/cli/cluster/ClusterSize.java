@@ -1,6 +1,7 @@
 package io.termflow.cli.cluster;
 
 import io.termflow.cli.CommandException;
+import io.termflow.protocol.model.LogGroups;
 import io.termflow.protocol.runtime.NodeConfig.Role;
 
 /** The number of nodes of each role, and of failure domains, in a new local cluster. */
@@ -10,6 +11,7 @@ public record ClusterSize(
     checkPositive("--workers", workerCount);
     checkPositive("--hosts", hostCount);
     checkPositive("--log-servers", logServerCount);
+    LogGroups.checkServerCount(logServerCount);
     checkPositive("--frontends", frontendCount);
     CommandException.check(
         coordinatorCount == 1 || coordinatorCount == 3 || coordinatorCount == 5,

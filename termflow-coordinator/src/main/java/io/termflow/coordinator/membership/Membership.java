@@ -18,9 +18,9 @@ import io.termflow.protocol.message.MembershipMessage.Register;
 import io.termflow.protocol.message.MembershipMessage.Registered;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.TaskMessage.RunningTask;
+import io.termflow.protocol.model.LogGroups;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.EventLoop;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -247,10 +247,21 @@ public final class Membership {
     }
   }
 
-  /** Returns whether the node reports leading the log, in a higher term than any other. */
+  /**
+   * Returns whether the node reports leading its log group, in a higher term than any other member.
+   */
   public boolean isLogLeader(String nodeId) {
-    return logTerms.containsKey(nodeId)
-        && Collections.max(logTerms.values()).equals(logTerms.get(nodeId));
+    Long term = logTerms.get(nodeId);
+    return term != null
+        && logTerms.entrySet().stream()
+            .noneMatch(
+                other ->
+                    other.getValue() > term && getLogGroup(other.getKey()) == getLogGroup(nodeId));
+  }
+
+  private int getLogGroup(String nodeId) {
+    return LogGroups.getServerGroup(
+        state.getNodes().getLogServers(), state.getNodes().getNode(nodeId).info().address());
   }
 
   public void handleClose(Connection connection) {

@@ -7,6 +7,7 @@ import io.termflow.core.TermflowException;
 import io.termflow.protocol.message.MembershipMessage.NodeInfo;
 import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.model.LogGroups;
 import io.termflow.protocol.model.WorkerEndpoint;
 import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.NodeConfig;
@@ -114,6 +115,20 @@ public final class NodeTable {
               + addresses
               + ", but the tables are stored on "
               + logServers);
+    }
+    for (Address address : hasTables ? addresses : List.<Address>of()) {
+      if (logServers.contains(address)
+          && LogGroups.getServerGroup(logServers, address)
+              != LogGroups.getServerGroup(addresses, address)) {
+        throw new TermflowException(
+            SqlState.CONFIG_FILE_ERROR,
+            "log server "
+                + info.nodeId()
+                + " lists "
+                + address
+                + " in another group than the one whose partitions it stores; keep the order "
+                + logServers);
+      }
     }
     if (hasTables && logServers.size() == 1 && info.storageId() != logStorageId) {
       throw new TermflowException(

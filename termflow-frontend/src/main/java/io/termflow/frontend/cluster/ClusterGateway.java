@@ -199,6 +199,10 @@ public final class ClusterGateway {
     return startLogCall(log -> log.write(table, mutation, writeId));
   }
 
+  public int getLogGroupCount() {
+    return callLog(LogClient::getGroupCount, new Cancellation());
+  }
+
   public Map<String, Long> getSequences(Relation.Table table) {
     return callLog(log -> log.getSequences(table), new Cancellation());
   }

@@ -13,13 +13,15 @@ import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Records of a topic that did not become rows. A table's errors are stored in one more log
- * partition after its own, which no view reads, so they are as durable as its rows.
+ * Records of a topic that did not become rows. A table's errors are stored in further log
+ * partitions after its own, one per log group. No view reads them, and they are as durable as its
+ * rows.
  *
  * @param partition null for the whole topic
  * @param endOffset exclusive
@@ -60,14 +62,22 @@ public record KafkaError(
   }
 
   /** Returns the definition under which the errors of {@code table} are written and read. */
-  static Relation.Table createLogTable(Relation.Table table) {
+  static Relation.Table createLogTable(Relation.Table table, int groupCount) {
     return new Relation.Table(
         table.id(),
         table.name(),
         TYPES.stream().map(type -> new Relation.ColumnDefinition("", type, false, null)).toList(),
         List.of(),
-        table.partitionCount() + 1,
+        table.partitionCount() + groupCount,
         table.retentionMillis());
+  }
+
+  /**
+   * Returns the error partition that is in the same log group as the table's {@code rowPartition}.
+   */
+  static int getErrorPartition(Relation.Table table, int rowPartition, int groupCount) {
+    return table.partitionCount()
+        + Math.floorMod(rowPartition - table.partitionCount(), groupCount);
   }
 
   static Batch createBatch(List<KafkaError> errors) {
@@ -90,8 +100,22 @@ public record KafkaError(
   /** Returns the latest 10,000 errors of {@code table}, oldest first. */
   public static List<KafkaError> readLatest(
       ClusterGateway cluster, Relation.Table table, Cancellation cancellation) {
-    PartitionRange range =
-        cluster.getOffsets(List.of(createLogTable(table)), cancellation).getLast();
+    List<KafkaError> errors =
+        cluster
+            .getOffsets(List.of(createLogTable(table, cluster.getLogGroupCount())), cancellation)
+            .stream()
+            .skip(table.partitionCount())
+            .flatMap(range -> readPartition(cluster, table, range, cancellation).stream())
+            .sorted(Comparator.comparingLong(KafkaError::timeMicros))
+            .toList();
+    return errors.subList(Math.max(0, errors.size() - MAX_LISTED_COUNT), errors.size());
+  }
+
+  private static List<KafkaError> readPartition(
+      ClusterGateway cluster,
+      Relation.Table table,
+      PartitionRange range,
+      Cancellation cancellation) {
     ScanSpec scan =
         new ScanSpec(IntStream.range(0, TYPES.size()).boxed().toList(), null, List.of(), -1, "UTC");
     List<KafkaError> errors = new ArrayList<>();

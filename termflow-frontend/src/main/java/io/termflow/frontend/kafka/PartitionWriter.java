@@ -33,6 +33,7 @@ final class PartitionWriter {
   private final ClusterGateway cluster;
   private final Relation.Table table;
   private final int partition;
+  private final int groupCount;
   private final String streamName;
   private final AtomicLong errorCount;
   private List<Batch> batches = new ArrayList<>();
@@ -63,6 +64,7 @@ final class PartitionWriter {
     this.table = table;
     this.partition = partition;
     this.errorCount = errorCount;
+    groupCount = cluster.getLogGroupCount();
     streamName = topicId + "/" + partition;
     readOffset = sequences.getOrDefault(ROW_PRODUCER_PREFIX + streamName, 0L);
     submittedOffset = readOffset;
@@ -127,9 +129,7 @@ final class PartitionWriter {
   void storeGap(KafkaError gap) {
     storeRecords();
     long nextOffset = Objects.requireNonNull(gap.endOffset());
-    writeErrors(
-            cluster, table, List.of(gap), ROW_PRODUCER_PREFIX + streamName, readOffset, nextOffset)
-        .join();
+    writeErrors(List.of(gap), ROW_PRODUCER_PREFIX + streamName, readOffset, nextOffset).join();
     errorCount.incrementAndGet();
     readOffset = nextOffset;
     submittedOffset = nextOffset;
@@ -139,28 +139,45 @@ final class PartitionWriter {
   /** Stores the report of a truncation, once per position. */
   void storeTruncation(KafkaError truncation) {
     storeRecords();
-    writeErrors(
-            cluster,
-            table,
-            List.of(truncation),
-            "kafka-truncation/" + streamName + "/" + readOffset,
-            0,
-            1)
+    writeErrors(List.of(truncation), "kafka-truncation/" + streamName + "/" + readOffset, 0, 1)
         .join();
   }
 
-  static CompletableFuture<WriteResult> writeErrors(
+  /** Stores a report about the whole topic as the only write of {@code producer}. */
+  static void storeTopicError(
+      ClusterGateway cluster, Relation.Table table, KafkaError error, String producer) {
+    writeErrors(
+            cluster,
+            table,
+            1,
+            List.of(error),
+            new WriteId(producer, 1, new Continuation(0, table.partitionCount())))
+        .join();
+  }
+
+  /** The errors go to the log group of the rows, which has the sequence of their producer. */
+  private CompletableFuture<WriteResult> writeErrors(
+      List<KafkaError> reports, String producer, long previousSequence, long sequence) {
+    int errorPartition =
+        KafkaError.getErrorPartition(table, partition % table.partitionCount(), groupCount);
+    return writeErrors(
+        cluster,
+        table,
+        groupCount,
+        reports,
+        new WriteId(producer, sequence, new Continuation(previousSequence, errorPartition)));
+  }
+
+  private static CompletableFuture<WriteResult> writeErrors(
       ClusterGateway cluster,
       Relation.Table table,
+      int groupCount,
       List<KafkaError> errors,
-      String producer,
-      long previousSequence,
-      long sequence) {
+      WriteId writeId) {
     return cluster.startWrite(
-        KafkaError.createLogTable(table),
+        KafkaError.createLogTable(table, groupCount),
         new InsertRows(List.of(KafkaError.createBatch(errors)), null, "UTC"),
-        new WriteId(
-            producer, sequence, new Continuation(previousSequence, table.partitionCount())));
+        writeId);
   }
 
   private void submitRecords() {
@@ -171,13 +188,7 @@ final class PartitionWriter {
     if (!errors.isEmpty()) {
       long errorOffset = Objects.requireNonNull(errors.getLast().endOffset());
       errorsStored =
-          writeErrors(
-                  cluster,
-                  table,
-                  errors,
-                  "kafka-errors/" + streamName,
-                  submittedErrorOffset,
-                  errorOffset)
+          writeErrors(errors, "kafka-errors/" + streamName, submittedErrorOffset, errorOffset)
               .thenAccept(result -> errorCount.addAndGet(result.rowCount()));
       submittedErrorOffset = errorOffset;
     }

@@ -161,7 +161,7 @@ final class ReaderSession {
                   + "\" was deleted and created again; unread records of the old one are lost, and the new one is read from its start",
               null,
               cluster.getWallMicros());
-      PartitionWriter.writeErrors(cluster, table, List.of(error), report, 0, 1).join();
+      PartitionWriter.storeTopicError(cluster, table, error, report);
       errorCount.incrementAndGet();
     }
   }

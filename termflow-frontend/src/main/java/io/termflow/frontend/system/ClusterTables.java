@@ -8,10 +8,12 @@ import io.termflow.protocol.message.MembershipMessage.NodeState;
 import io.termflow.protocol.message.MembershipMessage.NodeStatus;
 import io.termflow.protocol.message.MembershipMessage.ViewStatus;
 import io.termflow.protocol.message.ReadMessage.RefusalCount;
+import io.termflow.protocol.message.StatusMessage.ProcessUsage;
 import io.termflow.protocol.runtime.NodeConfig;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -70,6 +72,11 @@ final class ClusterTables {
               ClusterTables::listRefusals),
           define(
               SCHEMA,
+              "node_usage",
+              "node_id, role, host_id, pid bigint, cpu_ms bigint, memory_bytes bigint, sent_bytes bigint, interface_sent_bytes bigint",
+              ClusterTables::listUsage),
+          define(
+              SCHEMA,
               "roles",
               "role_name, access_level, can_login boolean, has_password boolean",
               snapshot ->
@@ -100,6 +107,32 @@ final class ClusterTables {
   private static Stream<List<?>> listTasks(ViewStatus view) {
     return IntStream.range(0, view.taskNodeIds().size())
         .mapToObj(task -> createRow(view.name(), view.term(), task, view.taskNodeIds().get(task)));
+  }
+
+  private static Stream<List<?>> listUsage(SystemSnapshot snapshot) {
+    List<NodeInfo> nodes =
+        snapshot.getStatus().nodes().stream()
+            .filter(status -> status.state() != NodeState.DEAD)
+            .map(NodeStatus::node)
+            .toList();
+    List<Optional<ProcessUsage>> usages = snapshot.getUsage(nodes);
+    return IntStream.range(0, nodes.size())
+        .boxed()
+        .flatMap(
+            index ->
+                usages.get(index).stream().map(usage -> describeUsage(nodes.get(index), usage)));
+  }
+
+  private static List<?> describeUsage(NodeInfo node, ProcessUsage usage) {
+    return createRow(
+        node.nodeId(),
+        node.role().name().toLowerCase(Locale.ROOT),
+        node.hostId(),
+        node.pid(),
+        usage.cpuMillis(),
+        usage.memoryBytes(),
+        usage.sentBytes(),
+        usage.interfaceSentBytes());
   }
 
   private static Stream<List<?>> listRefusals(SystemSnapshot snapshot) {

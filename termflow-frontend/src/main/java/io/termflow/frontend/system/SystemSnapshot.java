@@ -9,10 +9,13 @@ import io.termflow.protocol.message.MembershipMessage.ClusterStatus;
 import io.termflow.protocol.message.MembershipMessage.GetClusterStatus;
 import io.termflow.protocol.message.MembershipMessage.NodeInfo;
 import io.termflow.protocol.message.ReadMessage.RefusalCount;
+import io.termflow.protocol.message.StatusMessage.GetProcessUsage;
+import io.termflow.protocol.message.StatusMessage.ProcessUsage;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.SqlRole;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** What the system tables of one statement are computed from. */
@@ -55,6 +58,11 @@ public final class SystemSnapshot {
 
   List<List<RefusalCount>> getRefusals(List<NodeInfo> workers) {
     return cluster.getRefusals(workers.stream().map(NodeInfo::address).toList(), cancellation);
+  }
+
+  List<Optional<ProcessUsage>> getUsage(List<NodeInfo> nodes) {
+    return cluster.callNodes(
+        nodes.stream().map(NodeInfo::address).toList(), _ -> new GetProcessUsage(), cancellation);
   }
 
   List<KafkaService.PlacedReader> getKafkaReaders() {

@@ -25,8 +25,8 @@ public interface LogClient {
       Relation.Table table, Mutation mutation, @Nullable WriteId writeId);
 
   /**
-   * Returns, without waiting for new rows, the data of each read in order: a few MiB in total at
-   * most, and progress on at least one read that has rows left. An offset that retention has
+   * Returns, without waiting for new rows, the data of each read in order: a few MiB per log group
+   * at most, and progress on at least one read that has rows left. An offset that retention has
    * removed is {@code OBJECT_NOT_IN_PREREQUISITE_STATE}.
    */
   CompletableFuture<List<PartitionData>> fetch(List<PartitionRead> reads);
@@ -39,4 +39,11 @@ public interface LogClient {
    * acknowledged before.
    */
   CompletableFuture<Map<String, Long>> getSequences(Relation.Table table);
+
+  /**
+   * Returns the number of log groups. All writes of one producer to a table must go to one group.
+   */
+  default CompletableFuture<Integer> getGroupCount() {
+    return CompletableFuture.completedFuture(1);
+  }
 }

@@ -14,11 +14,9 @@ import io.termflow.protocol.message.LogMessage.LogOffsets;
 import io.termflow.protocol.message.LogMessage.Mutation;
 import io.termflow.protocol.message.LogMessage.PartitionData;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
-import io.termflow.protocol.message.LogMessage.Sequences;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.message.LogMessage.WriteResult;
-import io.termflow.protocol.message.Message;
-import io.termflow.protocol.message.Request;
+import io.termflow.protocol.model.LogGroups;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.runtime.EventLoop;
@@ -28,9 +26,11 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link LogClient} that talks to the log servers of a cluster. */
@@ -39,7 +39,7 @@ public final class RemoteLogClient implements LogClient {
   public static final int MAX_STATEMENT_BYTES = 256 << 20;
 
   private final EventLoop loop;
-  private final ServerDirectory servers;
+  private final GroupRouter router;
   private final WriteWindow window;
 
   /**
@@ -52,7 +52,7 @@ public final class RemoteLogClient implements LogClient {
 
   public RemoteLogClient(EventLoop loop, CoordinatorClient coordinator) {
     this.loop = loop;
-    servers = new ServerDirectory(loop, coordinator);
+    router = new GroupRouter(loop, coordinator);
     window = new WriteWindow(loop);
   }
 
@@ -97,13 +97,23 @@ public final class RemoteLogClient implements LogClient {
           writeId.continuation() != null
               ? writeId.continuation().partition()
               : Math.floorMod(writeId.producer().hashCode(), table.partitionCount());
-      return new WriteCall(loop, servers, table, partition, writeId, false, withoutRows, payload)
-          .runAttempts();
+      return router
+          .findGroup(table.id(), partition)
+          .thenCompose(
+              servers ->
+                  new WriteCall(
+                          loop, servers, table, partition, writeId, false, withoutRows, payload)
+                      .runAttempts());
     }
     WriteId generated = idleProducers.isEmpty() ? createProducer() : idleProducers.pop();
-    return new WriteCall(
-            loop, servers, table, selectPartition(table), generated, true, withoutRows, payload)
-        .runAttempts()
+    int partition = selectPartition(table);
+    return router
+        .findGroup(table.id(), partition)
+        .thenCompose(
+            servers ->
+                new WriteCall(
+                        loop, servers, table, partition, generated, true, withoutRows, payload)
+                    .runAttempts())
         .whenComplete(
             (_, _) ->
                 idleProducers.push(new WriteId(generated.producer(), generated.sequence() + 1)));
@@ -111,12 +121,12 @@ public final class RemoteLogClient implements LogClient {
 
   @Override
   public CompletableFuture<List<PartitionData>> fetch(List<PartitionRead> reads) {
-    return new FetchCall(loop, servers, reads)
-        .runAttempts()
+    return router
+        .fetchPartitions(reads)
         .thenApply(
             fetched -> {
               List<PartitionData> partitions = new ArrayList<>(reads.size());
-              for (EncodedPartitionData data : fetched.partitions()) {
+              for (EncodedPartitionData data : fetched) {
                 partitions.add(decodePartition(data));
               }
               return partitions;
@@ -129,27 +139,73 @@ public final class RemoteLogClient implements LogClient {
         new GetLogOffsets(
             tables.stream().map(Relation.Table::id).toList(),
             tables.stream().map(Relation.Table::partitionCount).toList());
-    return queryLeader(request).thenApply(LogOffsets::ranges);
+    return router
+        .findGroupCount()
+        .thenCompose(
+            count ->
+                router.queryLeaders(request, count, group -> hasPartition(tables, group, count)))
+        .thenApply(responses -> mergeOffsets(tables, responses));
+  }
+
+  @Override
+  public CompletableFuture<Integer> getGroupCount() {
+    return router.findGroupCount();
+  }
+
+  private static boolean hasPartition(List<Relation.Table> tables, int group, int groupCount) {
+    return tables.stream()
+        .anyMatch(
+            table ->
+                IntStream.range(0, table.partitionCount())
+                    .anyMatch(
+                        partition ->
+                            LogGroups.getPartitionGroup(table.id(), partition, groupCount)
+                                == group));
+  }
+
+  private List<PartitionRange> mergeOffsets(
+      List<Relation.Table> tables, List<LogOffsets> responses) {
+    Map<Long, Map<Integer, PartitionRange>> rangesByTable = new HashMap<>();
+    responses.forEach(
+        response ->
+            response
+                .ranges()
+                .forEach(
+                    range ->
+                        rangesByTable
+                            .computeIfAbsent(range.relationId(), _ -> new HashMap<>())
+                            .put(range.partition(), range)));
+    List<PartitionRange> ranges = new ArrayList<>();
+    for (Relation.Table table : tables) {
+      for (int partition = 0; partition < table.partitionCount(); partition++) {
+        PartitionRange range = rangesByTable.getOrDefault(table.id(), Map.of()).get(partition);
+        if (range == null) {
+          router.refreshGroupCount();
+          throw new TermflowException(
+              SqlState.CANNOT_CONNECT_NOW,
+              "no log group reports partition "
+                  + partition
+                  + " of table \""
+                  + table.name()
+                  + "\"; the list of log servers has changed");
+        }
+        ranges.add(range);
+      }
+    }
+    return ranges;
   }
 
   @Override
   public CompletableFuture<Map<String, Long>> getSequences(Relation.Table table) {
-    return queryLeader(new GetSequences(table.id())).thenApply(Sequences::sequences);
-  }
-
-  private <R extends Message> CompletableFuture<R> queryLeader(Request<R> request) {
-    return new RetriedCall<R>(loop, servers) {
-      @Override
-      CompletableFuture<R> startAttempt() {
-        return servers.findLeader().thenCompose(leader -> callLeader(leader, request));
-      }
-
-      @Override
-      boolean handleFailure(TermflowException failure) {
-        servers.handleLeaderFailure();
-        return super.handleFailure(failure);
-      }
-    }.runAttempts();
+    return router
+        .findGroupCount()
+        .thenCompose(count -> router.queryLeaders(new GetSequences(table.id()), count, _ -> true))
+        .thenApply(
+            responses -> {
+              Map<String, Long> sequences = new LinkedHashMap<>();
+              responses.forEach(response -> sequences.putAll(response.sequences()));
+              return sequences;
+            });
   }
 
   private WriteId createProducer() {

@@ -7,6 +7,7 @@ import io.termflow.protocol.message.LogMessage.FetchPartitions;
 import io.termflow.protocol.message.LogMessage.GetLogProgress;
 import io.termflow.protocol.message.MembershipMessage.GetLogServers;
 import io.termflow.protocol.message.Message.Ping;
+import io.termflow.protocol.model.LogGroups;
 import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.ConnectionPool;
@@ -15,9 +16,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Knows the log servers, which of them leads, and which one this client reads from. */
+/**
+ * Knows the servers of one log group, which of them leads, and which one this client reads from.
+ */
 final class ServerDirectory {
   private static final long LOOKUP_TIMEOUT_MILLIS = 5_000;
   private static final long REFRESH_INTERVAL_MILLIS = 1_000;
@@ -30,6 +34,8 @@ final class ServerDirectory {
   private final CoordinatorClient coordinator;
   private final ConnectionPool readConnections;
   private final ConnectionPool leaderConnections;
+  private final int group;
+  private final IntConsumer groupCountListener;
   private final int preferredIndex;
 
   /** Replicas whose connection has failed, until they answer again. */
@@ -42,7 +48,10 @@ final class ServerDirectory {
   private long nextReturnMillis;
   private long nextSuccessorCheckMillis = Long.MIN_VALUE;
 
-  ServerDirectory(EventLoop loop, CoordinatorClient coordinator) {
+  ServerDirectory(
+      EventLoop loop, CoordinatorClient coordinator, int group, IntConsumer groupCountListener) {
+    this.group = group;
+    this.groupCountListener = groupCountListener;
     this.loop = loop;
     this.coordinator = coordinator;
     readConnections = new ConnectionPool(loop, Connection.Handler.NONE);
@@ -128,6 +137,7 @@ final class ServerDirectory {
   }
 
   void handleLeaderFailure() {
+    refreshAddresses();
     if (leader != null && leader.isDone()) {
       leader = null;
     }
@@ -210,11 +220,11 @@ final class ServerDirectory {
     return addresses.get(Math.floorMod(index, addresses.size()));
   }
 
-  private CompletableFuture<?> findAddresses() {
+  CompletableFuture<?> findAddresses() {
     return addresses.isEmpty() ? lookUpAddresses() : CompletableFuture.completedFuture(addresses);
   }
 
-  private void refreshAddresses() {
+  void refreshAddresses() {
     if (loop.getMonotonicMillis() >= nextRefreshMillis) {
       var _ = lookUpAddresses();
     }
@@ -231,7 +241,10 @@ final class ServerDirectory {
                     SqlState.CANNOT_CONNECT_NOW,
                     "no log server has registered with the coordinator");
               }
-              addresses = servers.addresses();
+              int groupCount = LogGroups.countGroups(servers.addresses());
+              groupCountListener.accept(groupCount);
+              // A group that no longer exists has no partition that any server would accept.
+              addresses = LogGroups.getMembers(servers.addresses(), group % groupCount);
             });
   }
 }

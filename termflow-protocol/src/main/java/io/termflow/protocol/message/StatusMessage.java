@@ -56,6 +56,19 @@ public sealed interface StatusMessage extends Message {
   /** Exchanges are numbered in the plan's post-order. {@code sourceTasks} owe their barriers. */
   record AwaitedExchange(int exchangeIndex, List<Integer> sourceTasks) {}
 
+  /** Answered by the transport of any node. */
+  record GetProcessUsage() implements StatusMessage, Request<ProcessUsage> {}
+
+  /**
+   * Totals since the process or its machine started, except for {@code memoryBytes}.
+   *
+   * @param memoryBytes the resident memory that no file backs
+   * @param sentBytes the messages to other nodes, without Raft traffic
+   * @param interfaceSentBytes all traffic of the network interface on which the node answers
+   */
+  record ProcessUsage(long cpuMillis, long memoryBytes, long sentBytes, long interfaceSentBytes)
+      implements StatusMessage {}
+
   /** To a worker or log server. */
   record GetDiskUsage() implements StatusMessage, Request<DiskUsage> {}
 

@@ -8,6 +8,8 @@ import io.termflow.core.codec.ByteWriter;
 import io.termflow.core.codec.RecordCodec;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Request;
+import io.termflow.protocol.message.StatusMessage.GetProcessUsage;
+import io.termflow.protocol.message.StatusMessage.ProcessUsage;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +61,11 @@ public abstract class FramedConnection implements Connection {
   /** Returns an empty buffer for {@link #transmitFrame}. */
   protected ByteWriter allocateFrame() {
     return new ByteWriter(256);
+  }
+
+  /** A transport without a process of its own reports no usage. */
+  protected CompletableFuture<ProcessUsage> measureUsage() {
+    return CompletableFuture.completedFuture(new ProcessUsage(0, 0, 0, 0));
   }
 
   protected abstract void transmitFrame(ByteWriter frame);
@@ -189,9 +196,11 @@ public abstract class FramedConnection implements Connection {
     CompletableFuture<? extends Message> response;
     try {
       response =
-          request instanceof Message.Ping
-              ? CompletableFuture.completedFuture(Message.DONE)
-              : handler.handleRequest(this, request);
+          switch (request) {
+            case Message.Ping _ -> CompletableFuture.completedFuture(Message.DONE);
+            case GetProcessUsage _ -> measureUsage();
+            default -> handler.handleRequest(this, request);
+          };
     } catch (TermflowException refusal) {
       response = CompletableFuture.failedFuture(refusal);
     }

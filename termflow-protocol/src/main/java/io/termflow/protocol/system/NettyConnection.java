@@ -8,9 +8,12 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.termflow.core.codec.ByteReader;
 import io.termflow.core.codec.ByteWriter;
+import io.termflow.protocol.message.StatusMessage.ProcessUsage;
 import io.termflow.protocol.runtime.FramedConnection;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Frames over TCP, each preceded by its length. */
@@ -50,6 +53,7 @@ final class NettyConnection extends FramedConnection {
 
   /** Sends whole frames, and releases {@code frames} when they are written. */
   void writeFrames(ByteBuf frames) {
+    ProcessMeter.addSentBytes(frames.readableBytes());
     if (!isActive) {
       unsentFrames.add(frames);
       return;
@@ -59,6 +63,12 @@ final class NettyConnection extends FramedConnection {
     if (!target.isWritable()) {
       closeWithReason("the peer does not read");
     }
+  }
+
+  @Override
+  protected CompletableFuture<ProcessUsage> measureUsage() {
+    var local = (InetSocketAddress) requireNonNull(channel).localAddress();
+    return loop.runBlocking(() -> ProcessMeter.measureUsage(local.getAddress()));
   }
 
   @Override

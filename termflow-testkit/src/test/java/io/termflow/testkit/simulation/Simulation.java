@@ -67,7 +67,7 @@ final class Simulation {
     isLarge = seed % 1000 == 0;
     isContained = seed % 3 == 0;
     int coordinatorCount = layout.nextInt(4) == 0 ? 1 : 3;
-    int logServerCount = layout.nextInt(3) == 0 ? 1 : 3;
+    int logServerCount = layout.nextInt(3) == 0 ? 1 : seed % 7 == 1 ? 6 : 3;
     hasLargeStatements = !isLarge && layout.nextInt(25) == 0;
     checksRetention = !isLarge && layout.nextInt(12) == 0;
     scenario =
