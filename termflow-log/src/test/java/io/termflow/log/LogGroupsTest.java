@@ -1,0 +1,101 @@
+package io.termflow.log;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.batch.Value;
+import io.termflow.log.client.RemoteLogClient;
+import io.termflow.protocol.message.LogMessage.Continuation;
+import io.termflow.protocol.message.LogMessage.PartitionData;
+import io.termflow.protocol.message.LogMessage.WriteId;
+import io.termflow.protocol.message.LogMessage.WriteResult;
+import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.runtime.NodeConfig;
+import io.termflow.simulation.SimulatedMachine;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Nine log servers, which form three groups. */
+final class LogGroupsTest {
+  private static final int PARTITION_COUNT = 6;
+
+  private final SimulatedLog log = new SimulatedLog(1, 9);
+  private final Relation.Table table = SimulatedLog.createTable(3, PARTITION_COUNT, false, -1);
+
+  @Test
+  void fetchReturnsThePartitionsOfAllGroupsInTheRequestedOrder() {
+    Map<Integer, List<List<Value>>> expected = new HashMap<>();
+    for (int index = 0; index < PARTITION_COUNT; index++) {
+      expected.put(
+          log.insertRows(table, 100 * index, index + 1).partition(),
+          SimulatedLog.createRows(100 * index, index + 1));
+    }
+    List<Integer> order = List.of(4, 0, 5, 2, 1, 3);
+    List<PartitionData> fetched =
+        log.await(
+            log.createClient()
+                .fetch(
+                    order.stream()
+                        .map(partition -> SimulatedLog.createRead(table, partition, -1, -1))
+                        .toList()));
+    assertEquals(
+        order.stream().map(expected::get).toList(),
+        fetched.stream().map(data -> SimulatedLog.listRows(data.batches().getFirst())).toList());
+    for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+      assertEquals(expected.get(partition).size(), log.getRange(table, partition).endOffset());
+    }
+  }
+
+  @Test
+  void sequencesIncludeTheProducersOfAllGroups() {
+    Map<String, Long> expected = Map.of("a", 5L, "b", 6L, "c", 7L);
+    new TreeMap<>(expected)
+        .forEach((producer, sequence) -> log.await(writeRow(new WriteId(producer, sequence))));
+    assertEquals(expected, log.await(log.client.getSequences(table)));
+  }
+
+  @Test
+  void outageOfOneGroupStopsOnlyItsPartitions() {
+    log.servers.subList(3, 6).forEach(SimulatedMachine::losePower);
+    List<CompletableFuture<WriteResult>> writes =
+        IntStream.range(0, 3)
+            .mapToObj(
+                partition ->
+                    writeRow(new WriteId("p" + partition, 1, new Continuation(0, partition))))
+            .toList();
+    log.cluster.runFor(5_000);
+    assertEquals(
+        List.of(true, false, true), writes.stream().map(CompletableFuture::isDone).toList());
+    log.servers.subList(3, 6).forEach(log::startServer);
+    writes.forEach(write -> assertEquals(1, log.await(write).endOffset()));
+  }
+
+  @Test
+  void clientWithAnOutdatedListCannotUseTheWrongGroup() {
+    var coordinator =
+        new FixedCoordinator(
+            log.servers.getFirst().getConfig().logServers().subList(0, 3), log.retention);
+    var client =
+        new RemoteLogClient(
+            log.cluster.addMachine("outdated", NodeConfig.Role.FRONTEND, "outdated").startProcess(),
+            coordinator);
+    var insert = SimulatedLog.createInsert(table, SimulatedLog.createRows(0, 1));
+    assertEquals(
+        SqlState.CANNOT_CONNECT_NOW,
+        log.awaitError(client.write(table, insert, new WriteId("p", 1, new Continuation(0, 1)))));
+    assertEquals(
+        SqlState.CANNOT_CONNECT_NOW,
+        log.awaitError(client.fetch(List.of(SimulatedLog.createRead(table, 1, -1, -1)))));
+    assertEquals(SqlState.CANNOT_CONNECT_NOW, log.awaitError(client.getOffsets(List.of(table))));
+  }
+
+  private CompletableFuture<WriteResult> writeRow(WriteId writeId) {
+    return log.client.write(
+        table, SimulatedLog.createInsert(table, SimulatedLog.createRows(0, 1)), writeId);
+  }
+}
