@@ -15,8 +15,10 @@ import io.termflow.protocol.message.TaskMessage.TaskFailed;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.model.WorkerEndpoint;
+import io.termflow.protocol.runtime.ProcessState;
 import io.termflow.simulation.SimulatedCluster;
 import io.termflow.simulation.SimulatedDisk;
+import io.termflow.simulation.SimulatedMachine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -57,7 +59,7 @@ class WorkerFailureTest {
     cluster.getMachine(frozenId).setPaused(true);
     long detectionMillis = cluster.waitUntil(() -> cluster.getView(viewId).term() == 2);
     assertTrue(
-        detectionMillis > 700 && detectionMillis < 1300, "detected after " + detectionMillis);
+        detectionMillis > 450 && detectionMillis < 1000, "detected after " + detectionMillis);
     cluster.waitUntilRunning();
 
     Map<Long, Long> terms = cluster.getTerms();
@@ -66,6 +68,23 @@ class WorkerFailureTest {
     assertEquals(2, frozen.session.getIncarnation());
     assertEquals(NodeState.ALIVE, cluster.getNodeState(frozenId));
     assertEquals(terms, cluster.getTerms());
+  }
+
+  @Test
+  void workerInALongCollectionIsNotReplaced() {
+    SimulatedMachine machine = cluster.getMachine(memberIds.get(1));
+    machine.getProcess().setPausedState(ProcessState.BUSY);
+    machine.setPaused(true);
+    simulation.runFor(5000);
+    machine.setPaused(false);
+    cluster.waitUntilRunning();
+    assertEquals(initialTerms, cluster.getTerms());
+  }
+
+  @Test
+  void cutOffWorkerIsReplaced() {
+    simulation.getNetwork().isolateMachine(memberIds.get(1));
+    assertTrue(cluster.waitUntil(() -> cluster.getView(viewId).term() == 2) < 1300);
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.termflow.protocol.runtime.Disk;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.protocol.runtime.NodeEnvironment;
+import io.termflow.protocol.runtime.ProcessState;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -27,6 +28,7 @@ public final class SimulatedProcess implements NodeEnvironment, EventLoop {
   private int acceptedCount;
   private boolean isAlive = true;
   private boolean isPaused;
+  private ProcessState pausedState = ProcessState.STOPPED;
 
   SimulatedProcess(SimulatedCluster cluster, SimulatedMachine machine) {
     this.cluster = cluster;
@@ -51,6 +53,23 @@ public final class SimulatedProcess implements NodeEnvironment, EventLoop {
   @Override
   public int getProcessorCount() {
     return 2;
+  }
+
+  /** The machines of one failure domain see each other's processes. */
+  @Override
+  public ProcessState inspectProcess(String nodeId, long pid) {
+    SimulatedProcess other = cluster.findProcess(nodeId);
+    if (other == null || !other.getConfig().hostId().equals(getConfig().hostId())) {
+      return ProcessState.UNKNOWN;
+    }
+    return other.isPaused ? other.pausedState : ProcessState.IDLE;
+  }
+
+  /**
+   * Makes pauses of this process look like {@code state} to others; a collection is {@code BUSY}.
+   */
+  public void setPausedState(ProcessState state) {
+    pausedState = state;
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.termflow.cli.node;
 import com.sun.management.OperatingSystemMXBean;
 import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.protocol.runtime.NodeConfig.Role;
+import io.termflow.protocol.system.ProcessInspector;
 import java.io.File;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -85,7 +86,7 @@ public final class NodeJvm {
         new ArrayList<>(
             List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Dtermflow.node=" + config.nodeId(),
+                ProcessInspector.NODE_OPTION + config.nodeId(),
                 "-XX:+UseCompactObjectHeaders",
                 "-XX:-UsePerfData",
                 // A worker releases the task that exhausts its heap, and halts only on errors

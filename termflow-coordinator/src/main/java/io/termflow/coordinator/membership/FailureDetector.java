@@ -3,26 +3,39 @@ package io.termflow.coordinator.membership;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.protocol.message.MembershipMessage.NodeInfo;
+import io.termflow.protocol.runtime.ProcessState;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
- * Decides when a silent node is dead. The timeout is one second in a calm cluster. It grows with
- * the heartbeat gaps that nodes recently survived, and while many hosts are silent at once, because
- * both indicate overload, which resets would make worse. All times are of the {@link ActiveClock}.
+ * Decides when a silent node is dead. Silence alone cannot tell a stopped or cut-off process from
+ * one that is starved or collects garbage, so another node on its machine inspects the process.
+ * Without such a witness, the timeout is estimated from signs of overload. All times are of the
+ * {@link ActiveClock}.
  */
 final class FailureDetector {
+  private static final long STOPPED_TIMEOUT_MILLIS = 700;
   private static final long MIN_TIMEOUT_MILLIS = 1000;
   private static final long MAX_TIMEOUT_MILLIS = 8000;
   private static final long MAX_OVERLOAD_TIMEOUT_MILLIS = 3000;
+  private static final long MAX_MACHINE_TIMEOUT_MILLIS = 1500;
   private static final long CALM_GAP_MILLIS = 300;
   private static final long CALM_LATENCY_MILLIS = 150;
   private static final long LATE_MILLIS = 500;
   private static final long MAX_STALL_MILLIS = 15_000;
   private static final long WARM_UP_MILLIS = 10_000;
   private static final long WARM_UP_TIMEOUT_MILLIS = 2500;
+  private static final long BUSY_INSPECTION_INTERVAL_MILLIS = 300;
+
+  /** One inspection can miss the moment at which a thread wakes another. */
+  private static final int MIN_IDLE_INSPECTION_COUNT = 3;
+
+  /** This many processes of one machine do not all pause for reasons of their own. */
+  private static final int MIN_SILENT_MACHINE_NODE_COUNT = 3;
 
   /**
    * A collection stops heartbeats for a time in proportion to the heap, which it may have to move.
@@ -32,23 +45,41 @@ final class FailureDetector {
   /** A recorded gap shrinks by 1 ms in this many. */
   private static final long GAP_DECAY_DIVISOR = 20;
 
+  /** Node {@code witnessId} is to inspect the process of {@code suspect}. */
+  record Inspection(NodeInfo suspect, String witnessId, long requestMillis) {}
+
   private static final class History {
-    final String hostId;
+    final NodeInfo node;
     final long warmUpEndMillis;
     long lastHeartbeatMillis;
     long peakGapMillis;
     long peakTimeMillis;
     long stallMillis;
     long maxPauseMillis;
+    int inspectionCount;
+    long nextInspectionMillis;
 
-    History(String hostId, long nowMillis, long warmUpEndMillis) {
-      this.hostId = hostId;
+    // What witnesses have reported since the last heartbeat.
+    ProcessState processState = ProcessState.UNKNOWN;
+    boolean hasBeenBusy;
+    int idleCount;
+
+    History(NodeInfo node, long nowMillis, long warmUpEndMillis) {
+      this.node = node;
       this.warmUpEndMillis = warmUpEndMillis;
       lastHeartbeatMillis = nowMillis;
     }
 
     long getRecentGapMillis(long nowMillis) {
       return Math.max(0, peakGapMillis - (nowMillis - peakTimeMillis) / GAP_DECAY_DIVISOR);
+    }
+
+    boolean isLate(long nowMillis) {
+      return nowMillis - lastHeartbeatMillis > LATE_MILLIS;
+    }
+
+    boolean sharesAddressWith(History other) {
+      return node.address().host().equals(other.node.address().host());
     }
   }
 
@@ -57,8 +88,7 @@ final class FailureDetector {
 
   void addNode(NodeInfo node, boolean isNewProcess, long nowMillis) {
     histories.put(
-        node.nodeId(),
-        new History(node.hostId(), nowMillis, isNewProcess ? nowMillis + WARM_UP_MILLIS : 0));
+        node.nodeId(), new History(node, nowMillis, isNewProcess ? nowMillis + WARM_UP_MILLIS : 0));
   }
 
   /** {@code latencyMillis} is the time that most views recently needed to commit an epoch. */
@@ -79,6 +109,9 @@ final class FailureDetector {
     }
     history.lastHeartbeatMillis = nowMillis;
     history.stallMillis = stallMillis;
+    history.processState = ProcessState.UNKNOWN;
+    history.hasBeenBusy = false;
+    history.idleCount = 0;
   }
 
   void setHeapSize(String nodeId, long heapBytes) {
@@ -89,48 +122,129 @@ final class FailureDetector {
   /** Returns whether the node has missed heartbeats, so that it should get no new work. */
   boolean isLate(String nodeId, long nowMillis) {
     History history = histories.get(nodeId);
-    return history == null || nowMillis - history.lastHeartbeatMillis > LATE_MILLIS;
+    return history == null || history.isLate(nowMillis);
+  }
+
+  /**
+   * Returns one inspection per late node, each time by another witness, so that a slow witness
+   * delays nothing.
+   */
+  List<Inspection> planInspections(long nowMillis) {
+    List<History> lateNodes = listLateNodes(nowMillis);
+    List<Inspection> inspections = new ArrayList<>();
+    for (History suspect : isSilenceWidespread(lateNodes) ? List.<History>of() : lateNodes) {
+      List<History> witnesses =
+          nowMillis < suspect.nextInspectionMillis ? List.of() : listWitnesses(suspect, nowMillis);
+      if (!witnesses.isEmpty()) {
+        int witnessIndex =
+            Math.floorMod(
+                suspect.node.nodeId().hashCode() + suspect.inspectionCount++, witnesses.size());
+        inspections.add(
+            new Inspection(suspect.node, witnesses.get(witnessIndex).node.nodeId(), nowMillis));
+      }
+    }
+    return inspections;
+  }
+
+  /** Prefers the nodes with the suspect's address to those that only share its failure domain. */
+  private List<History> listWitnesses(History suspect, long nowMillis) {
+    List<History> punctualNodes =
+        histories.values().stream().filter(history -> !history.isLate(nowMillis)).toList();
+    List<History> neighbors = punctualNodes.stream().filter(suspect::sharesAddressWith).toList();
+    return neighbors.isEmpty()
+        ? punctualNodes.stream()
+            .filter(history -> history.node.hostId().equals(suspect.node.hostId()))
+            .toList()
+        : neighbors;
+  }
+
+  void recordInspection(Inspection inspection, ProcessState state, long nowMillis) {
+    History history = histories.get(inspection.suspect().nodeId());
+    if (history == null
+        || history.lastHeartbeatMillis >= inspection.requestMillis()
+        || state == ProcessState.UNKNOWN) {
+      return;
+    }
+    history.processState = state;
+    history.idleCount = state == ProcessState.IDLE ? history.idleCount + 1 : 0;
+    if (state == ProcessState.BUSY) {
+      history.hasBeenBusy = true;
+      history.nextInspectionMillis = nowMillis + BUSY_INSPECTION_INTERVAL_MILLIS;
+    }
   }
 
   /** Returns the reason by node id. */
   Map<String, String> findFailedNodes(long nowMillis) {
     Map<String, String> failures = new LinkedHashMap<>();
-    long clusterTimeoutMillis = 0;
-    for (Map.Entry<String, History> entry : histories.entrySet()) {
-      History history = entry.getValue();
-      long silenceMillis = nowMillis - history.lastHeartbeatMillis;
+    for (History history : histories.values()) {
       if (history.stallMillis > MAX_STALL_MILLIS) {
         failures.put(
-            entry.getKey(), "its event loop is stalled for " + history.stallMillis + " ms");
-      } else if (silenceMillis > MIN_TIMEOUT_MILLIS) {
-        if (clusterTimeoutMillis == 0) {
-          clusterTimeoutMillis = computeClusterTimeout(nowMillis);
-        }
-        long ownTimeoutMillis =
-            Math.max(
-                Math.max(2 * history.getRecentGapMillis(nowMillis), history.maxPauseMillis),
-                nowMillis < history.warmUpEndMillis ? WARM_UP_TIMEOUT_MILLIS : 0);
-        if (silenceMillis
-            > Math.min(MAX_TIMEOUT_MILLIS, Math.max(clusterTimeoutMillis, ownTimeoutMillis))) {
-          failures.put(entry.getKey(), "no heartbeat for " + silenceMillis + " ms");
-        }
+            history.node.nodeId(), "its event loop is stalled for " + history.stallMillis + " ms");
+      }
+    }
+    List<History> lateNodes = listLateNodes(nowMillis);
+    boolean isWidespread = isSilenceWidespread(lateNodes);
+    long overloadTimeoutMillis = lateNodes.isEmpty() ? 0 : computeOverloadTimeout(nowMillis);
+    for (History history : lateNodes) {
+      long silenceMillis = nowMillis - history.lastHeartbeatMillis;
+      if (silenceMillis
+          > (isWidespread
+              ? MAX_TIMEOUT_MILLIS
+              : computeTimeout(history, overloadTimeoutMillis, nowMillis))) {
+        failures.put(
+            history.node.nodeId(),
+            "no heartbeat for "
+                + silenceMillis
+                + " ms; the state of its process is "
+                + history.processState);
       }
     }
     return failures;
   }
 
-  private long computeClusterTimeout(long nowMillis) {
-    List<History> lateNodes =
-        histories.values().stream()
-            .filter(history -> nowMillis - history.lastHeartbeatMillis > LATE_MILLIS)
-            .toList();
-    long lateHostCount = lateNodes.stream().map(history -> history.hostId).distinct().count();
-    long hostCount = histories.values().stream().map(history -> history.hostId).distinct().count();
-    if (lateNodes.size() >= 4
-        && lateNodes.size() * 4 > histories.size()
-        && lateHostCount >= Math.min(3, hostCount)) {
+  private long computeTimeout(History history, long overloadTimeoutMillis, long nowMillis) {
+    if (history.processState == ProcessState.STOPPED) {
+      return STOPPED_TIMEOUT_MILLIS;
+    } else if (history.idleCount >= MIN_IDLE_INSPECTION_COUNT) {
+      return MIN_TIMEOUT_MILLIS;
+    } else if (history.hasBeenBusy) {
       return MAX_TIMEOUT_MILLIS;
     }
+    long estimateMillis =
+        isMachineSilent(history, nowMillis)
+            ? Math.min(MAX_MACHINE_TIMEOUT_MILLIS, overloadTimeoutMillis)
+            : Math.max(
+                overloadTimeoutMillis,
+                Math.max(2 * history.getRecentGapMillis(nowMillis), history.maxPauseMillis));
+    return Math.clamp(
+        estimateMillis,
+        nowMillis < history.warmUpEndMillis ? WARM_UP_TIMEOUT_MILLIS : 0,
+        MAX_TIMEOUT_MILLIS);
+  }
+
+  private boolean isMachineSilent(History suspect, long nowMillis) {
+    List<History> neighbors =
+        histories.values().stream().filter(suspect::sharesAddressWith).toList();
+    return neighbors.size() >= MIN_SILENT_MACHINE_NODE_COUNT
+        && neighbors.stream().allMatch(history -> history.isLate(nowMillis));
+  }
+
+  private List<History> listLateNodes(long nowMillis) {
+    return histories.values().stream().filter(history -> history.isLate(nowMillis)).toList();
+  }
+
+  /** Silence of many hosts at once indicates a common cause, which resets would make worse. */
+  private boolean isSilenceWidespread(List<History> lateNodes) {
+    return lateNodes.size() >= 4
+        && lateNodes.size() * 4 > histories.size()
+        && countHosts(lateNodes) >= Math.min(3, countHosts(histories.values()));
+  }
+
+  private static long countHosts(Collection<History> nodes) {
+    return nodes.stream().map(history -> history.node.hostId()).distinct().count();
+  }
+
+  private long computeOverloadTimeout(long nowMillis) {
     // The largest gaps are skipped, so that a few slow nodes do not delay all detection.
     long typicalGapMillis =
         histories.values().stream()
@@ -140,8 +254,7 @@ final class FailureDetector {
             .findFirst()
             .orElse(0L);
     // Under overload the gaps have a long tail, so the timeout grows much faster than they do.
-    // Slow commits show overload even before any gap does: a starved collector pauses a JVM
-    // abruptly.
+    // Slow commits show overload before any gap does: a starved collector pauses a JVM abruptly.
     long extraMillis =
         Math.max(
             8 * (typicalGapMillis - CALM_GAP_MILLIS),

@@ -12,6 +12,7 @@ import io.termflow.core.TermflowException;
 import io.termflow.protocol.message.MembershipMessage.CoordinatorPosition;
 import io.termflow.protocol.message.MembershipMessage.Heartbeat;
 import io.termflow.protocol.message.MembershipMessage.HeartbeatResult;
+import io.termflow.protocol.message.MembershipMessage.InspectProcess;
 import io.termflow.protocol.message.MembershipMessage.LogStatus;
 import io.termflow.protocol.message.MembershipMessage.NodeInfo;
 import io.termflow.protocol.message.MembershipMessage.Register;
@@ -38,6 +39,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Membership {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
+  private static final long INSPECTION_TIMEOUT_MILLIS = 1000;
   private static final long GRACE_MILLIS = 3000;
   private static final long RESTART_GRACE_MILLIS = 15_000;
   private static final long MAX_GRACE_MILLIS = 90_000;
@@ -283,6 +285,7 @@ public final class Membership {
   /** Called about ten times a second. */
   public void checkDeadlines(long commitLatencyMillis) {
     detector.setCommitLatency(commitLatencyMillis);
+    detector.planInspections(clock.getMillis()).forEach(this::startInspection);
     boolean isGraceOver = isInGracePeriod && hasGraceExpired();
     if (isConfirmingFailures
         || (!isGraceOver && detector.findFailedNodes(clock.getMillis()).isEmpty())) {
@@ -291,6 +294,15 @@ public final class Membership {
     // Silence means nothing if this leader is the one that is cut off.
     isConfirmingFailures = true;
     loop.observe(proposer.confirmLeadership(), _ -> declareFailures(), _ -> {});
+  }
+
+  private void startInspection(FailureDetector.Inspection inspection) {
+    NodeInfo suspect = inspection.suspect();
+    loop.observe(
+        requireNonNull(findConnection(inspection.witnessId()))
+            .call(new InspectProcess(suspect.nodeId(), suspect.pid()), INSPECTION_TIMEOUT_MILLIS),
+        report -> detector.recordInspection(inspection, report.state(), clock.getMillis()),
+        _ -> {});
   }
 
   private boolean hasGraceExpired() {

@@ -5,9 +5,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import io.termflow.protocol.message.MembershipMessage.NodeInfo;
 import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.NodeConfig;
+import io.termflow.protocol.runtime.ProcessState;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
 class FailureDetectorTest {
@@ -15,11 +17,25 @@ class FailureDetectorTest {
 
   private final FailureDetector detector = new FailureDetector();
 
+  private ProcessState reportedState = ProcessState.UNKNOWN;
+
   private void addNodes(boolean isNewProcess) {
+    addNodes(isNewProcess, nodeId -> nodeId);
+  }
+
+  private void addNodes(boolean isNewProcess, UnaryOperator<String> machineOfNode) {
     for (String nodeId : NODE_IDS) {
       detector.addNode(
           new NodeInfo(
-              nodeId, NodeConfig.Role.WORKER, nodeId, new Address(nodeId, 1), 1, "/", 1, 1, 1),
+              nodeId,
+              NodeConfig.Role.WORKER,
+              nodeId,
+              new Address(machineOfNode.apply(nodeId), 1),
+              1,
+              "/",
+              1,
+              1,
+              1),
           isNewProcess,
           0);
     }
@@ -30,6 +46,9 @@ class FailureDetectorTest {
     for (long nowMillis = startMillis; ; nowMillis += 100) {
       for (String nodeId : NODE_IDS.subList(1, NODE_IDS.size())) {
         detector.recordHeartbeat(nodeId, 0, nowMillis);
+      }
+      for (FailureDetector.Inspection inspection : detector.planInspections(nowMillis)) {
+        detector.recordInspection(inspection, reportedState, nowMillis);
       }
       if (!detector.findFailedNodes(nowMillis).isEmpty()) {
         assertEquals(Set.of("a"), detector.findFailedNodes(nowMillis).keySet());
@@ -42,6 +61,47 @@ class FailureDetectorTest {
   void timeoutIsOneSecondInACalmCluster() {
     addNodes(false);
     assertEquals(1100, measureDetectionMillis(0));
+  }
+
+  @Test
+  void inspectionOverridesEverySignOfOverload() {
+    Map.of(
+            ProcessState.STOPPED,
+            800L,
+            ProcessState.IDLE,
+            1100L,
+            ProcessState.BUSY,
+            8100L,
+            ProcessState.UNKNOWN,
+            4100L)
+        .forEach(
+            (state, expectedMillis) -> {
+              addNodes(true, _ -> "machine");
+              detector.setHeapSize("a", 2000L << 20);
+              detector.setCommitLatency(600);
+              reportedState = state;
+              assertEquals(expectedMillis, measureDetectionMillis(0), state.name());
+            });
+  }
+
+  @Test
+  void inspectionThatPrecedesAHeartbeatIsIgnored() {
+    addNodes(false, _ -> "machine");
+    NODE_IDS.subList(1, 6).forEach(nodeId -> detector.recordHeartbeat(nodeId, 0, 200));
+    FailureDetector.Inspection inspection = detector.planInspections(600).getFirst();
+    detector.recordHeartbeat("a", 0, 600);
+    detector.recordInspection(inspection, ProcessState.STOPPED, 650);
+    assertEquals(Map.of(), detector.findFailedNodes(1500));
+  }
+
+  @Test
+  void silentMachineIsNotExcusedByItsHeaps() {
+    addNodes(false, nodeId -> NODE_IDS.indexOf(nodeId) < 3 ? "lost" : "intact");
+    NODE_IDS.forEach(nodeId -> detector.setHeapSize(nodeId, 2000L << 20));
+    detector.setCommitLatency(600);
+    NODE_IDS.subList(3, 6).forEach(nodeId -> detector.recordHeartbeat(nodeId, 0, 1400));
+    assertEquals(Map.of(), detector.findFailedNodes(1500));
+    assertEquals(Set.of("a", "b", "c"), detector.findFailedNodes(1600).keySet());
   }
 
   @Test

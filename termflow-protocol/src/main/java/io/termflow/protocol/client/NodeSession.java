@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.protocol.message.MembershipMessage.InspectProcess;
 import io.termflow.protocol.message.MembershipMessage.LogStatus;
 import io.termflow.protocol.message.MembershipMessage.NodeInfo;
+import io.termflow.protocol.message.MembershipMessage.ProcessReport;
 import io.termflow.protocol.message.MembershipMessage.Register;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Request;
@@ -183,6 +185,9 @@ public final class NodeSession {
       if (source != connection) {
         throw new TermflowException(
             SqlState.CANNOT_CONNECT_NOW, "node " + nodeInfo.nodeId() + " has another session");
+      }
+      if (request instanceof InspectProcess(String nodeId, long pid)) {
+        return loop.runBlocking(() -> new ProcessReport(environment.inspectProcess(nodeId, pid)));
       }
       return listener.handleRequest(request);
     }

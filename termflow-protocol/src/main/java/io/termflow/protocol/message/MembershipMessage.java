@@ -4,6 +4,7 @@ import io.termflow.protocol.message.Message.Done;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.NodeConfig.Role;
+import io.termflow.protocol.runtime.ProcessState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +73,12 @@ public sealed interface MembershipMessage extends Message {
   /** If {@code hasSession} is false, the node must register again. */
   record HeartbeatResult(boolean hasSession, CoordinatorPosition position)
       implements MembershipMessage {}
+
+  /** From the leader, on a session: asks for the state of a silent node on the same machine. */
+  record InspectProcess(String nodeId, long pid)
+      implements MembershipMessage, Request<ProcessReport> {}
+
+  record ProcessReport(ProcessState state) implements MembershipMessage {}
 
   /** An applied entry of a single coordinator's log; {@code leadershipId} is random. */
   record CoordinatorPosition(long leadershipId, long index) {

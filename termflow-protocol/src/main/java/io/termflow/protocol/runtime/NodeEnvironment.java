@@ -23,6 +23,11 @@ public interface NodeEnvironment {
   /** Returns the size to which the heap has grown; callable from any thread. */
   long getHeapBytes();
 
+  /** Returns the state of another node's process, if that is on this machine. It blocks briefly. */
+  default ProcessState inspectProcess(String nodeId, long pid) {
+    return ProcessState.UNKNOWN;
+  }
+
   /** Returns a thread-safe generator for identifiers and seeds. */
   RandomGenerator getSeedSource();
 

@@ -10,6 +10,7 @@ import io.termflow.protocol.runtime.Disk;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.protocol.runtime.NodeEnvironment;
+import io.termflow.protocol.runtime.ProcessState;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
@@ -107,6 +108,11 @@ public final class SystemEnvironment implements NodeEnvironment, AutoCloseable {
   @Override
   public int getProcessorCount() {
     return Runtime.getRuntime().availableProcessors();
+  }
+
+  @Override
+  public ProcessState inspectProcess(String nodeId, long pid) {
+    return ProcessInspector.inspectProcess(nodeId, pid);
   }
 
   @Override

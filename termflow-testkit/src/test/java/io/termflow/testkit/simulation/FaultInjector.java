@@ -6,6 +6,7 @@ import io.termflow.protocol.message.CatalogMessage.ResetView;
 import io.termflow.protocol.message.CatalogMessage.SetParallelism;
 import io.termflow.protocol.runtime.Disk;
 import io.termflow.protocol.runtime.NodeConfig.Role;
+import io.termflow.protocol.runtime.ProcessState;
 import io.termflow.simulation.SimulatedCluster;
 import io.termflow.simulation.SimulatedConnection;
 import io.termflow.simulation.SimulatedDisk;
@@ -132,6 +133,10 @@ final class FaultInjector {
       case TOTAL_POWER_LOSS ->
           machines.forEach(other -> stopMachine(other, SimulatedMachine::losePower));
       case PAUSE -> {
+        if (machine.getProcess() != null) {
+          ProcessState[] states = ProcessState.values();
+          machine.getProcess().setPausedState(states[cluster.getRandom().nextInt(states.length)]);
+        }
         machine.setPaused(true);
         scheduleRepair("resume " + name, () -> machine.setPaused(false));
       }
