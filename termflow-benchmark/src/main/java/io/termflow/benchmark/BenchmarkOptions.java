@@ -349,7 +349,9 @@ public final class BenchmarkOptions {
     return ClusterLayout.create(
         size,
         port != null ? port : Ports.findFreeRange(frontendCount),
-        getScenarios().contains(Scenario.STORM) || getScenarios().contains(Scenario.STALL));
+        getScenarios().contains(Scenario.STORM)
+            || getScenarios().contains(Scenario.STALL)
+            || getScenarios().contains(Scenario.CATCH_UP));
   }
 
   /** Fails unless {@code layout} can survive every scenario. */
@@ -359,7 +361,7 @@ public final class BenchmarkOptions {
           switch (scenario) {
             case COORDINATOR_KILL, COORDINATOR_FREEZE -> Role.COORDINATOR;
             case LOG_KILL, LOG_FREEZE -> Role.LOG;
-            case KILL, FREEZE, STORM, OVERLAP, STALL, SLOW -> Role.WORKER;
+            case KILL, FREEZE, STORM, OVERLAP, STALL, CATCH_UP, SLOW -> Role.WORKER;
           };
       int nodeCount = layout.getNodes(role).size();
       CommandException.check(

@@ -1,5 +1,6 @@
 package io.termflow.benchmark;
 
+import io.termflow.benchmark.workload.LedgerGenerator;
 import io.termflow.benchmark.workload.NexmarkGenerator;
 import io.termflow.benchmark.workload.StepSource;
 import io.termflow.benchmark.workload.StorefrontGenerator;
@@ -40,7 +41,7 @@ public final class WorkloadCommand {
       mixinStandardHelpOptions = true,
       showDefaultValues = true)
   static final class Generate implements Callable<Integer> {
-    @Parameters(index = "0", paramLabel = "NAME", description = "storefront or nexmark.")
+    @Parameters(index = "0", paramLabel = "NAME", description = "storefront, nexmark or ledger.")
     String workload = "";
 
     @Parameters(index = "1", paramLabel = "DIRECTORY", description = "A new directory.")
@@ -55,16 +56,25 @@ public final class WorkloadCommand {
     @Option(names = "--seed", paramLabel = "N", description = "Selects the events.")
     long seed = 1;
 
+    @Option(
+        names = "--accounts",
+        paramLabel = "N",
+        description = "For ledger, the number of groups in the state.")
+    int accountCount = 20_000_000;
+
     @Override
     public Integer call() throws IOException {
       checkSize(size);
+      CommandException.check(
+          accountCount >= 1, "--accounts is " + accountCount + "; it must be at least 1");
       StepSource source =
           switch (workload) {
             case "storefront" -> new StorefrontGenerator(seed, size);
+            case "ledger" -> new LedgerGenerator(seed, size, accountCount);
             case "nexmark" -> new NexmarkGenerator(seed, 200_000, 15 * size);
             default ->
                 throw new CommandException(
-                    "the workload is " + workload + "; it must be storefront or nexmark");
+                    "the workload is " + workload + "; it must be storefront, nexmark or ledger");
           };
       WorkloadWriter.writeWorkload(workload, source, directory);
       return 0;

@@ -93,7 +93,14 @@ final class Leader {
     storageCheck = new StorageCheck(environment, state, proposer, clock);
     views =
         new ViewRegistry(
-            new LeaderContext(loop, state, proposer, membership, clock, new BrokenLinks()),
+            new LeaderContext(
+                loop,
+                state,
+                proposer,
+                membership,
+                clock,
+                new BrokenLinks(),
+                environment.getStandbyThresholdBytes()),
             this::handleViewChange);
     queries = new StateQueries(state, membership, views);
     membership.setListener(views);

@@ -7,6 +7,7 @@ import io.termflow.protocol.client.NodeSession;
 import io.termflow.protocol.message.CatalogMessage.HoldChannels;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Request;
+import io.termflow.protocol.message.TaskMessage;
 import io.termflow.protocol.message.TaskMessage.Acknowledge;
 import io.termflow.protocol.message.TaskMessage.Barrier;
 import io.termflow.protocol.message.TaskMessage.Deploy;
@@ -88,6 +89,9 @@ final class ScriptedWorker implements NodeSession.Listener {
 
   @Override
   public CompletableFuture<? extends Message> handleRequest(Request<?> request) {
+    if (request instanceof TaskMessage.AdvanceStandby) {
+      return CompletableFuture.completedFuture(new TaskMessage.StandbyStatus(true));
+    }
     channelHolds.add((HoldChannels) request);
     return CompletableFuture.completedFuture(Message.DONE);
   }
@@ -105,6 +109,7 @@ final class ScriptedWorker implements NodeSession.Listener {
       }
       case FenceView(long viewId, long term) -> fenceView(viewId, term);
       case UpdateHolders update -> getTask(update.task()).holders = update.holders();
+      case TaskMessage.DropStandby _ -> {}
       case Barrier barrier -> handleBarrier(getTask(barrier.task()), barrier);
       default -> throw new AssertionError(message);
     }

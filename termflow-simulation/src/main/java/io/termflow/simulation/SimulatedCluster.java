@@ -75,6 +75,7 @@ public final class SimulatedCluster {
   private final Map<List<Address>, SimulatedConsensus> groups = new HashMap<>();
   private final SimulatedNetwork network;
   private long timeMicros;
+  private long standbyThresholdBytes = 32 << 20;
   private long eventCount;
   private long entrySyncMicros;
 
@@ -127,6 +128,15 @@ public final class SimulatedCluster {
 
   public SimulatedNetwork getNetwork() {
     return network;
+  }
+
+  long getStandbyThresholdBytes() {
+    return standbyThresholdBytes;
+  }
+
+  /** Applies to the nodes that start afterwards. */
+  public void setStandbyThresholdBytes(long byteCount) {
+    standbyThresholdBytes = byteCount;
   }
 
   public RandomGenerator getRandom() {

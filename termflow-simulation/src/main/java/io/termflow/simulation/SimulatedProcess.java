@@ -83,6 +83,11 @@ public final class SimulatedProcess implements NodeEnvironment, EventLoop {
   }
 
   @Override
+  public long getStandbyThresholdBytes() {
+    return cluster.getStandbyThresholdBytes();
+  }
+
+  @Override
   public RandomGenerator getSeedSource() {
     return getRandom();
   }

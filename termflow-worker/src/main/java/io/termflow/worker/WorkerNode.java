@@ -24,6 +24,7 @@ import io.termflow.protocol.message.Request;
 import io.termflow.protocol.message.StatusMessage.GetDiskUsage;
 import io.termflow.protocol.message.StatusMessage.GetTaskActivity;
 import io.termflow.protocol.message.TaskMessage;
+import io.termflow.protocol.message.TaskMessage.AdvanceStandby;
 import io.termflow.protocol.message.TaskMessage.FenceView;
 import io.termflow.protocol.message.TaskMessage.RunningTask;
 import io.termflow.protocol.read.EpochClient;
@@ -76,7 +77,8 @@ public final class WorkerNode {
             coordinator,
             new ViewReader(loop, new EpochClient(loop, coordinator), peers::getConnection),
             programs,
-            message -> requireNonNull(session).send(message));
+            message -> requireNonNull(session).send(message),
+            environment.getStandbyThresholdBytes());
     gate = new ChannelGate(loop);
     // The identity is checked first, so that the files of another node are never touched.
     NodeIdentity.loadNodeInfo(environment, environment.getSeedSource(), config.listenAddress());
@@ -135,6 +137,9 @@ public final class WorkerNode {
 
     @Override
     public CompletableFuture<? extends Message> handleRequest(Request<?> request) {
+      if (request instanceof AdvanceStandby advance) {
+        return CompletableFuture.completedFuture(tasks.advanceStandby(advance));
+      }
       handleMessage((Message) request);
       return CompletableFuture.completedFuture(Message.DONE);
     }

@@ -38,6 +38,7 @@ import java.util.stream.Stream;
  */
 public final class FaultInjector implements AutoCloseable {
   private static final int OVERLAP_VIEW_COUNT = 40;
+  private static final Duration CATCH_UP_BACKLOG = Duration.ofSeconds(8);
   private static final int STORM_PARALLELISM = 5;
   private static final int ALTER_CONNECTION_COUNT = 16;
   private static final int SLOW_INPUT_STATEMENT_COUNT = 100;
@@ -65,6 +66,7 @@ public final class FaultInjector implements AutoCloseable {
         case STORM -> injectStorm(session);
         case OVERLAP -> injectOverlap(session);
         case STALL -> stallView(session);
+        case CATCH_UP -> resetLaggingViews(session);
         case SLOW -> runSlowView(session);
         case COORDINATOR_KILL -> failReplica(session, "coordinator", Signal.KILL);
         case COORDINATOR_FREEZE -> failReplica(session, "coordinator", Signal.STOP);
@@ -269,6 +271,24 @@ public final class FaultInjector implements AutoCloseable {
         List.of(selectRandom(members.isEmpty() ? tasks : members).nodeId()),
         Signal.KILL,
         "member of an affected view");
+  }
+
+  /** Stalls the views of one worker, and then resets them, so that they recover over a backlog. */
+  private void resetLaggingViews(FaultSession session) {
+    List<TaskPlacement> tasks = session.getLiveTasks();
+    String worker = selectRandom(tasks).nodeId();
+    List<String> views =
+        tasks.stream()
+            .filter(task -> task.nodeId().equals(worker))
+            .map(TaskPlacement::view)
+            .toList();
+    Map<String, ViewStatus> statuses = tables.getViews();
+    views.forEach(view -> holdChannels(session, view, requireNonNull(statuses.get(view)).term()));
+    session.recordFailure("hold the channels of the " + views.size() + " views on " + worker);
+    Waiting.sleepFor(CATCH_UP_BACKLOG);
+    session.recordFailure("reset them");
+    alterViews(views, "RESET");
+    views.forEach(this::releaseChannels);
   }
 
   private void stallView(FaultSession session) {

@@ -9,6 +9,7 @@ public enum Scenario {
   STORM,
   OVERLAP,
   STALL,
+  CATCH_UP,
   SLOW,
   COORDINATOR_KILL,
   COORDINATOR_FREEZE,

@@ -8,11 +8,13 @@ import io.termflow.benchmark.history.History;
 import io.termflow.benchmark.history.Read;
 import io.termflow.benchmark.history.ViewHistory;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.ToLongFunction;
 
 /** Collects the reads that overlap one fault, and evaluates its scenario's criteria. */
 final class FaultAnalysis {
@@ -20,6 +22,9 @@ final class FaultAnalysis {
    * A view is fresh again once a read is no staler than this, or than the steady 99th percentile.
    */
   private static final double FRESH_SECONDS = 0.5;
+
+  /** A view that never lagged by this much has no catch-up speed. */
+  private static final double MIN_BACKLOG_SECONDS = 3;
 
   private final Fault fault;
   private final Durations unaffected = new Durations();
@@ -56,9 +61,28 @@ final class FaultAnalysis {
     }
   }
 
+  /**
+   * Returns the seconds of input that a view committed per second, from the last failure until
+   * {@code freshNanos}.
+   */
+  private double computeCatchUpSpeed(List<Staleness> series, long freshNanos) {
+    ToLongFunction<Long> findCommittedNanos =
+        timeNanos ->
+            series.stream()
+                .filter(read -> read.read().responseNanos() <= timeNanos)
+                .mapToLong(read -> read.read().responseNanos() - read.nanos())
+                .max()
+                .orElse(fault.startNanos());
+    return (double)
+            (findCommittedNanos.applyAsLong(freshNanos)
+                - findCommittedNanos.applyAsLong(fault.lastFailureNanos()))
+        / Math.max(1, freshNanos - fault.lastFailureNanos());
+  }
+
   Report.FaultSummary summarize(double steadyP99Seconds) {
     List<Report.AffectedView> views = new ArrayList<>();
     double freshAfterSeconds = 0;
+    List<Double> catchUpSpeeds = new ArrayList<>();
     for (Map.Entry<String, List<Staleness>> entry : affected.entrySet()) {
       String view = entry.getKey();
       // The first read is left out of the growth between reads, since probing may have begun only
@@ -90,6 +114,9 @@ final class FaultAnalysis {
               .mapToLong(read -> read.read().responseNanos())
               .findFirst()
               .orElse(fault.endNanos());
+      if (maxNanos / 1e9 >= MIN_BACKLOG_SECONDS) {
+        catchUpSpeeds.add(computeCatchUpSpeed(entry.getValue(), freshNanos));
+      }
       freshAfterSeconds =
           Math.max(freshAfterSeconds, (freshNanos - fault.lastFailureNanos()) / 1e9);
     }
@@ -112,6 +139,19 @@ final class FaultAnalysis {
       case OVERLAP ->
           criteria.add(
               Criterion.createMaximum("T10 fresh after the last fault (s)", freshAfterSeconds, 3));
+      case CATCH_UP -> {
+        Collections.sort(catchUpSpeeds);
+        if (!catchUpSpeeds.isEmpty()) {
+          criteria.add(
+              Criterion.createMinimum(
+                  "T8 catch-up speed, slowest view (x input rate)", catchUpSpeeds.getFirst(), 5));
+          criteria.add(
+              Criterion.createMinimum(
+                  "T8 catch-up speed, median view (x input rate)",
+                  catchUpSpeeds.get(catchUpSpeeds.size() / 2),
+                  5));
+        }
+      }
       case STALL, SLOW -> {}
       case COORDINATOR_KILL, COORDINATOR_FREEZE, LOG_KILL, LOG_FREEZE ->
           criteria.add(

@@ -2,6 +2,7 @@ package io.termflow.coordinator.placement;
 
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a view needs from the {@link Placer}.
@@ -15,6 +16,11 @@ public record PlacementRequest(long viewId, List<Task> tasks, Set<String> avoide
    *
    * @param previousIds workers that keep the task if they can, preferred first
    * @param holderIds workers that have its whole checkpoint
+   * @param standbyId the worker that has its state in memory
    */
-  public record Task(List<String> previousIds, List<String> holderIds, TaskLoad load) {}
+  public record Task(
+      List<String> previousIds,
+      List<String> holderIds,
+      @Nullable String standbyId,
+      TaskLoad load) {}
 }

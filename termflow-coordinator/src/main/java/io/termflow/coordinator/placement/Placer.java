@@ -20,6 +20,7 @@ public final class Placer {
   private static final double UNDESIRABLE_PENALTY = 1e8;
   private static final double FULL_PENALTY = 1e6;
   private static final double SAME_HOST_PENALTY = 1e4;
+  private static final double STANDBY_BONUS = 1000;
   private static final double BROKEN_LINK_PENALTY = 100;
   private static final int MIN_TASK_LIMIT = 8;
 
@@ -172,7 +173,10 @@ public final class Placer {
       cost += other.node.getHostId().equals(candidate.node.getHostId()) ? SAME_HOST_PENALTY : 0;
     }
     double taskLimit = Math.max(MIN_TASK_LIMIT, 1.5 * totalTaskCount / candidates.size() + 1);
-    if (candidate.taskCount + 1 > taskLimit
+    if (nodeId.equals(task.standbyId())) {
+      // That worker has admitted the state, so it is not full.
+      cost -= STANDBY_BONUS;
+    } else if (candidate.taskCount + 1 > taskLimit
         || candidate.stateBytes + task.load().stateBytes()
             > candidate.node.info().memoryBytes() / 2) {
       cost += FULL_PENALTY;

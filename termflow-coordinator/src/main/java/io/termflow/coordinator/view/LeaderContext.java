@@ -15,7 +15,8 @@ public record LeaderContext(
     Proposer proposer,
     Membership membership,
     ActiveClock clock,
-    BrokenLinks brokenLinks) {
+    BrokenLinks brokenLinks,
+    long standbyThresholdBytes) {
   /** Returns whether the worker should get neither tasks nor checkpoint copies. */
   boolean isUndesirable(NodeRecord worker) {
     return worker.isDraining() || membership.isQuarantined(worker);

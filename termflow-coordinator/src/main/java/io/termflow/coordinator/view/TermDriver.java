@@ -7,6 +7,7 @@ import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.NodeTable;
 import io.termflow.coordinator.state.RelationCatalog;
 import io.termflow.coordinator.state.ViewRecord;
+import io.termflow.protocol.message.MembershipMessage.ResetStatus;
 import io.termflow.protocol.message.StatusMessage.ViewProgress;
 import io.termflow.protocol.message.TaskMessage;
 import io.termflow.protocol.message.TaskMessage.Barrier;
@@ -17,15 +18,20 @@ import io.termflow.protocol.message.TaskMessage.TaskId;
 import io.termflow.protocol.message.TaskMessage.UpdateHolders;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.WorkerEndpoint;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Connects the {@link TermController} of one term to the members' sessions and to the log. */
 final class TermDriver {
+  private static final Logger LOG = LoggerFactory.getLogger(TermDriver.class);
+
   /**
    * For how long commits skip the batching delay after a term starts or a client begins to wait.
    */
@@ -35,9 +41,11 @@ final class TermDriver {
   private final ViewRecord initialView;
   private final TermController controller;
   private final LoadMeter meter;
+  private final StandbyAssignments standbys;
   private final ViewRegistry.Services services;
   private final Consumer<TermAction.EndTerm> endHandler;
   private final Map<Integer, HolderPolicy> sentPolicies = new HashMap<>();
+  private @Nullable ResetStatus unfinishedReset;
   private boolean isStopped;
   private long urgencyEndMillis;
   private long commitMicros;
@@ -47,13 +55,16 @@ final class TermDriver {
       ViewRecord view,
       long progressTimeoutMillis,
       LoadMeter meter,
+      StandbyAssignments standbys,
       ViewRegistry.Services services,
       Consumer<TermAction.EndTerm> endHandler) {
     this.context = context;
     this.meter = meter;
+    this.standbys = standbys;
     this.services = services;
     this.endHandler = endHandler;
     initialView = view;
+    unfinishedReset = context.state().findResetInProgress(view.viewId());
     urgencyEndMillis = context.clock().getMillis() + URGENCY_MILLIS;
     controller = new TermController(view, progressTimeoutMillis);
   }
@@ -124,6 +135,7 @@ final class TermDriver {
   }
 
   private void executeAction(TermAction action) {
+    long eventMicros = context.loop().getWallMicros();
     switch (action) {
       case TermAction.SendBarrier(Barrier barrier) ->
           sendToTask(barrier.task().taskIndex(), barrier);
@@ -142,10 +154,26 @@ final class TermDriver {
                           proposal, context.clock().getMillis(), context.loop().getWallMicros());
                       commitMicros =
                           Math.max(0, context.loop().getWallMicros() - proposal.startMicros());
+                      standbys.handleCommit(initialView.viewId(), sentPolicies);
+                      logResetEnd(proposal, eventMicros);
                       services.handleViewChange(initialView.viewId());
                     }
                     handleEvent(new TermEvent.CommitDecided(outcome.isApplied()));
                   });
+    }
+  }
+
+  private void logResetEnd(TermAction.ProposeCommit proposal, long proposalMicros) {
+    ResetStatus reset = unfinishedReset;
+    if (reset != null) {
+      unfinishedReset = null;
+      LOG.info(
+          "view {} finished its reset to term {}: deployed after {} ms, acknowledged after {} ms more, committed after {} ms more",
+          reset.viewName(),
+          reset.term(),
+          (proposal.startMicros() - reset.startedMicros()) / 1000,
+          (proposalMicros - proposal.startMicros()) / 1000,
+          (context.loop().getWallMicros() - proposalMicros) / 1000);
     }
   }
 
@@ -184,7 +212,12 @@ final class TermDriver {
   private HolderPolicy chooseHolders(int taskIndex) {
     NodeTable nodes = context.state().getNodes();
     ViewRecord view = requireNonNull(context.state().findView(initialView.viewId()));
-    List<String> preferredIds = CheckpointLocations.listHolders(nodes, view, taskIndex);
+    List<String> preferredIds =
+        new ArrayList<>(CheckpointLocations.listHolders(nodes, view, taskIndex));
+    String standbyId = standbys.findNodeId(taskIndex);
+    if (standbyId != null) {
+      preferredIds.add(standbyId);
+    }
     NodeRecord owner = nodes.getNode(getMembers().get(taskIndex).nodeId());
     HolderPolicy policy =
         services

@@ -51,6 +51,7 @@ final class ViewSupervisor {
   private final ViewRegistry.Services services;
   private final long viewId;
   private final EpochTimer timer;
+  private final StandbyAssignments standbys;
   private final Set<String> avoidedIds = new HashSet<>();
   private @Nullable TermDriver driver;
   private LoadMeter meter;
@@ -76,6 +77,7 @@ final class ViewSupervisor {
     this.services = services;
     viewId = view.viewId();
     timer = new EpochTimer(context.clock().getMillis(), context.loop().getRandom());
+    standbys = new StandbyAssignments(context);
     loggedTerm = view.term();
     CommittedEpoch committed = view.committed();
     meter =
@@ -173,7 +175,8 @@ final class ViewSupervisor {
     long progressTimeoutMillis =
         Math.min(MAX_PROGRESS_TIMEOUT_MILLIS, PROGRESS_TIMEOUT_MILLIS << Math.min(failureCount, 8));
     TermDriver started =
-        new TermDriver(context, view, progressTimeoutMillis, meter, services, this::handleTermEnd);
+        new TermDriver(
+            context, view, progressTimeoutMillis, meter, standbys, services, this::handleTermEnd);
     driver = started;
     view.members().forEach(member -> checkMember(member.nodeId()));
     for (int taskIndex = 0; isNewTerm && taskIndex < view.members().size(); taskIndex++) {
@@ -351,7 +354,12 @@ final class ViewSupervisor {
           isMoving
               ? List.of()
               : CheckpointLocations.listHolders(context.state().getNodes(), view, taskIndex);
-      tasks.add(new PlacementRequest.Task(previousIds, holderIds, getTaskLoad(view, taskIndex)));
+      tasks.add(
+          new PlacementRequest.Task(
+              previousIds,
+              holderIds,
+              isMoving ? null : standbys.findNodeId(taskIndex),
+              getTaskLoad(view, taskIndex)));
     }
     return new PlacementRequest(viewId, tasks, avoidedIds);
   }

@@ -52,6 +52,18 @@ public sealed interface TaskMessage extends Message {
   /** Sent when a candidate dies or returns, or the number of live failure domains changes. */
   record UpdateHolders(TaskId task, HolderPolicy holders) implements TaskMessage {}
 
+  /**
+   * Makes a holder keep task {@code taskIndex} of a committed epoch applied in memory, as a
+   * standby. Sent after each commit; a standby that receives none for a minute is dropped.
+   */
+  record AdvanceStandby(long viewId, int taskIndex, CommittedEpoch epoch)
+      implements TaskMessage, Request<StandbyStatus> {}
+
+  /** {@code isAccepted} is false if the worker lacks the memory, and then has no such standby. */
+  record StandbyStatus(boolean isAccepted) implements TaskMessage {}
+
+  record DropStandby(long viewId, int taskIndex) implements TaskMessage {}
+
   /** Stops the view's tasks of terms below {@code term}; {@code Long.MAX_VALUE} after a drop. */
   record FenceView(long viewId, long term) implements TaskMessage {}
 

@@ -117,8 +117,11 @@ final class TaskRead {
     if (owner != null) {
       return owner;
     }
-    Set<String> nodeIds =
-        new LinkedHashSet<>(read.epoch().checkpoints().get(taskIndex).ranges().getLast().holders());
+    List<String> holderIds = read.epoch().checkpoints().get(taskIndex).ranges().getLast().holders();
+    // The first holder that runs no task of the view has the standby, if there is one.
+    Set<String> nodeIds = new LinkedHashSet<>(holderIds);
+    nodeIds.removeAll(read.epoch().owners());
+    nodeIds.addAll(holderIds);
     nodeIds.addAll(EpochClient.getWorkerIds(read.epoch()));
     CommittedEpoch latestEpoch = epochClient.findLatestEpoch(read.viewId());
     if (latestEpoch != null) {

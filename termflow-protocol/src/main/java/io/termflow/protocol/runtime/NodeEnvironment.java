@@ -28,6 +28,16 @@ public interface NodeEnvironment {
     return ProcessState.UNKNOWN;
   }
 
+  /**
+   * Returns the size of a task's state from which it has a standby, because loading it would take
+   * too long. A negative {@code termflow.standby.mib} turns standbys off, which saves a second copy
+   * of large states in memory; see journal/standby-and-rollback.md.
+   */
+  default long getStandbyThresholdBytes() {
+    long thresholdMib = Integer.getInteger("termflow.standby.mib", 32);
+    return thresholdMib < 0 ? Long.MAX_VALUE : thresholdMib << 20;
+  }
+
   /** Returns a thread-safe generator for identifiers and seeds. */
   RandomGenerator getSeedSource();
 

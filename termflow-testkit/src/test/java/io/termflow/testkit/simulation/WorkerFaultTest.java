@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 /** Faults that take too long or need too exact a setup for the random simulation. */
@@ -48,6 +49,10 @@ class WorkerFaultTest {
   }
 
   private void startCluster(int workerCount, Workload.Shape shape) {
+    startCluster(workerCount, shape, 1);
+  }
+
+  private void startCluster(int workerCount, Workload.Shape shape, int parallelism) {
     CoordinatorNode.start(
         cluster.addMachine("coordinator-0", Role.COORDINATOR, "services").startProcess(),
         cluster.getConsensus());
@@ -60,7 +65,7 @@ class WorkerFaultTest {
     for (Relation table : List.of(Workload.EVENTS, Workload.LABELS)) {
       cluster.await(administrator.changeCatalog(new CreateRelation(table, 0)), TIMEOUT_MILLIS);
     }
-    administrator.createView(shape, 1, views::add);
+    administrator.createView(shape, parallelism, views::add);
     writer.writeEvents("producer", 1, 200, shape.canFail());
     writer.writeLabels(1, 200);
     cluster.runFor(5000);
@@ -108,15 +113,88 @@ class WorkerFaultTest {
   /** Returns the most memory that the tasks and loaded results of one worker occupy. */
   private long measureMaxStateBytes() {
     return workers.values().stream()
-        .mapToLong(
-            worker ->
-                RetentionCheck.listReachableObjects(worker).stream()
-                    .mapToLong(
-                        object ->
-                            object instanceof TaskProgram program ? program.getStateBytes() : 0)
-                    .sum())
+        .mapToLong(WorkerFaultTest::measureStateBytes)
         .max()
         .orElseThrow();
+  }
+
+  private static long measureStateBytes(WorkerNode worker) {
+    return RetentionCheck.listReachableObjects(worker).stream()
+        .mapToLong(object -> object instanceof TaskProgram program ? program.getStateBytes() : 0)
+        .sum();
+  }
+
+  /**
+   * Returns the number of programs and result loaders that start empty while a killed task
+   * recovers.
+   */
+  private int countLoadsAfterKill(long standbyThresholdBytes) {
+    AtomicInteger loadCount = new AtomicInteger();
+    programs =
+        new TaskProgram.Factory() {
+          @Override
+          public TaskProgram createProgram(
+              DataflowPlan plan, int taskIndex, int taskCount, TaskProgram.ExchangeOutput output) {
+            loadCount.incrementAndGet();
+            return new TaskPrograms().createProgram(plan, taskIndex, taskCount, output);
+          }
+
+          @Override
+          public ResultStore.Loader createResultLoader(DataflowPlan plan) {
+            loadCount.incrementAndGet();
+            return new TaskPrograms().createResultLoader(plan);
+          }
+        };
+    cluster.setStandbyThresholdBytes(standbyThresholdBytes);
+    startCluster(6, Workload.PADDED_SHAPE, 2);
+    int recoveryLoadCount = 0;
+    for (int round = 0; round < 3; round++) {
+      ViewStatus before = getStatus();
+      loadCount.set(0);
+      cluster.getMachine(before.taskNodeIds().get(round % 2)).killProcess();
+      administrator.readView(views.getFirst(), 0);
+      while (getEpoch().committed().term() == before.term()) {
+        cluster.runFor(1);
+      }
+      recoveryLoadCount += loadCount.get();
+      cluster.runFor(5000);
+    }
+    checkViewCommitsAndIsCorrect();
+    return recoveryLoadCount;
+  }
+
+  @Test
+  void standbyAndSurvivorRecoverAndServeReadsWithoutLoading() {
+    assertEquals(0, countLoadsAfterKill(0));
+  }
+
+  @Test
+  void smallTasksAreLoadedFromTheirCheckpoints() {
+    assertTrue(countLoadsAfterKill(Long.MAX_VALUE) >= 6);
+  }
+
+  @Test
+  void standbysStayWithinTheHeap() {
+    cluster.setStandbyThresholdBytes(0);
+    startCluster(3, Workload.PADDED_SHAPE, 2);
+    // The third worker has the memory for only one of the two standbys.
+    ViewStatus status = getStatus();
+    long heapBytes = status.stateBytes() * 13 / 10;
+    SimulatedMachine holder =
+        cluster.getMachine(
+            workers.keySet().stream()
+                .filter(name -> !status.taskNodeIds().contains(name))
+                .findFirst()
+                .orElseThrow());
+    holder.killProcess();
+    holder.setMemoryBytes(heapBytes);
+    startWorker(holder);
+    cluster.runFor(10_000);
+    long stateBytes = measureStateBytes(workers.get(holder.getName()));
+    assertTrue(
+        stateBytes > 0 && stateBytes <= heapBytes * 0.65,
+        stateBytes + " bytes in a heap of " + heapBytes);
+    checkViewCommitsAndIsCorrect();
   }
 
   @Test

@@ -25,6 +25,8 @@ public final class ChainReader {
   private final Consumer<TermflowException> onFailure;
   private final Queue<Checkpoint.ChunkRange> ranges;
   private final Queue<byte[]> chunks = new ArrayDeque<>();
+  private final Queue<Checkpoint.ChunkRange> unpolledRanges;
+  private @Nullable ChainPosition position;
   private long nextSequence = -1;
   private long bufferedBytes;
   private boolean isFetching;
@@ -47,18 +49,39 @@ public final class ChainReader {
     this.onFetched = onFetched;
     this.onFailure = onFailure;
     ranges = new ArrayDeque<>(checkpoint.ranges());
+    unpolledRanges = new ArrayDeque<>(ranges);
   }
 
   /** Returns the next chunk, or null if it has not arrived or {@link #isFinished}. */
   public byte @Nullable [] pollChunk() {
     byte[] chunk = chunks.poll();
-    bufferedBytes -= chunk == null ? 0 : chunk.length;
+    if (chunk != null) {
+      bufferedBytes -= chunk.length;
+      advancePosition();
+    }
     fetchAhead();
     return chunk;
   }
 
   public boolean isFinished() {
     return ranges.isEmpty() && chunks.isEmpty();
+  }
+
+  /** Returns the position after the last polled chunk, or null before the first. */
+  public @Nullable ChainPosition getPosition() {
+    return position;
+  }
+
+  private void advancePosition() {
+    Checkpoint.ChunkRange range = unpolledRanges.element();
+    long sequence =
+        position != null && position.term() == range.term()
+            ? position.sequence()
+            : range.firstSequence();
+    position = new ChainPosition(range.term(), sequence + 1);
+    if (position.sequence() == range.endSequence()) {
+      unpolledRanges.remove();
+    }
   }
 
   private void fetchAhead() {

@@ -2,9 +2,13 @@ package io.termflow.worker.checkpoint;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.protocol.client.CoordinatorClient;
+import io.termflow.protocol.message.ChangeMessage.GetHolders;
+import io.termflow.protocol.message.ChangeMessage.Holders;
 import io.termflow.protocol.message.CheckpointMessage.FetchChunks;
 import io.termflow.protocol.message.CheckpointMessage.FetchedChunks;
 import io.termflow.protocol.message.TaskMessage.TaskId;
+import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.WorkerEndpoint;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.worker.runtime.Peers;
@@ -20,6 +24,7 @@ import java.util.function.Supplier;
 /** Obtains chunks from this worker's disk or else from any holder that has an intact copy. */
 public final class ChunkFetcher {
   private static final long FIRST_TIMEOUT_MILLIS = 1000;
+  private static final long COORDINATOR_TIMEOUT_MILLIS = 5000;
   private static final int ROUND_COUNT = 3;
 
   private final EventLoop loop;
@@ -37,6 +42,22 @@ public final class ChunkFetcher {
     this.loop = loop;
     this.peers = peers;
     this.workerSource = workerSource;
+  }
+
+  /** Returns a fetcher that asks the coordinator for the live holders of {@code checkpoint}. */
+  public static ChunkFetcher createForCheckpoint(
+      EventLoop loop,
+      Peers peers,
+      CoordinatorClient coordinator,
+      long viewId,
+      Checkpoint checkpoint) {
+    return new ChunkFetcher(
+        loop,
+        peers,
+        () ->
+            coordinator
+                .call(new GetHolders(viewId, checkpoint), COORDINATOR_TIMEOUT_MILLIS)
+                .thenApply(Holders::workers));
   }
 
   /** Covers at least the first requested chunk, or fails with {@code SERIALIZATION_FAILURE}. */

@@ -6,8 +6,6 @@ import io.termflow.dataflow.task.ResultStore;
 import io.termflow.protocol.client.CoordinatorClient;
 import io.termflow.protocol.message.CatalogMessage.GetViewPlan;
 import io.termflow.protocol.message.CatalogMessage.ViewPlan;
-import io.termflow.protocol.message.ChangeMessage.GetHolders;
-import io.termflow.protocol.message.ChangeMessage.Holders;
 import io.termflow.protocol.message.CheckpointMessage.Selection;
 import io.termflow.protocol.message.ReadMessage.ReadResult;
 import io.termflow.worker.checkpoint.ChainReader;
@@ -58,15 +56,8 @@ final class CheckpointResults {
 
     void startLoading(ViewPlan plan) {
       ChunkFetcher fetcher =
-          new ChunkFetcher(
-              services.loop(),
-              services.peers(),
-              () ->
-                  coordinator
-                      .call(
-                          new GetHolders(read.viewId(), read.checkpoint()),
-                          COORDINATOR_TIMEOUT_MILLIS)
-                      .thenApply(Holders::workers));
+          ChunkFetcher.createForCheckpoint(
+              services.loop(), services.peers(), coordinator, read.viewId(), read.checkpoint());
       loader = services.programs().createResultLoader(plan.plan());
       reader =
           new ChainReader(

@@ -60,11 +60,21 @@ public final class ResultServer {
   public CompletableFuture<ResultPage> readResult(Connection connection, ReadResult read) {
     ResultStore resident = tasks.findResult(read);
     CompletableFuture<ResultStore> result =
-        resident != null
-            ? CompletableFuture.completedFuture(resident)
-            : checkpointResults.loadResult(read);
+        resident != null ? CompletableFuture.completedFuture(resident) : loadResult(read);
     return result.thenCompose(
         store -> readPage(connection, store.openCursor(read.epoch(), read.scan(), read.slice())));
+  }
+
+  private CompletableFuture<ResultStore> loadResult(ReadResult read) {
+    return tasks
+        .awaitEpoch(read)
+        .thenCompose(
+            _ -> {
+              ResultStore resident = tasks.findResult(read);
+              return resident != null
+                  ? CompletableFuture.completedFuture(resident)
+                  : checkpointResults.loadResult(read);
+            });
   }
 
   public CompletableFuture<ResultPage> readChanges(Connection connection, ReadChanges read) {

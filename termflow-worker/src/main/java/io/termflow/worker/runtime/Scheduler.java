@@ -14,10 +14,17 @@ public final class Scheduler {
     boolean runStep();
 
     default void finishSlice(long busyMicros) {}
+
+    /** Such jobs together get an eighth of the slices while other jobs are ready. */
+    default boolean isBackground() {
+      return false;
+    }
   }
 
   private final EventLoop loop;
   private final LinkedHashSet<Job> readyJobs = new LinkedHashSet<>();
+  private final LinkedHashSet<Job> backgroundJobs = new LinkedHashSet<>();
+  private int sliceCount;
   private long microsSinceYield;
   private boolean isScheduled;
 
@@ -26,7 +33,7 @@ public final class Scheduler {
   }
 
   public void wakeJob(Job job) {
-    readyJobs.add(job);
+    (job.isBackground() ? backgroundJobs : readyJobs).add(job);
     scheduleSlice();
   }
 
@@ -49,7 +56,7 @@ public final class Scheduler {
   }
 
   private void scheduleSlice() {
-    if (isScheduled || readyJobs.isEmpty()) {
+    if (isScheduled || (readyJobs.isEmpty() && backgroundJobs.isEmpty())) {
       return;
     }
     isScheduled = true;
@@ -62,7 +69,9 @@ public final class Scheduler {
   }
 
   private void runNextSlice() {
-    runSlice(readyJobs.removeFirst());
+    boolean isBackground =
+        !backgroundJobs.isEmpty() && (readyJobs.isEmpty() || ++sliceCount % 8 == 0);
+    runSlice((isBackground ? backgroundJobs : readyJobs).removeFirst());
     isScheduled = false;
     scheduleSlice();
   }

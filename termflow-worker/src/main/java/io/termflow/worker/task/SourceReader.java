@@ -26,6 +26,7 @@ import java.util.stream.IntStream;
  * reports; over a backlog it ends earlier, between statements, so that commits keep coming.
  */
 final class SourceReader {
+  private static final long FIRST_EPOCH_MILLIS = 125;
   private static final long MAX_EPOCH_MILLIS = 1000;
   private static final int READ_AHEAD_RESPONSE_COUNT = 2;
   private static final long RETRY_MILLIS = 100;
@@ -64,6 +65,11 @@ final class SourceReader {
   private final Queue<Input> inputs = new ArrayDeque<>();
 
   private long epochStartMillis;
+
+  /** The time limit of an epoch. It starts low, so that readers soon see progress after a reset. */
+  private long epochMillis = FIRST_EPOCH_MILLIS / 2;
+
+  private boolean isPrefetched;
   private int fetchCount;
   private int finishedSourceCount;
   private boolean isFetching;
@@ -117,8 +123,21 @@ final class SourceReader {
     }
   }
 
+  /** Starts the fetch of the first epoch, whose barrier has arrived, while the task restores. */
+  void prefetchEpoch() {
+    if (!isPrefetched) {
+      beginEpoch();
+      isPrefetched = true;
+    }
+  }
+
   void beginEpoch() {
     epochStartMillis = loop.getMonotonicMillis();
+    if (isPrefetched) {
+      isPrefetched = false;
+      return;
+    }
+    epochMillis = Math.min(MAX_EPOCH_MILLIS, 2 * epochMillis);
     finishedSourceCount = 0;
     isEpochFetched = false;
     partitions.forEach(partition -> partition.targetOffset = -1);
@@ -193,7 +212,7 @@ final class SourceReader {
             && fetchCount - inputs.element().fetchNumber() + 1 >= READ_AHEAD_RESPONSE_COUNT)) {
       return;
     }
-    boolean isOverdue = loop.getMonotonicMillis() - epochStartMillis >= MAX_EPOCH_MILLIS;
+    boolean isOverdue = loop.getMonotonicMillis() - epochStartMillis >= epochMillis;
     List<Partition> unfinished = new ArrayList<>();
     List<PartitionRead> reads = new ArrayList<>();
     // The log fills a response in order, so rotating the partitions shares it between them.

@@ -1,5 +1,7 @@
 package io.termflow.worker.task;
 
+import static java.util.Objects.requireNonNull;
+
 import io.termflow.core.TermflowException;
 import io.termflow.dataflow.task.TaskProgram;
 import io.termflow.protocol.message.CheckpointMessage.Selection;
@@ -10,62 +12,71 @@ import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.worker.checkpoint.ChainReader;
 import io.termflow.worker.checkpoint.ChunkFetcher;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Loads exactly the committed epoch of a deployment into a new program. */
+/** Takes a task's state to exactly the committed epoch of its deployment. */
 final class StateRestorer {
-  private final TaskProgram program;
+  private final Deploy deployment;
+  private final TaskState state;
   private final @Nullable CommittedEpoch restored;
-  private final Queue<Integer> writerIndexes = new ArrayDeque<>();
-  private final IntFunction<ChainReader> readerFactory;
-  private @Nullable ChainReader reader;
+  private final boolean continuesChain;
+
+  /** After a change of parallelism, the chains of all earlier tasks that have yet to be applied. */
+  private final Queue<ChainReader> foreignChains = new ArrayDeque<>();
+
   private boolean isFinished;
 
   StateRestorer(
       WorkerServices services,
       Deploy deployment,
-      TaskProgram program,
+      TaskState state,
       ChunkFetcher fetcher,
       Runnable onReady,
       Consumer<TermflowException> onUnavailable) {
-    this.program = program;
+    this.deployment = deployment;
+    this.state = state;
     restored = deployment.restoredEpoch();
-    List<Checkpoint> checkpoints = restored == null ? List.of() : restored.checkpoints();
-    boolean continuesChain = checkpoints.size() == deployment.members().size();
-    for (int writer = 0; writer < checkpoints.size(); writer++) {
-      if (!continuesChain || writer == deployment.task().taskIndex()) {
-        writerIndexes.add(writer);
-      }
+    continuesChain =
+        restored != null && restored.checkpoints().size() == deployment.members().size();
+    if (restored == null || state.hasTerm()) {
+      return;
     }
-    Consumer<ChunkFetcher.Fetched> onFetched =
-        fetched -> {
-          // A local copy lets a restore that is superseded continue without fetching again.
-          if (fetched.isRemote() && continuesChain) {
-            services
-                .peers()
-                .getLoopback()
-                .call(
-                    new StoreChunks(
-                        fetched.writer(), fetched.firstSequence(), fetched.response().chunks()),
-                    0);
-          }
-          onReady.run();
-        };
-    readerFactory =
-        writer ->
-            new ChainReader(
-                services.loop(),
-                fetcher,
-                deployment.task().viewId(),
-                writer,
-                checkpoints.get(writer),
-                Selection.ALL,
-                onFetched,
-                onUnavailable);
+    if (continuesChain) {
+      state.beginLoad(
+          restored,
+          fetcher,
+          fetched -> {
+            // A local copy lets a restore that is superseded continue without fetching again.
+            if (fetched.isRemote()) {
+              services
+                  .peers()
+                  .getLoopback()
+                  .call(
+                      new StoreChunks(
+                          fetched.writer(), fetched.firstSequence(), fetched.response().chunks()),
+                      0);
+            }
+            onReady.run();
+          },
+          onUnavailable);
+      return;
+    }
+    // No later term can continue a state that has a part of other tasks' chains.
+    state.startTerm(deployment);
+    for (Checkpoint checkpoint : restored.checkpoints()) {
+      foreignChains.add(
+          new ChainReader(
+              services.loop(),
+              fetcher,
+              deployment.task().viewId(),
+              foreignChains.size(),
+              checkpoint,
+              Selection.ALL,
+              _ -> onReady.run(),
+              onUnavailable));
+    }
   }
 
   boolean isFinished() {
@@ -74,22 +85,31 @@ final class StateRestorer {
 
   /** Returns false while it waits for chunks. */
   boolean runStep() {
-    if (restored == null || writerIndexes.isEmpty()) {
-      isFinished =
-          restored == null
-              ? program.finishRestore(0, 0)
-              : program.finishRestore(restored.epoch(), restored.timeMicros());
-      return true;
+    if (state.isLoading()) {
+      return state.runLoadStep();
     }
-    if (reader == null) {
-      reader = readerFactory.apply(writerIndexes.element());
+    if (!foreignChains.isEmpty()) {
+      return applyForeignChunk();
     }
-    byte[] chunk = reader.pollChunk();
+    state.startTerm(deployment);
+    TaskProgram program = state.getProgram();
+    isFinished =
+        restored == null
+            ? program.finishRestore(0, 0)
+            : program.finishRestore(restored.epoch(), restored.timeMicros());
+    if (isFinished && continuesChain) {
+      state.createSavepoint(requireNonNull(restored).epoch());
+    }
+    return true;
+  }
+
+  private boolean applyForeignChunk() {
+    int writerCount = requireNonNull(restored).checkpoints().size();
+    byte[] chunk = foreignChains.element().pollChunk();
     if (chunk != null) {
-      program.restoreChunk(writerIndexes.element(), restored.checkpoints().size(), chunk);
-    } else if (reader.isFinished()) {
-      reader = null;
-      writerIndexes.remove();
+      state.getProgram().restoreChunk(writerCount - foreignChains.size(), writerCount, chunk);
+    } else if (foreignChains.element().isFinished()) {
+      foreignChains.remove();
     } else {
       return false;
     }

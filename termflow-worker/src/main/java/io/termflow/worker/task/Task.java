@@ -2,10 +2,8 @@ package io.termflow.worker.task;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
-import io.termflow.dataflow.task.ResultStore;
 import io.termflow.dataflow.task.StateDelta;
 import io.termflow.dataflow.task.TaskProgram;
-import io.termflow.protocol.message.ReadMessage.ReadResult;
 import io.termflow.protocol.message.StatusMessage.AwaitedExchange;
 import io.termflow.protocol.message.StatusMessage.TaskActivity;
 import io.termflow.protocol.message.StatusMessage.TaskPhase;
@@ -16,7 +14,6 @@ import io.termflow.protocol.message.TaskMessage.FailureKind;
 import io.termflow.protocol.message.TaskMessage.HolderPolicy;
 import io.termflow.protocol.message.TaskMessage.RunningTask;
 import io.termflow.protocol.message.TaskMessage.TaskFailed;
-import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.worker.channel.TaskChannels;
 import io.termflow.worker.checkpoint.CheckpointWriter;
@@ -39,15 +36,14 @@ import org.slf4j.LoggerFactory;
 final class Task implements Scheduler.Job {
   private static final Logger LOGGER = LoggerFactory.getLogger(Task.class);
 
-  /** Committed epochs that stay in memory for readers; older ones are read from the checkpoint. */
-  private static final int RETAINED_EPOCH_COUNT = 4;
-
   private final WorkerServices services;
   private final Deploy deployment;
   private final Runnable onSliceEnd;
   private final Consumer<Task> onOutOfMemory;
   private final TaskChannels channels;
+  private final TaskState state;
   private final TaskProgram program;
+  private final RecoveryTimeline timeline;
   private final SourceReader sources;
   private final ViewSourceReader viewSources;
   private final CheckpointWriter checkpoints;
@@ -63,11 +59,13 @@ final class Task implements Scheduler.Job {
   private boolean isStopped;
   private @Nullable TaskFailed failure;
 
+  /** The task takes over the first of {@code residentStates} that leads to the restored epoch. */
   Task(
       WorkerServices services,
       Deploy deployment,
       Runnable onSliceEnd,
-      Consumer<Task> onOutOfMemory) {
+      Consumer<Task> onOutOfMemory,
+      List<TaskState> residentStates) {
     this.onOutOfMemory = onOutOfMemory;
     this.services = services;
     this.deployment = deployment;
@@ -76,14 +74,22 @@ final class Task implements Scheduler.Job {
     lastBarrierEpoch = committedEpoch;
     Runnable wake = () -> services.scheduler().wakeJob(this);
     channels = new TaskChannels(deployment.task(), wake);
-    program =
-        services
-            .programs()
-            .createProgram(
-                deployment.plan(),
-                deployment.task().taskIndex(),
-                deployment.members().size(),
-                channels);
+    timeline = new RecoveryTimeline(services.loop(), deployment);
+    TaskChannels output = channels;
+    state =
+        residentStates.stream()
+            .filter(resident -> resident.takeOver(deployment, output))
+            .findFirst()
+            .orElseGet(
+                () ->
+                    new TaskState(
+                        services,
+                        deployment.task().viewId(),
+                        deployment.plan(),
+                        deployment.task().taskIndex(),
+                        deployment.members().size(),
+                        output));
+    program = state.getProgram();
     sources =
         new SourceReader(
             services.loop(),
@@ -109,7 +115,7 @@ final class Task implements Scheduler.Job {
         new StateRestorer(
             services,
             deployment,
-            program,
+            state,
             checkpoints.getFetcher(),
             wake,
             error -> fail(FailureKind.CHECKPOINT_UNAVAILABLE, error, null));
@@ -189,21 +195,14 @@ final class Task implements Scheduler.Job {
     return new RunningTask(deployment.task(), List.copyOf(openBarriers));
   }
 
-  /** Returns the rows of a committed epoch, if this task has them in memory. */
-  @Nullable ResultStore findResult(ReadResult read) {
-    CommittedEpoch restored = deployment.restoredEpoch();
-    boolean isOwnEpoch = read.term() == deployment.task().term();
-    boolean isRestoredEpoch =
-        restored != null
-            && read.term() == restored.term()
-            && read.epoch() == restored.epoch()
-            && restored.checkpoints().size() == deployment.members().size();
-    boolean isPresent =
-        (isOwnEpoch || isRestoredEpoch)
-            && read.taskIndex() == deployment.task().taskIndex()
-            && restorer.isFinished()
-            && program.getResult().hasEpoch(read.epoch());
-    return isPresent ? program.getResult() : null;
+  TaskState getState() {
+    return state;
+  }
+
+  /** Returns false if a failure may have interrupted an operation on the state. */
+  boolean isStateIntact() {
+    return failure == null
+        || (failure.kind() != FailureKind.QUERY && failure.kind() != FailureKind.MEMORY);
   }
 
   void handleBarrier(Barrier barrier) {
@@ -215,6 +214,9 @@ final class Task implements Scheduler.Job {
       lastBarrierEpoch++;
       openBarriers.add(barrier);
       waitingBarriers.add(barrier);
+      if (!isStopped && !restorer.isFinished()) {
+        sources.prefetchEpoch();
+      }
       services.scheduler().wakeJob(this);
     }
   }
@@ -287,7 +289,11 @@ final class Task implements Scheduler.Job {
 
   private boolean advanceTask() {
     if (!restorer.isFinished()) {
-      return restorer.runStep();
+      boolean hasProgressed = restorer.runStep();
+      if (restorer.isFinished()) {
+        timeline.recordRestore(state);
+      }
+      return hasProgressed;
     }
     Barrier barrier = runningBarrier;
     if (barrier == null) {
@@ -313,7 +319,7 @@ final class Task implements Scheduler.Job {
     sources.beginEpoch();
     viewSources.beginEpoch(barrier.epoch());
     channels.beginEpoch(barrier.epoch());
-    program.getResult().releaseEpochsBefore(committedEpoch - RETAINED_EPOCH_COUNT);
+    state.releaseOldEpochs(committedEpoch);
     program.beginEpoch(barrier.epoch(), barrier.timeMicros());
     return true;
   }
@@ -321,6 +327,8 @@ final class Task implements Scheduler.Job {
   private void finishEpoch(Barrier barrier) {
     runningBarrier = null;
     StateDelta delta = program.takeDelta();
+    state.createSavepoint(committedEpoch);
+    timeline.recordEpoch();
     List<PartitionRange> offsets = sources.getOffsets();
     viewSources.collectOffsets(offsets);
     boolean hasBacklog = sources.hasBacklog();
@@ -341,6 +349,7 @@ final class Task implements Scheduler.Job {
                   epochBusyMicros,
                   deltaBytes,
                   hasBacklog);
+          timeline.recordAcknowledgement(acknowledgement);
           openAcknowledgements.add(acknowledgement);
           services.coordinatorOutput().accept(acknowledgement);
         });

@@ -9,23 +9,27 @@ import io.termflow.protocol.message.ReadMessage.ReadResult;
 import io.termflow.protocol.message.StatusMessage.TaskActivity;
 import io.termflow.protocol.message.StatusMessage.TaskPhase;
 import io.termflow.protocol.message.TaskMessage;
+import io.termflow.protocol.message.TaskMessage.AdvanceStandby;
 import io.termflow.protocol.message.TaskMessage.Barrier;
 import io.termflow.protocol.message.TaskMessage.Deploy;
+import io.termflow.protocol.message.TaskMessage.DropStandby;
 import io.termflow.protocol.message.TaskMessage.FailureKind;
 import io.termflow.protocol.message.TaskMessage.FenceView;
 import io.termflow.protocol.message.TaskMessage.RunningTask;
+import io.termflow.protocol.message.TaskMessage.StandbyStatus;
 import io.termflow.protocol.message.TaskMessage.TaskFailed;
 import io.termflow.protocol.message.TaskMessage.TaskId;
 import io.termflow.protocol.message.TaskMessage.UpdateHolders;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.worker.channel.ChannelGate;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +44,10 @@ public final class TaskManager {
   private static final long MEMORY_CHECK_INTERVAL_MILLIS = 20;
   private static final double MAX_TASK_HEAP_SHARE = 0.5;
   private static final double MAX_TOTAL_HEAP_SHARE = 0.65;
+
+  /** Below the limit at which standbys are dropped, so that they are not loaded over and over. */
+  private static final double MAX_HEAP_SHARE_WITH_NEW_STANDBY = 0.58;
+
   private static final double MAX_HEAP_SHARE_WITH_RESULTS = 0.75;
 
   private record MonitoredTask(Task task, StallMonitor monitor) {}
@@ -53,12 +61,14 @@ public final class TaskManager {
   /** Failures of tasks that could not be created or were evicted, by view. */
   private final Map<Long, TaskFailed> removedTaskFailures = new TreeMap<>();
 
+  private final Standbys standbys;
   private long nextMemoryCheckMillis = Long.MIN_VALUE;
 
   public TaskManager(WorkerServices services, ChannelGate gate, long heapBytes) {
     this.services = services;
     this.gate = gate;
     this.heapBytes = heapBytes;
+    standbys = new Standbys(services, this::enforceMemoryLimits);
   }
 
   public void startMonitoring() {
@@ -66,18 +76,30 @@ public final class TaskManager {
         .loop()
         .scheduleRepeating(
             StallMonitor.TICK_MILLIS,
-            () -> tasks.values().forEach(entry -> entry.monitor().handleTick()));
+            () -> {
+              tasks.values().forEach(entry -> entry.monitor().handleTick());
+              standbys.dropExpiredStandbys();
+            });
   }
 
   public void handleMessage(TaskMessage message) {
     switch (message) {
       case Deploy deployment -> deployTask(deployment);
       case FenceView(long viewId, long term) -> fenceView(viewId, term);
+      case DropStandby(long viewId, int taskIndex) -> standbys.dropStandby(viewId, taskIndex);
       case Barrier barrier -> withTask(barrier.task(), task -> task.handleBarrier(barrier));
       case UpdateHolders update ->
           withTask(update.task(), task -> task.updateHolders(update.holders()));
       default -> LOGGER.warn("ignoring unexpected message {}", message.getClass().getSimpleName());
     }
+  }
+
+  public StandbyStatus advanceStandby(AdvanceStandby request) {
+    long freeBytes =
+        (long) (MAX_HEAP_SHARE_WITH_NEW_STANDBY * heapBytes)
+            - countTaskBytes()
+            - standbys.countBytes();
+    return new StandbyStatus(standbys.advanceStandby(request, freeBytes));
   }
 
   public List<RunningTask> describeTasks() {
@@ -108,25 +130,57 @@ public final class TaskManager {
     tasks.values().forEach(entry -> entry.task().getChannels().handleConnectionClose(connection));
   }
 
-  /** Returns the rows of a committed epoch, if a task has them in memory. */
+  /** Returns the rows of a committed epoch, if a task or a standby has them in memory. */
   public @Nullable ResultStore findResult(ReadResult read) {
     MonitoredTask current = tasks.get(read.viewId());
-    ResultStore result = current == null ? null : current.task().findResult(read);
+    ResultStore result = current == null ? null : current.task().getState().findResult(read);
     for (Task task : retiredTasks) {
       if (result == null && task.getDeployment().task().viewId() == read.viewId()) {
-        result = task.findResult(read);
+        result = task.getState().findResult(read);
       }
     }
-    return result;
+    TaskState standby = result == null ? standbys.findState(read.viewId(), read.taskIndex()) : null;
+    return standby == null ? result : standby.findResult(read);
   }
 
-  /** Returns the memory that the tasks leave for results that are loaded from checkpoints. */
+  /** Completes at once, or when a standby that is just behind has had time to reach the epoch. */
+  public CompletableFuture<?> awaitEpoch(ReadResult read) {
+    MonitoredTask current = tasks.get(read.viewId());
+    TaskState state =
+        current != null && current.task().getDeployment().task().taskIndex() == read.taskIndex()
+            ? current.task().getState()
+            : standbys.findState(read.viewId(), read.taskIndex());
+    return state == null ? CompletableFuture.completedFuture(null) : state.awaitEpoch(read.epoch());
+  }
+
+  /**
+   * Returns the memory that tasks and standbys leave for results that are loaded from checkpoints.
+   */
   public long getFreeBytes() {
     long usedBytes =
-        Stream.concat(tasks.values().stream().map(MonitoredTask::task), retiredTasks.stream())
-            .mapToLong(Task::getStateBytes)
-            .sum();
+        countTaskBytes()
+            + standbys.countBytes()
+            + retiredTasks.stream().mapToLong(Task::getStateBytes).sum();
     return Math.max(0, (long) (MAX_HEAP_SHARE_WITH_RESULTS * heapBytes) - usedBytes);
+  }
+
+  private long countTaskBytes() {
+    return tasks.values().stream().mapToLong(entry -> entry.task().getStateBytes()).sum();
+  }
+
+  /** Returns the states of the task's earlier terms, newest first, and then its standby. */
+  private List<TaskState> listResidentStates(TaskId id) {
+    List<TaskState> states = new ArrayList<>();
+    for (Task task : retiredTasks) {
+      if (task.getDeployment().task().viewId() == id.viewId() && task.isStateIntact()) {
+        states.addFirst(task.getState());
+      }
+    }
+    TaskState standby = standbys.removeStandby(id.viewId(), id.taskIndex());
+    if (standby != null) {
+      states.add(standby);
+    }
+    return states;
   }
 
   private void deployTask(Deploy deployment) {
@@ -137,7 +191,13 @@ public final class TaskManager {
     }
     Task task;
     try {
-      task = new Task(services, deployment, this::enforceMemoryLimits, this::handleOutOfMemory);
+      task =
+          new Task(
+              services,
+              deployment,
+              this::enforceMemoryLimits,
+              this::handleOutOfMemory,
+              listResidentStates(id));
     } catch (RuntimeException | StackOverflowError failure) {
       LOGGER.error(
           "view {} term {}: cannot create the task", deployment.viewName(), id.term(), failure);
@@ -148,11 +208,15 @@ public final class TaskManager {
       resendReports();
       return;
     }
+    retiredTasks.removeIf(retired -> retired.getState() == task.getState());
     tasks.put(id.viewId(), new MonitoredTask(task, new StallMonitor(services, task)));
     gate.admitTask(id, task.getChannels());
   }
 
   private void fenceView(long viewId, long term) {
+    if (term == Long.MAX_VALUE) {
+      standbys.dropView(viewId);
+    }
     removedTaskFailures.computeIfPresent(
         viewId, (_, failure) -> failure.task().term() < term ? null : failure);
     if (term <= gate.getTerm(viewId)) {
@@ -198,8 +262,11 @@ public final class TaskManager {
         largestBytes = stateBytes;
       }
     }
+    standbys.limitBytes((long) (MAX_TOTAL_HEAP_SHARE * heapBytes) - totalBytes);
     if (!retiredTasks.isEmpty()
-        && totalBytes + retiredTasks.stream().mapToLong(Task::getStateBytes).sum()
+        && totalBytes
+                + standbys.countBytes()
+                + retiredTasks.stream().mapToLong(Task::getStateBytes).sum()
             > MAX_TASK_HEAP_SHARE * heapBytes) {
       retiredTasks.clear();
     }
@@ -235,6 +302,7 @@ public final class TaskManager {
 
   private void handleOutOfMemory(Task task) {
     retiredTasks.clear();
+    standbys.limitBytes(0);
     evictTask(
         task,
         FailureKind.MEMORY,

@@ -21,4 +21,5 @@ public record WorkerServices(
     CoordinatorClient coordinator,
     ViewReader views,
     TaskProgram.Factory programs,
-    Consumer<Message> coordinatorOutput) {}
+    Consumer<Message> coordinatorOutput,
+    long standbyThresholdBytes) {}

@@ -1,0 +1,134 @@
+package io.termflow.coordinator.view;
+
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.coordinator.state.Member;
+import io.termflow.coordinator.state.NodeTable;
+import io.termflow.coordinator.state.ViewRecord;
+import io.termflow.protocol.message.TaskMessage.AdvanceStandby;
+import io.termflow.protocol.message.TaskMessage.DropStandby;
+import io.termflow.protocol.message.TaskMessage.HolderPolicy;
+import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.model.WorkerEndpoint;
+import io.termflow.protocol.runtime.Connection;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses a standby for each large task of one view, and announces every commit to it. This is not
+ * replicated: a standby is only a cache of committed chunks, and the next leader usually chooses
+ * the same worker.
+ */
+final class StandbyAssignments {
+  private static final long RESPONSE_TIMEOUT_MILLIS = 10_000;
+
+  /** For how long a worker that lacked the memory is not asked again. */
+  private static final long REFUSAL_MILLIS = 30_000;
+
+  private final LeaderContext context;
+  private final Map<Integer, Member> standbys = new TreeMap<>();
+  private final Map<String, Long> refusalEndMillis = new HashMap<>();
+
+  StandbyAssignments(LeaderContext context) {
+    this.context = context;
+  }
+
+  @Nullable String findNodeId(int taskIndex) {
+    Member standby = standbys.get(taskIndex);
+    return standby != null && context.state().getNodes().isAlive(standby) ? standby.nodeId() : null;
+  }
+
+  /** {@code policies} are the holder policies of the tasks, by task index. */
+  void handleCommit(long viewId, Map<Integer, HolderPolicy> policies) {
+    ViewRecord view = context.state().findView(viewId);
+    CommittedEpoch epoch = view == null ? null : view.committed();
+    if (view == null || epoch == null) {
+      return;
+    }
+    for (int taskIndex = 0; taskIndex < epoch.checkpoints().size(); taskIndex++) {
+      // The lower threshold keeps a state near the limit from being loaded over and over.
+      boolean isLarge =
+          epoch.checkpoints().get(taskIndex).stateBytes()
+              >= context.standbyThresholdBytes() / (standbys.containsKey(taskIndex) ? 2 : 1);
+      HolderPolicy policy = policies.get(taskIndex);
+      if (!isLarge) {
+        assignStandby(viewId, taskIndex, null);
+      } else if (policy != null) {
+        assignStandby(viewId, taskIndex, chooseStandby(view, epoch, taskIndex, policy));
+      }
+    }
+    for (int taskIndex : List.copyOf(standbys.keySet())) {
+      if (taskIndex < epoch.checkpoints().size()) {
+        announceEpoch(new AdvanceStandby(viewId, taskIndex, epoch));
+      } else {
+        assignStandby(viewId, taskIndex, null);
+      }
+    }
+  }
+
+  /**
+   * Prefers the current standby, and then the holder that readers try first. A substitute holder
+   * must fetch every chunk, so it serves only if the others have refused.
+   */
+  private @Nullable Member chooseStandby(
+      ViewRecord view, CommittedEpoch epoch, int taskIndex, HolderPolicy policy) {
+    NodeTable nodes = context.state().getNodes();
+    List<String> candidateIds = policy.candidates().stream().map(WorkerEndpoint::nodeId).toList();
+    String currentId = findNodeId(taskIndex);
+    Predicate<String> isUsable =
+        nodeId ->
+            candidateIds.contains(nodeId)
+                && !epoch.owners().contains(nodeId)
+                && context.membership().hasSession(nodeId)
+                && !context.isUndesirable(nodes.getNode(nodeId))
+                && (nodeId.equals(currentId)
+                    || context.clock().getMillis()
+                        >= refusalEndMillis.getOrDefault(nodeId, Long.MIN_VALUE));
+    List<String> orderedIds =
+        new ArrayList<>(CheckpointLocations.listHolders(nodes, view, taskIndex));
+
+    if (currentId != null) {
+      orderedIds.addFirst(currentId);
+    }
+    if (candidateIds.stream().limit(policy.copyCount() - 1L).noneMatch(isUsable)) {
+      orderedIds.addAll(candidateIds);
+    }
+    return orderedIds.stream()
+        .filter(isUsable)
+        .findFirst()
+        .map(nodeId -> nodes.getNode(nodeId).toMember())
+        .orElse(null);
+  }
+
+  private void assignStandby(long viewId, int taskIndex, @Nullable Member standby) {
+    Member previous =
+        standby == null ? standbys.remove(taskIndex) : standbys.put(taskIndex, standby);
+    if (previous != null && !previous.equals(standby)) {
+      context.membership().sendMessage(previous, new DropStandby(viewId, taskIndex));
+    }
+  }
+
+  private void announceEpoch(AdvanceStandby request) {
+    Member standby = requireNonNull(standbys.get(request.taskIndex()));
+    Connection session = context.membership().findConnection(standby.nodeId());
+    if (session != null) {
+      context
+          .loop()
+          .observe(
+              session.call(request, RESPONSE_TIMEOUT_MILLIS),
+              status -> {
+                if (!status.isAccepted()) {
+                  standbys.remove(request.taskIndex(), standby);
+                  refusalEndMillis.put(
+                      standby.nodeId(), context.clock().getMillis() + REFUSAL_MILLIS);
+                }
+              },
+              _ -> {});
+    }
+  }
+}

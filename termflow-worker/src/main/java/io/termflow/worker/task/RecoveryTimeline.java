@@ -1,0 +1,74 @@
+package io.termflow.worker.task;
+
+import io.termflow.protocol.message.TaskMessage.Acknowledge;
+import io.termflow.protocol.message.TaskMessage.Deploy;
+import io.termflow.protocol.runtime.EventLoop;
+import java.util.Locale;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Logs one line with the durations of a task's recovery, when it has caught up. */
+final class RecoveryTimeline {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryTimeline.class);
+
+  private final EventLoop loop;
+  private final Deploy deployment;
+  private final long startMillis;
+  private TaskState.Origin origin = TaskState.Origin.CHECKPOINT;
+  private long restoredBytes;
+  private long restoreEndMillis;
+  private long epochEndMillis = -1;
+  private long acknowledgementMillis;
+  private long busyMicros;
+  private int epochCount;
+  private boolean isFinished;
+
+  RecoveryTimeline(EventLoop loop, Deploy deployment) {
+    this.loop = loop;
+    this.deployment = deployment;
+    startMillis = loop.getMonotonicMillis();
+    isFinished = deployment.restoredEpoch() == null;
+  }
+
+  void recordRestore(TaskState state) {
+    origin = state.getOrigin();
+    restoredBytes = state.getProgram().getStateBytes();
+    restoreEndMillis = getElapsedMillis();
+  }
+
+  void recordEpoch() {
+    if (epochEndMillis < 0) {
+      epochEndMillis = getElapsedMillis();
+    }
+  }
+
+  void recordAcknowledgement(Acknowledge acknowledgement) {
+    if (isFinished) {
+      return;
+    }
+    if (epochCount++ == 0) {
+      acknowledgementMillis = getElapsedMillis();
+      busyMicros = acknowledgement.busyMicros();
+    }
+    isFinished = !acknowledgement.hasBacklog();
+    if (isFinished) {
+      LOGGER.info(
+          "view {} term {}: task {} recovered {} MiB by {}: restore {} ms, first epoch {} ms, its checkpoint {} ms, busy for {} ms of these; caught up after {} ms and {} epochs",
+          deployment.viewName(),
+          deployment.task().term(),
+          deployment.task().taskIndex(),
+          restoredBytes >> 20,
+          origin.name().toLowerCase(Locale.ROOT),
+          restoreEndMillis,
+          epochEndMillis - restoreEndMillis,
+          acknowledgementMillis - epochEndMillis,
+          busyMicros / 1000,
+          getElapsedMillis(),
+          epochCount);
+    }
+  }
+
+  private long getElapsedMillis() {
+    return loop.getMonotonicMillis() - startMillis;
+  }
+}

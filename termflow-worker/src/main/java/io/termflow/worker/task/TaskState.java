@@ -1,0 +1,268 @@
+package io.termflow.worker.task;
+
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.core.TermflowException;
+import io.termflow.dataflow.plan.DataflowPlan;
+import io.termflow.dataflow.task.ResultStore;
+import io.termflow.dataflow.task.TaskProgram;
+import io.termflow.protocol.message.CheckpointMessage.Selection;
+import io.termflow.protocol.message.ReadMessage.ReadResult;
+import io.termflow.protocol.message.TaskMessage.Deploy;
+import io.termflow.protocol.model.Checkpoint;
+import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.worker.checkpoint.ChainPosition;
+import io.termflow.worker.checkpoint.ChainReader;
+import io.termflow.worker.checkpoint.ChunkFetcher;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state and result of one task index of a view, in this worker's memory. Until a term starts on
+ * it, it holds only chunks of committed epochs, and can advance from one to a later one. It
+ * outlives tasks: a standby passes it to the task that replaces its owner, and a task to that of
+ * the next term.
+ */
+final class TaskState {
+  /** Committed epochs that stay in memory for readers; older ones are read from the checkpoint. */
+  private static final int RETAINED_EPOCH_COUNT = 4;
+
+  private static final long MAX_READ_DELAY_MILLIS = 1000;
+  private static final long NO_TERM = -1;
+
+  /** How the task that has the state obtained it. */
+  enum Origin {
+    CHECKPOINT,
+    STANDBY,
+    ROLLBACK
+  }
+
+  private record Waiter(long epoch, CompletableFuture<Boolean> future) {}
+
+  private final WorkerServices services;
+  private final long viewId;
+  private final int taskIndex;
+  private final int taskCount;
+  private final List<Waiter> waiters = new ArrayList<>();
+  private TaskProgram program;
+  private Origin origin = Origin.CHECKPOINT;
+
+  /** The committed epoch that is being loaded or was restored; null after another parallelism. */
+  private @Nullable CommittedEpoch target;
+
+  private @Nullable ChainReader reader;
+  private @Nullable ChainPosition position;
+
+  /** The epoch that the applied chunks end at, while it is being made readable. */
+  private @Nullable CommittedEpoch publishedTarget;
+
+  /** The epochs from the first to the last are committed ones at this parallelism. */
+  private long firstCommittedEpoch;
+
+  private long lastCommittedEpoch;
+
+  /** The term that wrote the epochs after {@code lastCommittedEpoch}. */
+  private long runningTerm = NO_TERM;
+
+  private boolean hasSavepoints;
+
+  TaskState(
+      WorkerServices services,
+      long viewId,
+      DataflowPlan plan,
+      int taskIndex,
+      int taskCount,
+      TaskProgram.ExchangeOutput output) {
+    this.services = services;
+    this.viewId = viewId;
+    this.taskIndex = taskIndex;
+    this.taskCount = taskCount;
+    program = services.programs().createProgram(plan, taskIndex, taskCount, output);
+  }
+
+  TaskProgram getProgram() {
+    return program;
+  }
+
+  Origin getOrigin() {
+    return origin;
+  }
+
+  boolean hasTerm() {
+    return runningTerm != NO_TERM;
+  }
+
+  boolean isLoading() {
+    return reader != null || publishedTarget != null;
+  }
+
+  /** Returns whether an epoch has become readable, so that further ones cost only their changes. */
+  boolean hasLoadedEpoch() {
+    return lastCommittedEpoch > 0;
+  }
+
+  boolean hasWaiters() {
+    return !waiters.isEmpty();
+  }
+
+  /** Returns whether {@link #beginLoad} can reach {@code epoch}. */
+  boolean canLoad(CommittedEpoch epoch) {
+    return !hasTerm() && findMissingChunks(epoch) != null;
+  }
+
+  /**
+   * Starts or redirects the load; {@link #runLoadStep} continues it. The arguments are those of
+   * {@link ChainReader}.
+   */
+  void beginLoad(
+      CommittedEpoch epoch,
+      ChunkFetcher fetcher,
+      Consumer<ChunkFetcher.Fetched> onFetched,
+      Consumer<TermflowException> onFailure) {
+    reader =
+        new ChainReader(
+            services.loop(),
+            fetcher,
+            viewId,
+            taskIndex,
+            requireNonNull(findMissingChunks(epoch)),
+            Selection.ALL,
+            onFetched,
+            onFailure);
+    target = epoch;
+  }
+
+  /** Returns false while it waits for chunks, or if nothing is being loaded. */
+  boolean runLoadStep() {
+    if (program.runStep()) {
+      return true;
+    }
+    if (publishedTarget != null) {
+      if (program.publishRestoredEpoch(publishedTarget.epoch(), publishedTarget.timeMicros())) {
+        lastCommittedEpoch = publishedTarget.epoch();
+        publishedTarget = null;
+        releaseOldEpochs(lastCommittedEpoch);
+        List.copyOf(waiters).stream()
+            .filter(waiter -> waiter.epoch <= lastCommittedEpoch)
+            .forEach(this::resumeWaiter);
+      }
+      return true;
+    }
+    if (reader == null) {
+      return false;
+    }
+    byte[] chunk = reader.pollChunk();
+    if (chunk != null) {
+      program.restoreChunk(taskIndex, taskCount, chunk);
+      position = reader.getPosition();
+    } else if (reader.isFinished()) {
+      reader = null;
+      publishedTarget = target;
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  /** Ends the loading; the program may then finish its restore and run the deployment's epochs. */
+  void startTerm(Deploy deployment) {
+    CommittedEpoch restored = deployment.restoredEpoch();
+    runningTerm = deployment.task().term();
+    if (target == null) {
+      firstCommittedEpoch = restored == null ? 1 : restored.epoch() + 1;
+    }
+  }
+
+  /**
+   * Gives the state a new program for {@code deployment}, if loading committed chunks or a rollback
+   * takes it to exactly the restored epoch. Otherwise it changes nothing, and returns false.
+   */
+  boolean takeOver(Deploy deployment, TaskProgram.ExchangeOutput output) {
+    CommittedEpoch restored = deployment.restoredEpoch();
+    if (restored == null
+        || deployment.task().taskIndex() != taskIndex
+        || deployment.members().size() != taskCount
+        || restored.checkpoints().size() != taskCount) {
+      return false;
+    }
+    // An aborted epoch can have the number of one that another term committed.
+    boolean isAncestor =
+        restored.term() == runningTerm || (target != null && target.epoch() == restored.epoch());
+    TaskProgram successor =
+        (hasTerm() ? isAncestor : canLoad(restored))
+            ? program.createSuccessor(restored.epoch(), output)
+            : null;
+    if (successor == null) {
+      return false;
+    }
+    program = successor;
+    origin = hasTerm() ? Origin.ROLLBACK : hasLoadedEpoch() ? Origin.STANDBY : Origin.CHECKPOINT;
+    if (hasTerm()) {
+      target = restored;
+      lastCommittedEpoch = restored.epoch();
+      startTerm(deployment);
+    }
+    return true;
+  }
+
+  /** Between epochs, lets a large state return to the last one without loading it. */
+  void createSavepoint(long committedEpoch) {
+    hasSavepoints =
+        hasSavepoints || program.getStateBytes() >= services.standbyThresholdBytes() / 2;
+    if (hasSavepoints) {
+      program.createSavepoint(committedEpoch);
+    }
+  }
+
+  void releaseOldEpochs(long committedEpoch) {
+    program.getResult().releaseEpochsBefore(committedEpoch - RETAINED_EPOCH_COUNT);
+  }
+
+  /** Returns the rows of a committed epoch, if they are in memory. */
+  @Nullable ResultStore findResult(ReadResult read) {
+    boolean isPresent =
+        read.taskIndex() == taskIndex
+            && read.epoch() >= firstCommittedEpoch
+            && (read.epoch() <= lastCommittedEpoch || read.term() == runningTerm)
+            && program.getResult().hasEpoch(read.epoch());
+    return isPresent ? program.getResult() : null;
+  }
+
+  /**
+   * If the state is following the commits, completes when it has reached {@code epoch} or after a
+   * timeout.
+   */
+  CompletableFuture<?> awaitEpoch(long epoch) {
+    Waiter waiter = new Waiter(epoch, new CompletableFuture<>());
+    if (hasTerm() || !hasLoadedEpoch() || epoch <= lastCommittedEpoch) {
+      resumeWaiter(waiter);
+    } else {
+      waiters.add(waiter);
+      services.loop().schedule(MAX_READ_DELAY_MILLIS, () -> resumeWaiter(waiter));
+    }
+    return waiter.future;
+  }
+
+  private void resumeWaiter(Waiter waiter) {
+    waiters.remove(waiter);
+    services.loop().execute(() -> waiter.future.complete(true));
+  }
+
+  private @Nullable Checkpoint findMissingChunks(CommittedEpoch epoch) {
+    if (epoch.checkpoints().size() != taskCount
+        || (target != null && epoch.epoch() < target.epoch())) {
+      return null;
+    }
+    Checkpoint checkpoint = epoch.checkpoints().get(taskIndex);
+    if (position != null) {
+      return position.findRemainder(checkpoint);
+    }
+    // A chain can update rows that it inserts only later, which indexed tables do not allow.
+    return checkpoint.ranges().isEmpty() || (!hasLoadedEpoch() && publishedTarget == null)
+        ? checkpoint
+        : null;
+  }
+}
