@@ -46,3 +46,16 @@ receiving the third copy, because no other domain can. A drain therefore ends wh
 target has as many copies elsewhere as the remaining domains allow. The first version also failed as
 soon as no other worker was alive, which one missed heartbeat triggered in a test with 2 million
 groups. It now checks that only at the start.
+
+## Failed logins
+
+| Option | Assessment |
+|---|---|
+| A delay before the error | Not built: concurrent connections bypass it, and it holds threads. |
+| A limit per role | Not built: anyone could lock the administrator out. |
+| A limit per address | Not built: one stale password behind a proxy blocks every role. |
+| A token bucket per address and role | Chosen. It does not slow one guess at each of many roles. |
+
+Taking the token before the SCRAM exchange would refuse a connection pool that opens more than 10
+valid connections at once. The bucket is instead checked and charged in one step, after the proof is
+verified and before the client learns the outcome.

@@ -23,5 +23,10 @@ retained start, the view cannot be proven rebuildable, and the backup is refused
 - Retention can overtake a slow backup. Continuing at the new start would leave a gap, so the command
   truncates its file and the partition starts again. The first test of this never reached that code:
   removed rows stay readable for one more round of retention.
-- Write ids and Kafka positions are not saved. The log returns them in another request than the
-  offsets, so under writes they would not match the rows, and a retry could be dropped.
+- Write ids and Kafka positions are the log's named producers. Read in a second request, they would
+  not match the rows under writes, and a retry could be dropped. The first version therefore omitted
+  them, which duplicated retried writes and lost rows that Kafka had expired. One request now returns
+  offsets and producers from the same applied state.
+- A restore records each producer with a statement that has no rows, so the log's format is unchanged.
+- A Kafka reader starts as soon as its table is in the catalog, and would read from offset 0 while
+  the rows are loaded. A restore creates a plain table, and attaches the source at its end.

@@ -228,6 +228,11 @@ public final class BenchmarkOptions {
           "Check only epochs within the first N input rows, which need about 25 bytes of disk each.")
   long checkRowCount = 1_500_000_000L;
 
+  @Option(
+      names = "--no-monitoring",
+      description = "Do not scrape the metrics or poll the dashboard's data during the load.")
+  boolean skipsMonitoring;
+
   @Option(names = "--require-targets", description = "Exit with 3 if a criterion is missed.")
   boolean requiresTargets;
 

@@ -1,5 +1,6 @@
 package io.termflow.benchmark;
 
+import io.termflow.benchmark.client.MonitoringLoad;
 import io.termflow.benchmark.client.ReadLoad;
 import io.termflow.benchmark.client.SqlClient;
 import io.termflow.benchmark.client.StepWriter;
@@ -22,8 +23,10 @@ import io.termflow.benchmark.workload.Schema;
 import io.termflow.benchmark.workload.SqlText;
 import io.termflow.benchmark.workload.Step;
 import io.termflow.benchmark.workload.StepSource;
+import io.termflow.cli.cluster.ClusterLayout;
 import io.termflow.cli.cluster.LocalCluster;
 import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.runtime.NodeConfig.Role;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -281,6 +284,20 @@ final class LoadDriver implements AutoCloseable {
             });
       }
     }
+  }
+
+  /** Imitates a Prometheus server that scrapes every frontend, and one open dashboard. */
+  private void startMonitoring(
+      TaskGroup tasks, ClusterLayout layout, LoadClock clock, long endNanos) {
+    Map<String, Duration> intervals = new TreeMap<>();
+    intervals.put(layout.getDashboardUrl() + "api/overview", MonitoringLoad.DASHBOARD_INTERVAL);
+    for (ClusterLayout.Node frontend : layout.getNodes(Role.FRONTEND)) {
+      intervals.put(layout.getDashboardUrl(frontend) + "metrics", MonitoringLoad.SCRAPE_INTERVAL);
+    }
+    intervals.forEach(
+        (url, interval) ->
+            tasks.submit(
+                () -> progress.accept(MonitoringLoad.pollUrl(url, interval, clock, endNanos))));
   }
 
   private void readRandomSamples(LoadClock clock, long endNanos, RandomGenerator random)

@@ -6,6 +6,7 @@ import io.termflow.cli.cluster.LocalCluster;
 import io.termflow.cli.cluster.NodeProcess;
 import io.termflow.cli.cluster.Ports;
 import io.termflow.protocol.runtime.NodeConfig.Role;
+import io.termflow.protocol.system.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Locale;
@@ -85,6 +86,13 @@ final class ClusterCommand {
         description = "Enable termflow.hold_channels and termflow.release_channels.")
     boolean isFaultInjectionEnabled;
 
+    @Option(
+        names = "--credentials",
+        paramLabel = "DIRECTORY",
+        description =
+            "Require TLS and passwords, with the output of termflow credentials create. Default: the saved directory, or none.")
+    @Nullable Path credentialsDirectory;
+
     @Override
     public Integer call() throws IOException {
       ClusterLayout layout;
@@ -106,10 +114,21 @@ final class ClusterCommand {
       if (httpPort != null) {
         layout = layout.withHttpPort(httpPort);
       }
+      if (credentialsDirectory != null) {
+        layout = layout.withCredentials(credentialsDirectory);
+      }
+      System.out.println("Starting " + layout.nodes().size() + " nodes.");
       LocalCluster.start(directory.path, layout);
       System.out.printf(
           "%d nodes are running. Connect with: psql -h %s -p %d -U termflow termflow%n",
           layout.nodes().size(), Ports.LOOPBACK, layout.sqlPort());
+      Path credentials = layout.credentialsDirectory();
+      if (credentials != null) {
+        System.out.printf(
+            "The first password is in %s. Set PGSSLMODE=verify-full and PGSSLROOTCERT=%s.%n",
+            credentials.resolve(Credentials.ADMINISTRATOR_PASSWORD),
+            credentials.resolve(Credentials.SQL_CERTIFICATE));
+      }
       System.out.println("Dashboard: " + layout.getDashboardUrl());
       return 0;
     }

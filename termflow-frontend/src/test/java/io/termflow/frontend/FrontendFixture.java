@@ -17,6 +17,7 @@ import io.termflow.protocol.message.CatalogMessage.Epochs;
 import io.termflow.protocol.message.CatalogMessage.GetCatalog;
 import io.termflow.protocol.message.CatalogMessage.GetEpochs;
 import io.termflow.protocol.message.LogMessage.InsertRows;
+import io.termflow.protocol.message.LogMessage.LogPositions;
 import io.termflow.protocol.message.LogMessage.Mutation;
 import io.termflow.protocol.message.LogMessage.PartitionData;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
@@ -145,6 +146,11 @@ final class FrontendFixture implements AutoCloseable {
 
   /** One partition per table; a fetch returns one batch. */
   static final class MemoryLog implements LogClient {
+    @Override
+    public CompletableFuture<LogPositions> getPositions(List<Relation.Table> tables) {
+      throw new UnsupportedOperationException();
+    }
+
     @Override
     public CompletableFuture<Map<String, Long>> getSequences(Relation.Table table) {
       throw new UnsupportedOperationException();

@@ -28,6 +28,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -143,26 +144,45 @@ final class KafkaInputTest {
   }
 
   @Test
-  void restoredTableReadsItsTopicOnce() throws Exception {
+  void restoredTableKeepsExpiredRecordsAndContinuesAtItsPosition() throws Exception {
+    String errors =
+        "SELECT kind, first_offset FROM termflow.kafka_errors WHERE table_name = 'saved' ORDER BY 2";
     broker.createTopic("saved", 1);
     createTable("saved", "id bigint", "csv");
     sql.execute("CREATE MATERIALIZED VIEW saved_total AS SELECT sum(id) FROM saved");
-    try (var producer = broker.createProducer(Map.of())) {
-      producer.send(new ProducerRecord<>("saved", "5")).get();
+    produceValues("saved", "x", "1", "10");
+    sql.waitForResult("TABLE saved_total", "11");
+    broker
+        .getAdmin()
+        .deleteRecords(Map.of(new TopicPartition("saved", 0), RecordsToDelete.beforeOffset(2)))
+        .all()
+        .get();
+
+    // The second backup is that of a restored table.
+    for (int round = 1; round <= 2; round++) {
+      restoreSavedTable("backup-" + round);
+      assertEquals("MALFORMED|0", sql.execute(errors));
+      produceValues("saved", "100");
+      sql.waitForResult("TABLE saved_total", round + "11");
     }
-    sql.waitForResult("TABLE saved_total", "5");
-    String backupDirectory = directory.resolve("backup").toString();
+    restoreSavedTable("definitions", "--skip-kafka-rows");
+    sql.waitForResult("TABLE saved_total", "210");
+    assertEquals("GAP|0", sql.execute(errors));
+    sql.execute("DROP TABLE saved CASCADE");
+  }
+
+  private static void restoreSavedTable(String backupName, String... backupOptions)
+      throws SQLException {
+    String backupDirectory = directory.resolve(backupName).toString();
     String frontend = "--frontend=" + cluster.getLayout().getSqlAddresses().getFirst();
-    assertEquals(1, Commands.execute(new BackupCommand(), backupDirectory, frontend));
     assertEquals(
-        0, Commands.execute(new BackupCommand(), backupDirectory, frontend, "--skip-kafka-rows"));
+        0,
+        Commands.execute(
+            new BackupCommand(),
+            Stream.concat(Stream.of(backupDirectory, frontend), Stream.of(backupOptions))
+                .toArray(String[]::new)));
     sql.execute("DROP TABLE saved CASCADE");
     assertEquals(0, Commands.execute(new RestoreCommand(), backupDirectory, frontend));
-    try (var producer = broker.createProducer(Map.of())) {
-      producer.send(new ProducerRecord<>("saved", "7")).get();
-    }
-    sql.waitForResult("TABLE saved_total", "12");
-    sql.execute("DROP TABLE saved CASCADE");
   }
 
   @Test

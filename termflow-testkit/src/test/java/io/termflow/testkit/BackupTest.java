@@ -90,14 +90,17 @@ final class BackupTest {
         "CREATE TABLE samples (a boolean, b smallint, c real, d double precision, e numeric, f varchar(5), g date, h timestamp, i interval, j uuid, \"K \"\"k\" jsonb, PRIMARY KEY (b, f))");
     source.execute(
         "INSERT INTO samples VALUES (true, 1, 'NaN', -0.1, 1.2300, 'é', '2020-02-29', '2020-01-01 01:02:03.456789', '1 month -2 days', '00000000-0000-0000-0000-000000000001', '{\"a\": [1]}'), (NULL, 2, NULL, NULL, NULL, '', NULL, NULL, NULL, NULL, NULL), (false, 3, 0, 0, 0, 'x', NULL, NULL, NULL, NULL, NULL)");
+    source.execute("SET termflow.write_id = 'samples:7'");
     source.execute("DELETE FROM samples WHERE b = 3");
     source.execute("INSERT INTO counters VALUES (1, 0)");
     source.execute("SET TimeZone = 'Asia/Kathmandu'");
     source.execute(
         "CREATE MATERIALIZED VIEW \"Daily totals\" (day, total) AS SELECT date_trunc('day', event_time), sum(amount) FROM events GROUP BY 1");
+    source.execute(
+        "CREATE VIEW days AS SELECT *, TIMESTAMPTZ '2024-01-01' AS origin FROM \"Daily totals\"");
     source.execute("RESET TimeZone");
     source.execute(
-        "CREATE MATERIALIZED VIEW summary AS WITH days AS (SELECT * FROM \"Daily totals\") SELECT day, total, write_count FROM days, counters");
+        "CREATE MATERIALIZED VIEW summary AS SELECT day, total, origin, write_count FROM days, counters");
     source.execute("CREATE MATERIALIZED VIEW sample_copy AS SELECT * FROM samples");
     source.execute("CREATE USER loader WRITER PASSWORD 'secret'");
 
@@ -109,6 +112,7 @@ final class BackupTest {
               try (var client = new SqlClient(List.of(getAddress(0)), 0)) {
                 while (!isStopped.get()) {
                   int number = writeCount.get() + 1;
+                  client.execute("SET termflow.write_id = 'events:" + number + "'");
                   client.execute(
                       "INSERT INTO events (write_number, event_time) SELECT "
                           + number
@@ -143,6 +147,13 @@ final class BackupTest {
         eventWriteCount * ROWS_PER_WRITE * 3 / 2,
         queryNumber(target, "SELECT sum(total)::bigint FROM summary"));
 
+    // The saved write id is that of the last saved write, so only its retry is skipped.
+    target.execute("SET termflow.write_id = 'events:" + eventWriteCount + "'");
+    try (var retry = target.getConnection().createStatement()) {
+      assertEquals(
+          ROWS_PER_WRITE, retry.executeUpdate("INSERT INTO events (write_number) VALUES (-1)"));
+    }
+    target.execute("SET termflow.write_id = 'events:" + (eventWriteCount + 1) + "'");
     // The target repeats the later writes with the restored defaults, and must then equal the
     // source.
     for (long number = eventWriteCount + 1; number <= writeCount.get(); number += 1000) {
@@ -155,6 +166,8 @@ final class BackupTest {
               + Math.min(number + 999, writeCount.get())
               + ") AS w");
     }
+    target.execute("SET termflow.write_id = 'samples:7'");
+    target.execute("DELETE FROM samples");
     target.execute(
         "INSERT INTO counters VALUES (1, "
             + writeCount.get()
@@ -172,6 +185,7 @@ final class BackupTest {
             "TABLE termflow.roles",
             "TABLE information_schema.columns",
             "TABLE pg_matviews",
+            "TABLE pg_views",
             "SELECT input_name, partition_id FROM termflow.get_epoch('Daily totals')")) {
       assertEquals(queryRows(source, query), queryRows(target, query), query);
     }
@@ -183,7 +197,7 @@ final class BackupTest {
       assertEquals(
           "42501",
           assertThrows(
-                  SQLException.class, () -> copies.copyOut("CALL termflow.backup(1, true, true)"))
+                  SQLException.class, () -> copies.copyOut("CALL termflow.backup(2, true, true)"))
               .getSQLState());
     }
   }
@@ -230,7 +244,7 @@ final class BackupTest {
               .getConnection()
               .unwrap(PGConnection.class)
               .getCopyAPI()
-              .copyOut("CALL termflow.backup(1, false, false)");
+              .copyOut("CALL termflow.backup(2, false, false)");
       removeAllEvents();
       // Removed rows stay readable until a later round of retention.
       source.execute("INSERT INTO events VALUES ('later')");
@@ -267,7 +281,7 @@ final class BackupTest {
             .getConnection()
             .unwrap(PGConnection.class)
             .getCopyAPI()
-            .copyIn("CALL termflow.restore(1)");
+            .copyIn("CALL termflow.restore(2)");
     copy.writeToCopy(data, 0, data.length - 1);
     assertEquals("XX001", assertThrows(SQLException.class, copy::endCopy).getSQLState());
 
@@ -276,8 +290,8 @@ final class BackupTest {
     data[data.length / 2] ^= 1;
     Files.write(dataFile, data);
     assertFailure(runRestore(), "does not match its checksum");
-    Files.writeString(manifestFile, manifest.replace("format-version 1", "format-version 2"));
-    assertFailure(runRestore(), "format version 2");
+    Files.writeString(manifestFile, manifest.replace("format-version 2", "format-version 99"));
+    assertFailure(runRestore(), "format version 99");
     Files.delete(manifestFile);
     assertFailure(runRestore(), "the backup is incomplete");
     assertEquals(

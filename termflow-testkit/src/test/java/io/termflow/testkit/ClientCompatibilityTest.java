@@ -92,6 +92,58 @@ final class ClientCompatibilityTest {
   }
 
   @Test
+  void plainViewsExpandInQueriesAndMaterializedViews() throws SQLException {
+    try (Connection connection = openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute(
+          """
+        CREATE TABLE trips (id integer, departure timestamptz);
+        INSERT INTO trips VALUES (1, '2026-12-31 14:00Z'), (2, '2026-12-31 16:00Z');
+        SET TimeZone = 'Asia/Tokyo';
+        CREATE VIEW late (trip) AS SELECT id FROM trips WHERE false;
+        CREATE OR REPLACE VIEW late (trip) AS SELECT id, departure::date AS day FROM trips WHERE departure > '2027-01-01';
+        SET TimeZone = 'UTC';
+        CREATE VIEW pairs AS SELECT a.trip, b.day FROM late a JOIN late b USING (trip);
+        CREATE MATERIALIZED VIEW pair_count AS SELECT count(*) FROM pairs;
+        INSERT INTO trips VALUES (3, '2027-01-05 00:00Z');
+        FLUSH""");
+      // The literal keeps the time zone of CREATE, the cast has the session's, and WITH is not
+      // visible in the view.
+      ResultSet row =
+          statement.executeQuery(
+              "WITH trips AS (SELECT 1) SELECT concat_ws(' ', trip, day, count) FROM pairs, pair_count ORDER BY trip");
+      assertTrue(row.next());
+      assertEquals("2 2026-12-31 2", row.getString(1));
+      for (var expected :
+          Map.of(
+                  "DROP TABLE trips", "2BP01",
+                  "DROP VIEW pairs", "2BP01",
+                  "DROP TABLE late", "42809",
+                  "DROP VIEW pair_count", "42809",
+                  "INSERT INTO late VALUES (1)", "42809",
+                  "CREATE VIEW late AS SELECT 1", "42P07",
+                  "CREATE OR REPLACE VIEW trips AS SELECT 1", "42809",
+                  "CREATE OR REPLACE VIEW late AS SELECT 1 AS trip", "42P16",
+                  "CREATE OR REPLACE VIEW pairs AS SELECT 1 AS trip, current_date AS day", "0A000")
+              .entrySet()) {
+        assertEquals(
+            expected.getValue(),
+            assertThrows(SQLException.class, () -> statement.execute(expected.getKey()))
+                .getSQLState(),
+            expected.getKey());
+      }
+      assertTrue(
+          connection.getMetaData().getTables(null, "public", "late", new String[] {"VIEW"}).next());
+      statement.execute("DROP VIEW late CASCADE");
+      assertEquals(
+          "42P01",
+          assertThrows(SQLException.class, () -> statement.execute("TABLE pair_count"))
+              .getSQLState());
+      statement.execute("DROP TABLE trips");
+    }
+  }
+
+  @Test
   void psycopgWorksWithoutAutocommit() throws IOException {
     assumeInstalled("Debian's package python3-psycopg", "/usr/bin/python3", "-c", "import psycopg");
     assertEquals("", runClient("/usr/bin/python3", SCRIPTS.resolve("check_psycopg.py").toString()));

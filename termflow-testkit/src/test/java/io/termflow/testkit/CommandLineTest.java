@@ -3,6 +3,7 @@ package io.termflow.testkit;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.benchmark.client.SystemTables;
@@ -17,11 +18,14 @@ import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.DriverManager;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -143,6 +147,40 @@ final class CommandLineTest {
             .lines()
             .filter(line -> line.contains("stopped"))
             .count());
+  }
+
+  @Test
+  void clusterWithCredentialsResumesAfterAPasswordChangeAndThrottlesLogins() throws Exception {
+    int port = Ports.findFreeRange(1);
+    String start = "termflow cluster start --data-dir cluster --workers 1 --port " + port;
+    String url =
+        "jdbc:postgresql://127.0.0.1:"
+            + port
+            + "/termflow?sslmode=verify-full&sslrootcert="
+            + directory.resolve("keys/sql.crt");
+    assertError(start + " --credentials keys", "create it with termflow credentials create");
+    runCommand("termflow credentials create keys");
+    Result started = runCommand(start + " --credentials keys");
+    assertTrue(started.output().contains("Dashboard: https://"), started::toString);
+    String password = Files.readString(directory.resolve("keys/administrator.password")).strip();
+    try (var connection = DriverManager.getConnection(url, "termflow", password);
+        var statement = connection.createStatement()) {
+      statement.execute("ALTER ROLE termflow PASSWORD 'changed'");
+    }
+    runCommand("termflow cluster stop --data-dir cluster");
+    Result resumed = runCommand(start);
+    assertTrue(resumed.output().contains("Dashboard: https://"), resumed::toString);
+    DriverManager.getConnection(url, "termflow", "changed").close();
+
+    assertTrue(
+        IntStream.range(0, 100)
+            .anyMatch(
+                _ ->
+                    assertThrows(
+                            SQLException.class,
+                            () -> DriverManager.getConnection(url, "termflow", "wrong"))
+                        .getMessage()
+                        .contains("too many failed logins")));
   }
 
   private void assertError(String command, String expectedText) throws Exception {

@@ -37,7 +37,8 @@ public final class BackupCommand implements Callable<Integer> {
 
   @Option(
       names = "--skip-kafka-rows",
-      description = "Accept that Kafka tables are restored empty, and read their topics again.")
+      description =
+          "Omit the rows and positions of Kafka tables, so that they are restored empty and read their topics again.")
   boolean skipsKafkaRows;
 
   @Override

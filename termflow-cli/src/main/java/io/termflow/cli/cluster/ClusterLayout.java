@@ -17,14 +17,21 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The nodes of a local cluster, in start order. The text form is one line per setting or node.
  *
  * @param sqlPort the port of the first frontend
+ * @param credentialsDirectory absolute; null for a cluster without TLS
  */
 public record ClusterLayout(
-    String clusterId, int sqlPort, boolean isFaultInjectionEnabled, List<Node> nodes) {
+    String clusterId,
+    int sqlPort,
+    boolean isFaultInjectionEnabled,
+    List<Node> nodes,
+    @Nullable Path credentialsDirectory) {
+  private static final String CREDENTIALS_PREFIX = "credentials ";
 
   /**
    * One node. {@code port} is a frontend's HTTP port, and 0 for a worker, which selects a free one.
@@ -60,17 +67,19 @@ public record ClusterLayout(
       }
     }
     return new ClusterLayout(
-        UUID.randomUUID().toString(), sqlPort, isFaultInjectionEnabled, List.copyOf(nodes));
+        UUID.randomUUID().toString(), sqlPort, isFaultInjectionEnabled, List.copyOf(nodes), null);
   }
 
   static ClusterLayout read(Path file) throws IOException {
-    List<String[]> lines = Files.readAllLines(file).stream().map(line -> line.split(" ")).toList();
+    List<String> text = Files.readAllLines(file);
+    List<String[]> lines = text.stream().map(line -> line.split(" ")).toList();
     try {
       DiskFormat.CLUSTER_LAYOUT.checkVersion(
           Integer.parseInt(lines.getFirst()[1]), file.toString());
       List<Node> nodes =
           lines.stream()
               .skip(4)
+              .filter(fields -> !(fields[0] + " ").equals(CREDENTIALS_PREFIX))
               .map(
                   fields ->
                       new Node(
@@ -83,7 +92,12 @@ public record ClusterLayout(
           lines.get(1)[1],
           Integer.parseInt(lines.get(2)[1]),
           Boolean.parseBoolean(lines.get(3)[1]),
-          nodes);
+          nodes,
+          text.stream()
+              .filter(line -> line.startsWith(CREDENTIALS_PREFIX))
+              .map(line -> Path.of(line.substring(CREDENTIALS_PREFIX.length())))
+              .findFirst()
+              .orElse(null));
     } catch (IllegalArgumentException
         | IndexOutOfBoundsException
         | java.util.NoSuchElementException failure) {
@@ -103,6 +117,9 @@ public record ClusterLayout(
                 "cluster-id " + clusterId,
                 "sql-port " + sqlPort,
                 "fault-injection " + isFaultInjectionEnabled));
+    if (credentialsDirectory != null) {
+      lines.add(CREDENTIALS_PREFIX + credentialsDirectory);
+    }
     nodes.forEach(
         node ->
             lines.add(
@@ -122,7 +139,19 @@ public record ClusterLayout(
 
   /** Returns the same nodes with the settings that may change between two starts. */
   public ClusterLayout withSettings(int newSqlPort, boolean enablesFaultInjection) {
-    return new ClusterLayout(clusterId, newSqlPort, enablesFaultInjection, nodes);
+    return new ClusterLayout(
+        clusterId, newSqlPort, enablesFaultInjection, nodes, credentialsDirectory);
+  }
+
+  /** Returns the same nodes, with TLS and passwords. */
+  public ClusterLayout withCredentials(Path directory) {
+    CommandException.check(
+        Files.isDirectory(directory),
+        "--credentials is "
+            + directory
+            + ", which is not a directory; create it with termflow credentials create");
+    return new ClusterLayout(
+        clusterId, sqlPort, isFaultInjectionEnabled, nodes, directory.toAbsolutePath().normalize());
   }
 
   /** Returns the same nodes, with frontend {@code i} serving HTTP on {@code httpPort + i}. */
@@ -151,11 +180,16 @@ public record ClusterLayout(
                             node.hostId(),
                             httpPort + frontends.indexOf(node))
                         : node)
-            .toList());
+            .toList(),
+        credentialsDirectory);
   }
 
   public String getDashboardUrl(Node frontend) {
-    return "http://" + Ports.LOOPBACK + ":" + frontend.port() + "/";
+    return (credentialsDirectory == null ? "http://" : "https://")
+        + Ports.LOOPBACK
+        + ":"
+        + frontend.port()
+        + "/";
   }
 
   /** Returns the dashboard of the first frontend. */
@@ -202,7 +236,7 @@ public record ClusterLayout(
         getAddresses(Role.LOG),
         isFaultInjectionEnabled,
         isFrontend ? new Address(Ports.LOOPBACK, node.port()) : null,
-        null);
+        credentialsDirectory == null ? null : new NodeConfig.Security(credentialsDirectory, true));
   }
 
   private List<Address> getAddresses(Role role) {

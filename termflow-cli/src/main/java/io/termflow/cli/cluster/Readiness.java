@@ -3,7 +3,9 @@ package io.termflow.cli.cluster;
 import io.termflow.cli.CommandException;
 import io.termflow.cli.node.NodeMain;
 import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.system.Credentials;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,13 +14,21 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** Waits until a cluster that was just launched answers SQL and lists every node as alive. */
+/**
+ * Waits until a cluster that was just launched answers SQL and, if the login is accepted, lists
+ * every node as alive.
+ */
 final class Readiness {
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
+
+  /** pgJDBC reports a missing password as 08004. */
+  private static final Set<String> LOGIN_REFUSALS = Set.of("28P01", "28000", "08004");
 
   private final LocalCluster cluster;
   private final Map<String, NodeProcess> processes;
@@ -60,7 +70,8 @@ final class Readiness {
 
   private boolean areAllNodesListed(Address frontend) {
     Map<String, NodeProcess> missing = new TreeMap<>(processes);
-    try (Connection connection = SqlConnections.connect(frontend, Duration.ofSeconds(10));
+    try (Connection connection =
+            SqlConnections.connect(frontend, Duration.ofSeconds(10), createEnvironment());
         Statement statement = connection.createStatement();
         ResultSet rows = statement.executeQuery("SELECT node_id, pid, state FROM termflow.nodes")) {
       while (rows.next()) {
@@ -73,6 +84,10 @@ final class Readiness {
         }
       }
     } catch (SQLException failure) {
+      if (LOGIN_REFUSALS.contains(String.valueOf(failure.getSQLState()))) {
+        // A frontend refuses a login only after it has read the roles from a coordinator leader.
+        return true;
+      }
       pendingCondition = frontend + ": " + String.valueOf(failure.getMessage()).replace('\n', ' ');
       return false;
     }
@@ -81,6 +96,23 @@ final class Readiness {
             + " nodes are not ALIVE, such as "
             + missing.keySet().stream().limit(3).toList();
     return missing.isEmpty();
+  }
+
+  /** TLS settings for another cluster must not apply; PGUSER and PGPASSWORD do. */
+  private Map<String, String> createEnvironment() {
+    Map<String, String> environment = new HashMap<>(System.getenv());
+    Path credentials = cluster.getLayout().credentialsDirectory();
+    environment.put("PGSSLMODE", credentials == null ? "disable" : "require");
+    Path passwordFile =
+        credentials == null ? null : credentials.resolve(Credentials.ADMINISTRATOR_PASSWORD);
+    if (passwordFile != null && Files.isReadable(passwordFile)) {
+      try {
+        environment.putIfAbsent("PGPASSWORD", Files.readString(passwordFile).strip());
+      } catch (IOException failure) {
+        throw new UncheckedIOException(failure);
+      }
+    }
+    return environment;
   }
 
   private static String readLastLine(Path logFile) {

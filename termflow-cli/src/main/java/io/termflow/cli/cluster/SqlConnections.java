@@ -20,8 +20,13 @@ public final class SqlConnections {
 
   /** Connects to {@code frontend}. A statement fails after {@code timeout} without a response. */
   public static Connection connect(Address frontend, Duration timeout) throws SQLException {
+    return connect(frontend, timeout, System.getenv());
+  }
+
+  /** Takes libpq's variables from {@code environment}. */
+  static Connection connect(Address frontend, Duration timeout, Map<String, String> environment)
+      throws SQLException {
     var properties = new Properties();
-    Map<String, String> environment = System.getenv();
     properties.setProperty("user", environment.getOrDefault("PGUSER", "termflow"));
     properties.setProperty("sslmode", environment.getOrDefault("PGSSLMODE", "prefer"));
     Optional.ofNullable(environment.get("PGPASSWORD"))

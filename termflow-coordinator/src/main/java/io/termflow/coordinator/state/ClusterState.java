@@ -6,11 +6,13 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.codec.DiskFormat;
 import io.termflow.protocol.message.CatalogMessage;
+import io.termflow.protocol.message.CatalogMessage.AttachKafkaSource;
 import io.termflow.protocol.message.CatalogMessage.CatalogChange;
 import io.termflow.protocol.message.CatalogMessage.CatalogChanged;
 import io.termflow.protocol.message.CatalogMessage.CreateRelation;
 import io.termflow.protocol.message.CatalogMessage.DropRelations;
 import io.termflow.protocol.message.CatalogMessage.Rebalance;
+import io.termflow.protocol.message.CatalogMessage.ReplacePlainView;
 import io.termflow.protocol.message.CatalogMessage.ResetView;
 import io.termflow.protocol.message.CatalogMessage.SetDraining;
 import io.termflow.protocol.message.CatalogMessage.SetParallelism;
@@ -18,6 +20,7 @@ import io.termflow.protocol.message.CatalogMessage.SetRetention;
 import io.termflow.protocol.message.MembershipMessage.ResetOutcome;
 import io.termflow.protocol.message.MembershipMessage.ResetStatus;
 import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.ViewState;
@@ -276,6 +279,10 @@ public final class ClusterState {
           catalog.dropRelations(relationIds, isCascade).forEach(id -> removeView(id, wallMicros));
       case SetRetention(long tableId, long retentionMillis) ->
           catalog.setRetention(tableId, retentionMillis);
+      case ReplacePlainView(long viewId, Relation.PlainView view) ->
+          catalog.replacePlainView(viewId, view);
+      case AttachKafkaSource(long tableId, KafkaSource source) ->
+          catalog.attachKafkaSource(tableId, source);
       case SetParallelism(long viewId, int parallelism) -> {
         checkParallelism(parallelism);
         resetView(

@@ -4,6 +4,7 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.protocol.message.CatalogMessage;
+import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.SqlRole;
 import java.util.List;
@@ -69,6 +70,16 @@ public final class RelationCatalog {
         : List.of();
   }
 
+  /** Returns the relations that cannot be dropped while {@code relation} exists. */
+  private static List<Long> listDependencyIds(Relation relation) {
+    return switch (relation) {
+      case Relation.Table _ -> List.of();
+      case Relation.PlainView view -> view.inputIds();
+      case Relation.View view ->
+          Stream.concat(listInputIds(view).stream(), view.plainViewIds().stream()).toList();
+    };
+  }
+
   private Relation getRelation(long relationId) {
     Relation relation = relations.get(relationId);
     if (relation == null) {
@@ -83,25 +94,51 @@ public final class RelationCatalog {
       throw new TermflowException(
           SqlState.DUPLICATE_TABLE, "relation \"" + template.name() + "\" already exists");
     }
-    for (long inputId : listInputIds(template)) {
+    for (long inputId : listDependencyIds(template)) {
       getRelation(inputId);
     }
     long id = ++lastRelationId;
     putRelation(
         switch (template) {
-          case Relation.Table table -> copyTable(table, id, table.retentionMillis());
-          case Relation.View view ->
-              new Relation.View(id, view.name(), view.columns(), view.query(), view.plan());
+          case Relation.Table table -> table.withId(id);
+          case Relation.View view -> view.withId(id);
+          case Relation.PlainView view -> view.withId(id);
         });
     return id;
   }
 
-  void setRetention(long tableId, long retentionMillis) {
-    if (!(getRelation(tableId) instanceof Relation.Table table)) {
-      throw new TermflowException(
-          SqlState.WRONG_OBJECT_TYPE, "\"" + getRelation(tableId).name() + "\" is not a table");
+  /** Dependents are refused, because a relation's id must stay above those of its inputs. */
+  void replacePlainView(long viewId, Relation.PlainView view) {
+    getRelation(viewId);
+    view.inputIds().forEach(this::getRelation);
+    for (Relation relation : Stream.concat(relations.values().stream(), Stream.of(view)).toList()) {
+      if (listDependencyIds(relation).contains(viewId)) {
+        throw TermflowException.createUnsupported(
+            "replacing view \""
+                + view.name()
+                + "\", on which \""
+                + relation.name()
+                + "\" depends,");
+      }
     }
-    putRelation(copyTable(table, tableId, retentionMillis));
+    relations.remove(viewId);
+    createRelation(view);
+  }
+
+  void setRetention(long tableId, long retentionMillis) {
+    putRelation(getTable(tableId).withRetention(retentionMillis));
+  }
+
+  void attachKafkaSource(long tableId, KafkaSource source) {
+    putRelation(getTable(tableId).withKafka(source));
+  }
+
+  private Relation.Table getTable(long tableId) {
+    if (getRelation(tableId) instanceof Relation.Table table) {
+      return table;
+    }
+    throw new TermflowException(
+        SqlState.WRONG_OBJECT_TYPE, "\"" + getRelation(tableId).name() + "\" is not a table");
   }
 
   /** Returns the ids of all dropped relations. */
@@ -110,13 +147,15 @@ public final class RelationCatalog {
     relationIds.forEach(id -> droppedIds.add(getRelation(id).id()));
     // A view's id is above those of its inputs, so one ascending pass finds all dependents.
     for (Relation relation : relations.values()) {
-      for (long inputId : listInputIds(relation)) {
+      for (long inputId : listDependencyIds(relation)) {
         if (droppedIds.contains(inputId) && droppedIds.add(relation.id()) && !isCascade) {
           throw new TermflowException(
               SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
               "cannot drop \""
                   + getRelation(inputId).name()
-                  + "\" because materialized view \""
+                  + (relation instanceof Relation.View
+                      ? "\" because materialized view \""
+                      : "\" because view \"")
                   + relation.name()
                   + "\" depends on it; use CASCADE to drop the dependent views too");
         }
@@ -125,17 +164,6 @@ public final class RelationCatalog {
     relations.keySet().removeAll(droppedIds);
     version++;
     return droppedIds;
-  }
-
-  private static Relation.Table copyTable(Relation.Table table, long id, long retentionMillis) {
-    return new Relation.Table(
-        id,
-        table.name(),
-        table.columns(),
-        table.primaryKey(),
-        table.partitionCount(),
-        retentionMillis,
-        table.kafka());
   }
 
   private void putRelation(Relation relation) {

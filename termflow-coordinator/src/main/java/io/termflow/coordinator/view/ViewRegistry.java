@@ -9,10 +9,12 @@ import io.termflow.coordinator.state.Member;
 import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.protocol.message.CatalogMessage;
+import io.termflow.protocol.message.CatalogMessage.AttachKafkaSource;
 import io.termflow.protocol.message.CatalogMessage.CatalogChange;
 import io.termflow.protocol.message.CatalogMessage.CreateRelation;
 import io.termflow.protocol.message.CatalogMessage.DropRelations;
 import io.termflow.protocol.message.CatalogMessage.Rebalance;
+import io.termflow.protocol.message.CatalogMessage.ReplacePlainView;
 import io.termflow.protocol.message.CatalogMessage.ResetView;
 import io.termflow.protocol.message.CatalogMessage.SetDraining;
 import io.termflow.protocol.message.CatalogMessage.SetParallelism;
@@ -105,7 +107,11 @@ public final class ViewRegistry implements Membership.Listener {
       case SetParallelism(long viewId, _) ->
           requireNonNull(supervisors.get(viewId)).synchronize(true);
       case SetDraining _ -> invalidateHolders();
-      case SetRetention _, Rebalance _, CatalogMessage.RoleChange _ -> {}
+      case SetRetention _,
+          AttachKafkaSource _,
+          ReplacePlainView _,
+          Rebalance _,
+          CatalogMessage.RoleChange _ -> {}
     }
   }
 

@@ -9,19 +9,19 @@ import io.termflow.core.TermflowException;
  * raise the version here and in docs/disk-formats.md, and write the test fixture again.
  */
 public enum DiskFormat {
-  CLUSTER_LAYOUT(1),
+  CLUSTER_LAYOUT(2),
   NODE_IDENTITY(1),
   COORDINATOR_POSITION(2),
   RAFT_STORAGE(1),
   RAFT_SNAPSHOT(1),
   /** The coordinator's entries and snapshots, which include the plans of the views. */
-  COORDINATOR_STATE(1),
+  COORDINATOR_STATE(2),
   /** The log server's frames, entries and snapshots. */
   LOG(1),
   CHECKPOINT_SEGMENT(1),
   /** The header of a chunk, and the state tables of every operator. */
   CHECKPOINT_CHUNK(2),
-  BACKUP(1);
+  BACKUP(2);
 
   private final int version;
 

@@ -57,10 +57,20 @@ public final class FunctionResolver {
 
   private static final DataType CHAR = DataType.of(TypeKind.CHAR);
 
+  private final ZoneId literalZone;
   private final ZoneId zone;
 
   /** Creates a resolver that reads timestamptz literals in {@code zone}. */
   public FunctionResolver(ZoneId zone) {
+    this(zone, zone);
+  }
+
+  /**
+   * Reads timestamptz literals in {@code literalZone}, and evaluates other constant casts in {@code
+   * zone}.
+   */
+  public FunctionResolver(ZoneId literalZone, ZoneId zone) {
+    this.literalZone = literalZone;
     this.zone = zone;
   }
 
@@ -152,7 +162,7 @@ public final class FunctionResolver {
       return cast;
     }
     return source.kind() == UNKNOWN
-        ? new Literal(ExpressionCompiler.evaluateConstant(cast, zone, 0), type)
+        ? new Literal(ExpressionCompiler.evaluateConstant(cast, literalZone, 0), type)
         : Expressions.foldConstants(cast, zone);
   }
 

@@ -1,14 +1,15 @@
 package io.termflow.frontend.backup;
 
 import io.termflow.core.batch.Batch;
+import io.termflow.protocol.message.LogMessage.ProducerPosition;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.SqlRole;
 import java.util.List;
 
 /**
- * One record of a backup. A backup has all tables, then their rows, the views in dependency order,
- * the roles, the warnings and one {@link EndOfBackup}. A change to the components of these records,
- * or of the records in them, requires a new {@link BackupFormat#VERSION}.
+ * One record of a backup. A backup has all tables, then their rows, their producers, the views in
+ * dependency order, the roles, the warnings and one {@link EndOfBackup}. A change to the components
+ * of these records, or of the records in them, requires a new {@link BackupFormat#VERSION}.
  */
 public sealed interface BackupRecord {
   record SavedTable(Relation.Table table) implements BackupRecord {}
@@ -16,9 +17,19 @@ public sealed interface BackupRecord {
   /** {@code tableId} is the table's id in the source cluster. The batch has no weights. */
   record SavedRows(long tableId, Batch batch) implements BackupRecord {}
 
+  /** Rows of {@code termflow.kafka_errors}, which {@link EndOfBackup} does not count. */
+  record SavedKafkaErrors(long tableId, Batch batch) implements BackupRecord {}
+
+  /** Write ids and Kafka positions, as of exactly the saved rows. */
+  record SavedProducers(List<ProducerPosition> producers) implements BackupRecord {}
+
   /** A view without its plan, because a restore plans {@code query} again. */
   record SavedView(
-      String name, List<Relation.ColumnDefinition> columns, String query, String timeZone)
+      String name,
+      List<Relation.ColumnDefinition> columns,
+      String query,
+      String timeZone,
+      boolean isMaterialized)
       implements BackupRecord {}
 
   record SavedRole(SqlRole role) implements BackupRecord {}

@@ -41,7 +41,7 @@ public final class Cancellation {
   }
 
   /** Blocks until {@code future} completes or the statement is canceled. */
-  <T> T await(CompletableFuture<T> future) {
+  public <T> T await(CompletableFuture<T> future) {
     awaitedFuture = future;
     try {
       throwIfCanceled();

@@ -11,6 +11,7 @@ import io.termflow.protocol.message.CatalogMessage.CatalogChange;
 import io.termflow.protocol.message.CatalogMessage.CatalogChanged;
 import io.termflow.protocol.message.CatalogMessage.ChangeCatalog;
 import io.termflow.protocol.message.CatalogMessage.Epochs;
+import io.termflow.protocol.message.LogMessage.LogPositions;
 import io.termflow.protocol.message.LogMessage.Mutation;
 import io.termflow.protocol.message.LogMessage.PartitionData;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
@@ -205,6 +206,10 @@ public final class ClusterGateway {
 
   public Map<String, Long> getSequences(Relation.Table table) {
     return callLog(log -> log.getSequences(table), new Cancellation());
+  }
+
+  public LogPositions getPositions(List<Relation.Table> tables, Cancellation cancellation) {
+    return callLog(log -> log.getPositions(tables), cancellation);
   }
 
   public PartitionData fetch(PartitionRead read, Cancellation cancellation) {

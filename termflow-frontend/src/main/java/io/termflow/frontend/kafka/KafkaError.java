@@ -35,6 +35,9 @@ public record KafkaError(
     String message,
     @Nullable String value,
     long timeMicros) {
+  /** The producer of a restore's writes to the error partition, which a backup omits. */
+  public static final String RESTORE_PRODUCER = "kafka-restored-errors";
+
   private static final int MAX_VALUE_BYTES = 4096;
   private static final int MAX_LISTED_COUNT = 10_000;
   private static final List<DataType> TYPES =

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -25,7 +26,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executors;
-import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
@@ -57,6 +57,11 @@ public final class MonitoringServer implements AutoCloseable {
     }
   }
 
+  /** Fails with SQLSTATE 28000 if the client has to wait after too many wrong passwords. */
+  interface PasswordCheck {
+    boolean checkPassword(InetAddress client, String role, String password);
+  }
+
   /** Loaded by the first request, so that a frontend starts without it. */
   private static final class Json {
     static final ObjectMapper MAPPER = new ObjectMapper();
@@ -64,35 +69,24 @@ public final class MonitoringServer implements AutoCloseable {
 
   private final HttpServer server;
   private final ClusterProbe probe;
-  private final @Nullable Authenticator authenticator;
+  private final @Nullable PasswordCheck passwordCheck;
   private final BooleanSupplier isServingSql;
   private final CachedValue<ClusterProgress> progress;
   private final CachedValue<Response> overview;
   private final CachedValue<Response> metrics;
   private final CachedValue<Response> readiness;
 
-  /**
-   * {@code passwordCheck} takes a role and its password; with null, only requests for a loopback
-   * host are served.
-   */
+  /** Without {@code passwordCheck}, only requests for a loopback host are served. */
   MonitoringServer(
       HttpServer server,
       ClusterProbe probe,
-      @Nullable BiPredicate<String, String> passwordCheck,
+      @Nullable PasswordCheck passwordCheck,
       BooleanSupplier isServingSql,
       Consumer<MetricSet> localMetrics) {
     this.server = server;
     this.probe = probe;
     this.isServingSql = isServingSql;
-    authenticator =
-        passwordCheck == null
-            ? null
-            : new BasicAuthenticator("Termflow", StandardCharsets.UTF_8) {
-              @Override
-              public boolean checkCredentials(String role, String password) {
-                return passwordCheck.test(role, password);
-              }
-            };
+    this.passwordCheck = passwordCheck;
     progress = new CachedValue<>(STATUS_LIFETIME, probe::getProgress);
     overview =
         new CachedValue<>(STATUS_LIFETIME, () -> encodeJson(Overview.create(progress.getValue())));
@@ -175,9 +169,12 @@ public final class MonitoringServer implements AutoCloseable {
         response = routeRequest(exchange);
       } catch (TermflowException failure) {
         response =
-            failure.getSqlState() == SqlState.UNDEFINED_TABLE
-                ? Response.ofText(404, failure.getMessage())
-                : Response.ofText(503, "no coordinator leader answers");
+            switch (failure.getSqlState()) {
+              case UNDEFINED_TABLE -> Response.ofText(404, failure.getMessage());
+              case INVALID_AUTHORIZATION_SPECIFICATION ->
+                  Response.ofText(429, failure.getMessage());
+              default -> Response.ofText(503, "no coordinator leader answers");
+            };
       } catch (RuntimeException failure) {
         LOGGER.error("an HTTP request failed", failure);
         response = Response.ofText(500, "internal error; see the frontend's log");
@@ -220,13 +217,21 @@ public final class MonitoringServer implements AutoCloseable {
   }
 
   private @Nullable Response checkAccess(HttpExchange exchange) {
-    if (authenticator == null) {
+    if (passwordCheck == null) {
       // A web page could otherwise read the data through a DNS name that resolves to loopback.
       String host = exchange.getRequestHeaders().getFirst("Host");
       return host == null || LOOPBACK_HOST.matcher(host).matches()
           ? null
           : Response.ofText(403, "the Host header must be localhost or a loopback address");
     }
+    Authenticator authenticator =
+        new BasicAuthenticator("Termflow", StandardCharsets.UTF_8) {
+          @Override
+          public boolean checkCredentials(String role, String password) {
+            return passwordCheck.checkPassword(
+                exchange.getRemoteAddress().getAddress(), role, password);
+          }
+        };
     try {
       if (authenticator.authenticate(exchange) instanceof Authenticator.Success) {
         return null;

@@ -8,10 +8,15 @@ import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.cluster.CatalogCache;
 import io.termflow.protocol.model.Password;
 import io.termflow.protocol.model.SqlRole;
+import java.net.InetAddress;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Decides who may connect to a frontend. Thread-safe. */
 public final class AccessControl {
+  private static final Logger LOGGER = LoggerFactory.getLogger(AccessControl.class);
+
   /**
    * One attempt to log in as {@code roleName}.
    *
@@ -34,6 +39,7 @@ public final class AccessControl {
 
   private final CatalogCache catalogCache;
   private final @Nullable ClientSecurity security;
+  private final LoginThrottle throttle = new LoginThrottle(() -> System.nanoTime() / 1_000_000);
 
   public AccessControl(CatalogCache catalogCache, @Nullable ClientSecurity security) {
     this.catalogCache = catalogCache;
@@ -61,14 +67,26 @@ public final class AccessControl {
   }
 
   /**
-   * Returns whether {@code password} admits a role, all of which may read. It blocks on the
-   * coordinator.
+   * Records the outcome of a password check, before the client learns it. Fails with 28000,
+   * whatever the outcome, after too many wrong passwords for that role from {@code client}.
    */
-  public boolean checkPassword(String roleName, String password) {
+  public void recordAttempt(InetAddress client, String roleName, boolean isMatch) {
+    throttle.recordAttempt(client, roleName, isMatch);
+    if (!isMatch) {
+      LOGGER.warn("password authentication failed for a client at {}", client.getHostAddress());
+    }
+  }
+
+  /**
+   * Returns whether {@code password} admits a role, all of which may read. It blocks on the
+   * coordinator, and fails as {@link #recordAttempt} does.
+   */
+  public boolean checkPassword(InetAddress client, String roleName, String password) {
+    throttle.checkAllowed(client, roleName);
     Login login = startLogin(roleName, new Cancellation());
-    return (login.verifier() == null || login.verifier().matchesPassword(password))
-        && login.role() != null
-        && login.role().canLogin();
+    boolean isMatch = login.verifier() == null || login.verifier().matchesPassword(password);
+    recordAttempt(client, roleName, isMatch);
+    return isMatch && login.role() != null && login.role().canLogin();
   }
 
   private @Nullable ScramVerifier findVerifier(String roleName, Password password) {

@@ -11,11 +11,14 @@ import io.termflow.frontend.backup.BackupFormat.MessageType;
 import io.termflow.frontend.backup.BackupRecord;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.cluster.ClusterGateway;
+import io.termflow.frontend.kafka.KafkaError;
 import io.termflow.frontend.query.BatchSource;
 import io.termflow.frontend.query.QueryRunner;
 import io.termflow.frontend.query.TableSource;
 import io.termflow.protocol.message.CatalogMessage.Epochs;
 import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
+import io.termflow.protocol.message.LogMessage.LogPositions;
+import io.termflow.protocol.message.LogMessage.ProducerPosition;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
@@ -30,15 +33,22 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /** Streams the catalog, and the rows of all tables at one instant, as COPY data. */
 final class BackupExecutor {
   private static final int MAX_SNAPSHOT_ATTEMPTS = 20;
+  private static final int PRODUCERS_PER_RECORD = 1000;
 
-  /** {@code ranges} were read atomically while {@code catalog} was current. */
+  /**
+   * {@code ranges} and {@code producers} were read atomically while {@code catalog} was current.
+   */
   private record Snapshot(
-      CatalogVersion catalog, List<PartitionRange> ranges, List<ViewEpoch> views) {}
+      CatalogVersion catalog,
+      List<PartitionRange> ranges,
+      List<ProducerPosition> producers,
+      List<ViewEpoch> views) {}
 
   private final Execution execution;
   private final ClusterGateway cluster;
@@ -62,7 +72,15 @@ final class BackupExecutor {
   /** Returns the number of saved rows. */
   long streamBackup() {
     List<Relation.Table> tables = listRelations(snapshot.catalog(), Relation.Table.class);
-    List<String> warnings = new ArrayList<>(checkKafkaTables(tables));
+    List<String> warnings = new ArrayList<>();
+    tables.stream()
+        .filter(this::isSkipped)
+        .forEach(
+            table ->
+                warnings.add(
+                    "the backup omits the rows of the Kafka table "
+                        + table.name()
+                        + ", so the restored table reads what its topic still retains"));
     snapshot.ranges().forEach(range -> findAffectedViews(range, range.startOffset()));
     checkAffectedViews();
 
@@ -72,12 +90,17 @@ final class BackupExecutor {
     // Tables with a primary key go first, because a compaction can remove their pinned offsets.
     for (Relation.Table table :
         tables.stream()
-            .filter(table -> table.kafka() == null)
+            .filter(table -> !isSkipped(table))
             .sorted(Comparator.comparing(table -> table.primaryKey().isEmpty()))
             .toList()) {
       long tableRowCount = 0;
       for (PartitionRange range : snapshot.ranges()) {
-        if (range.relationId() == table.id()) {
+        if (range.relationId() != table.id()) {
+          continue;
+        }
+        if (containsErrors(range)) {
+          sendPartition(KafkaError.createLogTable(table), range);
+        } else {
           tableRowCount +=
               table.primaryKey().isEmpty() ? sendPartition(table, range) : sendRange(table, range);
         }
@@ -85,21 +108,29 @@ final class BackupExecutor {
       sendProgress("Table " + table.name() + ": " + tableRowCount + " rows");
       rowCount += tableRowCount;
     }
+    snapshot.producers().stream()
+        .filter(
+            position ->
+                !position.producer().equals(KafkaError.RESTORE_PRODUCER)
+                    || getTable(position.tableId()).kafka() == null)
+        .filter(position -> !isSkipped(getTable(position.tableId())))
+        .gather(Gatherers.windowFixed(PRODUCERS_PER_RECORD))
+        .forEach(producers -> sendRecord(new BackupRecord.SavedProducers(producers)));
+    sendViews();
     for (ViewEpoch epoch : snapshot.views()) {
-      Relation.View view = (Relation.View) snapshot.catalog().getRelation(epoch.viewId());
-      sendRecord(
-          new BackupRecord.SavedView(
-              view.name(), view.columns(), view.query(), view.plan().timeZone()));
       if (epoch.state() == ViewState.SUSPENDED) {
         warnings.add(
             "view "
-                + view.name()
+                + snapshot.catalog().getRelation(epoch.viewId()).name()
                 + " was suspended, and the backup does not contain its last result");
       }
     }
     snapshot.catalog().getRoles().forEach(role -> sendRecord(new BackupRecord.SavedRole(role)));
     sendProgress(
-        "Views: " + snapshot.views().size() + "; roles: " + snapshot.catalog().getRoles().size());
+        "Materialized views: "
+            + snapshot.views().size()
+            + "; roles: "
+            + snapshot.catalog().getRoles().size());
     if (!affectedViews.isEmpty()) {
       warnings.add(describeAffectedViews() + "; a restore rebuilds them from the retained rows");
     }
@@ -112,25 +143,48 @@ final class BackupExecutor {
     return rowCount;
   }
 
+  /** A view's id is above those of its inputs, so the order of ids is one of dependency. */
+  private void sendViews() {
+    for (Relation relation :
+        snapshot.catalog().getRelations().stream()
+            .sorted(Comparator.comparingLong(Relation::id))
+            .toList()) {
+      switch (relation) {
+        case Relation.View view ->
+            sendRecord(
+                new BackupRecord.SavedView(
+                    view.name(), view.columns(), view.query(), view.plan().timeZone(), true));
+        case Relation.PlainView view ->
+            sendRecord(
+                new BackupRecord.SavedView(
+                    view.name(), view.columns(), view.query(), view.timeZone(), false));
+        case Relation.Table _ -> {}
+      }
+    }
+  }
+
   private Snapshot takeSnapshot() {
     for (int attempt = 0; attempt < MAX_SNAPSHOT_ATTEMPTS; attempt++) {
       CatalogVersion catalog =
           execution.session.services.catalogCache().getCurrent(execution.cancellation);
-      List<PartitionRange> ranges =
-          cluster.getOffsets(listRelations(catalog, Relation.Table.class), execution.cancellation);
+      LogPositions positions =
+          cluster.getPositions(
+              listRelations(catalog, Relation.Table.class).stream()
+                  .map(table -> table.kafka() == null ? table : KafkaError.createLogTable(table))
+                  .toList(),
+              execution.cancellation);
       Epochs epochs =
           cluster.getEpochs(
               listRelations(catalog, Relation.View.class).stream().map(Relation.View::id).toList(),
               execution.cancellation);
       if (epochs.catalogVersion() == catalog.getVersion()) {
-        // A view's id is above those of its inputs.
+
         return new Snapshot(
             catalog,
-            ranges,
+            positions.ranges(),
+            positions.producers(),
             listRelations(catalog, Relation.View.class).stream()
-                .map(Relation.View::id)
-                .sorted()
-                .map(id -> requireNonNull(EpochClient.findView(epochs, id)))
+                .map(view -> requireNonNull(EpochClient.findView(epochs, view.id())))
                 .toList());
       }
     }
@@ -145,34 +199,28 @@ final class BackupExecutor {
     return catalog.getRelations().stream().filter(type::isInstance).map(type::cast).toList();
   }
 
-  /**
-   * Returns the warnings about Kafka tables. Rows without their Kafka positions would be
-   * duplicated.
-   */
-  private List<String> checkKafkaTables(List<Relation.Table> tables) {
-    List<String> names =
-        tables.stream().filter(table -> table.kafka() != null).map(Relation.Table::name).toList();
-    if (names.isEmpty()) {
-      return List.of();
-    }
-    String message =
-        "the rows of the Kafka tables "
-            + names
-            + " cannot be saved, so restored tables read what their topics still retain";
-    if (!skipsKafkaRows) {
-      throw new TermflowException(
-          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          message + "; to accept that, pass --skip-kafka-rows");
-    }
-    return List.of(message);
+  private boolean isSkipped(Relation.Table table) {
+    return skipsKafkaRows && table.kafka() != null;
+  }
+
+  private Relation.Table getTable(long tableId) {
+    return (Relation.Table) snapshot.catalog().getRelation(tableId);
+  }
+
+  /** Returns whether {@code range} is the partition of a table's Kafka errors. */
+  private boolean containsErrors(PartitionRange range) {
+    return range.partition() == getTable(range.relationId()).partitionCount();
   }
 
   /**
    * Records the views that began to read the partition of {@code range} before {@code startOffset}.
    */
   private void findAffectedViews(PartitionRange range, long startOffset) {
-    Relation.Table table = (Relation.Table) snapshot.catalog().getRelation(range.relationId());
-    if (startOffset == 0 || !table.primaryKey().isEmpty() || table.kafka() != null) {
+    Relation.Table table = getTable(range.relationId());
+    if (startOffset == 0
+        || !table.primaryKey().isEmpty()
+        || isSkipped(table)
+        || containsErrors(range)) {
       return;
     }
     for (ViewEpoch epoch : snapshot.views()) {
@@ -259,9 +307,11 @@ final class BackupExecutor {
     for (Batch batch = source.readBatch(); batch != null; batch = source.readBatch()) {
       execution.cancellation.throwIfCanceled();
       // Rows of a stream, and consolidated rows with a unique key, all have weight 1.
+      Batch rows = new Batch(batch.rowCount(), batch.columns(), null);
       sendRecord(
-          new BackupRecord.SavedRows(
-              table.id(), new Batch(batch.rowCount(), batch.columns(), null)));
+          containsErrors(range)
+              ? new BackupRecord.SavedKafkaErrors(table.id(), rows)
+              : new BackupRecord.SavedRows(table.id(), rows));
       rowCount += batch.rowCount();
     }
     execution.memory.releaseAll();

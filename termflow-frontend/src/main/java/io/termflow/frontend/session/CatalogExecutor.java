@@ -18,6 +18,7 @@ import io.termflow.protocol.message.CatalogMessage.CatalogChanged;
 import io.termflow.protocol.message.CatalogMessage.CreateRelation;
 import io.termflow.protocol.message.CatalogMessage.DropRelations;
 import io.termflow.protocol.message.CatalogMessage.HoldChannels;
+import io.termflow.protocol.message.CatalogMessage.ReplacePlainView;
 import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
 import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.Relation;
@@ -28,7 +29,6 @@ import io.termflow.sql.binder.BoundStatement;
 import io.termflow.sql.optimizer.Planner;
 import io.termflow.sql.optimizer.QueryPlan;
 import java.util.List;
-import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -81,15 +81,13 @@ final class CatalogExecutor {
       }
     }
     DataflowPlan plan = planView(create.query());
-    LongFunction<Relation.View> createWithId =
-        id -> new Relation.View(id, create.name(), create.getColumns(), create.queryText(), plan);
-    CatalogChanged created =
-        createRelation(createWithId.apply(0), create.parallelism(), create.isIfNotExists());
+    Relation.View view = create.createRelation(plan);
+    CatalogChanged created = createRelation(view, create.parallelism(), create.isIfNotExists());
     if (created != null) {
       session
           .services
           .catalogCache()
-          .addCreatedView(created.version(), createWithId.apply(created.relationId()));
+          .addCreatedView(created.version(), view.withId(created.relationId()));
       for (String state : Planner.findUnboundedState(plan, this::getRelation)) {
         session.client.sendNotice(
             "materialized view \""
@@ -102,8 +100,16 @@ final class CatalogExecutor {
     return Result.fromTag(CREATE_VIEW);
   }
 
+  Result createPlainView(BoundStatement.CreatePlainView create) {
+    return applyChange(
+        "CREATE VIEW",
+        create.replaced() == null
+            ? new CreateRelation(create.view(), 0)
+            : new ReplacePlainView(create.replaced().id(), create.view()));
+  }
+
   Result dropRelations(BoundStatement.DropRelations drop) {
-    String command = drop.isView() ? "DROP MATERIALIZED VIEW" : "DROP TABLE";
+    String command = "DROP " + drop.kind().getKeywords();
     checkAllowed(command);
     drop.notices().forEach(session.client::sendNotice);
     return drop.relations().isEmpty()

@@ -22,8 +22,11 @@ final class DeferredDefinitions {
         checkNameIsFree(plan, create.name(), create.isIfNotExists());
         yield "CREATE MATERIALIZED VIEW";
       }
-      case BoundStatement.DropRelations drop ->
-          drop.isView() ? "DROP MATERIALIZED VIEW" : "DROP TABLE";
+      case BoundStatement.CreatePlainView create -> {
+        checkNameIsFree(plan, create.view().name(), create.replaced() != null);
+        yield "CREATE VIEW";
+      }
+      case BoundStatement.DropRelations drop -> "DROP " + drop.kind().getKeywords();
       case BoundStatement.SetRetention _ -> "ALTER TABLE";
       case BoundStatement.SetParallelism _, BoundStatement.ResetView _ -> "ALTER MATERIALIZED VIEW";
       default -> null;

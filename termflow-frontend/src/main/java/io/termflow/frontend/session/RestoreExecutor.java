@@ -8,19 +8,24 @@ import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.LongVector;
 import io.termflow.core.codec.RecordCodec;
 import io.termflow.core.type.DataType;
-import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.frontend.backup.BackupFormat;
 import io.termflow.frontend.backup.BackupRecord;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.cluster.ClusterGateway;
 import io.termflow.frontend.cluster.ViewWaiter;
 import io.termflow.frontend.copy.CopyInput;
+import io.termflow.frontend.kafka.KafkaError;
 import io.termflow.protocol.message.CatalogMessage;
+import io.termflow.protocol.message.CatalogMessage.AttachKafkaSource;
 import io.termflow.protocol.message.CatalogMessage.CreateRelation;
 import io.termflow.protocol.message.CatalogMessage.DropRelations;
 import io.termflow.protocol.message.CatalogMessage.SetRetention;
 import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
+import io.termflow.protocol.message.LogMessage.Continuation;
 import io.termflow.protocol.message.LogMessage.InsertRows;
+import io.termflow.protocol.message.LogMessage.ProducerPosition;
+import io.termflow.protocol.message.LogMessage.RecordWriteId;
+import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.SqlRole;
 import io.termflow.protocol.model.ViewState;
@@ -32,9 +37,11 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -46,7 +53,7 @@ final class RestoreExecutor {
   private final Session session;
   private final ClusterGateway cluster;
 
-  /** By id in the source cluster; each has its new id and its saved retention. */
+  /** By id in the source cluster; each has its new id and its saved retention and Kafka source. */
   private final Map<Long, Relation.Table> tables = new LinkedHashMap<>();
 
   /** By new id. */
@@ -57,6 +64,9 @@ final class RestoreExecutor {
   private long pendingTableId;
   private long pendingBytes;
   private long rowCount;
+
+  /** By new table id. */
+  private final Map<Long, Long> errorWriteCounts = new HashMap<>();
 
   RestoreExecutor(Execution execution) {
     this.execution = execution;
@@ -84,6 +94,9 @@ final class RestoreExecutor {
         if (table.retentionMillis() >= 0) {
           cluster.changeCatalog(new SetRetention(table.id(), table.retentionMillis()));
         }
+        if (table.kafka() != null) {
+          cluster.changeCatalog(new AttachKafkaSource(table.id(), table.kafka()));
+        }
       }
       roles.forEach(this::createRole);
       return rowCount;
@@ -108,6 +121,10 @@ final class RestoreExecutor {
       switch (record) {
         case BackupRecord.SavedTable(Relation.Table table) -> createTable(table);
         case BackupRecord.SavedRows(long tableId, Batch batch) -> addRows(tableId, batch);
+        case BackupRecord.SavedKafkaErrors(long tableId, Batch batch) ->
+            writeKafkaErrors(tableId, batch);
+        case BackupRecord.SavedProducers(List<ProducerPosition> producers) ->
+            writeProducers(producers);
         case BackupRecord.SavedView view -> createView(view);
         case BackupRecord.SavedRole(SqlRole role) -> roles.add(role);
         case BackupRecord.SavedWarning(String message) -> sendWarning(message);
@@ -125,33 +142,61 @@ final class RestoreExecutor {
     }
   }
 
-  /** Retention stays unlimited until every view has read the rows. */
+  /** Retention and Kafka input start only once the rows, positions and views are complete. */
   private void createTable(Relation.Table saved) {
-    long id = cluster.changeCatalog(new CreateRelation(copyTable(saved, 0, -1), 0)).relationId();
-    tables.put(saved.id(), copyTable(saved, id, saved.retentionMillis()));
+    Relation.Table template = saved.withId(0).withRetention(-1).withKafka(null);
+    tables.put(
+        saved.id(),
+        saved.withId(cluster.changeCatalog(new CreateRelation(template, 0)).relationId()));
   }
 
-  private static Relation.Table copyTable(Relation.Table table, long id, long retentionMillis) {
-    return new Relation.Table(
-        id,
-        table.name(),
-        table.columns(),
-        table.primaryKey(),
-        table.partitionCount(),
-        retentionMillis,
-        table.kafka());
+  private Relation.Table getTable(long savedId) {
+    Relation.Table table = tables.get(savedId);
+    if (table == null) {
+      throw BackupFormat.createCorruption("it has no table with id " + savedId);
+    }
+    return table;
   }
 
-  private void addRows(long tableId, Batch batch) {
-    Relation.Table table = tables.get(tableId);
-    if (table == null
-        || batch.weights() != null
+  private static void checkRows(Relation.Table table, Batch batch) {
+    if (batch.weights() != null
         || !batch.columns().stream()
             .map(LongVector.class::isInstance)
             .toList()
             .equals(table.getColumnTypes().stream().map(DataType::isLong).toList())) {
-      throw BackupFormat.createCorruption("rows do not match the table with id " + tableId);
+      throw BackupFormat.createCorruption("rows do not match table \"" + table.name() + "\"");
     }
+  }
+
+  private void writeKafkaErrors(long tableId, Batch batch) {
+    Relation.Table table = getTable(tableId);
+    Relation.Table errorTable = KafkaError.createLogTable(table);
+    checkRows(errorTable, batch);
+    long sequence = errorWriteCounts.merge(table.id(), 1L, Long::sum);
+    cluster.write(
+        errorTable,
+        new InsertRows(List.of(batch), null, "Z"),
+        new WriteId(
+            KafkaError.RESTORE_PRODUCER,
+            sequence,
+            new Continuation(sequence - 1, table.partitionCount())));
+  }
+
+  private void writeProducers(List<ProducerPosition> producers) {
+    execution.cancellation.await(
+        CompletableFuture.allOf(
+            producers.stream()
+                .map(
+                    saved ->
+                        cluster.startWrite(
+                            getTable(saved.tableId()),
+                            new RecordWriteId(saved.rowCount()),
+                            new WriteId(saved.producer(), saved.sequence())))
+                .toArray(CompletableFuture<?>[]::new)));
+  }
+
+  private void addRows(long tableId, Batch batch) {
+    checkRows(getTable(tableId), batch);
     execution.memory.reserveBytes(batch.estimateBytes());
     pendingTableId = tableId;
     pendingBytes += batch.estimateBytes();
@@ -163,7 +208,7 @@ final class RestoreExecutor {
       rowCount +=
           cluster
               .write(
-                  requireNonNull(tables.get(pendingTableId)),
+                  getTable(pendingTableId),
                   new InsertRows(List.copyOf(pendingRows), null, "Z"),
                   null)
               .rowCount();
@@ -175,35 +220,31 @@ final class RestoreExecutor {
 
   private void createView(BackupRecord.SavedView saved) {
     String sql =
-        "CREATE MATERIALIZED VIEW "
+        (saved.isMaterialized() ? "CREATE MATERIALIZED VIEW " : "CREATE VIEW ")
             + quoteIdentifier(saved.name())
             + saved.columns().stream()
                 .map(column -> quoteIdentifier(column.name()))
                 .collect(Collectors.joining(", ", " (", ") AS "))
             + saved.query();
-    BoundStatement.CreateView create =
-        (BoundStatement.CreateView)
-            Binder.bindStatement(
-                    SqlParser.parseStatements(sql).getFirst(),
-                    List.of(),
-                    new SessionCatalog(getCatalog(), session.getSettings()),
-                    ZoneId.of(saved.timeZone()))
-                .statement();
-    if (!create.getColumns().equals(saved.columns())) {
+    BoundStatement statement =
+        Binder.bindStatement(
+                SqlParser.parseStatements(sql).getFirst(),
+                List.of(),
+                new SessionCatalog(getCatalog(), session.getSettings()),
+                ZoneId.of(saved.timeZone()))
+            .statement();
+    Relation view =
+        statement instanceof BoundStatement.CreateView create
+            ? create.createRelation(Planner.planView(create.query().plan(), saved.timeZone()))
+            : ((BoundStatement.CreatePlainView) statement).view();
+    if (!view.columns().equals(saved.columns())) {
       throw new TermflowException(
           SqlState.DATATYPE_MISMATCH,
-          "the query of materialized view \""
+          "the query of view \""
               + saved.name()
               + "\" yields other column types than in the backup");
     }
-    DataflowPlan plan = Planner.planView(create.query().plan(), saved.timeZone());
-    views.put(
-        cluster
-            .changeCatalog(
-                new CreateRelation(
-                    new Relation.View(0, saved.name(), saved.columns(), saved.query(), plan), 0))
-            .relationId(),
-        saved);
+    views.put(cluster.changeCatalog(new CreateRelation(view, 0)).relationId(), saved);
   }
 
   private static String quoteIdentifier(String name) {
@@ -212,7 +253,11 @@ final class RestoreExecutor {
 
   /** A suspended view is kept, as in the source cluster, so that it cannot prevent the restore. */
   private void awaitViews() {
-    List<Long> viewIds = List.copyOf(views.keySet());
+    List<Long> viewIds =
+        views.entrySet().stream()
+            .filter(entry -> entry.getValue().isMaterialized())
+            .map(Map.Entry::getKey)
+            .toList();
     ViewWaiter.awaitViews(cluster, getCatalog(), viewIds, execution.cancellation);
     for (ViewEpoch view : cluster.getEpochs(viewIds, execution.cancellation).views()) {
       if (view.state() == ViewState.SUSPENDED) {

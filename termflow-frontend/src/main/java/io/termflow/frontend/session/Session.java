@@ -240,6 +240,8 @@ public final class Session implements AutoCloseable {
       case BoundStatement.CopyFrom copy -> new WriteExecutor(execution).executeCopyFrom(copy);
       case BoundStatement.CreateTable create -> new CatalogExecutor(execution).createTable(create);
       case BoundStatement.CreateView create -> new CatalogExecutor(execution).createView(create);
+      case BoundStatement.CreatePlainView create ->
+          new CatalogExecutor(execution).createPlainView(create);
       case BoundStatement.DropRelations drop -> new CatalogExecutor(execution).dropRelations(drop);
       case BoundStatement.SetRetention alter ->
           new CatalogExecutor(execution)

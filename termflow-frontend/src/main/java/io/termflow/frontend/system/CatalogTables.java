@@ -60,7 +60,11 @@ final class CatalogTables {
                                   getOid(relation),
                                   relation.name(),
                                   getSchemaOid(getSchema(relation)),
-                                  relation instanceof Relation.View ? "m" : "r",
+                                  switch (relation) {
+                                    case Relation.Table _ -> "r";
+                                    case Relation.View _ -> "m";
+                                    case Relation.PlainView _ -> "v";
+                                  },
                                   OWNER_OID,
                                   0,
                                   "p",
@@ -107,6 +111,20 @@ final class CatalogTables {
                           view ->
                               createRow(
                                   PUBLIC, view.name(), DATABASE, ((Relation.View) view).query()))),
+          define(
+              PG_CATALOG,
+              "pg_views",
+              "schemaname, viewname, viewowner, definition",
+              snapshot ->
+                  listRelations(snapshot)
+                      .filter(Relation.PlainView.class::isInstance)
+                      .map(
+                          view ->
+                              createRow(
+                                  PUBLIC,
+                                  view.name(),
+                                  DATABASE,
+                                  ((Relation.PlainView) view).query()))),
           define(PG_CATALOG, "pg_am", "oid bigint, amname", _ -> Stream.of()),
           define(
               PG_CATALOG,
@@ -131,7 +149,7 @@ final class CatalogTables {
                                   DATABASE,
                                   getSchema(relation),
                                   relation.name(),
-                                  relation instanceof Relation.View ? "VIEW" : "BASE TABLE"))),
+                                  relation instanceof Relation.Table ? "BASE TABLE" : "VIEW"))),
           define(
               INFORMATION_SCHEMA,
               "columns",
@@ -173,6 +191,8 @@ final class CatalogTables {
               null,
               null,
               view.query());
+      case Relation.PlainView view ->
+          createRow(getOid(view), PUBLIC, view.name(), "view", null, null, null, view.query());
       case Relation.Table table ->
           createRow(
               getOid(table),

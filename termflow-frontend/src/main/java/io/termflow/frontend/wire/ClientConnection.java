@@ -153,9 +153,10 @@ final class ClientConnection implements Runnable {
     ScramVerifier verifier = login.verifier();
     if (verifier != null
         && !SaslAuthentication.runExchange(
-            new ScramExchange(verifier, certificate), reader, writer)) {
-      LOGGER.warn(
-          "password authentication failed for a client at {}", socket.getRemoteSocketAddress());
+            new ScramExchange(verifier, certificate),
+            reader,
+            writer,
+            isMatch -> accessControl.recordAttempt(socket.getInetAddress(), roleName, isMatch))) {
       throw new FatalException(
           SqlState.INVALID_PASSWORD,
           "password authentication failed for user \"" + roleName + "\"");

@@ -2,6 +2,7 @@ package io.termflow.frontend.wire;
 
 import io.termflow.frontend.security.ScramExchange;
 import java.nio.charset.StandardCharsets;
+import java.util.function.Consumer;
 
 /** Carries a SCRAM exchange in the messages of the PostgreSQL protocol. */
 final class SaslAuthentication {
@@ -11,8 +12,15 @@ final class SaslAuthentication {
 
   private SaslAuthentication() {}
 
-  /** Returns whether the client proved that it knows the password. */
-  static boolean runExchange(ScramExchange exchange, MessageReader reader, MessageWriter writer) {
+  /**
+   * Returns whether the client proved that it knows the password. {@code outcomeCheck} receives
+   * that before the client does, and may throw.
+   */
+  static boolean runExchange(
+      ScramExchange exchange,
+      MessageReader reader,
+      MessageWriter writer,
+      Consumer<Boolean> outcomeCheck) {
     writer.beginMessage('R').writeInt(SASL_START);
     exchange.getMechanisms().forEach(writer::writeString);
     writer.writeByte(0).finishMessage();
@@ -25,6 +33,7 @@ final class SaslAuthentication {
     writer.flush();
     String signature =
         exchange.answerFinalMessage(reader.readAuthenticationMessage().readRemainingText());
+    outcomeCheck.accept(signature != null);
     if (signature != null) {
       sendData(writer, SASL_FINAL, signature);
     }

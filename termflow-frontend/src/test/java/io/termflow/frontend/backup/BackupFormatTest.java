@@ -6,6 +6,7 @@ import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.plan.Expression;
+import io.termflow.protocol.message.LogMessage.ProducerPosition;
 import io.termflow.protocol.model.AccessLevel;
 import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.Password;
@@ -19,7 +20,7 @@ import org.junit.jupiter.api.Test;
 final class BackupFormatTest {
   /** Backups outlive releases, so a change to a saved record must raise the format version. */
   @Test
-  void encodingOfVersionOneIsStable() {
+  void encodingIsStableWithinAVersion() {
     Expression defaultValue =
         new Expression.Call(
             "f",
@@ -40,7 +41,10 @@ final class BackupFormatTest {
                     List.of(DataType.TEXT, DataType.BIGINT),
                     List.of(
                         List.of(Value.of("a"), Value.of(300)), List.of(Value.NULL, Value.of(-1))))),
-            new BackupRecord.SavedView("notes", columns, "TABLE events", "Z"),
+            new BackupRecord.SavedKafkaErrors(
+                1, Batch.fromRows(List.of(DataType.TEXT), List.of(List.of(Value.of("GAP"))))),
+            new BackupRecord.SavedProducers(List.of(new ProducerPosition(1, "loader", 7, 2))),
+            new BackupRecord.SavedView("notes", columns, "TABLE events", "Z", true),
             new BackupRecord.SavedRole(
                 new SqlRole(
                     1,
@@ -54,7 +58,7 @@ final class BackupFormatTest {
     }
     var checksum = new CRC32C();
     checksum.update(frames.toByteArray());
-    assertEquals(1, BackupFormat.VERSION);
-    assertEquals(454203163L, checksum.getValue());
+    assertEquals(2, BackupFormat.VERSION);
+    assertEquals(699721862L, checksum.getValue());
   }
 }

@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.net.httpserver.HttpServer;
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -23,7 +25,6 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BiPredicate;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -119,7 +120,7 @@ final class MonitoringServerTest {
 
   @Test
   void passwordGuardsEverythingButHealthChecks() throws Exception {
-    startServer((role, password) -> role.equals("dispatcher") && password.equals("a:ü"));
+    startServer((_, role, password) -> role.equals("dispatcher") && password.equals("a:ü"));
     for (String path : List.of("/", "/metrics", "/api/overview", "/api/views/2")) {
       HttpResponse<String> refusal = sendRequest("GET", path);
       assertEquals(401, refusal.statusCode());
@@ -138,6 +139,17 @@ final class MonitoringServerTest {
     assertEquals(
         400, sendRequest("GET", "/", "Authorization", encodeCredentials("no colon")).statusCode());
     assertEquals(200, sendRequest("GET", "/readyz").statusCode());
+  }
+
+  @Test
+  void throttledLoginGives429() throws Exception {
+    startServer(
+        (_, _, _) -> {
+          throw new TermflowException(
+              SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "too many failed logins");
+        });
+    assertEquals(
+        429, sendRequest("GET", "/", "Authorization", encodeCredentials("a:b")).statusCode());
   }
 
   @Test
@@ -164,7 +176,7 @@ final class MonitoringServerTest {
     }
   }
 
-  private void startServer(BiPredicate<String, String> passwordCheck) throws IOException {
+  private void startServer(MonitoringServer.PasswordCheck passwordCheck) throws IOException {
     HttpServer http =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     port = http.getAddress().getPort();

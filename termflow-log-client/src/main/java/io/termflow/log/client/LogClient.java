@@ -1,5 +1,6 @@
 package io.termflow.log.client;
 
+import io.termflow.protocol.message.LogMessage.LogPositions;
 import io.termflow.protocol.message.LogMessage.Mutation;
 import io.termflow.protocol.message.LogMessage.PartitionData;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
@@ -33,6 +34,9 @@ public interface LogClient {
 
   /** Returns every partition's retained range, which includes all writes acknowledged before. */
   CompletableFuture<List<PartitionRange>> getOffsets(List<Relation.Table> tables);
+
+  /** Returns the same ranges, and the named producers as of the ends of those ranges. */
+  CompletableFuture<LogPositions> getPositions(List<Relation.Table> tables);
 
   /**
    * Returns the latest sequence of each of the table's named producers, after all writes

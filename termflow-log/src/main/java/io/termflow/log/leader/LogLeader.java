@@ -10,6 +10,7 @@ import io.termflow.log.storage.PartitionId;
 import io.termflow.protocol.client.CoordinatorClient;
 import io.termflow.protocol.message.LogMessage.GetLogOffsets;
 import io.termflow.protocol.message.LogMessage.LogOffsets;
+import io.termflow.protocol.message.LogMessage.LogPositions;
 import io.termflow.protocol.message.LogMessage.LogProgress;
 import io.termflow.protocol.message.LogMessage.Sequences;
 import io.termflow.protocol.message.LogMessage.WriteResult;
@@ -20,6 +21,7 @@ import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -78,23 +80,29 @@ public final class LogLeader {
   }
 
   public CompletableFuture<LogOffsets> getOffsets(GetLogOffsets request) {
+    return confirmLeadership().thenApply(_ -> new LogOffsets(listRanges(request)));
+  }
+
+  public CompletableFuture<LogPositions> getPositions(GetLogOffsets tables) {
     return confirmLeadership()
         .thenApply(
-            _ -> {
-              List<PartitionRange> ranges = new ArrayList<>();
-              for (int index = 0; index < request.tableIds().size(); index++) {
-                long tableId = request.tableIds().get(index);
-                for (int partition = 0;
-                    partition < request.partitionCounts().get(index);
-                    partition++) {
-                  PartitionBounds bounds = state.getBounds(new PartitionId(tableId, partition));
-                  ranges.add(
-                      new PartitionRange(
-                          tableId, partition, bounds.startOffset(), bounds.endOffset()));
-                }
-              }
-              return new LogOffsets(ranges);
-            });
+            _ ->
+                new LogPositions(
+                    listRanges(tables),
+                    state.getProducers().listPositions(Set.copyOf(tables.tableIds()))));
+  }
+
+  private List<PartitionRange> listRanges(GetLogOffsets request) {
+    List<PartitionRange> ranges = new ArrayList<>();
+    for (int index = 0; index < request.tableIds().size(); index++) {
+      long tableId = request.tableIds().get(index);
+      for (int partition = 0; partition < request.partitionCounts().get(index); partition++) {
+        PartitionBounds bounds = state.getBounds(new PartitionId(tableId, partition));
+        ranges.add(
+            new PartitionRange(tableId, partition, bounds.startOffset(), bounds.endOffset()));
+      }
+    }
+    return ranges;
   }
 
   public CompletableFuture<Sequences> getSequences(long tableId) {

@@ -6,6 +6,7 @@ import io.termflow.log.client.EncodedBatches;
 import io.termflow.log.state.LogCommand.ProducerKey;
 import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import io.termflow.protocol.message.LogMessage.InsertRows;
+import io.termflow.protocol.message.LogMessage.RecordWriteId;
 import io.termflow.protocol.message.LogMessage.WriteStatement;
 import io.termflow.protocol.model.Relation;
 import java.util.List;
@@ -31,7 +32,9 @@ public record Statement(WriteStatement request, byte[] payload, List<EncodedBatc
               + " characters, and the limit is "
               + MAX_PRODUCER_LENGTH);
     }
-    if (table.primaryKey().isEmpty() && !(request.mutation() instanceof InsertRows)) {
+    if (table.primaryKey().isEmpty()
+        && !(request.mutation() instanceof InsertRows
+            || request.mutation() instanceof RecordWriteId)) {
       throw TermflowException.createUnsupported(
           "UPDATE or DELETE on table \"" + table.name() + "\", which has no primary key,");
     }

@@ -12,6 +12,7 @@ import io.termflow.log.table.KeyedTable;
 import io.termflow.protocol.message.LogMessage.Continuation;
 import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import io.termflow.protocol.message.LogMessage.Mutation;
+import io.termflow.protocol.message.LogMessage.RecordWriteId;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.message.LogMessage.WriteResult;
 import io.termflow.protocol.message.LogMessage.WriteStatement;
@@ -101,7 +102,8 @@ final class StatementWriter {
     diskSpace.reserveBytes(statement.getTable().name(), statement.payload().length);
     CompletableFuture<Submission> submitted;
     if (statement.getTable().primaryKey().isEmpty()) {
-      long rowCount = 0;
+      long rowCount =
+          statement.request().mutation() instanceof RecordWriteId id ? id.rowCount() : 0;
       for (EncodedBatch batch : statement.input()) {
         rowCount += batch.rowCount();
       }

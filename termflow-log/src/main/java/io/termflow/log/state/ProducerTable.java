@@ -2,11 +2,14 @@ package io.termflow.log.state;
 
 import io.termflow.core.SqlState;
 import io.termflow.log.state.LogCommand.ProducerKey;
+import io.termflow.protocol.message.LogMessage.ProducerPosition;
 import io.termflow.protocol.message.LogMessage.WriteResult;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The latest write of every named producer, and of the most recent generated ones. */
@@ -37,6 +40,20 @@ public final class ProducerTable {
         .filter(write -> write.producer().tableId() == tableId)
         .forEach(write -> sequences.put(write.producer().name(), write.sequence()));
     return sequences;
+  }
+
+  /** Returns the latest write of each named producer of the tables. */
+  public List<ProducerPosition> listPositions(Set<Long> tableIds) {
+    return named.values().stream()
+        .filter(write -> tableIds.contains(write.producer().tableId()))
+        .map(
+            write ->
+                new ProducerPosition(
+                    write.producer().tableId(),
+                    write.producer().name(),
+                    write.sequence(),
+                    Objects.requireNonNull(write.result()).rowCount()))
+        .toList();
   }
 
   void recordWrite(LastWrite write) {

@@ -15,6 +15,7 @@ import io.termflow.protocol.message.LogMessage.DeleteRows;
 import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import io.termflow.protocol.message.LogMessage.InsertRows;
 import io.termflow.protocol.message.LogMessage.Mutation;
+import io.termflow.protocol.message.LogMessage.RecordWriteId;
 import io.termflow.protocol.message.LogMessage.UpdateRows;
 import io.termflow.protocol.model.Relation;
 import java.util.ArrayList;
@@ -70,6 +71,7 @@ public final class KeyedTable {
               input.stream().mapToLong(EncodedBatch::rowCount).sum() <= MAX_QUICK_ROW_COUNT;
           case UpdateRows update -> KeyLookup.findKeys(table, update.filter()) != null;
           case DeleteRows delete -> KeyLookup.findKeys(table, delete.filter()) != null;
+          case RecordWriteId _ -> true;
           case CheckedMutation checked -> isQuick(checked.mutation(), input);
         };
   }
@@ -111,7 +113,7 @@ public final class KeyedTable {
     }
     return new Outcome(
         EncodedBatches.encodePayload(batches),
-        changes.getAffectedRowCount(),
+        mutation instanceof RecordWriteId(long rowCount) ? rowCount : changes.getAffectedRowCount(),
         isCompacting ? rows.getRows().size() : -1);
   }
 
@@ -136,6 +138,7 @@ public final class KeyedTable {
         changes = new ChangeSet(rows, delete.timeZone());
         changes.replaceRows(delete.filter(), List.of());
       }
+      case RecordWriteId _ -> changes = new ChangeSet(rows, "Z");
       case CheckedMutation checked -> {
         return computeChanges(checked.mutation(), input);
       }

@@ -5,6 +5,7 @@ import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.protocol.message.Message.Done;
 import io.termflow.protocol.model.AccessLevel;
 import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Password;
 import io.termflow.protocol.model.Relation;
@@ -66,6 +67,12 @@ public sealed interface CatalogMessage extends Message {
   record UpdateRole(String name, RoleAttributes attributes) implements RoleChange {}
 
   record RemoveRoles(List<String> names, boolean isIfExists) implements RoleChange {}
+
+  /** Starts the Kafka input of a table, at the positions that its log has. */
+  record AttachKafkaSource(long tableId, KafkaSource source) implements CatalogChange {}
+
+  /** Drops a plain view without dependents and creates {@code view}, with a new id, atomically. */
+  record ReplacePlainView(long viewId, Relation.PlainView view) implements CatalogChange {}
 
   /** {@code target} is a node id or host id. */
   record GetMoveProgress(String target) implements CatalogMessage, Request<MoveProgress> {}

@@ -31,6 +31,15 @@ public sealed interface LogMessage extends Message {
   /** The latest sequence of each named producer of a table. */
   record Sequences(Map<String, Long> sequences) implements LogMessage {}
 
+  /** To the leader; linearizable. The offsets and the producers are of the same instant. */
+  record GetLogPositions(GetLogOffsets tables) implements LogMessage, Request<LogPositions> {}
+
+  record LogPositions(List<PartitionRange> ranges, List<ProducerPosition> producers)
+      implements LogMessage {}
+
+  /** The latest write of a named producer; {@code rowCount} is the number for its command tag. */
+  record ProducerPosition(long tableId, String producer, long sequence, long rowCount) {}
+
   /** One atomic statement. Rows have all of the table's columns, and satisfy NOT NULL. */
   sealed interface Mutation {}
 
@@ -59,6 +68,12 @@ public sealed interface LogMessage extends Message {
     /** As the expected count: reports the row count or the error, and changes nothing. */
     public static final long DRY_RUN = -1;
   }
+
+  /**
+   * Changes no row, and records the statement's write id as that of a write of {@code rowCount}
+   * rows.
+   */
+  record RecordWriteId(long rowCount) implements Mutation {}
 
   /** {@code rowCount} is the number for the command tag. */
   record WriteResult(int partition, long endOffset, long rowCount) implements LogMessage {}

@@ -46,9 +46,61 @@ public sealed interface Relation {
         long retentionMillis) {
       this(id, name, columns, primaryKey, partitionCount, retentionMillis, null);
     }
+
+    public Table withId(long newId) {
+      return new Table(newId, name, columns, primaryKey, partitionCount, retentionMillis, kafka);
+    }
+
+    public Table withRetention(long millis) {
+      return new Table(id, name, columns, primaryKey, partitionCount, millis, kafka);
+    }
+
+    public Table withKafka(@Nullable KafkaSource source) {
+      return new Table(id, name, columns, primaryKey, partitionCount, retentionMillis, source);
+    }
   }
 
-  /** A materialized view; {@code query} is the text of its SELECT. */
-  record View(long id, String name, List<ColumnDefinition> columns, String query, DataflowPlan plan)
-      implements Relation {}
+  /**
+   * A materialized view.
+   *
+   * @param query the text of its SELECT
+   * @param plainViewIds the plain views that {@code query} uses; {@code plan} has them expanded
+   */
+  record View(
+      long id,
+      String name,
+      List<ColumnDefinition> columns,
+      String query,
+      DataflowPlan plan,
+      List<Long> plainViewIds)
+      implements Relation {
+    /** A materialized view that uses no plain view. */
+    public View(
+        long id, String name, List<ColumnDefinition> columns, String query, DataflowPlan plan) {
+      this(id, name, columns, query, plan, List.of());
+    }
+
+    public View withId(long newId) {
+      return new View(newId, name, columns, query, plan, plainViewIds);
+    }
+  }
+
+  /**
+   * A named query without state, which the binder expands at each use.
+   *
+   * @param timeZone in which the timestamptz literals of {@code query} are read
+   * @param inputIds the relations that {@code query} uses, except system tables
+   */
+  record PlainView(
+      long id,
+      String name,
+      List<ColumnDefinition> columns,
+      String query,
+      String timeZone,
+      List<Long> inputIds)
+      implements Relation {
+    public PlainView withId(long newId) {
+      return new PlainView(newId, name, columns, query, timeZone, inputIds);
+    }
+  }
 }

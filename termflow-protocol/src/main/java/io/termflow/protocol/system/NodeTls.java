@@ -26,10 +26,6 @@ public final class NodeTls {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeTls.class);
   private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  /** Other handshake failures are closed connections and timeouts, which the callers report. */
-  private static final Pattern CREDENTIALS_FAILURE =
-      Pattern.compile("certificate|decrypt_error|not an SSL|SSL message");
-
   private final SSLContext context;
   private final AtomicLong nextWarningNanos = new AtomicLong(System.nanoTime());
 
@@ -82,17 +78,41 @@ public final class NodeTls {
     return parameters;
   }
 
+  /** Returns null for a closed connection or a timeout, which the callers report. */
+  static @Nullable String findCause(SSLException failure) {
+    StringBuilder text = new StringBuilder();
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      text.append(cause).append('\n');
+    }
+    if (containsMatch(text, "certificate_expired|CertificateExpired|CertificateNotYetValid")) {
+      return "a certificate is outside its validity period; check node.crt and both clocks";
+    } else if (containsMatch(text, "not an SSL|SSL message")) {
+      return "the peer does not use TLS; it is a node without --credentials, or another program";
+    } else if (containsMatch(
+        text,
+        "Empty client certificate chain|certificate_required|protocol_version|no cipher suites")) {
+      return "the peer is not a Termflow node";
+    } else if (containsMatch(
+        text,
+        "certificate_unknown|bad_certificate|unknown_ca|decrypt_error|CertificateException|ValidatorException|CertPath")) {
+      return "a certificate is not trusted; check that both nodes use the same --credentials";
+    }
+    return null;
+  }
+
+  private static boolean containsMatch(CharSequence text, String regex) {
+    return Pattern.compile(regex).matcher(text).find();
+  }
+
   private void logFailure(@Nullable SocketAddress peer, SSLException failure) {
-    if (!CREDENTIALS_FAILURE.matcher(String.valueOf(failure.getMessage())).find()) {
+    String cause = findCause(failure);
+    if (cause == null) {
       return;
     }
     long now = System.nanoTime();
     long next = nextWarningNanos.get();
     if (now - next >= 0 && nextWarningNanos.compareAndSet(next, now + WARNING_INTERVAL_NANOS)) {
-      LOGGER.warn(
-          "TLS handshake with {} failed; check that both nodes use the same --credentials: {}",
-          peer,
-          failure.getMessage());
+      LOGGER.warn("TLS handshake with {} failed: {} ({})", peer, cause, failure.getMessage());
     }
   }
 }

@@ -41,9 +41,12 @@ statement
     | 'CREATE' 'TABLE' ifNotExists? qualifiedName 'AS' {refuse("CREATE TABLE AS");} # createTableAs
     | 'CREATE' 'MATERIALIZED' 'VIEW' ifNotExists? qualifiedName identifierList?
       ('WITH' optionList)? 'AS' query ('WITH' noData='NO'? 'DATA')?            # createView
+    | 'CREATE' (replace='OR' 'REPLACE')? 'VIEW' qualifiedName identifierList?
+      ('WITH' {refuse("CREATE VIEW ... WITH");})? 'AS' query
+      ('WITH' {refuse("WITH CHECK OPTION");})?                                 # createPlainView
     | 'ALTER' relationKind ifExists? qualifiedName
       ('SET' optionList | isReset='RESET' optionList? | alterAction)             # alterRelation
-    | 'DROP' relationKind ifExists? qualifiedName (',' qualifiedName)*
+    | 'DROP' (relationKind | 'VIEW') ifExists? qualifiedName (',' qualifiedName)*
       (cascade='CASCADE' | 'RESTRICT')?                                        # dropRelations
     | 'COPY' qualifiedName identifierList? direction=('FROM' | 'TO') copyTail  # copyTable
     | 'COPY' '(' 'SUBSCRIBE' 'TO'? qualifiedName ('FROM' 'EPOCH' INTEGER)? ')' 'TO' copyTail # subscribe
@@ -308,8 +311,7 @@ nonReserved
     | 'HEADER' | 'HOUR' | 'IF' | 'INSERT' | 'INTERVAL' | 'ISOLATION' | 'KEY' | 'LAST' | 'LEVEL' | 'LOCAL'
     | 'MATERIALIZED' | 'MINUTE' | 'MONTH' | 'NAMES' | 'NEXT' | 'NO' | 'NOTHING' | 'NULLS' | 'OPERATOR'
     | 'ORDINALITY' | 'OTHERS' | 'OVER' | 'OVERLAY' | 'PARTITION' | 'PASSWORD' | 'POSITION' | 'PRECEDING'
-    | 'PRECISION' | 'PREPARE' | 'PROGRAM' | 'QUOTE' | 'RANGE' | 'READ' | 'RECURSIVE' | 'REPEATABLE'
-    | 'RESET' | 'RESTRICT' | 'ROLE' | 'ROLLBACK' | 'ROLLUP' | 'ROW' | 'ROWS' | 'SCHEMA'
+    | 'PRECISION' | 'PREPARE' | 'PROGRAM' | 'QUOTE' | 'RANGE' | 'READ' | 'RECURSIVE' | 'REPEATABLE' | 'REPLACE' | 'RESET' | 'RESTRICT' | 'ROLE' | 'ROLLBACK' | 'ROLLUP' | 'ROW' | 'ROWS' | 'SCHEMA'
     | 'SECOND' | 'SERIALIZABLE' | 'SESSION' | 'SET' | 'SETS' | 'SHOW' | 'START' | 'STDIN' | 'STDOUT'
     | 'SUBSCRIBE' | 'SUBSTRING' | 'TIES' | 'TIME' | 'TIMESTAMP' | 'TRANSACTION' | 'TRIM' | 'UNBOUNDED'
     | 'UNCOMMITTED' | 'UNKNOWN' | 'UPDATE' | 'VALUES' | 'VARYING' | 'VIEW' | 'WITHIN' | 'WITHOUT'

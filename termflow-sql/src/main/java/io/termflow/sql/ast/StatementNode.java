@@ -12,6 +12,7 @@ public sealed interface StatementNode
         StatementNode.Delete,
         StatementNode.CreateTable,
         StatementNode.CreateView,
+        StatementNode.CreatePlainView,
         StatementNode.AlterRelation,
         StatementNode.DropRelations,
         StatementNode.CopyFrom,
@@ -74,13 +75,21 @@ public sealed interface StatementNode
       String queryText)
       implements StatementNode {}
 
+  record CreatePlainView(
+      QualifiedName name,
+      boolean isReplace,
+      List<String> columnNames,
+      QueryNode query,
+      String queryText)
+      implements StatementNode {}
+
   /** SET (options) or RESET [(options)]. */
   record AlterRelation(
       QualifiedName name, boolean isView, boolean isIfExists, boolean isReset, List<Option> options)
       implements StatementNode {}
 
   record DropRelations(
-      List<QualifiedName> names, boolean isView, boolean isIfExists, boolean isCascade)
+      List<QualifiedName> names, RelationKind kind, boolean isIfExists, boolean isCascade)
       implements StatementNode {}
 
   record CopyFrom(QualifiedName name, List<String> columnNames, List<Option> options)

@@ -18,11 +18,13 @@ import io.termflow.dataflow.plan.Expression.Parameter;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.ast.QualifiedName;
 import io.termflow.sql.ast.QueryNode;
+import io.termflow.sql.ast.StatementNode;
 import io.termflow.sql.logical.Assignment;
 import io.termflow.sql.logical.ColumnAllocator;
 import io.termflow.sql.logical.LogicalPlan;
 import io.termflow.sql.optimizer.Planner;
 import io.termflow.sql.parser.SqlLimits;
+import io.termflow.sql.parser.SqlParser;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -43,7 +45,7 @@ final class BindContext {
 
   private final Catalog catalog;
   private final ZoneId zone;
-  private final FunctionResolver resolver;
+  private FunctionResolver resolver;
   private final ColumnAllocator allocator = new ColumnAllocator();
   private final List<DataType> parameterTypes;
   private final Map<Long, Relation> relations = new LinkedHashMap<>();
@@ -53,6 +55,12 @@ final class BindContext {
 
   /** The WITH queries with several references, by identity. It outlives one binding pass. */
   private final Set<QueryNode.CommonTable> sharedTables;
+
+  /**
+   * The parsed plain views by id. It outlives one pass, because {@link #sharedTables} refers to
+   * their nodes.
+   */
+  private final Map<Long, QueryNode> viewQueries;
 
   private boolean hasUntypedParameter;
   private boolean hasParameter;
@@ -66,7 +74,9 @@ final class BindContext {
       ZoneId zone,
       List<DataType> parameterTypes,
       Map<Integer, Optional<List<Value>>> arrayValues,
-      Set<QueryNode.CommonTable> sharedTables) {
+      Set<QueryNode.CommonTable> sharedTables,
+      Map<Long, QueryNode> viewQueries) {
+    this.viewQueries = viewQueries;
     this.arrayValues = arrayValues;
     this.sharedTables = sharedTables;
     this.catalog = catalog;
@@ -132,6 +142,33 @@ final class BindContext {
 
   List<Relation> getRelations() {
     return List.copyOf(relations.values());
+  }
+
+  /** Binds the query of {@code view} again, as a subquery that sees no name of the statement. */
+  LogicalPlan expandView(Relation.PlainView view) {
+    countJoin();
+    QueryNode query =
+        viewQueries.computeIfAbsent(
+            view.id(),
+            _ ->
+                ((StatementNode.Query) SqlParser.parseStatements(view.query()).getFirst()).query());
+    FunctionResolver outerResolver = resolver;
+    resolver = new FunctionResolver(ZoneId.of(view.timeZone()), zone);
+    LogicalPlan plan = QueryBinder.bindQuery(query, Environment.createRoot(this)).plan();
+    resolver = outerResolver;
+    if (!plan.getColumns().stream().map(Column::type).toList().equals(view.getColumnTypes())) {
+      throw createError(
+          SqlState.DATATYPE_MISMATCH,
+          "the query of view "
+              + quoteName(view.name())
+              + " no longer yields its column types; create it again");
+    }
+    return plan;
+  }
+
+  /** Returns the plain views that the statement uses, also through other plain views. */
+  List<Long> getPlainViewIds() {
+    return viewQueries.keySet().stream().sorted().toList();
   }
 
   void checkDatabase(QualifiedName name) {

@@ -10,6 +10,7 @@ import io.termflow.sql.ast.StatementNode;
 import io.termflow.sql.ast.UtilityStatement;
 import java.time.ZoneId;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,12 +48,15 @@ public final class Binder {
       Catalog catalog,
       ZoneId zone) {
     Set<QueryNode.CommonTable> sharedTables = Collections.newSetFromMap(new IdentityHashMap<>());
-    BindContext context = new BindContext(catalog, zone, parameterTypes, arrayValues, sharedTables);
+    Map<Long, QueryNode> viewQueries = new HashMap<>();
+    BindContext context =
+        new BindContext(catalog, zone, parameterTypes, arrayValues, sharedTables, viewQueries);
     BoundStatement bound = new Binder(context).bindNode(statement);
     if (context.hasUntypedParameter() || !sharedTables.isEmpty()) {
       // The first pass inferred the parameter types and counted the references to WITH queries.
       context =
-          new BindContext(catalog, zone, context.getParameterTypes(), arrayValues, sharedTables);
+          new BindContext(
+              catalog, zone, context.getParameterTypes(), arrayValues, sharedTables, viewQueries);
       bound = new Binder(context).bindNode(statement);
     }
     return new Binding(
@@ -71,6 +75,8 @@ public final class Binder {
       case StatementNode.CreateTable create ->
           new DefinitionBinder(context).bindCreateTable(create);
       case StatementNode.CreateView create -> new DefinitionBinder(context).bindCreateView(create);
+      case StatementNode.CreatePlainView create ->
+          new DefinitionBinder(context).bindCreatePlainView(create);
       case StatementNode.AlterRelation alter -> new DefinitionBinder(context).bindAlter(alter);
       case StatementNode.DropRelations drop -> new DefinitionBinder(context).bindDrop(drop);
       case StatementNode.CopyFrom copy -> bindCopyFrom(copy);

@@ -1,11 +1,14 @@
 package io.termflow.sql.binder;
 
+
 import io.termflow.core.batch.Batch;
 import io.termflow.core.type.DataType;
+import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.protocol.message.LogMessage;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.ast.QualifiedName;
+import io.termflow.sql.ast.RelationKind;
 import io.termflow.sql.ast.UtilityStatement;
 import io.termflow.sql.logical.LogicalPlan;
 import java.util.List;
@@ -27,6 +30,16 @@ public sealed interface BoundStatement {
     public List<DataType> getColumnTypes() {
       return plan.getColumns().stream().map(Expression.Column::type).toList();
     }
+
+    public List<Relation.ColumnDefinition> getColumns() {
+      List<DataType> types = getColumnTypes();
+      return IntStream.range(0, types.size())
+          .mapToObj(
+              index ->
+                  new Relation.ColumnDefinition(
+                      columnNames.get(index), types.get(index), false, null))
+          .toList();
+    }
   }
 
   /** The id of {@code table} is 0. The caller checks whether the name is in use. */
@@ -34,18 +47,29 @@ public sealed interface BoundStatement {
 
   /** {@code parallelism} is 0 if it is absent. The caller checks whether the name is in use. */
   record CreateView(
-      String name, Query query, String queryText, int parallelism, boolean isIfNotExists)
+      String name,
+      Query query,
+      String queryText,
+      int parallelism,
+      boolean isIfNotExists,
+      List<Long> plainViewIds)
       implements BoundStatement {
+    /** Returns the catalog's entry, with id 0. */
+    public Relation.View createRelation(DataflowPlan plan) {
+      return new Relation.View(0, name, getColumns(), queryText, plan, plainViewIds);
+    }
+
     public List<Relation.ColumnDefinition> getColumns() {
-      List<DataType> types = query.getColumnTypes();
-      return IntStream.range(0, types.size())
-          .mapToObj(
-              index ->
-                  new Relation.ColumnDefinition(
-                      query.columnNames().get(index), types.get(index), false, null))
-          .toList();
+      return query.getColumns();
     }
   }
+
+  /**
+   * The id of {@code view} is 0. Unless it replaces a view, the caller checks whether the name is
+   * in use.
+   */
+  record CreatePlainView(Relation.PlainView view, Relation.@Nullable PlainView replaced)
+      implements BoundStatement {}
 
   /** {@code retentionMillis} is -1 for unlimited. */
   record SetRetention(Relation.Table table, long retentionMillis) implements BoundStatement {}
@@ -57,7 +81,7 @@ public sealed interface BoundStatement {
 
   /** {@code notices} name the relations that IF EXISTS skipped; {@code relations} can be empty. */
   record DropRelations(
-      List<Relation> relations, boolean isView, boolean isCascade, List<String> notices)
+      List<Relation> relations, RelationKind kind, boolean isCascade, List<String> notices)
       implements BoundStatement {}
 
   /** An ALTER ... IF EXISTS of a missing relation. */

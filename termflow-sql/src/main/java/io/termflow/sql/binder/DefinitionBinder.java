@@ -16,6 +16,8 @@ import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.Relation.ColumnDefinition;
 import io.termflow.sql.ast.ExpressionNode;
 import io.termflow.sql.ast.QualifiedName;
+import io.termflow.sql.ast.QueryNode;
+import io.termflow.sql.ast.RelationKind;
 import io.termflow.sql.ast.StatementNode;
 import io.termflow.sql.parser.SqlLimits;
 import java.nio.charset.StandardCharsets;
@@ -25,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds CREATE, ALTER and DROP of tables and views. */
@@ -87,12 +90,7 @@ final class DefinitionBinder {
 
   BoundStatement.CreateView bindCreateView(StatementNode.CreateView create) {
     String name = bindNewName(create.name());
-    BoundRelation relation = QueryBinder.bindQuery(create.query(), Environment.createRoot(context));
-    if (create.columnNames().size() > relation.names().size()) {
-      throw createSyntaxError("too many column names were specified for " + quoteName(name));
-    }
-    List<String> names = FromBinder.renameColumns(name, relation.names(), create.columnNames());
-    checkColumnNames(names, name);
+    BoundStatement.Query query = bindViewQuery(name, create.query(), create.columnNames());
     checkSessionIndependent("a materialized view");
     for (Relation input : context.getRelations()) {
       if (input.id() < 0) {
@@ -105,10 +103,56 @@ final class DefinitionBinder {
     options.checkAllTaken();
     return new BoundStatement.CreateView(
         name,
-        new BoundStatement.Query(relation.plan(), names, context.getRelations()),
+        query,
         create.queryText(),
         parallelism,
-        create.isIfNotExists());
+        create.isIfNotExists(),
+        context.getPlainViewIds());
+  }
+
+  BoundStatement bindCreatePlainView(StatementNode.CreatePlainView create) {
+    String name = bindNewName(create.name());
+    BoundStatement.Query query = bindViewQuery(name, create.query(), create.columnNames());
+    if (context.hasParameter()) {
+      throw TermflowException.createUnsupported("a parameter in a view");
+    }
+    List<Long> inputIds =
+        Stream.concat(
+                query.relations().stream().map(Relation::id).filter(id -> id > 0),
+                context.getPlainViewIds().stream())
+            .toList();
+    var view =
+        new Relation.PlainView(
+            0, name, query.getColumns(), create.queryText(), context.getZone().getId(), inputIds);
+    Relation existing =
+        create.isReplace() ? context.getCatalog().findRelation(Catalog.USER_SCHEMA, name) : null;
+    if (existing == null) {
+      return new BoundStatement.CreatePlainView(view, null);
+    }
+    var replaced = (Relation.PlainView) checkKind(existing, create.name(), RelationKind.VIEW);
+    for (int index = 0; index < replaced.columns().size(); index++) {
+      ColumnDefinition column = replaced.columns().get(index);
+      if (index >= view.columns().size() || !column.equals(view.columns().get(index))) {
+        throw createError(
+            SqlState.INVALID_TABLE_DEFINITION,
+            "cannot drop, rename or change the type of column "
+                + quoteName(column.name())
+                + " of view "
+                + quoteName(name));
+      }
+    }
+    return new BoundStatement.CreatePlainView(view, replaced);
+  }
+
+  private BoundStatement.Query bindViewQuery(
+      String name, QueryNode query, List<String> columnNames) {
+    BoundRelation relation = QueryBinder.bindQuery(query, Environment.createRoot(context));
+    if (columnNames.size() > relation.names().size()) {
+      throw createSyntaxError("too many column names were specified for " + quoteName(name));
+    }
+    List<String> names = FromBinder.renameColumns(name, relation.names(), columnNames);
+    checkColumnNames(names, name);
+    return new BoundStatement.Query(relation.plan(), names, context.getRelations());
   }
 
   BoundStatement bindAlter(StatementNode.AlterRelation alter) {
@@ -117,7 +161,11 @@ final class DefinitionBinder {
           alter.isView() ? "ALTER MATERIALIZED VIEW" : "ALTER TABLE",
           "relation " + quoteName(alter.name()) + " does not exist, skipping");
     }
-    Relation relation = checkKind(context.getRelation(alter.name()), alter.name(), alter.isView());
+    Relation relation =
+        checkKind(
+            context.getRelation(alter.name()),
+            alter.name(),
+            alter.isView() ? RelationKind.MATERIALIZED_VIEW : RelationKind.TABLE);
     if (alter.options().isEmpty()) {
       if (relation instanceof Relation.View view) {
         return new BoundStatement.ResetView(view);
@@ -132,15 +180,11 @@ final class DefinitionBinder {
       throw TermflowException.createUnsupported("changing the partitions of a table");
     }
     BoundStatement statement =
-        switch (relation) {
-          case Relation.View view ->
-              new BoundStatement.SetParallelism(
-                  view, options.takeCount("parallelism", MAX_PARALLELISM, 0));
-          case Relation.Table table ->
-              new BoundStatement.SetRetention(
-                  table,
-                  parseRetention(options.takeText("retention"), !table.primaryKey().isEmpty()));
-        };
+        relation instanceof Relation.Table table
+            ? new BoundStatement.SetRetention(
+                table, parseRetention(options.takeText("retention"), !table.primaryKey().isEmpty()))
+            : new BoundStatement.SetParallelism(
+                (Relation.View) relation, options.takeCount("parallelism", MAX_PARALLELISM, 0));
     options.checkAllTaken();
     return statement;
   }
@@ -150,9 +194,9 @@ final class DefinitionBinder {
     List<String> notices = new ArrayList<>();
     for (QualifiedName name : drop.names()) {
       Relation relation = context.findRelation(name);
-      String problem = getKindName(drop.isView()) + " " + quoteName(name) + " does not exist";
+      String problem = drop.kind().getDisplayName() + " " + quoteName(name) + " does not exist";
       if (relation != null) {
-        relations.put(relation.id(), checkKind(relation, name, drop.isView()));
+        relations.put(relation.id(), checkKind(relation, name, drop.kind()));
       } else if (drop.isIfExists()) {
         notices.add(problem + ", skipping");
       } else {
@@ -160,11 +204,12 @@ final class DefinitionBinder {
       }
     }
     return new BoundStatement.DropRelations(
-        List.copyOf(relations.values()), drop.isView(), drop.isCascade(), notices);
+        List.copyOf(relations.values()), drop.kind(), drop.isCascade(), notices);
   }
 
   Relation.View getView(QualifiedName name) {
-    return (Relation.View) checkKind(context.getRelation(name), name, true);
+    return (Relation.View)
+        checkKind(context.getRelation(name), name, RelationKind.MATERIALIZED_VIEW);
   }
 
   private ColumnDefinition bindColumn(StatementNode.ColumnNode column, boolean isKey) {
@@ -259,17 +304,13 @@ final class DefinitionBinder {
     }
   }
 
-  private static Relation checkKind(Relation relation, QualifiedName name, boolean isView) {
-    if ((relation instanceof Relation.View) != isView) {
+  private static Relation checkKind(Relation relation, QualifiedName name, RelationKind kind) {
+    if (RelationKind.fromRelation(relation) != kind) {
       throw createError(
-          SqlState.WRONG_OBJECT_TYPE, quoteName(name) + " is not a " + getKindName(isView));
+          SqlState.WRONG_OBJECT_TYPE, quoteName(name) + " is not a " + kind.getDisplayName());
     }
     TargetTable.checkNotVirtual(relation, name);
     return relation;
-  }
-
-  private static String getKindName(boolean isView) {
-    return isView ? "materialized view" : "table";
   }
 
   private static Options createOptions(List<StatementNode.Option> options) {

@@ -112,7 +112,9 @@ final class FromBinder {
 
   private Source bindScan(Relation relation, Alias alias) {
     return createSource(
-        context.createScan(relation),
+        relation instanceof Relation.PlainView view
+            ? context.expandView(view)
+            : context.createScan(relation),
         relation.columns().stream().map(Relation.ColumnDefinition::name).toList(),
         alias,
         relation instanceof Relation.Table table ? table.primaryKey() : List.of());

@@ -13,6 +13,7 @@ import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.Relation.ColumnDefinition;
 import io.termflow.sql.ast.ExpressionNode;
 import io.termflow.sql.ast.QualifiedName;
+import io.termflow.sql.ast.RelationKind;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,7 +27,11 @@ record TargetTable(Relation.Table table, BindContext context) {
     Relation relation = context.getRelation(name);
     if (!(relation instanceof Relation.Table table)) {
       throw createError(
-          SqlState.WRONG_OBJECT_TYPE, "cannot change materialized view " + quoteName(name));
+          SqlState.WRONG_OBJECT_TYPE,
+          "cannot change "
+              + RelationKind.fromRelation(relation).getDisplayName()
+              + " "
+              + quoteName(name));
     }
     checkNotVirtual(table, name);
     if (table.kafka() != null) {

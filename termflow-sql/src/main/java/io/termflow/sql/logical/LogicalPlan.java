@@ -49,6 +49,8 @@ public sealed interface LogicalPlan {
           switch (relation) {
             case Relation.Table table -> table.primaryKey().isEmpty() ? null : table.primaryKey();
             case Relation.View view -> view.plan().uniqueKey();
+            case Relation.PlainView view ->
+                throw new IllegalArgumentException("view " + view.name() + " is not expanded");
           };
       boolean isAppendOnly = relation instanceof Relation.Table && uniqueKey == null;
       return new Scan(

@@ -95,7 +95,7 @@ final class PlanExplainer {
   private boolean isUnbounded(Relation relation) {
     return switch (relation) {
       case Relation.Table table -> table.primaryKey().isEmpty();
-      case Relation.View _ -> false;
+      case Relation.View _, Relation.PlainView _ -> false;
     };
   }
 

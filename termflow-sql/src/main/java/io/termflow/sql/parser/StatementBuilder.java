@@ -13,6 +13,7 @@ import io.termflow.core.TermflowException;
 import io.termflow.sql.ast.ExpressionNode;
 import io.termflow.sql.ast.FromNode;
 import io.termflow.sql.ast.QualifiedName;
+import io.termflow.sql.ast.RelationKind;
 import io.termflow.sql.ast.StatementNode;
 import io.termflow.sql.ast.StatementNode.AlterRelation;
 import io.termflow.sql.ast.StatementNode.Assignment;
@@ -41,6 +42,7 @@ import io.termflow.sql.grammar.PostgresParser.CopyOptionContext;
 import io.termflow.sql.grammar.PostgresParser.CopyQueryContext;
 import io.termflow.sql.grammar.PostgresParser.CopyTableContext;
 import io.termflow.sql.grammar.PostgresParser.CopyTailContext;
+import io.termflow.sql.grammar.PostgresParser.CreatePlainViewContext;
 import io.termflow.sql.grammar.PostgresParser.CreateTableContext;
 import io.termflow.sql.grammar.PostgresParser.CreateViewContext;
 import io.termflow.sql.grammar.PostgresParser.DeleteContext;
@@ -120,8 +122,15 @@ final class StatementBuilder {
             buildNames(create.identifierList()),
             buildOptions(create.optionList()),
             queries.buildQuery(query),
-            sql.substring(query.getStart().getStartIndex(), query.getStop().getStopIndex() + 1));
+            getText(query));
       }
+      case CreatePlainViewContext create ->
+          new StatementNode.CreatePlainView(
+              buildQualifiedName(create.qualifiedName()),
+              create.replace != null,
+              buildNames(create.identifierList()),
+              queries.buildQuery(create.query()),
+              getText(create.query()));
       case AlterRelationContext alter ->
           new AlterRelation(
               buildQualifiedName(alter.qualifiedName()),
@@ -132,7 +141,11 @@ final class StatementBuilder {
       case DropRelationsContext drop ->
           new DropRelations(
               drop.qualifiedName().stream().map(NameBuilder::buildQualifiedName).toList(),
-              drop.relationKind().view != null,
+              drop.relationKind() == null
+                  ? RelationKind.VIEW
+                  : drop.relationKind().view != null
+                      ? RelationKind.MATERIALIZED_VIEW
+                      : RelationKind.TABLE,
               drop.ifExists() != null,
               drop.cascade != null);
       case CopyTableContext copy -> {
@@ -171,6 +184,10 @@ final class StatementBuilder {
       }
       default -> throw ExpressionBuilder.createUnexpected(context);
     };
+  }
+
+  private String getText(QueryContext query) {
+    return sql.substring(query.getStart().getStartIndex(), query.getStop().getStopIndex() + 1);
   }
 
   private static FromNode.NamedTable buildTarget(

@@ -109,6 +109,9 @@ final class UnsupportedStatements {
   private static final Set<String> SUPPORTED_KINDS =
       Set.of("table", "materialized view", "role", "user");
 
+  private static final Set<String> SUPPORTED_COMMANDS =
+      Set.of("create view", "create or replace view", "drop view");
+
   private UnsupportedStatements() {}
 
   /** Fails with SQLSTATE 0A000 if {@code tokens}, which end with EOF, start such a statement. */
@@ -125,7 +128,8 @@ final class UnsupportedStatements {
       }
       kind.add(getWord(tokens, index));
       if (OBJECT_KINDS.contains(getWord(tokens, index))
-          && !SUPPORTED_KINDS.contains(kind.toString())) {
+          && !SUPPORTED_KINDS.contains(kind.toString())
+          && !SUPPORTED_COMMANDS.contains(verb + " " + kind)) {
         throw createError(verb + " " + kind);
       }
       return;

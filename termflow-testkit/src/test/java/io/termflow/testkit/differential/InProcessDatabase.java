@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The production parser, binder, planner and operators over tables that mirror PostgreSQL's. */
@@ -60,6 +61,8 @@ final class InProcessDatabase implements TestedDatabase, Catalog {
   /** Shortly before the start of daylight saving time in New York, or before a month's end. */
   private Instant time;
 
+  private final List<Relation.PlainView> plainViews = new ArrayList<>();
+
   InProcessDatabase(ZoneId zone) {
     this.zone = zone;
     time =
@@ -71,8 +74,8 @@ final class InProcessDatabase implements TestedDatabase, Catalog {
 
   @Override
   public @Nullable Relation findRelation(@Nullable String schema, String name) {
-    return tables.stream()
-        .map(table -> table.definition)
+    return Stream.<Relation>concat(
+            tables.stream().map(table -> table.definition), plainViews.stream())
         .filter(table -> table.name().equals(name))
         .findFirst()
         .orElse(null);
@@ -90,6 +93,13 @@ final class InProcessDatabase implements TestedDatabase, Catalog {
                 table.primaryKey(),
                 table.partitionCount(),
                 -1)));
+  }
+
+  void createPlainView(String definition) {
+    plainViews.add(
+        ((BoundStatement.CreatePlainView) bindStatement(definition))
+            .view()
+            .withId(Integer.MAX_VALUE + (long) plainViews.size()));
   }
 
   @Override

@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.time.ZoneId;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -30,7 +29,7 @@ public final class LogicTestRunner {
   private final ReferenceDatabase reference;
   private final Random random;
   private final Map<String, String> tableDefinitions = new LinkedHashMap<>();
-  private final List<String> viewNames = new ArrayList<>();
+  private final Map<String, String> viewDefinitions = new LinkedHashMap<>();
   private @Nullable InProcessDatabase database;
 
   private LogicTestRunner(String fileName, ReferenceDatabase reference, Report report) {
@@ -104,11 +103,11 @@ public final class LogicTestRunner {
       case "create table" -> tableDefinitions.put(words.get(2), sql);
       case "drop table" -> tableDefinitions.keySet().removeAll(words);
       case "create view", "create temp", "create temporary" ->
-          viewNames.add(words.get(words.indexOf("view") + 1));
-      case "drop view" -> viewNames.removeAll(words);
+          viewDefinitions.put(words.get(words.indexOf("view") + 1), sql);
+      case "drop view" -> viewDefinitions.keySet().removeAll(words);
       default -> {}
     }
-    database = command.endsWith(" view") ? database : null;
+    database = null;
   }
 
   private void checkQuery(LogicTestFile.Entry entry) {
@@ -150,15 +149,16 @@ public final class LogicTestRunner {
 
   private Answer runQuery(String sql, boolean isView) {
     try {
-      if (viewNames.stream().anyMatch(sql::contains)) {
-        throw TermflowException.createUnsupported("CREATE VIEW");
-      }
       if (database == null) {
         InProcessDatabase loaded = new InProcessDatabase(ZoneId.of("UTC"));
-        tableDefinitions.forEach((name, definition) -> createTable(loaded, name, definition, sql));
+        tableDefinitions.forEach(
+            (name, definition) -> createRelation(name, sql, () -> loaded.createTable(definition)));
+        viewDefinitions.forEach(
+            (name, definition) ->
+                createRelation(name, sql, () -> loaded.createPlainView(definition)));
         loaded.applyChanges(List.of(), reference);
         database =
-            tableDefinitions.keySet().stream()
+            Stream.concat(tableDefinitions.keySet().stream(), viewDefinitions.keySet().stream())
                     .allMatch(name -> loaded.findRelation(null, name) != null)
                 ? loaded
                 : null;
@@ -170,11 +170,10 @@ public final class LogicTestRunner {
     }
   }
 
-  /** The refusal of a table counts only for the queries that name it. */
-  private static void createTable(
-      InProcessDatabase target, String name, String definition, String query) {
+  /** The refusal of a relation counts only for the queries that name it. */
+  private static void createRelation(String name, String query, Runnable creation) {
     try {
-      target.createTable(definition);
+      creation.run();
     } catch (TermflowException refusal) {
       if (query.matches(".*\\b" + name + "\\b.*")) {
         throw refusal;
