@@ -37,6 +37,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -168,6 +169,9 @@ final class LoadDriver implements AutoCloseable {
       tasks.submit(() -> readRandomSamples(clock, endNanos, sampleRandom));
       tasks.submit(() -> monitorResources(clock, warmUpNanos, endNanos, resources));
       tasks.submit(observer);
+      if (cluster != null && !options.skipsMonitoring) {
+        startMonitoring(tasks, cluster.getLayout(), clock, endNanos);
+      }
       if (options.getFaultCount() > 0) {
         var context =
             new FaultContext(

@@ -14,6 +14,8 @@ import io.termflow.protocol.message.LogMessage.GetLogOffsets;
 import io.termflow.protocol.message.LogMessage.GetLogPositions;
 import io.termflow.protocol.message.LogMessage.GetLogProgress;
 import io.termflow.protocol.message.LogMessage.GetSequences;
+import io.termflow.protocol.message.LogMessage.LogOffsets;
+import io.termflow.protocol.message.LogMessage.LogPositions;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
 import io.termflow.protocol.message.LogMessage.UploadPiece;
 import io.termflow.protocol.message.LogMessage.WriteResult;
@@ -56,6 +58,17 @@ final class RequestHandler implements Connection.Handler {
           replica
               .callLeader(loop, leader -> leader.getOffsets(offsets))
               .thenApply(replica.getAssignment()::selectOwnOffsets);
+      case GetLogPositions(GetLogOffsets tables) ->
+          replica
+              .callLeader(loop, leader -> leader.getPositions(tables))
+              .thenApply(
+                  positions ->
+                      new LogPositions(
+                          replica
+                              .getAssignment()
+                              .selectOwnOffsets(new LogOffsets(positions.ranges()))
+                              .ranges(),
+                          positions.producers()));
       case GetDiskUsage _ -> loop.runBlocking(() -> DiskUsage.measureDisk(replica.getDisk()));
       case GetSequences(long tableId) ->
           replica.callLeader(loop, leader -> leader.getSequences(tableId));

@@ -65,7 +65,7 @@ public record KafkaError(
   }
 
   /** Returns the definition under which the errors of {@code table} are written and read. */
-  static Relation.Table createLogTable(Relation.Table table, int groupCount) {
+  public static Relation.Table createLogTable(Relation.Table table, int groupCount) {
     return new Relation.Table(
         table.id(),
         table.name(),

@@ -87,6 +87,17 @@ public final class KafkaService implements Connection.Handler {
     }
   }
 
+  /**
+   * Returns a log partition in the group that keeps the sequence of a reader's producer. Its name
+   * is KIND/TOPIC_ID, followed by /PARTITION unless it concerns the whole topic.
+   */
+  public static int getProducerPartition(Relation.Table table, String producer) {
+    String[] parts = producer.split("/", -1);
+    return parts.length > 2
+        ? Integer.parseInt(parts[2]) % table.partitionCount()
+        : table.partitionCount();
+  }
+
   /** Asks the frontends for the status of every reader in the cluster. */
   public static List<PlacedReader> listReaders(ClusterGateway cluster, Cancellation cancellation) {
     KafkaTables catalog = cluster.callCoordinator(new GetKafkaTables(), cancellation);

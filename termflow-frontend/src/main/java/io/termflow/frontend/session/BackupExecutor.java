@@ -42,7 +42,8 @@ final class BackupExecutor {
   private static final int PRODUCERS_PER_RECORD = 1000;
 
   /**
-   * {@code ranges} and {@code producers} were read atomically while {@code catalog} was current.
+   * {@code ranges} and {@code producers} were read atomically, per log group, while {@code catalog}
+   * was current.
    */
   private record Snapshot(
       CatalogVersion catalog,
@@ -99,7 +100,7 @@ final class BackupExecutor {
           continue;
         }
         if (containsErrors(range)) {
-          sendPartition(KafkaError.createLogTable(table), range);
+          sendPartition(KafkaError.createLogTable(table, cluster.getLogGroupCount()), range);
         } else {
           tableRowCount +=
               table.primaryKey().isEmpty() ? sendPartition(table, range) : sendRange(table, range);
@@ -170,7 +171,11 @@ final class BackupExecutor {
       LogPositions positions =
           cluster.getPositions(
               listRelations(catalog, Relation.Table.class).stream()
-                  .map(table -> table.kafka() == null ? table : KafkaError.createLogTable(table))
+                  .map(
+                      table ->
+                          table.kafka() == null
+                              ? table
+                              : KafkaError.createLogTable(table, cluster.getLogGroupCount()))
                   .toList(),
               execution.cancellation);
       Epochs epochs =
@@ -207,9 +212,9 @@ final class BackupExecutor {
     return (Relation.Table) snapshot.catalog().getRelation(tableId);
   }
 
-  /** Returns whether {@code range} is the partition of a table's Kafka errors. */
+  /** Returns whether {@code range} is a partition of a table's Kafka errors. */
   private boolean containsErrors(PartitionRange range) {
-    return range.partition() == getTable(range.relationId()).partitionCount();
+    return range.partition() >= getTable(range.relationId()).partitionCount();
   }
 
   /**

@@ -15,6 +15,7 @@ import io.termflow.frontend.cluster.ClusterGateway;
 import io.termflow.frontend.cluster.ViewWaiter;
 import io.termflow.frontend.copy.CopyInput;
 import io.termflow.frontend.kafka.KafkaError;
+import io.termflow.frontend.kafka.KafkaService;
 import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.message.CatalogMessage.AttachKafkaSource;
 import io.termflow.protocol.message.CatalogMessage.CreateRelation;
@@ -26,6 +27,7 @@ import io.termflow.protocol.message.LogMessage.InsertRows;
 import io.termflow.protocol.message.LogMessage.ProducerPosition;
 import io.termflow.protocol.message.LogMessage.RecordWriteId;
 import io.termflow.protocol.message.LogMessage.WriteId;
+import io.termflow.protocol.message.LogMessage.WriteResult;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.SqlRole;
 import io.termflow.protocol.model.ViewState;
@@ -170,7 +172,7 @@ final class RestoreExecutor {
 
   private void writeKafkaErrors(long tableId, Batch batch) {
     Relation.Table table = getTable(tableId);
-    Relation.Table errorTable = KafkaError.createLogTable(table);
+    Relation.Table errorTable = KafkaError.createLogTable(table, 1);
     checkRows(errorTable, batch);
     long sequence = errorWriteCounts.merge(table.id(), 1L, Long::sum);
     cluster.write(
@@ -185,14 +187,21 @@ final class RestoreExecutor {
   private void writeProducers(List<ProducerPosition> producers) {
     execution.cancellation.await(
         CompletableFuture.allOf(
-            producers.stream()
-                .map(
-                    saved ->
-                        cluster.startWrite(
-                            getTable(saved.tableId()),
-                            new RecordWriteId(saved.rowCount()),
-                            new WriteId(saved.producer(), saved.sequence())))
-                .toArray(CompletableFuture<?>[]::new)));
+            producers.stream().map(this::writeProducer).toArray(CompletableFuture<?>[]::new)));
+  }
+
+  private CompletableFuture<WriteResult> writeProducer(ProducerPosition saved) {
+    Relation.Table table = getTable(saved.tableId());
+    var mutation = new RecordWriteId(saved.rowCount());
+    return table.kafka() == null
+        ? cluster.startWrite(table, mutation, new WriteId(saved.producer(), saved.sequence()))
+        : cluster.startWrite(
+            KafkaError.createLogTable(table, 1),
+            mutation,
+            new WriteId(
+                saved.producer(),
+                saved.sequence(),
+                new Continuation(0, KafkaService.getProducerPartition(table, saved.producer()))));
   }
 
   private void addRows(long tableId, Batch batch) {

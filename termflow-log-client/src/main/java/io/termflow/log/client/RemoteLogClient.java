@@ -18,6 +18,8 @@ import io.termflow.protocol.message.LogMessage.PartitionData;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.message.LogMessage.WriteResult;
+import io.termflow.protocol.message.Message;
+import io.termflow.protocol.message.Request;
 import io.termflow.protocol.model.LogGroups;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
@@ -137,16 +139,40 @@ public final class RemoteLogClient implements LogClient {
 
   @Override
   public CompletableFuture<List<PartitionRange>> getOffsets(List<Relation.Table> tables) {
-    GetLogOffsets request =
-        new GetLogOffsets(
-            tables.stream().map(Relation.Table::id).toList(),
-            tables.stream().map(Relation.Table::partitionCount).toList());
+    return queryGroups(tables, createOffsetRequest(tables))
+        .thenApply(responses -> mergeOffsets(tables, responses));
+  }
+
+  @Override
+  public CompletableFuture<LogPositions> getPositions(List<Relation.Table> tables) {
+    return queryGroups(tables, new GetLogPositions(createOffsetRequest(tables)))
+        .thenApply(
+            responses ->
+                new LogPositions(
+                    mergeOffsets(
+                        tables,
+                        responses.stream()
+                            .map(response -> new LogOffsets(response.ranges()))
+                            .toList()),
+                    responses.stream()
+                        .flatMap(response -> response.producers().stream())
+                        .toList()));
+  }
+
+  private static GetLogOffsets createOffsetRequest(List<Relation.Table> tables) {
+    return new GetLogOffsets(
+        tables.stream().map(Relation.Table::id).toList(),
+        tables.stream().map(Relation.Table::partitionCount).toList());
+  }
+
+  /** Sends {@code request} to each group that stores a partition of {@code tables}. */
+  private <R extends Message> CompletableFuture<List<R>> queryGroups(
+      List<Relation.Table> tables, Request<R> request) {
     return router
         .findGroupCount()
         .thenCompose(
             count ->
-                router.queryLeaders(request, count, group -> hasPartition(tables, group, count)))
-        .thenApply(responses -> mergeOffsets(tables, responses));
+                router.queryLeaders(request, count, group -> hasPartition(tables, group, count)));
   }
 
   @Override
