@@ -25,6 +25,7 @@ import io.termflow.protocol.message.CatalogMessage.GetEpochs;
 import io.termflow.protocol.message.CatalogMessage.GetRetention;
 import io.termflow.protocol.message.CatalogMessage.GetViewPlan;
 import io.termflow.protocol.message.CatalogMessage.HoldChannels;
+import io.termflow.protocol.message.CatalogMessage.RenewEpochLease;
 import io.termflow.protocol.message.CatalogMessage.ViewPlan;
 import io.termflow.protocol.message.ChangeMessage.AwaitNextEpoch;
 import io.termflow.protocol.message.ChangeMessage.GetHolders;
@@ -65,6 +66,7 @@ final class Leader {
   private final EventLoop loop;
   private final ClusterState state;
   private final long term;
+  private final EpochLeases leases;
   private final Proposer proposer;
   private final ActiveClock clock;
   private final Membership membership;
@@ -85,7 +87,8 @@ final class Leader {
     this.loop = loop;
     this.state = state;
     this.term = term;
-    proposer = new Proposer(loop, group, term);
+    leases = new EpochLeases(loop, state);
+    proposer = new Proposer(loop, group, term, leases);
     clock = new ActiveClock(loop.getMonotonicMillis());
     membership = new Membership(loop, state, proposer, clock, term);
     waiters = new OffsetWaiters(loop, state);
@@ -114,6 +117,7 @@ final class Leader {
 
   void stop() {
     isStopped = true;
+    leases.stop();
     views.stop();
   }
 
@@ -158,7 +162,9 @@ final class Leader {
     storageCheck.checkRequest(request);
     RelationCatalog catalog = state.getCatalog();
     return switch (request) {
-      case GetEpochs(List<Long> viewIds) -> readState(() -> queries.getEpochs(viewIds));
+      case GetEpochs(List<Long> viewIds) -> readState(() -> state.getEpochs(viewIds));
+      case RenewEpochLease renewal ->
+          proposer.confirmLeadership().thenCompose(_ -> leases.renewLease(renewal));
       case Heartbeat heartbeat ->
           CompletableFuture.completedFuture(membership.handleHeartbeat(heartbeat));
       case Register registration -> registerNode(connection, registration);

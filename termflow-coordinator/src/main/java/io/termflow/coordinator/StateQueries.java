@@ -5,10 +5,8 @@ import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.coordinator.view.ViewRegistry;
-import io.termflow.protocol.message.CatalogMessage.Epochs;
 import io.termflow.protocol.message.CatalogMessage.Retention;
 import io.termflow.protocol.message.CatalogMessage.TableRetention;
-import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
 import io.termflow.protocol.message.KafkaMessage.KafkaTables;
 import io.termflow.protocol.message.MembershipMessage.ClusterStatus;
 import io.termflow.protocol.message.MembershipMessage.NodeInfo;
@@ -19,9 +17,7 @@ import io.termflow.protocol.message.StatusMessage.ClusterProgress;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.ViewState;
-import io.termflow.protocol.model.WorkerEndpoint;
 import io.termflow.protocol.runtime.NodeConfig;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -42,28 +38,6 @@ final class StateQueries {
     this.state = state;
     this.membership = membership;
     this.views = views;
-  }
-
-  Epochs getEpochs(List<Long> viewIds) {
-    List<ViewEpoch> epochs = new ArrayList<>(viewIds.size());
-    Map<String, WorkerEndpoint> workers = new LinkedHashMap<>();
-    for (long viewId : viewIds) {
-      ViewRecord view = state.findView(viewId);
-      if (view != null) {
-        epochs.add(
-            new ViewEpoch(
-                viewId,
-                view.state(),
-                view.term(),
-                view.lastError(),
-                view.errorState(),
-                view.committed()));
-        if (view.committed() != null) {
-          state.getNodes().collectLiveEndpoints(view.committed(), workers);
-        }
-      }
-    }
-    return new Epochs(state.getCatalog().getVersion(), epochs, List.copyOf(workers.values()));
   }
 
   Retention getRetention() {

@@ -20,6 +20,7 @@ import io.termflow.protocol.message.ReadMessage.GetRefusals;
 import io.termflow.protocol.message.ReadMessage.ReadChanges;
 import io.termflow.protocol.message.ReadMessage.ReadNextPage;
 import io.termflow.protocol.message.ReadMessage.ReadResult;
+import io.termflow.protocol.message.ReadMessage.ReadResultOrWhole;
 import io.termflow.protocol.message.Request;
 import io.termflow.protocol.message.StatusMessage.GetDiskUsage;
 import io.termflow.protocol.message.StatusMessage.GetTaskActivity;
@@ -169,7 +170,9 @@ public final class WorkerNode {
         }
         case StoreChunks chunks -> store.storeChunks(chunks);
         case FetchChunks fetch -> store.fetchChunks(fetch);
-        case ReadResult read -> results.readResult(connection, read);
+        case ReadResult read -> results.readResult(connection, read, 0);
+        case ReadResultOrWhole(ReadResult read, int maxValueCount) ->
+            results.readResult(connection, read, maxValueCount);
         case ReadChanges read -> results.readChanges(connection, read);
         case ReadNextPage(long cursorId) -> results.readNextPage(connection, cursorId);
         case GetTaskActivity query ->

@@ -11,12 +11,14 @@ import io.termflow.protocol.message.CatalogMessage.CatalogChange;
 import io.termflow.protocol.message.CatalogMessage.CatalogChanged;
 import io.termflow.protocol.message.CatalogMessage.CreateRelation;
 import io.termflow.protocol.message.CatalogMessage.DropRelations;
+import io.termflow.protocol.message.CatalogMessage.Epochs;
 import io.termflow.protocol.message.CatalogMessage.Rebalance;
 import io.termflow.protocol.message.CatalogMessage.ReplacePlainView;
 import io.termflow.protocol.message.CatalogMessage.ResetView;
 import io.termflow.protocol.message.CatalogMessage.SetDraining;
 import io.termflow.protocol.message.CatalogMessage.SetParallelism;
 import io.termflow.protocol.message.CatalogMessage.SetRetention;
+import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
 import io.termflow.protocol.message.MembershipMessage.ResetOutcome;
 import io.termflow.protocol.message.MembershipMessage.ResetStatus;
 import io.termflow.protocol.model.CommittedEpoch;
@@ -24,7 +26,9 @@ import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.ViewState;
+import io.termflow.protocol.model.WorkerEndpoint;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
@@ -96,6 +100,28 @@ public final class ClusterState {
         .map(views::get)
         .filter(Objects::nonNull)
         .toList();
+  }
+
+  public Epochs getEpochs(List<Long> viewIds) {
+    List<ViewEpoch> epochs = new ArrayList<>(viewIds.size());
+    Map<String, WorkerEndpoint> workers = new LinkedHashMap<>();
+    for (long viewId : viewIds) {
+      ViewRecord view = findView(viewId);
+      if (view != null) {
+        epochs.add(
+            new ViewEpoch(
+                viewId,
+                view.state(),
+                view.term(),
+                view.lastError(),
+                view.errorState(),
+                view.committed()));
+        if (view.committed() != null) {
+          nodes.collectLiveEndpoints(view.committed(), workers);
+        }
+      }
+    }
+    return new Epochs(catalog.getVersion(), epochs, List.copyOf(workers.values()));
   }
 
   public RetainedEpochs getRetainedEpochs() {

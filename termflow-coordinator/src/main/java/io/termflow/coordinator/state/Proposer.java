@@ -7,6 +7,8 @@ import io.termflow.core.codec.RecordCodec;
 import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -22,20 +24,33 @@ public final class Proposer {
    */
   private static final long MIN_INTERVAL_MILLIS = 20;
 
-  private record Proposal(byte[] encodedChange, Consumer<ClusterState.Outcome> callback) {}
+  /** Observes each change before it enters the log, and after it was applied. */
+  public interface Listener {
+    /** The entry with {@code changes} is appended when the result completes. */
+    CompletableFuture<?> prepareChanges(List<Change> changes);
+
+    /** Also called for a change whose precondition did not hold. */
+    void handleApplied(Change change);
+  }
+
+  private record Proposal(
+      Change change, byte[] encodedChange, Consumer<ClusterState.Outcome> callback) {}
 
   private final EventLoop loop;
   private final ConsensusGroup group;
   private final long leaderTerm;
+  private final Listener listener;
   private final Queue<Proposal> queued = new ArrayDeque<>();
   private final Queue<Proposal> appended = new ArrayDeque<>();
   private EventLoop.@Nullable Timer flushTimer;
   private boolean hasUrgentChange;
+  private boolean isPreparing;
   private int entriesInFlight;
   private long lastFlushMillis = Long.MIN_VALUE / 2;
 
-  public Proposer(EventLoop loop, ConsensusGroup group, long leaderTerm) {
+  public Proposer(EventLoop loop, ConsensusGroup group, long leaderTerm, Listener listener) {
     this.loop = loop;
+    this.listener = listener;
     this.group = group;
     this.leaderTerm = leaderTerm;
   }
@@ -63,7 +78,7 @@ public final class Proposer {
                       + MAX_CHANGE_BYTES)));
       return;
     }
-    queued.add(new Proposal(encoded, callback));
+    queued.add(new Proposal(change, encoded, callback));
     if (isUrgent && !hasUrgentChange) {
       hasUrgentChange = true;
       if (flushTimer != null) {
@@ -76,7 +91,9 @@ public final class Proposer {
 
   /** Reports the next applied change; while a node leads, it applies only its own. */
   public void handleOutcome(ClusterState.Outcome outcome) {
-    appended.remove().callback().accept(outcome);
+    Proposal proposal = appended.remove();
+    listener.handleApplied(proposal.change());
+    proposal.callback().accept(outcome);
   }
 
   /** Completes if the applied state is current, so that it can answer a linearizable read. */
@@ -85,7 +102,10 @@ public final class Proposer {
   }
 
   private void scheduleFlush() {
-    if (flushTimer == null && !queued.isEmpty() && entriesInFlight < MAX_ENTRIES_IN_FLIGHT) {
+    if (flushTimer == null
+        && !isPreparing
+        && !queued.isEmpty()
+        && entriesInFlight < MAX_ENTRIES_IN_FLIGHT) {
       long delayMillis =
           hasUrgentChange ? 0 : lastFlushMillis + MIN_INTERVAL_MILLIS - loop.getMonotonicMillis();
       flushTimer = loop.schedule(Math.max(0, delayMillis), this::flushEntry);
@@ -96,14 +116,22 @@ public final class Proposer {
     flushTimer = null;
     lastFlushMillis = loop.getMonotonicMillis();
     ByteWriter entry = LogEntry.startEntry(loop.getWallMicros());
+    List<Change> changes = new ArrayList<>();
     while (!queued.isEmpty()
         && entry.getLength() + queued.element().encodedChange().length
             <= ConsensusGroup.MAX_ENTRY_BYTES) {
       Proposal proposal = queued.remove();
       entry.writeRaw(proposal.encodedChange(), 0, proposal.encodedChange().length);
       appended.add(proposal);
+      changes.add(proposal.change());
     }
     hasUrgentChange = !queued.isEmpty();
+    isPreparing = true;
+    loop.observe(listener.prepareChanges(changes), _ -> appendEntry(entry), _ -> {});
+  }
+
+  private void appendEntry(ByteWriter entry) {
+    isPreparing = false;
     entriesInFlight++;
     // After a failure the entry may still commit. The node steps down, and the next leader reads
     // the log.

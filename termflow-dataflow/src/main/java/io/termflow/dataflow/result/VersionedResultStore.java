@@ -2,10 +2,13 @@ package io.termflow.dataflow.result;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.core.type.DataType;
 import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.dataflow.task.ResultStore;
 import io.termflow.dataflow.task.RowSlice;
+import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Maps epochs to versions of the result table, and retains the versions that readers can need. */
@@ -39,6 +42,21 @@ public final class VersionedResultStore implements ResultStore {
   @Override
   public boolean hasEpoch(long epoch) {
     return versionsByEpoch.containsKey(epoch);
+  }
+
+  @Override
+  public long getMaxValueCount() {
+    long valueCount = 0;
+    for (DataType type : result.types()) {
+      valueCount += type.isLong() ? 1 : 1 + result.table().getPool().getMaxLength() / Long.BYTES;
+    }
+    return valueCount * result.table().getRowLimit();
+  }
+
+  @Override
+  public Cursor openWholeCursor(long epoch) {
+    List<Integer> columns = IntStream.range(0, result.types().size()).boxed().toList();
+    return openCursor(epoch, new ScanSpec(columns, null, List.of(), -1, "UTC"));
   }
 
   @Override

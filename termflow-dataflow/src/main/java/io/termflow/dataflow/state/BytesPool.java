@@ -30,10 +30,16 @@ public final class BytesPool {
   private int idLimit;
   private int arenaLength;
   private long liveBytes;
+  private int maxLength;
 
   /** Returns the array that holds all values; interning a value may replace it. */
   public byte[] getData() {
     return arena;
+  }
+
+  /** Returns the length of the longest value that was ever interned. */
+  public int getMaxLength() {
+    return maxLength;
   }
 
   public int getStart(long id) {
@@ -144,6 +150,7 @@ public final class BytesPool {
   }
 
   private int addValue(byte[] data, int start, int end, int hash) {
+    maxLength = Math.max(maxLength, end - start);
     int length = end - start;
     if (length > arena.length - arenaLength) {
       compactArena(length);

@@ -37,6 +37,12 @@ public interface ResultStore {
 
   boolean hasEpoch(long epoch);
 
+  /** Returns an upper bound on the size of any epoch's rows, in values of 8 bytes. */
+  long getMaxValueCount();
+
+  /** Reads all columns of all rows. */
+  Cursor openWholeCursor(long epoch);
+
   /** Uses an index if the filter has an equality on the first column or on the unique key. */
   Cursor openCursor(long epoch, ScanSpec scan, RowSlice slice);
 

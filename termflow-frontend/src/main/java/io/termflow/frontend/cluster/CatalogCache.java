@@ -27,7 +27,8 @@ public final class CatalogCache {
 
   /** Returns a catalog that includes every change acknowledged before this call. */
   public CatalogVersion getCurrent(Cancellation cancellation) {
-    return getAtLeast(cluster.getEpochs(List.of(), cancellation).catalogVersion(), cancellation);
+    return getAtLeast(
+        cluster.getLeasedEpochs(List.of(), cancellation).catalogVersion(), cancellation);
   }
 
   /** Concurrent callers share one download. */

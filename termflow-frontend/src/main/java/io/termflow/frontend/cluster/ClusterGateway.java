@@ -28,6 +28,7 @@ import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.WorkerEndpoint;
 import io.termflow.protocol.read.ChangeReader;
 import io.termflow.protocol.read.EpochClient;
+import io.termflow.protocol.read.LeasedEpochs;
 import io.termflow.protocol.read.ViewReader;
 import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.Connection;
@@ -59,12 +60,16 @@ public final class ClusterGateway {
   private static final long STATUS_TIMEOUT_MILLIS = 1000;
   private static final int MAX_LOG_LOOP_COUNT = 2;
 
+  /** Below this many statements per second, a lease needs more messages than it saves. */
+  private static final int MIN_LEASE_RATE = 50;
+
   private record LogLoop(EventLoop loop, LogClient client) {}
 
   private final NodeEnvironment environment;
   private final EventLoop readLoop;
   private final CoordinatorClient coordinator;
   private final EpochClient epochClient;
+  private final LeasedEpochs leasedEpochs;
   private final ViewReader viewReader;
   private final ConnectionPool statusConnections;
   private final List<LogLoop> logLoops = new ArrayList<>();
@@ -77,6 +82,7 @@ public final class ClusterGateway {
     readLoop = environment.createEventLoop("read");
     coordinator = new LeaderClient(readLoop, coordinators);
     epochClient = new EpochClient(readLoop, coordinator);
+    leasedEpochs = new LeasedEpochs(readLoop, coordinator, epochClient, MIN_LEASE_RATE);
     viewReader = new ViewReader(readLoop, epochClient);
     statusConnections = new ConnectionPool(readLoop, Connection.Handler.NONE);
     for (int index = 0;
@@ -118,9 +124,26 @@ public final class ClusterGateway {
     return call(readLoop, () -> epochClient.getEpochs(viewIds), cancellation);
   }
 
+  /** Like {@link #getEpochs}, with the restrictions of {@link LeasedEpochs#findEpochs}. */
+  public Epochs getLeasedEpochs(List<Long> viewIds, Cancellation cancellation) {
+    Epochs epochs = leasedEpochs.findEpochs(viewIds);
+    return epochs != null
+        ? epochs
+        : call(readLoop, () -> leasedEpochs.fetchEpochs(viewIds), cancellation);
+  }
+
   public List<Batch> readView(
       ViewReader.ViewRead read, MemoryPool.Reservation memory, Cancellation cancellation) {
     return readRows(() -> viewReader.readView(read, memory), cancellation);
+  }
+
+  /** See {@link ViewReader#readTasks}. */
+  public List<ViewReader.TaskRows> readTasks(
+      ViewReader.ViewRead read,
+      int maxWholeValueCount,
+      MemoryPool.Reservation memory,
+      Cancellation cancellation) {
+    return readRows(() -> viewReader.readTasks(read, maxWholeValueCount, memory), cancellation);
   }
 
   /** {@code workers} are the live owners and holders of the step's epochs. */
@@ -134,14 +157,13 @@ public final class ClusterGateway {
     return readRows(reader::readNextPart, cancellation);
   }
 
-  private List<Batch> readRows(
-      Supplier<CompletableFuture<List<Batch>>> read, Cancellation cancellation) {
+  private <T> T readRows(Supplier<CompletableFuture<T>> read, Cancellation cancellation) {
     AtomicReference<@Nullable CompletableFuture<?>> startedRead = new AtomicReference<>();
     try {
       return call(
           readLoop,
           () -> {
-            CompletableFuture<List<Batch>> rows = read.get();
+            CompletableFuture<T> rows = read.get();
             startedRead.set(rows);
             return rows;
           },

@@ -59,6 +59,10 @@ public final class MemoryPool {
       isClosed = true;
     }
 
+    public synchronized long getReservedBytes() {
+      return reservedBytes;
+    }
+
     public synchronized void releaseAll() {
       reserveBytes(-reservedBytes);
     }

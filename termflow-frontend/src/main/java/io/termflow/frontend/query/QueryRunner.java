@@ -15,7 +15,6 @@ import io.termflow.frontend.memory.MemoryPool;
 import io.termflow.sql.optimizer.QueryPlan;
 import java.time.ZoneId;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** Computes the rows of one-off queries on the calling thread. */
 public final class QueryRunner {
@@ -125,11 +124,6 @@ public final class QueryRunner {
       stateBytes = program.getStateBytes();
       memory.reserveBytes(stateBytes - previousBytes);
     }
-    List<Integer> columns =
-        IntStream.range(0, plan.root().getOutputTypes().size()).boxed().toList();
-    return program
-            .getResult()
-            .openCursor(1, new ScanSpec(columns, null, List.of(), -1, plan.timeZone()))
-        ::readBatch;
+    return program.getResult().openWholeCursor(1)::readBatch;
   }
 }

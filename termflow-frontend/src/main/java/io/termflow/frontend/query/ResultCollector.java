@@ -10,9 +10,12 @@ import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.memory.MemoryPool;
 import io.termflow.sql.optimizer.QueryPlan;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Applies a query's ORDER BY, OFFSET and LIMIT, and repeats each row by its weight. */
 final class ResultCollector {
@@ -124,14 +127,29 @@ final class ResultCollector {
                     createComparator(key, types.get(key.column()), batch.getColumn(key.column())))
             .reduce(Comparator::thenComparing)
             .orElseThrow();
+
+    Stream<Integer> candidateRows =
+        maxRowCount < batch.rowCount() / 4
+            ? selectFirstRows(batch.rowCount(), (int) maxRowCount, comparator).stream()
+            : IntStream.range(0, batch.rowCount()).boxed();
     int[] rows =
-        IntStream.range(0, batch.rowCount())
-            .boxed()
-            .sorted(comparator)
-            .limit(maxRowCount)
-            .mapToInt(Integer::intValue)
-            .toArray();
+        candidateRows.sorted(comparator).limit(maxRowCount).mapToInt(Integer::intValue).toArray();
     return batch.gather(rows, rows.length);
+  }
+
+  /** Returns, unsorted, the first {@code limit} of the rows {@code [0, rowCount)}. */
+  private static Collection<Integer> selectFirstRows(
+      int rowCount, int limit, Comparator<Integer> comparator) {
+    PriorityQueue<Integer> heap = new PriorityQueue<>(limit + 1, comparator.reversed());
+    for (int row = 0; row < rowCount; row++) {
+      if (heap.size() < limit) {
+        heap.add(row);
+      } else if (comparator.compare(row, heap.element()) < 0) {
+        heap.remove();
+        heap.add(row);
+      }
+    }
+    return heap;
   }
 
   private static Comparator<Integer> createComparator(SortKey key, DataType type, Vector column) {

@@ -83,7 +83,8 @@ final class Execution {
   /** Learns the latest committed epochs, and returns the current catalog version. */
   long loadEpochs() {
     epochs =
-        cluster.getEpochs(views.values().stream().map(Relation.View::id).toList(), cancellation);
+        cluster.getLeasedEpochs(
+            views.values().stream().map(Relation.View::id).toList(), cancellation);
     return epochs.catalogVersion();
   }
 

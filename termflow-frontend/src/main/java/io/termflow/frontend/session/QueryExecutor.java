@@ -12,6 +12,8 @@ import io.termflow.frontend.copy.CopyEncoder;
 import io.termflow.frontend.query.BatchSource;
 import io.termflow.frontend.query.QueryRunner;
 import io.termflow.frontend.query.TableSource;
+import io.termflow.frontend.read.CachedEpoch;
+import io.termflow.frontend.read.ResultRows;
 import io.termflow.frontend.read.TaskSelector;
 import io.termflow.frontend.system.EpochTable;
 import io.termflow.frontend.system.SystemSnapshot;
@@ -64,7 +66,7 @@ final class QueryExecutor {
   }
 
   Result executeSelect() {
-    return new Result(Result.SELECT_TAG, query.columns(), computeRows(), null);
+    return new Result(Result.SELECT_TAG, query.columns(), computeResult(), null);
   }
 
   Result executeCopyTo(CopyOptions options) {
@@ -93,13 +95,17 @@ final class QueryExecutor {
 
   /** Returns batches without weights. */
   List<Batch> computeRows() {
+    return computeResult().getBatches();
+  }
+
+  private ResultRows computeResult() {
     QueryPlan plan = query.prepared().bindParameters(execution.parameters, execution.nowMicros);
     execution.awaitFirstCommits();
     warnOfSuspendedViews();
     long deadlineMillis = cluster.getMonotonicMillis() + STATEMENT_RETRY_MILLIS;
     while (true) {
       try {
-        return runner.runQuery(plan, openSources(plan.plan().sources()));
+        return runQuery(plan);
       } catch (TermflowException failure) {
         if (failure.getSqlState() != SqlState.SERIALIZATION_FAILURE
             || session.isInTransaction()
@@ -110,6 +116,33 @@ final class QueryExecutor {
         execution.loadEpochs();
       }
     }
+  }
+
+  /**
+   * A plan has no parameters and no volatile function, so an epoch of its only view decides its
+   * result.
+   */
+  private ResultRows runQuery(QueryPlan plan) {
+    List<DataflowPlan.Source> sources = plan.plan().sources();
+    Relation.View view =
+        sources.size() == 1 ? execution.findView(sources.getFirst().relationId()) : null;
+    CachedEpoch cached = view == null ? null : getCachedEpoch(view);
+    ResultRows rows = cached == null ? null : cached.findResult(plan);
+    if (rows != null) {
+      return rows;
+    }
+    List<Batch> batches = runner.runQuery(plan, openSources(sources));
+    // The result can share arrays with any batch that the statement has read.
+    return cached == null
+        ? new ResultRows(batches)
+        : cached.addResult(plan, batches, execution.memory.getReservedBytes());
+  }
+
+  private CachedEpoch getCachedEpoch(Relation.View view) {
+    return session
+        .services
+        .resultCache()
+        .getEpoch(view.id(), requireNonNull(execution.getEpoch(view).committed()));
   }
 
   /** This also pins views whose scan the planner removed. */
@@ -144,7 +177,7 @@ final class QueryExecutor {
                 source.scan(),
                 tableRanges));
       } else if (view != null && view.id() == id) {
-        opened.add(BatchSource.fromBatches(readView(view, source.scan())));
+        opened.add(readView(view, source.scan()));
       } else {
         Batch rows =
             view == null
@@ -171,23 +204,34 @@ final class QueryExecutor {
                 .applyScan(scan));
   }
 
-  private List<Batch> readView(Relation.View view, ScanSpec scan) {
+  private BatchSource readView(Relation.View view, ScanSpec scan) {
     CommittedEpoch epoch = requireNonNull(execution.getEpoch(view).committed());
-    long retryMillis = UNPINNED_RETRY_MILLIS;
-    if (session.transaction != null) {
-      long pinnedMillis =
-          requireNonNull(session.transaction.pinnedViews.get(view.id())).pinnedMillis();
-      retryMillis =
-          Math.max(
-              MIN_PINNED_RETRY_MILLIS, pinnedMillis + PIN_MILLIS - cluster.getMonotonicMillis());
-    }
+    long retryMillis = getRetryMillis(view);
     List<Integer> tasks =
         TaskSelector.selectTasks(
             view.plan().partitionKeys(), scan.filter(), epoch.checkpoints().size());
-    return cluster.readView(
-        new ViewReader.ViewRead(view.id(), view.name(), epoch, tasks, scan, retryMillis),
-        execution.memory,
-        execution.cancellation);
+
+    return getCachedEpoch(view)
+        .scanTasks(
+            tasks,
+            scan,
+            (missingTasks, maxWholeValueCount) ->
+                cluster.readTasks(
+                    new ViewReader.ViewRead(
+                        view.id(), view.name(), epoch, missingTasks, scan, retryMillis),
+                    maxWholeValueCount,
+                    execution.memory,
+                    execution.cancellation));
+  }
+
+  private long getRetryMillis(Relation.View view) {
+    if (session.transaction == null) {
+      return UNPINNED_RETRY_MILLIS;
+    }
+    long pinnedMillis =
+        requireNonNull(session.transaction.pinnedViews.get(view.id())).pinnedMillis();
+    return Math.max(
+        MIN_PINNED_RETRY_MILLIS, pinnedMillis + PIN_MILLIS - cluster.getMonotonicMillis());
   }
 
   private SystemSnapshot getSystemSnapshot() {

@@ -3,6 +3,7 @@ package io.termflow.frontend.session;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Value;
 import io.termflow.frontend.memory.MemoryPool;
+import io.termflow.frontend.read.ResultRows;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,25 +12,25 @@ import org.jspecify.annotations.Nullable;
  *
  * @param commandTag empty for an empty statement; {@link #SELECT_TAG} lacks its row count
  * @param columns null if the statement returns no rows
- * @param rows batches without weights
  */
 public record Result(
     String commandTag,
     @Nullable List<ResultColumn> columns,
-    List<Batch> rows,
+    ResultRows rows,
     MemoryPool.@Nullable Reservation memory)
     implements AutoCloseable {
   public static final String SELECT_TAG = "SELECT";
 
   static Result fromTag(String commandTag) {
-    return new Result(commandTag, null, List.of(), null);
+    return new Result(commandTag, null, ResultRows.NONE, null);
   }
 
   static Result fromRows(String commandTag, List<ResultColumn> columns, List<List<Value>> rows) {
     return new Result(
         commandTag,
         columns,
-        List.of(Batch.fromRows(columns.stream().map(ResultColumn::type).toList(), rows)),
+        new ResultRows(
+            List.of(Batch.fromRows(columns.stream().map(ResultColumn::type).toList(), rows))),
         null);
   }
 

@@ -2,7 +2,9 @@ package io.termflow.frontend.wire;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import java.util.Arrays;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** Tells which values are binary. No code means text, and a single code applies to all values. */
 record FormatCodes(boolean[] isBinary) implements IntPredicate {
@@ -27,6 +29,16 @@ record FormatCodes(boolean[] isBinary) implements IntPredicate {
           SqlState.PROTOCOL_VIOLATION,
           "bind message has " + isBinary.length + " formats for " + valueCount + " " + description);
     }
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof FormatCodes codes && Arrays.equals(isBinary, codes.isBinary);
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(isBinary);
   }
 
   @Override

@@ -72,6 +72,10 @@ final class MessageWriter {
   void finishMessage() {
     buffer.setInt(
         finishedLength + 1, Integer.reverseBytes(buffer.getLength() - finishedLength - 1));
+    acceptMessages();
+  }
+
+  private void acceptMessages() {
     finishedLength = buffer.getLength();
     if (finishedLength >= FLUSH_BYTES) {
       flush();
@@ -133,9 +137,28 @@ final class MessageWriter {
   }
 
   void sendDataRow(Batch batch, int row, List<ValueFormat> valueFormats, FormatCodes formats) {
-    beginMessage('D');
-    RowEncoder.writeFields(batch, row, valueFormats, formats, buffer);
-    finishMessage();
+    buffer.truncate(finishedLength);
+    writeDataRow(batch, row, valueFormats, formats, buffer);
+    acceptMessages();
+  }
+
+  static void writeDataRow(
+      Batch batch,
+      int row,
+      List<ValueFormat> valueFormats,
+      FormatCodes formats,
+      ByteWriter output) {
+    output.writeByte('D');
+    int lengthPosition = output.reserveBytes(Integer.BYTES);
+    RowEncoder.writeFields(batch, row, valueFormats, formats, output);
+    output.setInt(lengthPosition, Integer.reverseBytes(output.getLength() - lengthPosition));
+  }
+
+  /** Sends whole messages that are already encoded. */
+  void sendMessages(byte[] messages) {
+    buffer.truncate(finishedLength);
+    buffer.writeRaw(messages, 0, messages.length);
+    acceptMessages();
   }
 
   void sendCopyData(Consumer<ByteWriter> encoder) {

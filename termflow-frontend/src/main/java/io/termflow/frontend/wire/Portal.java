@@ -3,17 +3,23 @@ package io.termflow.frontend.wire;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
+import io.termflow.core.codec.ByteWriter;
 import io.termflow.dataflow.value.ValueFormat;
+import io.termflow.frontend.read.ResultRows;
 import io.termflow.frontend.session.PreparedStatement;
 import io.termflow.frontend.session.RawParameter;
 import io.termflow.frontend.session.Result;
 import io.termflow.frontend.session.ResultColumn;
 import io.termflow.frontend.session.Session;
+import java.time.ZoneId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A statement with its parameters. It runs once, and its rows can be fetched in parts. */
 final class Portal implements AutoCloseable {
+  /** What the encoding of rows depends on, besides their types. */
+  private record Encoding(FormatCodes formats, ZoneId zone) {}
+
   private final Session session;
   private final PreparedStatement statement;
   private final List<RawParameter> parameters;
@@ -59,12 +65,12 @@ final class Portal implements AutoCloseable {
               current.columns(),
               current.rows(),
               maxRowCount > 0 ? maxRowCount : Long.MAX_VALUE);
-      if (nextBatch < current.rows().size()) {
+      if (nextBatch < current.rows().getBatches().size()) {
         writer.sendEmptyMessage('s');
         return;
       }
       tag = tag.equals(Result.SELECT_TAG) ? tag + " " + rowCount : tag;
-      result = new Result(current.commandTag(), current.columns(), List.of(), null);
+      result = new Result(current.commandTag(), current.columns(), ResultRows.NONE, null);
       current.close();
     }
     if (tag.isEmpty()) {
@@ -84,12 +90,20 @@ final class Portal implements AutoCloseable {
   }
 
   private long sendRows(
-      MessageWriter writer, List<ResultColumn> columns, List<Batch> rows, long maxRowCount) {
+      MessageWriter writer, List<ResultColumn> columns, ResultRows resultRows, long maxRowCount) {
     resultFormats.checkCount(columns.size(), "result columns");
-    List<ValueFormat> valueFormats =
-        columns.stream()
-            .map(column -> ValueFormat.create(column.type(), session.getZone()))
-            .toList();
+    List<Batch> rows = resultRows.getBatches();
+    if (resultRows.isCached()
+        && nextBatch == 0
+        && nextRow == 0
+        && resultRows.getRowCount() <= maxRowCount) {
+      writer.sendMessages(
+          resultRows.getEncoding(
+              new Encoding(resultFormats, session.getZone()), () -> encodeRows(columns, rows)));
+      nextBatch = rows.size();
+      return resultRows.getRowCount();
+    }
+    List<ValueFormat> valueFormats = createFormats(columns);
     long rowCount = 0;
     for (; nextBatch < rows.size(); nextBatch++) {
       Batch batch = rows.get(nextBatch);
@@ -104,6 +118,23 @@ final class Portal implements AutoCloseable {
       nextRow = 0;
     }
     return rowCount;
+  }
+
+  private byte[] encodeRows(List<ResultColumn> columns, List<Batch> rows) {
+    List<ValueFormat> valueFormats = createFormats(columns);
+    ByteWriter output = new ByteWriter(256);
+    for (Batch batch : rows) {
+      for (int row = 0; row < batch.rowCount(); row++) {
+        MessageWriter.writeDataRow(batch, row, valueFormats, resultFormats, output);
+      }
+    }
+    return output.toByteArray();
+  }
+
+  private List<ValueFormat> createFormats(List<ResultColumn> columns) {
+    return columns.stream()
+        .map(column -> ValueFormat.create(column.type(), session.getZone()))
+        .toList();
   }
 
   @Override

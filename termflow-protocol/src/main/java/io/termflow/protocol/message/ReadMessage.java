@@ -29,14 +29,30 @@ public sealed interface ReadMessage extends Message {
    */
   record ReadChanges(ReadResult from, ReadResult to) implements ReadMessage, Request<ResultPage> {}
 
+  /**
+   * Like {@code read}, but if the task's rows have at most {@code maxValueCount} values of 8 bytes,
+   * returns all of them with all columns, so that the reader can cache them.
+   */
+  record ReadResultOrWhole(ReadResult read, int maxValueCount)
+      implements ReadMessage, Request<ResultPage> {}
+
   /** Continues a read on the same connection. An unused cursor is closed after 60 seconds. */
   record ReadNextPage(long cursorId) implements ReadMessage, Request<ResultPage> {}
 
   /** One-way; abandons a read. */
   record CloseCursor(long cursorId) implements ReadMessage {}
 
-  /** {@code cursorId} is 0 on the last page. Only changes have negative weights. */
-  record ResultPage(List<Batch> batches, long cursorId) implements ReadMessage {}
+  /**
+   * Only changes have negative weights.
+   *
+   * @param cursorId 0 on the last page
+   * @param isWhole on the first page of a {@link ReadResultOrWhole}, whether its scan was ignored
+   */
+  record ResultPage(List<Batch> batches, long cursorId, boolean isWhole) implements ReadMessage {
+    public ResultPage(List<Batch> batches, long cursorId) {
+      this(batches, cursorId, false);
+    }
+  }
 
   record GetRefusals() implements ReadMessage, Request<Refusals> {}
 

@@ -108,13 +108,18 @@ public final class EpochClient {
 
   private void recordResponse(List<Long> viewIds, Epochs epochs) {
     viewIds.forEach(latestEpochs::remove);
-    for (ViewEpoch view : epochs.views()) {
+    recordEpochs(epochs.views(), epochs.workers());
+  }
+
+  /** {@code workers} are those of the views' owners and holders that are alive. */
+  void recordEpochs(List<ViewEpoch> views, List<WorkerEndpoint> workers) {
+    for (ViewEpoch view : views) {
       if (view.committed() != null) {
         latestEpochs.put(view.viewId(), view.committed());
         getWorkerIds(view.committed()).forEach(liveWorkers::remove);
       }
     }
-    addWorkers(epochs.workers());
+    addWorkers(workers);
   }
 
   void addWorkers(List<WorkerEndpoint> workers) {

@@ -6,6 +6,8 @@ import io.termflow.core.batch.Batch;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.ReadMessage.CloseCursor;
 import io.termflow.protocol.message.ReadMessage.ReadNextPage;
+import io.termflow.protocol.message.ReadMessage.ReadResult;
+import io.termflow.protocol.message.ReadMessage.ReadResultOrWhole;
 import io.termflow.protocol.message.ReadMessage.ResultPage;
 import io.termflow.protocol.message.Request;
 import io.termflow.protocol.model.CommittedEpoch;
@@ -46,6 +48,7 @@ final class TaskRead {
     final Connection connection;
     final List<Batch> batches = new ArrayList<>();
     long reservedBytes;
+    boolean isWhole;
 
     Attempt(String nodeId, Connection connection) {
       this.nodeId = nodeId;
@@ -58,9 +61,10 @@ final class TaskRead {
   private final Function<WorkerEndpoint, Connection> connector;
   private final ViewReader.ViewRead read;
   private final int taskIndex;
+  private final int maxWholeValueCount;
   private final MemoryAccount memory;
   private final long deadlineMillis;
-  private final CompletableFuture<List<Batch>> result = new CompletableFuture<>();
+  private final CompletableFuture<ViewReader.TaskRows> result = new CompletableFuture<>();
   private final List<Attempt> activeAttempts = new ArrayList<>(2);
   private final List<String> triedNodeIds = new ArrayList<>(2);
   private EventLoop.@Nullable Timer hedgeTimer;
@@ -70,22 +74,22 @@ final class TaskRead {
   private String lastError = "none of its workers is alive";
 
   TaskRead(
-      EventLoop loop,
-      EpochClient epochClient,
-      Function<WorkerEndpoint, Connection> connector,
+      ViewReader reader,
       ViewReader.ViewRead read,
       int taskIndex,
+      int maxWholeValueCount,
       MemoryAccount memory) {
-    this.loop = loop;
-    this.epochClient = epochClient;
-    this.connector = connector;
+    this.loop = reader.loop;
+    this.epochClient = reader.epochClient;
+    this.connector = reader.connector;
+    this.maxWholeValueCount = maxWholeValueCount;
     this.read = read;
     this.taskIndex = taskIndex;
     this.memory = memory;
     this.deadlineMillis = loop.getMonotonicMillis() + read.retryMillis();
   }
 
-  CompletableFuture<List<Batch>> start() {
+  CompletableFuture<ViewReader.TaskRows> start() {
     loop.observe(result, _ -> abandonAttempts(), _ -> abandonAttempts());
     tryNextWorker();
     return result;
@@ -109,7 +113,10 @@ final class TaskRead {
     triedNodeIds.add(worker.nodeId());
     Attempt attempt = new Attempt(worker.nodeId(), connector.apply(worker));
     activeAttempts.add(attempt);
-    requestPage(attempt, ViewReader.createRequest(read, taskIndex));
+    ReadResult request = ViewReader.createRequest(read, taskIndex);
+    requestPage(
+        attempt,
+        maxWholeValueCount == 0 ? request : new ReadResultOrWhole(request, maxWholeValueCount));
   }
 
   private @Nullable WorkerEndpoint findUntriedWorker() {
@@ -147,6 +154,7 @@ final class TaskRead {
   }
 
   private void handlePage(Attempt attempt, ResultPage page) {
+    attempt.isWhole |= page.isWhole();
     if (!result.isDone()) {
       try {
         for (Batch batch : page.batches()) {
@@ -161,7 +169,7 @@ final class TaskRead {
     }
     if (page.cursorId() == 0) {
       activeAttempts.remove(attempt);
-      result.complete(attempt.batches);
+      result.complete(new ViewReader.TaskRows(attempt.batches, attempt.isWhole));
     } else if (result.isDone()) {
       attempt.connection.send(new CloseCursor(page.cursorId()));
     } else {

@@ -43,6 +43,9 @@ public final class ViewReader {
     }
   }
 
+  /** {@code isWhole} tells that {@code batches} have all rows and columns, whatever the scan. */
+  public record TaskRows(List<Batch> batches, boolean isWhole) {}
+
   /** Workers that recently did not answer a request for changes. */
   final Set<String> silentNodeIds = new HashSet<>();
 
@@ -88,22 +91,34 @@ public final class ViewReader {
    */
   public CompletableFuture<List<Batch>> readView(ViewRead read, MemoryAccount memory) {
     CompletableFuture<List<Batch>> result = new CompletableFuture<>();
-    List<CompletableFuture<List<Batch>>> taskResults = new ArrayList<>();
+    CompletableFuture<List<TaskRows>> tasks = readTasks(read, 0, memory);
+    loop.observe(
+        tasks,
+        rows -> result.complete(rows.stream().flatMap(task -> task.batches().stream()).toList()),
+        result::completeExceptionally);
+    loop.observe(result, _ -> {}, tasks::completeExceptionally);
+    return result;
+  }
+
+  /**
+   * Like {@link #readView}, but a task with at most {@code maxWholeValueCount} values returns all
+   * of them.
+   */
+  public CompletableFuture<List<TaskRows>> readTasks(
+      ViewRead read, int maxWholeValueCount, MemoryAccount memory) {
+    CompletableFuture<List<TaskRows>> result = new CompletableFuture<>();
+    List<CompletableFuture<TaskRows>> taskResults = new ArrayList<>();
     for (int taskIndex : read.taskIndexes()) {
-      if (!read.epoch().checkpoints().get(taskIndex).ranges().isEmpty()) {
-        taskResults.add(
-            new TaskRead(loop, epochClient, connector, read, taskIndex, memory).start());
-      }
+      taskResults.add(
+          read.epoch().checkpoints().get(taskIndex).ranges().isEmpty()
+              ? CompletableFuture.completedFuture(new TaskRows(List.of(), false))
+              : new TaskRead(this, read, taskIndex, maxWholeValueCount, memory).start());
     }
     taskResults.forEach(
         taskResult -> loop.observe(taskResult, _ -> {}, result::completeExceptionally));
     loop.observe(
         CompletableFuture.allOf(taskResults.toArray(CompletableFuture<?>[]::new)),
-        _ -> {
-          List<Batch> batches = new ArrayList<>();
-          taskResults.forEach(taskResult -> batches.addAll(taskResult.join()));
-          result.complete(batches);
-        },
+        _ -> result.complete(taskResults.stream().map(CompletableFuture::join).toList()),
         _ -> {});
     loop.observe(
         result,

@@ -18,6 +18,7 @@ import io.termflow.protocol.message.CatalogMessage.CatalogChanged;
 import io.termflow.protocol.message.CatalogMessage.ChangeCatalog;
 import io.termflow.protocol.message.CatalogMessage.CreateRelation;
 import io.termflow.protocol.message.CatalogMessage.DropRelations;
+import io.termflow.protocol.message.CatalogMessage.Epochs;
 import io.termflow.protocol.message.LogMessage.ConflictAction;
 import io.termflow.protocol.message.LogMessage.DeleteRows;
 import io.termflow.protocol.message.LogMessage.InsertRows;
@@ -28,6 +29,7 @@ import io.termflow.protocol.message.Request;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.read.EpochClient;
+import io.termflow.protocol.read.LeasedEpochs;
 import io.termflow.protocol.read.ViewReader;
 import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.Connection;
@@ -58,6 +60,7 @@ final class SimulatedClient {
   private final LogClient log;
   private final ConnectionPool connections;
   private final EpochClient epochs;
+  private final LeasedEpochs leasedEpochs;
   private final ViewReader reader;
   private final MemoryPool memory = new MemoryPool(1L << 30);
   private int pendingCount;
@@ -71,6 +74,7 @@ final class SimulatedClient {
     log = new RemoteLogClient(loop, coordinator);
     connections = new ConnectionPool(loop, Connection.Handler.NONE);
     epochs = new EpochClient(loop, coordinator);
+    leasedEpochs = new LeasedEpochs(loop, coordinator, epochs, 1);
     reader = new ViewReader(loop, epochs);
   }
 
@@ -224,7 +228,7 @@ final class SimulatedClient {
   void readView(History.View view, long pinMillis) {
     long earlierEpoch = history.getLatestEpoch(view.id());
     runOperation(
-        () -> epochs.getEpochs(List.of(view.id())),
+        () -> getEpochs(view),
         response -> {
           if (history.isDropped(view.id())) {
             return;
@@ -261,6 +265,13 @@ final class SimulatedClient {
                         pendingCount--;
                       }));
         });
+  }
+
+  private CompletableFuture<Epochs> getEpochs(History.View view) {
+    Epochs leased = leasedEpochs.findEpochs(List.of(view.id()));
+    return leased != null
+        ? CompletableFuture.completedFuture(leased)
+        : leasedEpochs.fetchEpochs(List.of(view.id()));
   }
 
   void subscribe(History.View view) {

@@ -57,12 +57,20 @@ public final class ResultServer {
             });
   }
 
-  public CompletableFuture<ResultPage> readResult(Connection connection, ReadResult read) {
+  /** With a positive {@code maxWholeValueCount}, this answers a {@code ReadResultOrWhole}. */
+  public CompletableFuture<ResultPage> readResult(
+      Connection connection, ReadResult read, int maxWholeValueCount) {
     ResultStore resident = tasks.findResult(read);
     CompletableFuture<ResultStore> result =
         resident != null ? CompletableFuture.completedFuture(resident) : loadResult(read);
     return result.thenCompose(
-        store -> readPage(connection, store.openCursor(read.epoch(), read.scan(), read.slice())));
+        store -> {
+          if (maxWholeValueCount == 0 || store.getMaxValueCount() > maxWholeValueCount) {
+            return readPage(connection, store.openCursor(read.epoch(), read.scan(), read.slice()));
+          }
+          return readPage(connection, store.openWholeCursor(read.epoch()))
+              .thenApply(page -> new ResultPage(page.batches(), page.cursorId(), true));
+        });
   }
 
   private CompletableFuture<ResultStore> loadResult(ReadResult read) {
