@@ -26,6 +26,10 @@ final class FailureDetector {
   private static final long CALM_GAP_MILLIS = 300;
   private static final long CALM_LATENCY_MILLIS = 150;
   private static final long LATE_MILLIS = 500;
+
+  /** Nodes that were silent together resume one after another, so the last ones get more time. */
+  private static final long RESUME_GRACE_MILLIS = 500;
+
   private static final long MAX_STALL_MILLIS = 15_000;
   private static final long WARM_UP_MILLIS = 10_000;
   private static final long WARM_UP_TIMEOUT_MILLIS = 2500;
@@ -85,6 +89,7 @@ final class FailureDetector {
 
   private final Map<String, History> histories = new LinkedHashMap<>();
   private long commitLatencyMillis;
+  private long widespreadEndMillis = Long.MIN_VALUE;
 
   void addNode(NodeInfo node, boolean isNewProcess, long nowMillis) {
     histories.put(
@@ -183,7 +188,10 @@ final class FailureDetector {
       }
     }
     List<History> lateNodes = listLateNodes(nowMillis);
-    boolean isWidespread = isSilenceWidespread(lateNodes);
+    if (isSilenceWidespread(lateNodes)) {
+      widespreadEndMillis = nowMillis + RESUME_GRACE_MILLIS;
+    }
+    boolean isWidespread = nowMillis < widespreadEndMillis;
     long overloadTimeoutMillis = lateNodes.isEmpty() ? 0 : computeOverloadTimeout(nowMillis);
     for (History history : lateNodes) {
       long silenceMillis = nowMillis - history.lastHeartbeatMillis;
