@@ -130,7 +130,8 @@ final class CheckpointChain {
   }
 
   /** Starts a chunk, whose sections {@link #applySection} then applies. */
-  void openChunk(byte[] chunk) {
+  void openChunk(byte[] stored) {
+    byte[] chunk = ChunkCompression.decompressChunk(stored);
     ByteReader input = DiskFormat.CHECKPOINT_CHUNK.openInput(chunk, "a checkpoint chunk");
     long chunkSweepNumber = input.readVarLong();
     if (chunkSweepNumber != sweepNumber) {
@@ -192,7 +193,7 @@ final class CheckpointChain {
     header.writeVarLong(sweepNumber);
     byte[] bytes = Arrays.copyOf(header.getBuffer(), header.getLength() + output.getLength());
     System.arraycopy(output.getBuffer(), 0, bytes, header.getLength(), output.getLength());
-    chunks.add(new StateDelta.Chunk(isResultChunk, bytes));
+    chunks.add(new StateDelta.Chunk(isResultChunk, ChunkCompression.compressChunk(bytes)));
     totalChunkBytes += bytes.length;
     output.truncate(0);
   }
