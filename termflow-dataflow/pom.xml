@@ -29,10 +29,5 @@
       <artifactId>re2j</artifactId>
       <version>1.8</version>
     </dependency>
-    <dependency>
-      <groupId>at.yawk.lz4</groupId>
-      <artifactId>lz4-java</artifactId>
-      <version>1.11.2</version>
-    </dependency>
   </dependencies>
 </project>

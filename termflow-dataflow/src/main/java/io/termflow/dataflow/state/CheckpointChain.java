@@ -130,8 +130,7 @@ final class CheckpointChain {
   }
 
   /** Starts a chunk, whose sections {@link #applySection} then applies. */
-  void openChunk(byte[] stored) {
-    byte[] chunk = ChunkCompression.decompressChunk(stored);
+  void openChunk(byte[] chunk) {
     ByteReader input = DiskFormat.CHECKPOINT_CHUNK.openInput(chunk, "a checkpoint chunk");
     long chunkSweepNumber = input.readVarLong();
     if (chunkSweepNumber != sweepNumber) {
@@ -193,7 +192,7 @@ final class CheckpointChain {
     header.writeVarLong(sweepNumber);
     byte[] bytes = Arrays.copyOf(header.getBuffer(), header.getLength() + output.getLength());
     System.arraycopy(output.getBuffer(), 0, bytes, header.getLength(), output.getLength());
-    chunks.add(new StateDelta.Chunk(isResultChunk, ChunkCompression.compressChunk(bytes)));
+    chunks.add(new StateDelta.Chunk(isResultChunk, bytes));
     totalChunkBytes += bytes.length;
     output.truncate(0);
   }
