@@ -247,7 +247,7 @@ final class LoadDriver implements AutoCloseable {
     }
   }
 
-  /** A table with a primary key has one writer, which keeps its statements in order. */
+  /** A table with a primary key has one writer if its statements must stay in order. */
   private void startWriters(TaskGroup tasks, LoadClock clock, long endNanos) {
     int nextWriterIndex = 0;
     for (Schema.Table table : schema.tables()) {
@@ -255,7 +255,10 @@ final class LoadDriver implements AutoCloseable {
           source.getSteps().stream()
               .filter(step -> !step.isBeforeLoad() && step.table().equals(table.name()))
               .toList();
-      int writerCount = table.hasPrimaryKey() ? 1 : options.getWriterCount();
+      int writerCount =
+          !table.hasPrimaryKey()
+              ? options.getWriterCount()
+              : source.hasIndependentStatements() ? Math.ceilDiv(options.getWriterCount(), 8) : 1;
       for (int first = 0; first < writerCount; first++) {
         List<Step> assigned =
             IntStream.iterate(first, index -> index < steps.size(), index -> index + writerCount)

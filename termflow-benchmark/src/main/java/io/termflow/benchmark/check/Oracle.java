@@ -24,6 +24,7 @@ import java.sql.Statement;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,7 +63,10 @@ final class Oracle implements AutoCloseable {
     this.source = source;
     this.loadStart = loadStart;
     this.directory = Files.createDirectories(directory);
-    writesByTable = writes.stream().collect(Collectors.groupingBy(write -> write.step().table()));
+    writesByTable =
+        writes.stream()
+            .sorted(Comparator.comparingLong(Write::endOffset))
+            .collect(Collectors.groupingBy(write -> write.step().table()));
     connection =
         (DuckDBConnection)
             requireNonNull(new DuckDBDriver().connect("jdbc:duckdb:", new Properties()));

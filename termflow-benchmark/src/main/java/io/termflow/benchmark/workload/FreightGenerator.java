@@ -96,6 +96,11 @@ public final class FreightGenerator implements StepSource {
   }
 
   @Override
+  public boolean hasIndependentStatements() {
+    return true;
+  }
+
+  @Override
   public void writePayload(Step step, Instant loadStart, CsvBuffer output) {
     output.clear();
     var random = new SplittableRandom(hashKey(step.index(), 0));

@@ -11,6 +11,11 @@ public interface StepSource {
   /** Returns the steps in schedule order. */
   List<Step> getSteps();
 
+  /** Returns whether the statements during the load may be applied in any order. */
+  default boolean hasIndependentStatements() {
+    return false;
+  }
+
   /** Replaces the contents of {@code output}. Thread-safe; equal arguments give equal bytes. */
   void writePayload(Step step, Instant loadStart, CsvBuffer output) throws IOException;
 }
