@@ -193,7 +193,11 @@ public final class NodeJvm {
     return isCrowded(workerCount, processorCount)
         // Touching the heaps at the start keeps hundreds of JVMs from faulting them in under the
         // first load.
-        ? List.of("-XX:TieredStopAtLevel=1", "-XX:ReservedCodeCacheSize=64m", "-XX:+AlwaysPreTouch")
+        ? List.of(
+            "-XX:TieredStopAtLevel=1",
+            "-XX:C1InlineStackLimit=20",
+            "-XX:ReservedCodeCacheSize=64m",
+            "-XX:+AlwaysPreTouch")
         // Less inlining saves a third of the compile time, and no speed in batch loops.
         : List.of("-XX:MaxInlineLevel=4", "-XX:FreqInlineSize=60", "-XX:InlineSmallCode=600");
   }

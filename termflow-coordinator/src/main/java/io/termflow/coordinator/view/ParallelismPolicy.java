@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,9 +23,23 @@ final class ParallelismPolicy {
 
   private static final double MODEST_BUSY_FRACTION = 0.1;
   private static final double SATURATED_BUSY_FRACTION = 0.7;
+
+  /**
+   * A task below this load has short epochs, and catches up several times faster than its input.
+   */
+  private static final double MAX_BUSY_FRACTION = 0.15;
+
+  /** Dividing a task pays only if it is this many times busier than the average worker. */
+  private static final double MIN_BUSY_RATIO = 5;
+
+  /**
+   * Exchanges cost the square of the task count, so a view that keeps up gets no more for its load.
+   */
+  private static final int MAX_PARALLELISM_FOR_LOAD = 8;
+
   private static final long LAGGING_MILLIS = 2000;
-  private static final long PERSISTENCE_MILLIS = 30_000;
-  private static final long MIN_TERM_AGE_MILLIS = 60_000;
+  private static final long PERSISTENCE_MILLIS = 15_000;
+  private static final long MIN_TERM_AGE_MILLIS = 30_000;
   private static final int MAX_AUTOMATIC_PARALLELISM = 64;
 
   /** If the largest task exceeds the mean by more, a hot key dominates and cannot be divided. */
@@ -70,10 +83,10 @@ final class ParallelismPolicy {
    * Returns at most one raise per call.
    *
    * @param isRecovering whether some view is recovering from a fault, which distorts measurements
-   * @param workerCounter counts the workers that accept tasks
+   * @param workerCount the workers that accept tasks
    */
   @Nullable Decision decideRaise(
-      List<Sample> samples, boolean isRecovering, IntSupplier workerCounter, long nowMillis) {
+      List<Sample> samples, boolean isRecovering, int workerCount, long nowMillis) {
     long laggingCount =
         samples.stream().filter(sample -> sample.lagMillis() > LAGGING_MILLIS).count();
     // If many views lag, the machines or the log are saturated, and more tasks only add overhead.
@@ -83,9 +96,12 @@ final class ParallelismPolicy {
     if (isRecovering || isClusterSaturated) {
       return null;
     }
+    double meanWorkerLoad =
+        samples.stream().mapToDouble(Sample::totalBusyFraction).sum() / Math.max(1, workerCount);
+    double busyLimit = Math.max(MAX_BUSY_FRACTION, MIN_BUSY_RATIO * meanWorkerLoad);
     List<Sample> dueViews = new ArrayList<>();
     for (Sample sample : samples) {
-      if (sample.isAdjustable() && (isTooSlow(sample) || isTooLarge(sample))) {
+      if (sample.isAdjustable() && (isTooBusy(sample, busyLimit) || isTooLarge(sample))) {
         long startMillis = previousStartMillis.getOrDefault(sample.viewId(), nowMillis);
         needStartMillis.put(sample.viewId(), startMillis);
         if (nowMillis - startMillis >= PERSISTENCE_MILLIS
@@ -94,11 +110,11 @@ final class ParallelismPolicy {
         }
       }
     }
-    return dueViews.isEmpty() ? null : chooseRaise(dueViews, samples, workerCounter.getAsInt());
+    return dueViews.isEmpty() ? null : chooseRaise(dueViews, samples, workerCount, busyLimit);
   }
 
   private static @Nullable Decision chooseRaise(
-      List<Sample> dueViews, List<Sample> samples, int workerCount) {
+      List<Sample> dueViews, List<Sample> samples, int workerCount, double busyLimit) {
     // The budget keeps the number of views that one worker's death resets small.
     int spareTaskCount =
         Math.max(4 * workerCount, 3 * samples.size())
@@ -106,7 +122,13 @@ final class ParallelismPolicy {
     for (Sample sample : dueViews) {
       // Sizing tasks at half the limit leaves room to grow before the next raise.
       long requiredCount =
-          Math.max(2L * sample.taskCount(), Math.ceilDiv(sample.totalBytes(), MAX_TASK_BYTES / 2));
+          Math.max(
+              2L * sample.taskCount(),
+              Math.max(
+                  Math.ceilDiv(sample.totalBytes(), MAX_TASK_BYTES / 2),
+                  Math.min(
+                      MAX_PARALLELISM_FOR_LOAD,
+                      (long) Math.ceil(sample.totalBusyFraction() / (busyLimit / 2)))));
       int parallelism =
           (int)
               Math.min(
@@ -116,8 +138,8 @@ final class ParallelismPolicy {
                       sample.taskCount() + spareTaskCount));
       if (2 * parallelism >= 3 * sample.taskCount()) {
         String reason =
-            isTooSlow(sample)
-                ? "the view lags by " + sample.lagMillis() + " ms"
+            isTooBusy(sample, busyLimit)
+                ? "a task is busy " + Math.round(100 * sample.maxBusyFraction()) + "% of the time"
                 : "a task has " + (sample.maxTaskBytes() >> 20) + " MiB of state";
         return new Decision(
             sample.viewId(),
@@ -128,9 +150,12 @@ final class ParallelismPolicy {
     return null;
   }
 
-  private static boolean isTooSlow(Sample sample) {
-    return sample.lagMillis() > LAGGING_MILLIS
-        && sample.maxBusyFraction() > SATURATED_BUSY_FRACTION
+  private static boolean isTooBusy(Sample sample, double busyLimit) {
+    boolean isLagging = sample.lagMillis() > LAGGING_MILLIS;
+    boolean isSaturated = isLagging && sample.maxBusyFraction() > SATURATED_BUSY_FRACTION;
+    boolean isOutlier =
+        sample.maxBusyFraction() > busyLimit && 2 * sample.taskCount() <= MAX_PARALLELISM_FOR_LOAD;
+    return (isSaturated || isOutlier)
         && sample.maxBusyFraction() * sample.taskCount() <= MAX_SKEW * sample.totalBusyFraction();
   }
 

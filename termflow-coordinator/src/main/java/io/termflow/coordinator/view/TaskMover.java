@@ -172,7 +172,7 @@ final class TaskMover {
                         && !moveStartMillis.containsKey(supervisor.getView().viewId()));
     ParallelismPolicy.Decision decision =
         parallelismPolicy.decideRaise(
-            samples, isRecovering, () -> placerFactory.get().getTaskCounts().size(), nowMillis);
+            samples, isRecovering, placerFactory.get().getTaskCounts().size(), nowMillis);
     if (decision != null && moveStartMillis.isEmpty()) {
       moveTasks(
           requireNonNull(supervisors.get(decision.viewId())),

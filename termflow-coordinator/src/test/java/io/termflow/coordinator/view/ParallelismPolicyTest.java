@@ -23,20 +23,30 @@ class ParallelismPolicyTest {
         .mapToObj(
             second ->
                 policy.decideRaise(
-                    samples, second % recoveryPeriodSeconds == 0, () -> 16, second * 1000L))
+                    samples, second % recoveryPeriodSeconds == 0, 16, second * 1000L))
         .filter(Objects::nonNull)
         .findFirst()
         .orElse(null);
   }
 
   @Test
-  void persistentLagDoublesTheTasks() {
-    assertEquals(4, findDecision(List.of(createLaggingView(1, 1.8)), 100).parallelism());
+  void persistentLagAtLeastDoublesTheTasks() {
+    assertEquals(7, findDecision(List.of(createLaggingView(1, 1.8)), 100).parallelism());
+  }
+
+  @Test
+  void busyViewIsDividedOnlyIfOtherWorkersAreIdle() {
+    List<Sample> busyViews =
+        LongStream.range(0, 8)
+            .mapToObj(id -> new Sample(id, 2, true, 100_000, 100, 0.2, 0.4, 1000, 2000))
+            .toList();
+    assertEquals(6, findDecision(busyViews.subList(0, 1), 100).parallelism());
+    assertNull(findDecision(busyViews, 100));
   }
 
   @Test
   void nothingChangesDuringRecoveriesOrWhenMoreTasksCannotHelp() {
-    assertNull(findDecision(List.of(createLaggingView(1, 1.8)), 20));
+    assertNull(findDecision(List.of(createLaggingView(1, 1.8)), 10));
     assertNull(findDecision(List.of(createLaggingView(1, 1.0)), 100));
     assertNull(
         findDecision(

@@ -43,8 +43,11 @@ public final class ChunkStore {
   private static final long MAX_BATCH_BYTES = 4 << 20;
   private static final int MAX_SPARE_SEGMENTS = 32;
 
-  /** The deltas of a view's tasks arrive almost together, and this wait lets them share a sync. */
-  private static final long LINGER_MILLIS = 4;
+  /** The longest wait for the deltas that {@link WriterPartners} predicts. */
+  private static final long LINGER_MILLIS = 25;
+
+  /** From this size on, writing costs more than the sync. */
+  private static final long MAX_LINGERING_BYTES = 256 << 10;
 
   private static final Comparator<TaskId> WRITER_ORDER =
       Comparator.comparingLong(TaskId::viewId)
@@ -60,6 +63,8 @@ public final class ChunkStore {
   private final Queue<SegmentFile> spareSegments = new ArrayDeque<>();
   private final Queue<PendingWrite> pendingWrites = new ArrayDeque<>();
   private final ByteWriter writeBuffer = new ByteWriter(4096);
+  private final WriterPartners partners = new WriterPartners();
+  private EventLoop.@Nullable Timer lingerTimer;
   private @Nullable SegmentFile activeSegment;
   private long nextSegmentNumber;
   private boolean isWriting;
@@ -83,10 +88,15 @@ public final class ChunkStore {
 
   public CompletableFuture<Message.Done> storeChunks(StoreChunks request) {
     List<NamedChunk> chunks = new ArrayList<>();
+    long byteCount = 0;
     for (StateDelta.Chunk chunk : request.chunks()) {
+      byteCount += chunk.bytes().length;
       chunks.add(new NamedChunk(request.writer(), request.firstSequence() + chunks.size(), chunk));
     }
-    return enqueueWrite(chunks);
+    return enqueueWrite(
+        chunks,
+        partners.recordWrite(request.writer(), loop.getMonotonicMillis())
+            && byteCount < MAX_LINGERING_BYTES);
   }
 
   public CompletableFuture<DiskUsage> measureDisk() {
@@ -214,7 +224,7 @@ public final class ChunkStore {
     isCompacting = !batch.isEmpty();
     if (isCompacting) {
       loop.observe(
-          readChunks(batch).thenCompose(this::enqueueWrite),
+          readChunks(batch).thenCompose(chunks -> enqueueWrite(chunks, false)),
           _ -> moveChunks(remaining),
           _ -> isCompacting = false);
     }
@@ -255,12 +265,13 @@ public final class ChunkStore {
             });
   }
 
-  private CompletableFuture<Message.Done> enqueueWrite(List<NamedChunk> chunks) {
+  private CompletableFuture<Message.Done> enqueueWrite(List<NamedChunk> chunks, boolean mayLinger) {
     PendingWrite write = new PendingWrite(chunks, new CompletableFuture<>());
     pendingWrites.add(write);
-    if (!isWriting) {
-      isWriting = true;
-      loop.schedule(LINGER_MILLIS, this::finishWrite);
+    if (!mayLinger) {
+      startWrite();
+    } else if (!isWriting && lingerTimer == null) {
+      lingerTimer = loop.schedule(LINGER_MILLIS, this::startWrite);
     }
     return write.future();
   }
@@ -270,6 +281,10 @@ public final class ChunkStore {
       return;
     }
     isWriting = true;
+    if (lingerTimer != null) {
+      lingerTimer.cancel();
+      lingerTimer = null;
+    }
     List<PendingWrite> writes = new ArrayList<>();
     List<NamedChunk> chunks = new ArrayList<>();
     for (long byteCount = 0; byteCount < MAX_BATCH_BYTES && !pendingWrites.isEmpty(); ) {
