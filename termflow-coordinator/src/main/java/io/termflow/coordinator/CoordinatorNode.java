@@ -9,6 +9,7 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.protocol.client.NodeSession;
 import io.termflow.protocol.message.MembershipMessage.GetLeader;
+import io.termflow.protocol.message.MembershipMessage.Heartbeat;
 import io.termflow.protocol.message.MembershipMessage.LeaderStatus;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Request;
@@ -17,6 +18,7 @@ import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeEnvironment;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -27,7 +29,17 @@ import org.jspecify.annotations.Nullable;
  * A coordinator: a replica of the cluster's state, and at times its {@link Leader}, on one loop.
  */
 public final class CoordinatorNode {
+  /**
+   * From this many sessions, system calls would take most of the loop's time; see
+   * journal/coordinator-scale.md.
+   */
+  private static final int MIN_OFFLOADED_SESSION_COUNT = 500;
+
+  /** If one of two stalls, so many nodes are late that the failure detector waits. */
+  private static final int SOCKET_LOOP_COUNT = 2;
+
   private final NodeEnvironment environment;
+  private final List<EventLoop> socketLoops = new ArrayList<>();
   private final EventLoop loop;
 
   /** The connections that the current leader has served. */
@@ -129,7 +141,29 @@ public final class CoordinatorNode {
             "coordinator " + environment.getConfig().nodeId() + " is not the leader");
       }
       leaderConnections.add(connection);
+      if (request instanceof Heartbeat heartbeat
+          && leader.getMembership().getSessionCount() >= MIN_OFFLOADED_SESSION_COUNT) {
+        moveSockets(
+            connection,
+            leader.getMembership().findConnection(heartbeat.nodeId()),
+            heartbeat.nodeId());
+      }
       return leader.handleRequest(connection, request);
+    }
+
+    /**
+     * Connections without a session, such as those of readers, stay on the loop and have no added
+     * delay.
+     */
+    private void moveSockets(Connection heartbeats, @Nullable Connection session, String nodeId) {
+      while (socketLoops.size() < SOCKET_LOOP_COUNT) {
+        socketLoops.add(environment.createEventLoop("sockets"));
+      }
+      EventLoop socketLoop = socketLoops.get(Math.floorMod(nodeId.hashCode(), SOCKET_LOOP_COUNT));
+      heartbeats.moveSocket(socketLoop);
+      if (session != null) {
+        session.moveSocket(socketLoop);
+      }
     }
 
     @Override

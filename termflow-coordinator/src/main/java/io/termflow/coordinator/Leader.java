@@ -121,6 +121,10 @@ final class Leader {
     views.stop();
   }
 
+  Membership getMembership() {
+    return membership;
+  }
+
   long getTerm() {
     return term;
   }

@@ -23,11 +23,15 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -52,7 +56,10 @@ final class CoordinatorBenchmark {
   private final SystemEnvironment loadEnvironment;
   private final EventLoop clientLoop;
   private final LeaderClient client;
+  private final Map<Long, Long> barrierNanos = new ConcurrentHashMap<>();
+  private final LongAccumulator maxBarrierGapNanos = new LongAccumulator(Math::max, 0);
   private volatile Thread leaderThread;
+  private volatile Runnable leaderShutdown;
 
   private CoordinatorBenchmark(Path directory, int firstPort) {
     this.directory = directory;
@@ -77,6 +84,8 @@ final class CoordinatorBenchmark {
     for (int round = 0; round < 5; round++) {
       benchmark.measureRound();
     }
+    benchmark.measureFailover();
+    benchmark.measureRound();
     Runtime.getRuntime().halt(0);
   }
 
@@ -104,11 +113,19 @@ final class CoordinatorBenchmark {
   private void startCoordinators() {
     for (Address address : coordinators) {
       String nodeId = "coordinator-" + address.port();
-      CoordinatorNode.start(
+      SystemEnvironment node =
           SystemEnvironment.open(
-              createConfig(nodeId, NodeConfig.Role.COORDINATOR, nodeId, address)),
+              createConfig(nodeId, NodeConfig.Role.COORDINATOR, nodeId, address));
+      RatisConsensus consensus = new RatisConsensus();
+      CoordinatorNode.start(
+          node,
           (environment, loop, members, state) ->
-              new CountingGroup(new RatisConsensus().joinGroup(environment, loop, members, state)));
+              new CountingGroup(
+                  consensus.joinGroup(environment, loop, members, state),
+                  () -> {
+                    consensus.close();
+                    node.close();
+                  }));
     }
   }
 
@@ -173,6 +190,16 @@ final class CoordinatorBenchmark {
         });
   }
 
+  private void measureFailover() throws InterruptedException {
+    maxBarrierGapNanos.reset();
+    readMillis.clear();
+    leaderShutdown.run();
+    Thread.sleep(ROUND_SECONDS * 1000L);
+    System.out.printf(
+        "failover: longest interval between barriers of a view %d ms, slowest read %d ms%n",
+        maxBarrierGapNanos.get() / 1_000_000, Collections.max(readMillis));
+  }
+
   private void measureRound() throws InterruptedException {
     long[] before = readCounters();
     readMillis.clear();
@@ -185,10 +212,11 @@ final class CoordinatorBenchmark {
             .toArray();
     ClusterStatus status = startCall(new GetClusterStatus()).join();
     System.out.printf(
-        "%.0f commits/s, leader loop %.2f cores (%.0f us/commit), Ratis of all members %.2f cores, %.0f entries/s, %.0f Raft bytes/commit, %.2f task messages/commit, %d resets, max staleness %d ms, read p50 %d ms, p99 %d ms%n",
+        "%.0f commits/s, leader loop %.2f cores (%.0f us/commit), socket loops %.2f cores, Ratis of all members %.2f cores, %.0f entries/s, %.0f Raft bytes/commit, %.2f task messages/commit, %d resets, max staleness %d ms, read p50 %d ms, p99 %d ms%n",
         rates[0],
         rates[1] / 1e9,
         rates[1] / 1e3 / rates[0],
+        rates[6] / 1e9,
         rates[2] / 1e9,
         rates[3],
         rates[4] / rates[0],
@@ -205,27 +233,34 @@ final class CoordinatorBenchmark {
         startCall(new GetClusterStatus()).join().views().stream()
             .mapToLong(ViewStatus::committedEpoch)
             .sum();
-    long ratisNanos =
-        Thread.getAllStackTraces().keySet().stream()
-            .filter(
-                thread ->
-                    thread.getName().startsWith("raft-") || thread.getName().startsWith("member"))
-            .mapToLong(thread -> threads.getThreadCpuTime(thread.threadId()))
-            .sum();
     return new long[] {
       commitCount,
       threads.getThreadCpuTime(leaderThread.threadId()),
-      ratisNanos,
+      sumCpuNanos("raft-") + sumCpuNanos("member"),
       entryCount.get(),
       entryBytes.get(),
-      taskMessageCount.get()
+      taskMessageCount.get(),
+      sumCpuNanos("sockets")
     };
+  }
+
+  private static long sumCpuNanos(String threadNamePrefix) {
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    return Thread.getAllStackTraces().keySet().stream()
+        .filter(thread -> thread.getName().startsWith(threadNamePrefix))
+        .mapToLong(thread -> threads.getThreadCpuTime(thread.threadId()))
+        .sum();
   }
 
   /** Counts messages instead of recording a history. */
   private final class CountingScript extends WorkerScript {
     @Override
     void checkBarrier(Barrier barrier) {
+      long nowNanos = System.nanoTime();
+      Long previousNanos = barrierNanos.put(barrier.task().viewId(), nowNanos);
+      if (previousNanos != null) {
+        maxBarrierGapNanos.accumulate(nowNanos - previousNanos);
+      }
       taskMessageCount.incrementAndGet();
     }
 
@@ -237,14 +272,17 @@ final class CoordinatorBenchmark {
 
   private final class CountingGroup implements ConsensusGroup {
     private final ConsensusGroup group;
+    private final Runnable shutdown;
 
-    CountingGroup(ConsensusGroup group) {
+    CountingGroup(ConsensusGroup group, Runnable shutdown) {
+      this.shutdown = shutdown;
       this.group = group;
     }
 
     @Override
     public CompletableFuture<?> appendEntry(long term, byte[] entry) {
       leaderThread = Thread.currentThread();
+      leaderShutdown = shutdown;
       entryCount.incrementAndGet();
       entryBytes.addAndGet(entry.length);
       return group.appendEntry(term, entry);

@@ -23,6 +23,7 @@ import io.termflow.protocol.model.LogGroups;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.EventLoop;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -64,6 +65,8 @@ public final class Membership {
   private final Map<String, Session> sessions = new LinkedHashMap<>();
   private final Map<Connection, Session> sessionsByConnection = new HashMap<>();
 
+  private final Set<Connection> pingedConnections = new HashSet<>();
+
   /** Nodes that were alive under the previous leader, and have not registered with this one. */
   private final Set<String> awaitedNodeIds = new LinkedHashSet<>();
 
@@ -97,6 +100,10 @@ public final class Membership {
   public @Nullable Member findSender(Connection connection) {
     Session session = sessionsByConnection.get(connection);
     return session == null ? null : session.member();
+  }
+
+  public int getSessionCount() {
+    return sessions.size();
   }
 
   public boolean hasSession(String nodeId) {
@@ -285,6 +292,9 @@ public final class Membership {
   /** Called about ten times a second. */
   public void checkDeadlines(long commitLatencyMillis) {
     detector.setCommitLatency(commitLatencyMillis);
+    sessions.values().stream()
+        .filter(session -> isLate(session.member().nodeId()))
+        .forEach(this::pingSession);
     detector.planInspections(clock.getMillis()).forEach(this::startInspection);
     boolean isGraceOver = isInGracePeriod && hasGraceExpired();
     if (isConfirmingFailures
@@ -294,6 +304,21 @@ public final class Membership {
     // Silence means nothing if this leader is the one that is cut off.
     isConfirmingFailures = true;
     loop.observe(proposer.confirmLeadership(), _ -> declareFailures(), _ -> {});
+  }
+
+  /** A node that answers on its session is alive, whatever delays its heartbeat connection. */
+  private void pingSession(Session session) {
+    if (pingedConnections.add(session.connection())) {
+      loop.observe(
+          session.connection().call(new Message.Ping(), INSPECTION_TIMEOUT_MILLIS),
+          _ -> {
+            pingedConnections.remove(session.connection());
+            if (session.equals(sessions.get(session.member().nodeId()))) {
+              detector.recordHeartbeat(session.member().nodeId(), 0, clock.getMillis());
+            }
+          },
+          _ -> pingedConnections.remove(session.connection()));
+    }
   }
 
   private void startInspection(FailureDetector.Inspection inspection) {

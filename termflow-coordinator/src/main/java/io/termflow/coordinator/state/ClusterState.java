@@ -68,7 +68,10 @@ public final class ClusterState {
   private final ResetHistory resets = new ResetHistory();
   private final RetainedEpochs retainedEpochs = new RetainedEpochs();
   private final LeaderHistory leaders = new LeaderHistory();
-  private final Map<Long, ViewRecord> views = new TreeMap<>();
+
+  /** In the order of their ids, which only grow. */
+  private final Map<Long, ViewRecord> views = new LinkedHashMap<>();
+
   private final LinkedHashMap<Long, CatalogChanged> recentResponses = new LinkedHashMap<>();
   private final Deque<Long> droppedViewIds = new ArrayDeque<>();
   private final Map<Long, Long> channelHolds = new TreeMap<>();

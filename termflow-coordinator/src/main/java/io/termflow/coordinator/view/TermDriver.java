@@ -95,9 +95,6 @@ final class TermDriver {
   void reportMember(int taskIndex, @Nullable RunningTask task) {
     sentPolicies.remove(taskIndex);
     handleEvent(new TermEvent.MemberReported(taskIndex, task));
-    if (task != null) {
-      updateHolders(taskIndex);
-    }
   }
 
   /** Starts an epoch for a waiting client. */
@@ -124,7 +121,8 @@ final class TermDriver {
     }
   }
 
-  private void updateHolders(int taskIndex) {
+  /** Sends the task its holder policy, unless it is known to have it. */
+  void updateHolders(int taskIndex) {
     HolderPolicy previous = sentPolicies.get(taskIndex);
     if (isActive()) {
       HolderPolicy policy = chooseHolders(taskIndex);
@@ -181,7 +179,7 @@ final class TermDriver {
     context.membership().sendMessage(getMembers().get(taskIndex), message);
   }
 
-  private TaskId getTaskId(int taskIndex) {
+  TaskId getTaskId(int taskIndex) {
     return new TaskId(initialView.viewId(), getTerm(), taskIndex);
   }
 

@@ -27,9 +27,14 @@ import io.termflow.protocol.message.TaskMessage.RunningTask;
 import io.termflow.protocol.message.TaskMessage.TaskFailed;
 import io.termflow.protocol.message.TaskMessage.TaskId;
 import io.termflow.protocol.message.TaskMessage.TaskProgress;
+import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -39,11 +44,16 @@ public final class ViewRegistry implements Membership.Listener {
   /** Each tick starts the epochs that are due. */
   public static final long TICK_MILLIS = 25;
 
+  private static final int MAX_HOLDER_UPDATES_PER_TICK = 16;
   private static final long MAINTENANCE_INTERVAL_MILLIS = 1000;
 
   /** What a supervisor needs from the registry. */
   interface Services {
     HolderSelector getHolderSelector();
+
+    void addDriver(TermDriver driver);
+
+    void removeDriver(TermDriver driver);
 
     /** Places all views that need it, after the events that are pending. */
     void schedulePlacement();
@@ -55,6 +65,14 @@ public final class ViewRegistry implements Membership.Listener {
   private final LeaderContext context;
   private final Consumer<Long> changeListener;
   private final Map<Long, ViewSupervisor> supervisors = new LinkedHashMap<>();
+
+  private final Map<Member, Set<TermDriver>> driversByMember = new HashMap<>();
+
+  /**
+   * An adopted task has a policy already, so computing the current one must not delay the adoption
+   * of others.
+   */
+  private final Queue<Runnable> holderUpdates = new ArrayDeque<>();
 
   private final Services services = new RegistryServices();
   private final TaskMover mover;
@@ -198,6 +216,7 @@ public final class ViewRegistry implements Membership.Listener {
     Member member = worker.toMember();
     if (isNewIncarnation) {
       handleWorkerChange(worker);
+      supervisors.values().forEach(supervisor -> supervisor.handleWorkerReturn(worker));
       context
           .state()
           .listDroppedViewIds()
@@ -205,19 +224,15 @@ public final class ViewRegistry implements Membership.Listener {
               id -> context.membership().sendMessage(member, new FenceView(id, Long.MAX_VALUE)));
     }
     tasks.forEach(task -> fenceIfStale(member, task.task()));
-    for (ViewSupervisor supervisor : supervisors.values()) {
-      TermDriver driver = supervisor.findActiveDriver();
-      if (driver == null) {
-        supervisor.handleWorkerReturn(worker);
-      } else if (driver.getMembers().contains(member)) {
-        TaskId expected =
-            new TaskId(
-                supervisor.getView().viewId(),
-                driver.getTerm(),
-                driver.getMembers().indexOf(member));
-        driver.reportMember(
-            expected.taskIndex(),
-            tasks.stream().filter(task -> task.task().equals(expected)).findFirst().orElse(null));
+    for (TermDriver driver : List.copyOf(driversByMember.getOrDefault(member, Set.of()))) {
+      if (driver.isActive()) {
+        TaskId expected = driver.getTaskId(driver.getMembers().indexOf(member));
+        RunningTask running =
+            tasks.stream().filter(task -> task.task().equals(expected)).findFirst().orElse(null);
+        driver.reportMember(expected.taskIndex(), running);
+        if (running != null) {
+          holderUpdates.add(() -> driver.updateHolders(expected.taskIndex()));
+        }
       }
     }
     services.schedulePlacement();
@@ -264,6 +279,9 @@ public final class ViewRegistry implements Membership.Listener {
           services.schedulePlacement();
         }
       }
+    }
+    for (int count = 0; count < MAX_HOLDER_UPDATES_PER_TICK && !holderUpdates.isEmpty(); count++) {
+      holderUpdates.remove().run();
     }
     if (nowMillis >= nextMaintenanceMillis) {
       nextMaintenanceMillis = nowMillis + MAINTENANCE_INTERVAL_MILLIS;
@@ -318,6 +336,23 @@ public final class ViewRegistry implements Membership.Listener {
             new HolderSelector(context.state().getNodes().listWorkers(), context::isUndesirable);
       }
       return holderSelector;
+    }
+
+    @Override
+    public void addDriver(TermDriver driver) {
+      driver
+          .getMembers()
+          .forEach(
+              member ->
+                  driversByMember.computeIfAbsent(member, _ -> new LinkedHashSet<>()).add(driver));
+    }
+
+    @Override
+    public void removeDriver(TermDriver driver) {
+      for (Member member : driver.getMembers()) {
+        driversByMember.computeIfPresent(
+            member, (_, drivers) -> drivers.remove(driver) && drivers.isEmpty() ? null : drivers);
+      }
     }
 
     @Override

@@ -160,6 +160,7 @@ final class ViewSupervisor {
   void stopDriver() {
     if (driver != null) {
       driver.stop();
+      services.removeDriver(driver);
       unfencedMembers = driver.getMembers();
       previousMemberIds = unfencedMembers.stream().map(Member::nodeId).toList();
       driver = null;
@@ -178,6 +179,7 @@ final class ViewSupervisor {
         new TermDriver(
             context, view, progressTimeoutMillis, meter, standbys, services, this::handleTermEnd);
     driver = started;
+    services.addDriver(started);
     view.members().forEach(member -> checkMember(member.nodeId()));
     for (int taskIndex = 0; isNewTerm && taskIndex < view.members().size(); taskIndex++) {
       if (context.membership().hasSession(view.members().get(taskIndex).nodeId())) {

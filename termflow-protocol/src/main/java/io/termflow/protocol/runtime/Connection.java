@@ -38,6 +38,13 @@ public interface Connection {
    */
   <R extends Message> CompletableFuture<R> call(Request<R> request, long timeoutMillis);
 
+  /**
+   * Moves this connection's system calls to {@code socketLoop}, a loop of the same node, unless
+   * they have been moved. Callbacks stay on the connection's loop, and received messages wait up to
+   * 2 ms for others to share the hand-over.
+   */
+  default void moveSocket(EventLoop socketLoop) {}
+
   boolean isOpen();
 
   void close();

@@ -9,6 +9,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.termflow.core.codec.ByteReader;
 import io.termflow.core.codec.ByteWriter;
 import io.termflow.protocol.message.StatusMessage.ProcessUsage;
+import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.FramedConnection;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -22,6 +23,10 @@ final class NettyConnection extends FramedConnection {
   private final List<ByteBuf> unsentFrames = new ArrayList<>();
   private @Nullable Channel channel;
   private boolean isActive;
+  private boolean isMoving;
+
+  /** Set before the channel is registered with another loop. */
+  private @Nullable SocketRelay relay;
 
   private int headerByteCount;
   private int frameLength;
@@ -54,14 +59,65 @@ final class NettyConnection extends FramedConnection {
   /** Sends whole frames, and releases {@code frames} when they are written. */
   void writeFrames(ByteBuf frames) {
     ProcessMeter.addSentBytes(frames.readableBytes());
-    if (!isActive) {
+    if (!isActive || isMoving) {
       unsentFrames.add(frames);
-      return;
+    } else if (relay == null) {
+      writeToChannel(frames);
+    } else {
+      relay.runOnSocketLoop(() -> writeToChannel(frames));
     }
+  }
+
+  private void writeToChannel(ByteBuf frames) {
     Channel target = requireNonNull(channel);
     target.writeAndFlush(frames, target.voidPromise());
     if (!target.isWritable()) {
-      closeWithReason("the peer does not read");
+      runOnOwnerLoop(() -> closeWithReason("the peer does not read"));
+    }
+  }
+
+  @Override
+  public void moveSocket(EventLoop socketLoop) {
+    if (relay != null || !isActive || !isOpen()) {
+      return;
+    }
+    Channel target = requireNonNull(channel);
+    NettyEventLoop destination = (NettyEventLoop) socketLoop;
+    relay = loop.getRelay(destination);
+    isMoving = true;
+    target
+        .deregister()
+        .addListener(
+            _ ->
+                destination
+                    .getNettyLoop()
+                    .register(target)
+                    .addListener(result -> runOnOwnerLoop(() -> finishMove(result.isSuccess()))));
+  }
+
+  private void finishMove(boolean isRegistered) {
+    isMoving = false;
+    Channel target = requireNonNull(channel);
+    List<ByteBuf> frames = List.copyOf(unsentFrames);
+    unsentFrames.clear();
+    requireNonNull(relay)
+        .runOnSocketLoop(
+            () -> {
+              frames.forEach(target::write);
+              target.flush();
+            });
+    if (!isOpen()) {
+      closeTransport();
+    } else if (!isRegistered) {
+      closeWithReason("closed by the peer");
+    }
+  }
+
+  private void runOnOwnerLoop(Runnable action) {
+    if (loop.getNettyLoop().inEventLoop()) {
+      action.run();
+    } else {
+      requireNonNull(relay).runOnOwnerLoop(action);
     }
   }
 
@@ -74,9 +130,14 @@ final class NettyConnection extends FramedConnection {
   @Override
   protected void closeTransport() {
     loop.getOutputBuffer().flushFrames();
+    if (isMoving) {
+      return;
+    }
     unsentFrames.forEach(ByteBuf::release);
     unsentFrames.clear();
-    if (channel != null) {
+    if (relay != null) {
+      relay.runOnSocketLoop(() -> requireNonNull(channel).flush().close());
+    } else if (channel != null) {
       channel.flush().close();
     }
   }
@@ -117,7 +178,10 @@ final class NettyConnection extends FramedConnection {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-      ByteBuf input = (ByteBuf) message;
+      runOnOwnerLoop(() -> consumeBytes((ByteBuf) message));
+    }
+
+    private void consumeBytes(ByteBuf input) {
       try {
         receiveBytes(input);
       } catch (RuntimeException | Error unexpected) {
@@ -129,12 +193,12 @@ final class NettyConnection extends FramedConnection {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-      closeWithReason("closed by the peer");
+      runOnOwnerLoop(() -> closeWithReason("closed by the peer"));
     }
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      closeWithReason(cause.toString());
+      runOnOwnerLoop(() -> closeWithReason(cause.toString()));
     }
   }
 }

@@ -32,6 +32,8 @@ import java.net.InetSocketAddress;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -55,6 +57,7 @@ final class NettyEventLoop implements EventLoop {
   private final RandomGenerator random;
   private final Deque<ByteWriter> receiveBuffers = new ArrayDeque<>();
   private final OutputBuffer outputBuffer = new OutputBuffer(this);
+  private final Map<NettyEventLoop, SocketRelay> relays = new HashMap<>();
   private ByteWriter sendBuffer = new ByteWriter(1024);
 
   NettyEventLoop(SystemEnvironment environment, String name) {
@@ -199,6 +202,10 @@ final class NettyEventLoop implements EventLoop {
     }
     sendBuffer.truncate(0);
     return sendBuffer;
+  }
+
+  SocketRelay getRelay(NettyEventLoop socketLoop) {
+    return relays.computeIfAbsent(socketLoop, _ -> new SocketRelay(this, socketLoop));
   }
 
   OutputBuffer getOutputBuffer() {

@@ -2,6 +2,7 @@ package io.termflow.protocol.system;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.socket.ServerSocketChannel;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
@@ -32,6 +33,8 @@ import org.slf4j.LoggerFactory;
 /** The real threads, sockets and directory of one node. It holds a lock on the directory. */
 public final class SystemEnvironment implements NodeEnvironment, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(SystemEnvironment.class);
+
+  private static final int MAX_ACCEPT_COUNT = 1024;
 
   private final NodeConfig config;
   private final Disk disk;
@@ -141,6 +144,12 @@ public final class SystemEnvironment implements NodeEnvironment, AutoCloseable {
   public Address listen(List<Acceptor> acceptors) {
     ServerSocketChannel server = NettyEventLoop.createServerChannel();
     server.config().setReuseAddress(true);
+    // By default a busy loop accepts 16 connections per iteration, and a new leader gets thousands
+    // at once.
+    server
+        .config()
+        .setRecvByteBufAllocator(
+            new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(MAX_ACCEPT_COUNT));
     server.pipeline().addLast(new AcceptHandler(acceptors));
     ((NettyEventLoop) acceptors.getFirst().loop())
         .getNettyLoop()

@@ -10,6 +10,7 @@ import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.LongVector;
 import io.termflow.protocol.message.Message;
+import io.termflow.protocol.message.ReadMessage.CloseCursor;
 import io.termflow.protocol.message.ReadMessage.ReadNextPage;
 import io.termflow.protocol.message.ReadMessage.ResultPage;
 import io.termflow.protocol.message.Request;
@@ -20,9 +21,14 @@ import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.protocol.runtime.NodeConfig.Role;
 import io.termflow.protocol.runtime.NodeEnvironment;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -93,6 +99,68 @@ class SystemEnvironmentTest {
       assertEquals(
           SqlState.INVALID_CURSOR_NAME,
           getFailure(() -> requestRows(node, address, -1)).getSqlState());
+    }
+  }
+
+  @Test
+  void movedSocketKeepsTheOrderTheLoopAndTheClose() throws Exception {
+    try (SystemEnvironment node = openNode("a", "node")) {
+      EventLoop socketLoop = node.createEventLoop("sockets");
+      Set<Thread> handlerThreads = ConcurrentHashMap.newKeySet();
+      // Echoes each message, moves at message 1000, and closes at a negative one.
+      Address address =
+          node.listen(
+              List.of(
+                  new NodeEnvironment.Acceptor(
+                      node.createEventLoop("server"),
+                      new Connection.Handler() {
+                        @Override
+                        public void handleMessage(Connection connection, Message message) {
+                          handlerThreads.add(Thread.currentThread());
+                          connection.send(message);
+                          long value = ((CloseCursor) message).cursorId();
+                          if (value == 1000) {
+                            connection.moveSocket(socketLoop);
+                          } else if (value < 0) {
+                            connection.close();
+                          }
+                        }
+                      })));
+      EventLoop loop = node.createEventLoop("client");
+      for (int messageCount : new int[] {1001, 1002, 200_000}) {
+        List<Long> expected =
+            LongStream.rangeClosed(0, messageCount)
+                .map(value -> value < messageCount ? value : -1)
+                .boxed()
+                .toList();
+        List<Long> received = new ArrayList<>();
+        CompletableFuture<List<Long>> closed = new CompletableFuture<>();
+        loop.execute(
+            () -> {
+              Connection connection =
+                  loop.connect(
+                      address,
+                      new Connection.Handler() {
+                        @Override
+                        public void handleMessage(Connection source, Message message) {
+                          received.add(((CloseCursor) message).cursorId());
+                          if (received.size() == messageCount && messageCount > 1001) {
+                            source.send(new CloseCursor(-1));
+                          }
+                        }
+
+                        @Override
+                        public void handleClose(Connection source) {
+                          closed.complete(received);
+                        }
+                      });
+              expected
+                  .subList(0, messageCount > 1001 ? messageCount : messageCount + 1)
+                  .forEach(value -> connection.send(new CloseCursor(value)));
+            });
+        assertEquals(expected, closed.get(60, TimeUnit.SECONDS));
+      }
+      assertEquals(1, handlerThreads.size());
     }
   }
 
