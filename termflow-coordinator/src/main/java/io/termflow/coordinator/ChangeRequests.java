@@ -116,6 +116,10 @@ final class ChangeRequests {
           epochs.add(view.committed());
         }
         views.add(new ViewChunks(viewId, view.term(), mergeSpans(epochs)));
+      } else if (viewId > state.getCatalog().getLastRelationId()) {
+        // The view was not dropped: this coordinator has lost entries, and has not been stopped
+        // yet.
+        views.add(new ViewChunks(viewId, 0, List.of()));
       }
     }
     return new NeededChunks(views);

@@ -36,6 +36,7 @@ import io.termflow.protocol.message.MembershipMessage.AdmitLogServer;
 import io.termflow.protocol.message.MembershipMessage.GetClusterStatus;
 import io.termflow.protocol.message.MembershipMessage.GetLogServers;
 import io.termflow.protocol.message.MembershipMessage.Heartbeat;
+import io.termflow.protocol.message.MembershipMessage.LogEntrySynced;
 import io.termflow.protocol.message.MembershipMessage.LogServers;
 import io.termflow.protocol.message.MembershipMessage.Register;
 import io.termflow.protocol.message.MembershipMessage.Registered;
@@ -93,7 +94,7 @@ final class Leader {
     membership = new Membership(loop, state, proposer, clock, term);
     waiters = new OffsetWaiters(loop, state);
     changes = new ChangeRequests(loop, state, proposer);
-    storageCheck = new StorageCheck(environment, state, proposer, clock);
+    storageCheck = new StorageCheck(environment, state, proposer, membership, clock);
     views =
         new ViewRegistry(
             new LeaderContext(
@@ -130,6 +131,7 @@ final class Leader {
   }
 
   void handleOutcome(ClusterState.Outcome outcome) {
+    storageCheck.announcePosition();
     proposer.handleOutcome(outcome);
   }
 
@@ -155,10 +157,13 @@ final class Leader {
     Member sender = membership.findSender(connection);
     if (sender != null && message instanceof TaskMessage taskMessage) {
       views.handleTaskMessage(sender, taskMessage);
+    } else if (sender != null && message instanceof LogEntrySynced(long entryCount)) {
+      storageCheck.handleEntrySynced(entryCount);
     }
   }
 
   void handleClose(Connection connection) {
+    storageCheck.recordLogProgress();
     membership.handleClose(connection);
   }
 

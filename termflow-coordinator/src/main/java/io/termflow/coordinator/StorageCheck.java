@@ -1,6 +1,7 @@
 package io.termflow.coordinator;
 
 import io.termflow.coordinator.membership.ActiveClock;
+import io.termflow.coordinator.membership.Membership;
 import io.termflow.coordinator.state.Change;
 import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.Proposer;
@@ -22,18 +23,28 @@ import java.util.concurrent.CompletableFuture;
  * what the other nodes have seen of it.
  */
 final class StorageCheck {
-  /** How long a restarted coordinator serves nothing while no node has confirmed its log. */
+  /** How long a restarted coordinator serves nothing while no log server has confirmed its log. */
   private static final long WITNESS_TIMEOUT_MILLIS = 5000;
 
   private final NodeEnvironment environment;
   private final ClusterState state;
   private final Proposer proposer;
+  private final Membership membership;
   private final ActiveClock clock;
   private final boolean isSingle;
   private boolean isAwaitingWitness;
+  private long announcedIndex;
+
+  /** Heartbeats make the log's count durable, and this covers the entries since the last one. */
+  private long reportedEntryCount;
 
   StorageCheck(
-      NodeEnvironment environment, ClusterState state, Proposer proposer, ActiveClock clock) {
+      NodeEnvironment environment,
+      ClusterState state,
+      Proposer proposer,
+      Membership membership,
+      ActiveClock clock) {
+    this.membership = membership;
     this.environment = environment;
     this.state = state;
     this.proposer = proposer;
@@ -69,16 +80,36 @@ final class StorageCheck {
         // The node must not receive the refusal, because it would stop too.
         throw createWaitError();
       }
-      isAwaitingWitness &=
-          observed.equals(CoordinatorPosition.NONE)
-              && registration.node().role() != NodeConfig.Role.LOG;
+      isAwaitingWitness &= registration.node().role() != NodeConfig.Role.LOG;
     }
     if (isAwaitingWitness && clock.getMillis() < WITNESS_TIMEOUT_MILLIS) {
       throw createWaitError();
     }
   }
 
+  /** Tells the log servers of a newly applied entry, before any of its effects is visible. */
+  void announcePosition() {
+    if (isSingle && state.getLeaders().getPosition().index() > announcedIndex) {
+      CoordinatorPosition position = state.getLeaders().getPosition();
+      announcedIndex = position.index();
+      membership.sendToLogServers(position);
+    }
+  }
+
+  void handleEntrySynced(long entryCount) {
+    reportedEntryCount = entryCount;
+  }
+
+  /** Makes the latest report durable, because the log server may have stopped. */
+  void recordLogProgress() {
+    if (reportedEntryCount > state.getNodes().getLogEntryCount()) {
+      proposer.proposeChange(new Change.RecordLogProgress(reportedEntryCount), _ -> {});
+    }
+    reportedEntryCount = 0;
+  }
+
   CompletableFuture<Done> admitLogServer(AdmitLogServer request) {
+    recordLogProgress();
     CompletableFuture<Done> response = new CompletableFuture<>();
     proposer.proposeChange(
         new Change.AdmitLog(request.nodeId(), request.entryCount()),
@@ -95,6 +126,6 @@ final class StorageCheck {
   private static TermflowException createWaitError() {
     return new TermflowException(
         SqlState.CANNOT_CONNECT_NOW,
-        "the coordinator has restarted, and no other node has confirmed its log yet");
+        "the coordinator has restarted, and no log server has confirmed its log yet");
   }
 }

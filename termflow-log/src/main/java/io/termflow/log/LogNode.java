@@ -12,23 +12,18 @@ import io.termflow.protocol.client.CoordinatorClient;
 import io.termflow.protocol.client.LeaderClient;
 import io.termflow.protocol.client.NodeIdentity;
 import io.termflow.protocol.client.NodeSession;
-import io.termflow.protocol.message.MembershipMessage.AdmitLogServer;
 import io.termflow.protocol.message.MembershipMessage.LogStatus;
-import io.termflow.protocol.message.Message.Done;
 import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeEnvironment;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Starts a log server: one loop that orders the writes, and several that serve connections. */
 public final class LogNode {
   private static final int MAX_REQUEST_LOOP_COUNT = 6;
-
-  private static final long ADMISSION_TIMEOUT_MILLIS = 10_000;
 
   private LogNode() {}
 
@@ -44,19 +39,9 @@ public final class LogNode {
     CoordinatorClient coordinator = new LeaderClient(loop, environment.getConfig().coordinators());
     LogLimits limits = LogLimits.createDefault(environment.getMemoryBytes());
     checkServerCount(environment);
-    CompletableFuture<Boolean> registration = new CompletableFuture<>();
-    LogReplica replica =
-        new LogReplica(
-            environment,
-            loop,
-            coordinator,
-            limits,
-            entryCount ->
-                registration.thenCompose(
-                    _ ->
-                        requestAdmission(
-                            coordinator,
-                            new AdmitLogServer(environment.getConfig().nodeId(), entryCount))));
+    CoordinatorWitness witness =
+        new CoordinatorWitness(environment.getConfig().nodeId(), coordinator);
+    LogReplica replica = new LogReplica(environment, loop, coordinator, limits, witness);
     NodeSession.start(
         environment,
         loop,
@@ -69,20 +54,9 @@ public final class LogNode {
 
           @Override
           public void handleRegistered(NodeSession session) {
-            registration.complete(true);
+            witness.handleRegistered(session);
           }
         });
-  }
-
-  private static CompletableFuture<Done> requestAdmission(
-      CoordinatorClient coordinator, AdmitLogServer request) {
-    return coordinator
-        .call(request, ADMISSION_TIMEOUT_MILLIS)
-        .exceptionallyCompose(
-            failure ->
-                TermflowException.from(failure).getSqlState().isRetryable()
-                    ? requestAdmission(coordinator, request)
-                    : CompletableFuture.failedFuture(failure));
   }
 
   /**
@@ -96,7 +70,7 @@ public final class LogNode {
       LogLimits limits) {
     checkServerCount(environment);
     LogReplica replica =
-        new LogReplica(environment, loop, coordinator, limits, CompletableFuture::completedFuture);
+        new LogReplica(environment, loop, coordinator, limits, LogReplica.Witness.NONE);
     return serveReplica(environment, loop, consensus, replica, limits);
   }
 

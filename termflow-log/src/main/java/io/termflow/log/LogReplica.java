@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.core.codec.DiskFormat;
 import io.termflow.log.leader.DiskSpace;
 import io.termflow.log.leader.LogLeader;
+import io.termflow.log.state.LogCommand;
 import io.termflow.log.state.LogState;
 import io.termflow.log.state.PartitionBounds;
 import io.termflow.log.storage.LocalJournal;
@@ -14,6 +16,7 @@ import io.termflow.protocol.client.CoordinatorClient;
 import io.termflow.protocol.message.LogMessage.GetLogProgress;
 import io.termflow.protocol.message.LogMessage.LogProgress;
 import io.termflow.protocol.message.MembershipMessage.LogStatus;
+import io.termflow.protocol.message.Message;
 import io.termflow.protocol.model.LogGroups;
 import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.Connection;
@@ -33,14 +36,22 @@ import org.jspecify.annotations.Nullable;
 final class LogReplica implements ConsensusGroup.StateMachine {
   private static final long PROGRESS_TIMEOUT_MILLIS = 2_000;
 
-  /** Completes, on the main loop, if a single server with this many entries may serve. */
-  interface Admission {
-    CompletableFuture<?> requestAdmission(long entryCount);
+  /** What remembers how many entries a single server has had. Called on the main loop. */
+  interface Witness {
+    Witness NONE = new Witness() {};
+
+    /** Completes if a server with this many entries may serve, and makes that count durable. */
+    default CompletableFuture<?> requestAdmission(long entryCount) {
+      return CompletableFuture.completedFuture(Message.DONE);
+    }
+
+    /** Precedes the acknowledgement of the entry's writes, and does not wait. */
+    default void reportEntry(long entryCount) {}
   }
 
   private final NodeEnvironment environment;
   private final GroupAssignment assignment;
-  private final Admission admission;
+  private final Witness witness;
   private final EventLoop loop;
   private final CoordinatorClient coordinator;
   private final LogLimits limits;
@@ -60,9 +71,9 @@ final class LogReplica implements ConsensusGroup.StateMachine {
       EventLoop loop,
       CoordinatorClient coordinator,
       LogLimits limits,
-      Admission admission) {
+      Witness witness) {
     assignment = GroupAssignment.create(environment.getConfig());
-    this.admission = admission;
+    this.witness = witness;
     this.environment = environment;
     this.loop = loop;
     this.coordinator = coordinator;
@@ -145,6 +156,9 @@ final class LogReplica implements ConsensusGroup.StateMachine {
     state.applyEntry(entry);
     entryCount = state.getEntryCount();
     lease.handleEntryApplied();
+    if (peers.isEmpty() && leader != null) {
+      witness.reportEntry(entryCount);
+    }
   }
 
   @Override
@@ -160,8 +174,17 @@ final class LogReplica implements ConsensusGroup.StateMachine {
   @Override
   public void handleLeadership(long term) {
     if (peers.isEmpty()) {
+      // The empty entry makes every copy from before this start an older one.
+      byte[] emptyEntry =
+          DiskFormat.LOG.encodeRecord(
+              LogCommand.LogEntry.class,
+              new LogCommand.LogEntry(loop.getWallMicros(), List.of()),
+              16);
       loop.observe(
-          admission.requestAdmission(state.getEntryCount()),
+          witness
+              .requestAdmission(state.getEntryCount())
+              .thenCompose(_ -> requireNonNull(group).appendEntry(term, emptyEntry))
+              .thenCompose(_ -> witness.requestAdmission(state.getEntryCount())),
           _ -> startLeading(term),
           environment::halt);
     } else {

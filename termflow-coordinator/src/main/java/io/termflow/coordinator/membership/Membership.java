@@ -22,6 +22,7 @@ import io.termflow.protocol.message.TaskMessage.RunningTask;
 import io.termflow.protocol.model.LogGroups;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.protocol.runtime.NodeConfig;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -64,6 +65,7 @@ public final class Membership {
   private final Quarantine quarantine = new Quarantine();
   private final Map<String, Session> sessions = new LinkedHashMap<>();
   private final Map<Connection, Session> sessionsByConnection = new HashMap<>();
+  private final Set<Session> logSessions = new LinkedHashSet<>();
 
   private final Set<Connection> pingedConnections = new HashSet<>();
 
@@ -144,6 +146,10 @@ public final class Membership {
     }
   }
 
+  public void sendToLogServers(Message message) {
+    logSessions.forEach(session -> session.connection().send(message));
+  }
+
   public CompletableFuture<Registered> registerNode(Connection connection, Register request) {
     NodeInfo info = request.node();
     if (!isLate(info.nodeId())
@@ -160,7 +166,7 @@ public final class Membership {
           proposer.confirmLeadership().thenRunAsync(() -> {}, loop),
           _ -> {
             if (isCurrentIncarnation(request)) {
-              openSession(connection, request, response);
+              openSession(connection, request, false, response);
             } else {
               recordRegistration(connection, request, response);
             }
@@ -190,16 +196,18 @@ public final class Membership {
             LOG.warn("refused node {}: {}", info.nodeId(), outcome.error().getMessage());
             response.completeExceptionally(outcome.error());
           } else {
-            openSession(connection, request, response);
+            openSession(connection, request, true, response);
           }
         });
   }
 
   private void openSession(
-      Connection connection, Register request, CompletableFuture<Registered> response) {
+      Connection connection,
+      Register request,
+      boolean isNewIncarnation,
+      CompletableFuture<Registered> response) {
     NodeRecord node = state.getNodes().getNode(request.node().nodeId());
     boolean isNewProcess = request.incarnation() == 0;
-    boolean isNewIncarnation = request.incarnation() != node.incarnation();
     Session previous = removeSession(node.getNodeId());
     if (previous != null && previous.connection() != connection) {
       previous.connection().close();
@@ -214,6 +222,9 @@ public final class Membership {
       LOG.info("all workers have registered with the leader of term {}", leaderTerm);
     }
     response.complete(new Registered(leaderTerm, node.incarnation()));
+    if (node.info().role() == NodeConfig.Role.LOG) {
+      logSessions.add(session);
+    }
     if (node.isWorker()) {
       hasSurvivingWorker |= !isNewProcess;
       if (!hasSurvivingWorker || !isNewIncarnation) {
@@ -235,13 +246,11 @@ public final class Membership {
       detector.setHeapSize(heartbeat.nodeId(), heartbeat.heapBytes());
       recordLogStatus(heartbeat.nodeId(), heartbeat.log());
     }
-    // Until a log server has registered, this may be an empty replacement of the real coordinator,
-    // which a node that remembered its position would stop.
+    // Without a log server to confirm it, this may be an empty or older replacement of the real
+    // coordinator, which a node that remembered its position would stop.
     return new HeartbeatResult(
         hasSession,
-        state.getNodes().getLogServers().isEmpty()
-            ? CoordinatorPosition.NONE
-            : state.getLeaders().getPosition());
+        logSessions.isEmpty() ? CoordinatorPosition.NONE : state.getLeaders().getPosition());
   }
 
   private void recordLogStatus(String nodeId, LogStatus status) {
@@ -392,6 +401,7 @@ public final class Membership {
     Session session = sessions.remove(nodeId);
     if (session != null) {
       sessionsByConnection.remove(session.connection());
+      logSessions.remove(session);
       detector.removeNode(nodeId);
       logTerms.remove(nodeId);
     }

@@ -83,7 +83,7 @@ final class HeartbeatSender {
         result -> {
           lastResponseMillis = loop.getMonotonicMillis();
           if (result.hasSession()) {
-            witness.recordPosition(loop, result.position());
+            witness.recordPosition(result.position());
           } else {
             mainLoop.execute(current.onSessionLost());
           }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.protocol.message.MembershipMessage.CoordinatorPosition;
 import io.termflow.protocol.message.MembershipMessage.InspectProcess;
 import io.termflow.protocol.message.MembershipMessage.LogStatus;
 import io.termflow.protocol.message.MembershipMessage.NodeInfo;
@@ -78,7 +79,7 @@ public final class NodeSession {
     finder =
         new LeaderFinder(
             loop, environment.getConfig().coordinators(), new SessionHandler(), this::register);
-    witness = new PositionWitness(environment);
+    witness = new PositionWitness(environment, loop);
     heartbeats =
         new HeartbeatSender(
             environment.createEventLoop("heartbeat"),
@@ -174,7 +175,9 @@ public final class NodeSession {
   private final class SessionHandler implements Connection.Handler {
     @Override
     public void handleMessage(Connection source, Message message) {
-      if (source == connection && isRegistered) {
+      if (message instanceof CoordinatorPosition position) {
+        witness.recordPosition(position);
+      } else if (source == connection && isRegistered) {
         listener.handleMessage(message);
       }
     }

@@ -80,8 +80,11 @@ public sealed interface MembershipMessage extends Message {
 
   record ProcessReport(ProcessState state) implements MembershipMessage {}
 
-  /** An applied entry of a single coordinator's log; {@code leadershipId} is random. */
-  record CoordinatorPosition(long leadershipId, long index) {
+  /**
+   * An applied entry of a single coordinator's log; {@code leadershipId} is random. The coordinator
+   * sends each one to the log servers before it acts on the entry.
+   */
+  record CoordinatorPosition(long leadershipId, long index) implements MembershipMessage {
     public static final CoordinatorPosition NONE = new CoordinatorPosition(0, 0);
   }
 
@@ -96,6 +99,9 @@ public sealed interface MembershipMessage extends Message {
    */
   record AdmitLogServer(String nodeId, long entryCount)
       implements MembershipMessage, Request<Done> {}
+
+  /** One-way, from a single log server as soon as it has synced an entry. */
+  record LogEntrySynced(long entryCount) implements MembershipMessage {}
 
   record GetLogServers() implements MembershipMessage, Request<LogServers> {}
 

@@ -7,9 +7,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.termflow.coordinator.CoordinatorNode;
 import io.termflow.log.LogNode;
 import io.termflow.protocol.message.CatalogMessage.CreateRelation;
+import io.termflow.protocol.message.CatalogMessage.SetRetention;
 import io.termflow.protocol.message.MembershipMessage.ClusterStatus;
 import io.termflow.protocol.message.MembershipMessage.GetClusterStatus;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.runtime.NodeConfig.Role;
 import io.termflow.simulation.SimulatedCluster;
 import io.termflow.simulation.SimulatedDisk;
@@ -28,7 +30,7 @@ final class OlderDiskTest {
   private final List<SimulatedMachine> machines = new ArrayList<>();
   private SimulatedCluster cluster;
   private SimulatedClient client;
-  private int viewCount;
+  private int writeCount;
   private Runnable emptyLog;
 
   @ParameterizedTest
@@ -61,12 +63,7 @@ final class OlderDiskTest {
 
     // Each start appends entries, which must not make the older log acceptable.
     for (int attempt = 0; attempt < 20; attempt++) {
-      machine.expectHalt();
-      startStoppedNodes();
-      cluster.runUntil(() -> !machine.isRunning(), TIMEOUT_MILLIS);
-      assertTrue(
-          machine.getHaltCause().getMessage().contains(expectedError),
-          machine.getHaltCause().getMessage());
+      assertNodeIsRefused(machine, expectedError);
     }
 
     machine.replaceDisk(current);
@@ -78,6 +75,90 @@ final class OlderDiskTest {
     writeAndCreateView();
     assertEquals(2, getStatus().views().size());
     assertTrue(machines.stream().allMatch(SimulatedMachine::isRunning));
+  }
+
+  /** The node fails as soon as one change that the copy lacks is acknowledged. */
+  @ParameterizedTest
+  @CsvSource({"log-0, has lost acknowledged writes", "coordinator-0, has lost committed changes"})
+  void copyThatLacksOnlyTheLastChangeIsRefused(String name, String expectedError) {
+    startCluster(1);
+    writeAndCreateView();
+    SimulatedMachine machine = cluster.getMachine(name);
+    SimulatedDisk copy = machine.getDisk().copyDisk();
+    Runnable copiedLog = cluster.copyCoordinatorLog();
+    if (machine.getConfig().role() == Role.LOG) {
+      writeEvents();
+      machine.killProcess();
+    } else {
+      cluster.await(client.changeCatalog(new SetRetention(1, 1000)), TIMEOUT_MILLIS);
+      machine.killProcess();
+      copiedLog.run();
+    }
+    assertCopyIsRefused(machine, copy, expectedError);
+  }
+
+  @Test
+  void logCopyFromBeforeTheLastStartIsRefusedAfterAnImmediatePowerLoss() {
+    startCluster(1);
+    writeAndCreateView();
+    SimulatedMachine machine = cluster.getMachine("log-0");
+    machine.killProcess();
+    SimulatedDisk copy = machine.getDisk().copyDisk();
+    startStoppedNodes();
+    writeEvents();
+    machines.forEach(SimulatedMachine::losePower);
+    assertCopyIsRefused(machine, copy, "has lost acknowledged writes");
+  }
+
+  @Test
+  void workersKeepTheirCheckpointsUnderAnOlderCoordinatorWithoutALogServer() {
+    startCluster(1);
+    Runnable olderLog = cluster.copyCoordinatorLog();
+    writeAndCreateView();
+    machines.forEach(SimulatedMachine::losePower);
+    Runnable currentLog = cluster.copyCoordinatorLog();
+    olderLog.run();
+    SimulatedMachine coordinator = cluster.getMachine("coordinator-0");
+    CoordinatorNode.start(coordinator.startProcess(), cluster.getConsensus());
+    WorkerNode.start(cluster.getMachine("worker-0").startProcess());
+    cluster.runFor(TIMEOUT_MILLIS);
+    coordinator.killProcess();
+    currentLog.run();
+    startStoppedNodes();
+    cluster.runFor(20_000);
+    assertEquals(ViewState.RUNNING, getStatus().views().getFirst().state());
+    assertTrue(getStatus().views().getFirst().stalenessMillis() < 2000);
+  }
+
+  @Test
+  void workerStopsAnEmptyCoordinatorAfterARestartOfAllNodes() {
+    startCluster(1);
+    writeAndCreateView();
+    machines.forEach(SimulatedMachine::losePower);
+    cluster.getMachine("log-0").replaceDisk(new SimulatedDisk());
+    emptyLog.run();
+    assertCopyIsRefused(
+        cluster.getMachine("coordinator-0"), new SimulatedDisk(), "node worker-0 has seen");
+  }
+
+  private void assertCopyIsRefused(
+      SimulatedMachine machine, SimulatedDisk copy, String expectedError) {
+    machine.replaceDisk(copy);
+    assertNodeIsRefused(machine, expectedError);
+  }
+
+  private void assertNodeIsRefused(SimulatedMachine machine, String expectedError) {
+    machine.expectHalt();
+    startStoppedNodes();
+    cluster.runUntil(() -> !machine.isRunning(), TIMEOUT_MILLIS);
+    assertTrue(
+        machine.getHaltCause().getMessage().contains(expectedError),
+        machine.getHaltCause().getMessage());
+  }
+
+  private void writeEvents() {
+    client.writeEvents("producer", ++writeCount, 10, false);
+    cluster.runUntil(client::isIdle, TIMEOUT_MILLIS);
   }
 
   @Test
@@ -131,8 +212,7 @@ final class OlderDiskTest {
   private void writeAndCreateView() {
     client.createView(Workload.SHAPES.getFirst(), 1, _ -> {});
     client.stop();
-    client.writeEvents("producer", ++viewCount, 10, false);
-    cluster.runUntil(client::isIdle, TIMEOUT_MILLIS);
+    writeEvents();
     cluster.runFor(3000);
   }
 
