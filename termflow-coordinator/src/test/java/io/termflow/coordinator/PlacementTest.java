@@ -104,19 +104,19 @@ class PlacementTest {
   }
 
   @Test
-  void largeStateRaisesParallelismOnceUnlessItIsFixedOrTheLoadIsModest() {
+  void largeStateRaisesParallelismOnceUnlessItIsFixed() {
     TestCluster cluster = new TestCluster(1, 1, 12, 4, 1);
     long fixedId = cluster.createView(2);
     cluster.script.stateBytes = 160 << 20;
     cluster.simulation.runFor(200_000);
     assertEquals(List.of(), cluster.getStatus().resets());
 
-    cluster.script.busyMicros = 50_000;
+    cluster.script.stateBytes = 1200 << 20;
     cluster.simulation.runFor(300_000);
     assertEquals(
-        List.of("parallelism raised from 2 to 5: a task has 80 MiB of state"),
+        List.of("parallelism raised from 2 to 8: a task has 600 MiB of state"),
         cluster.getStatus().resets().stream().map(ResetStatus::cause).toList());
-    assertEquals(5, cluster.getView(cluster.viewIds.getFirst()).taskNodeIds().size());
+    assertEquals(8, cluster.getView(cluster.viewIds.getFirst()).taskNodeIds().size());
     assertEquals(2, cluster.getView(fixedId).taskNodeIds().size());
   }
 }

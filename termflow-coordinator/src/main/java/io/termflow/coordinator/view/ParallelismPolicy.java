@@ -15,13 +15,9 @@ import org.jspecify.annotations.Nullable;
  * and more tasks must be able to help. Parallelism is never lowered automatically.
  */
 final class ParallelismPolicy {
-  /** A task of this size restores within the recovery target. */
-  private static final long MAX_TASK_BYTES = 64L << 20;
+  /** A standby makes a large task recover quickly, so size matters only for the worker's memory. */
+  private static final long MAX_TASK_BYTES = 512L << 20;
 
-  /** A view at modest load catches up quickly after a restore, so its tasks may be larger. */
-  private static final long MAX_IDLE_TASK_BYTES = 4 * MAX_TASK_BYTES;
-
-  private static final double MODEST_BUSY_FRACTION = 0.1;
   private static final double SATURATED_BUSY_FRACTION = 0.7;
 
   /**
@@ -120,22 +116,11 @@ final class ParallelismPolicy {
         Math.max(4 * workerCount, 3 * samples.size())
             - samples.stream().mapToInt(Sample::taskCount).sum();
     for (Sample sample : dueViews) {
-      // Sizing tasks at half the limit leaves room to grow before the next raise.
-      long requiredCount =
-          Math.max(
-              2L * sample.taskCount(),
-              Math.max(
-                  Math.ceilDiv(sample.totalBytes(), MAX_TASK_BYTES / 2),
-                  Math.min(
-                      MAX_PARALLELISM_FOR_LOAD,
-                      (long) Math.ceil(sample.totalBusyFraction() / (busyLimit / 2)))));
-      int parallelism =
-          (int)
-              Math.min(
-                  requiredCount,
-                  Math.min(
-                      Math.min(workerCount, MAX_AUTOMATIC_PARALLELISM),
-                      sample.taskCount() + spareTaskCount));
+      int availableCount =
+          Math.min(
+              Math.min(workerCount, MAX_AUTOMATIC_PARALLELISM),
+              sample.taskCount() + spareTaskCount);
+      int parallelism = Math.min(availableCount, computeRequiredCount(sample, busyLimit));
       if (2 * parallelism >= 3 * sample.taskCount()) {
         String reason =
             isTooBusy(sample, busyLimit)
@@ -150,6 +135,17 @@ final class ParallelismPolicy {
     return null;
   }
 
+  /** Sizes tasks at half of the limits. Doubling keeps the partitions evenly divided. */
+  private static int computeRequiredCount(Sample sample, double busyLimit) {
+    int count = 2 * sample.taskCount();
+    while (sample.totalBytes() / count > MAX_TASK_BYTES / 2
+        || (sample.totalBusyFraction() / count > busyLimit / 2
+            && 2 * count <= MAX_PARALLELISM_FOR_LOAD)) {
+      count *= 2;
+    }
+    return count;
+  }
+
   private static boolean isTooBusy(Sample sample, double busyLimit) {
     boolean isLagging = sample.lagMillis() > LAGGING_MILLIS;
     boolean isSaturated = isLagging && sample.maxBusyFraction() > SATURATED_BUSY_FRACTION;
@@ -160,9 +156,7 @@ final class ParallelismPolicy {
   }
 
   private static boolean isTooLarge(Sample sample) {
-    long limitBytes =
-        sample.totalBusyFraction() < MODEST_BUSY_FRACTION ? MAX_IDLE_TASK_BYTES : MAX_TASK_BYTES;
-    return sample.maxTaskBytes() > limitBytes
+    return sample.maxTaskBytes() > MAX_TASK_BYTES
         && (double) sample.maxTaskBytes() * sample.taskCount()
             <= MAX_SKEW * (double) sample.totalBytes();
   }

@@ -31,7 +31,7 @@ class ParallelismPolicyTest {
 
   @Test
   void persistentLagAtLeastDoublesTheTasks() {
-    assertEquals(7, findDecision(List.of(createLaggingView(1, 1.8)), 100).parallelism());
+    assertEquals(8, findDecision(List.of(createLaggingView(1, 1.8)), 100).parallelism());
   }
 
   @Test
@@ -40,7 +40,7 @@ class ParallelismPolicyTest {
         LongStream.range(0, 8)
             .mapToObj(id -> new Sample(id, 2, true, 100_000, 100, 0.2, 0.4, 1000, 2000))
             .toList();
-    assertEquals(6, findDecision(busyViews.subList(0, 1), 100).parallelism());
+    assertEquals(8, findDecision(busyViews.subList(0, 1), 100).parallelism());
     assertNull(findDecision(busyViews, 100));
   }
 
