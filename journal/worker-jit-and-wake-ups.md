@@ -35,7 +35,27 @@ not the compilation, and that is the larger cost. So a machine with more than 2 
 them on C1 only, and others use C2 with less inlining. The training run stays, for linked classes and
 lambdas and for the profiles on uncrowded machines; its gain alone was not isolated.
 
-Not tried: C2 for a short list of leaf kernels only.
+### C2 for the hottest loops only
+
+Most of C2's gain is in a few loops, so we tried to compile only those. `OperatorBenchmark`, 40 views,
+several variants at once on a busy machine (C1 alone varied from 117 to 138 ns between runs):
+
+| Variant | ns per row | Methods compiled by C2 |
+|---|---|---|
+| C1 only | 117, 138 | 0 |
+| C2 for everything | 70 | 1,295 |
+| Profiling tier with counters only, C2 never | 198 | 33 |
+| The same, and C2 after 5 million iterations | 100 to 127 | 267 to 293 |
+| A directive that allows C2 for 13 kernel classes | 72 to 77 | 135 to 169 |
+
+Counters alone cost 44%, so high thresholds punish all code that never reaches them. The directive looked
+good, and went into a cluster of 200 workers and 150 views on 18 vCPUs at 2 million events/s, with
+thresholds that sent other methods straight from the interpreter to C1. Workers took 9.0 cores against
+8.7 with C1 alone, the compilers still used 0.8 cores after 80 s, and one view lagged by 36 s during the
+warm-up. The long-run gain would be about a tenth, for 12 diagnostic flags. Crowded machines stay on C1.
+
+`-XX:C1InlineStackLimit=20` gave 90 ns against 98 and 102, and is on. Larger `C1MaxInlineSize` values
+gave nothing more, and doubled to quadrupled the compile time.
 
 ## The per-epoch path
 
@@ -74,8 +94,25 @@ to 4 MiB per round trip, so it never caught up.
 | The same: collector CPU | 0.58 cores | 0.17 |
 | Young generation of 384 MiB instead of 128 on 16 workers: collector CPU | 0.77 cores | 0.16 |
 
-## What remains
+## Where a wake-up goes
 
-At 400 workers and 200,000 events/s, the workers' loops still take 8.5 cores, in 27,600 context
-switches per second. The 5,000 reads per second take about 2.3 cores in the frontends, half of it in
-hand-offs between the connection's thread and the event loop.
+In the same cluster, with few reads, workers took 7.2 cores for 1,000 task epochs per second, of which rows
+were about half. `perf` put 83% of the loops' time in compiled Java code and 12% in the kernel. A
+heartbeat, which does almost nothing, took 175 µs per wake-up, four fifths of it in Java code. The guess that
+system calls dominate was wrong: the kernel's code is shared and stays in the caches, while every JVM has
+its own copy of Netty and the codecs, and all of it is cold at every wake-up.
+
+| Change to the running cluster | Worker cores |
+|---|---|
+| None (before and after) | 7.19, 7.18 |
+| Each worker pinned to one vCPU | 7.24 |
+| The same with `SCHED_BATCH` | 7.18 |
+| Pinned to three vCPUs, with `SCHED_BATCH` | 6.92 |
+| `SCHED_BATCH` alone | 7.14 |
+
+None was kept. Replacing the fixed 4 ms wait before a sync by a wait for the partner's delta, when one is due,
+removes a timer per sync and up to 4 ms per epoch; its CPU gain was within the noise (7.26 cores, with
+six more tasks).
+
+What is left is the number of wake-ups, about 20 per task and epoch, and the number of JVMs. The same
+load on 32 workers has warm code, and costs far less.

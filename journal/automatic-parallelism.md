@@ -1,0 +1,31 @@
+# Automatic parallelism
+
+## Problem
+
+Every view starts with 2 tasks. At 2 million events/s, a few freight views that scan all GPS rows kept
+each task busy for a third of the time. Their epochs took over 200 ms, and they were the stalest views
+(p99 about 1 s), although they never lagged enough to be divided. Meanwhile a rule that divided tasks of
+over 64 MiB reset views whose staleness was fine.
+
+All figures are single runs at 2 million events/s.
+
+## Attempts
+
+| Rule | Result |
+|---|---|
+| Divide when a view lags for 30 s with tasks 70% busy, or a task exceeds 64 MiB | 200 workers, 150 views, 18 shared vCPUs: steady p99 0.88 s. On 400 workers, two `held_shipments` views were divided after two minutes and were 3.2 to 3.7 s stale meanwhile, which was the worst staleness of the run |
+| Also divide when a task is 15% busy and five times busier than the average worker | Steady p99 0.48 s in the small cluster. The heaviest view went from 2 to 8 tasks, and 30 s later to 16, for no gain: its table has 4 partitions, so 4 tasks do all the reading, and exchanges cost the square of the task count |
+| That rule stops at 8 tasks, and counts are doubled | No second raise |
+| The size limit is 512 MiB | No freight view is divided for its size |
+
+The comparison with the average worker has two purposes. On 32 workers every worker is busy, and more tasks
+would only add fixed cost. And busy time is wall time, so contention raises it for all views at once,
+which must not start resets.
+
+The size limit existed to keep restores short. A standby now does that, while a division loads the whole
+checkpoint on every new task: 1.5 to 2 s for 135 MiB under C1.
+
+## Not built
+
+A division that prepares the new tasks while the old term still runs would make raises invisible to
+readers. Today a raise costs the view 1.5 to 4 s of staleness, once.
