@@ -222,13 +222,27 @@ class WorkerFailureTest {
   }
 
   @Test
-  void lossOfEveryCopySuspendsTheView() {
-    for (String holderId : killHolders()) {
+  void lossOfEveryCopyRebuildsTheViewAfterItsCommittedEpoch() {
+    List<String> holderIds = killHolders();
+    CommittedEpoch committed = cluster.readEpochs().get(viewId);
+    for (String holderId : holderIds) {
       cluster.getMachine(holderId).replaceDisk(new SimulatedDisk());
       cluster.startNode(holderId);
     }
-    cluster.waitUntil(() -> cluster.getView(viewId).state() == ViewState.SUSPENDED);
-    assertTrue(cluster.getView(viewId).lastError().contains("is lost"));
+    cluster.waitUntil(() -> cluster.getView(viewId).state() == ViewState.RUNNING);
+    assertEquals(
+        new CommittedEpoch(
+            committed.term(),
+            committed.epoch(),
+            committed.timeMicros(),
+            committed.offsets(),
+            List.of(),
+            List.of()),
+        cluster
+            .script
+            .deployments
+            .get(new WorkerScript.TermKey(viewId, cluster.getView(viewId).term()))
+            .restoredEpoch());
   }
 
   private List<String> killHolders() {

@@ -6,14 +6,14 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /**
- * Postings for measuring recovery against the size of the state. The first ones open 20 accounts
+ * Postings for measuring recovery against the size of the state. The first ones open 10 accounts
  * per event on average, until all exist. The others change random accounts, so the state stays
  * constant.
  */
 public final class LedgerGenerator implements StepSource {
   private static final int ROUNDS_PER_SIZE = 1200;
   private static final int EVENTS_PER_ROUND = 2500;
-  private static final int OPENINGS_PER_ROUND = 50;
+  private static final int OPENINGS_PER_ROUND = 25;
   private static final int ACCOUNTS_PER_OPENING = 1000;
   private static final long ROUND_NANOS = 50_000_000;
 

@@ -78,6 +78,11 @@ public final class CheckpointLocations {
                     .noneMatch(nodeId -> hasKeptStorage(nodes, commitIndex, nodeId)));
   }
 
+  /** Returns whether the committed epoch is lost; it then stays so until the next commit. */
+  static boolean isLost(NodeTable nodes, ViewRecord view) {
+    return view.committed() != null && isLost(nodes, view.committed(), view.commitIndex());
+  }
+
   private static boolean hasKeptStorage(NodeTable nodes, long commitIndex, String nodeId) {
     NodeRecord node = nodes.findNode(nodeId);
     return node != null && node.storageIndex() <= commitIndex;

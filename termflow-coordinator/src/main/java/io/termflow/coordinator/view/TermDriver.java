@@ -16,6 +16,7 @@ import io.termflow.protocol.message.TaskMessage.HolderPolicy;
 import io.termflow.protocol.message.TaskMessage.RunningTask;
 import io.termflow.protocol.message.TaskMessage.TaskId;
 import io.termflow.protocol.message.TaskMessage.UpdateHolders;
+import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.WorkerEndpoint;
 import java.util.ArrayList;
@@ -39,6 +40,10 @@ final class TermDriver {
 
   private final LeaderContext context;
   private final ViewRecord initialView;
+
+  /** Whether all tasks start empty and read the log again, because the checkpoint is lost. */
+  private final boolean isRebuilding;
+
   private final TermController controller;
   private final LoadMeter meter;
   private final StandbyAssignments standbys;
@@ -53,6 +58,7 @@ final class TermDriver {
   TermDriver(
       LeaderContext context,
       ViewRecord view,
+      boolean isNewTerm,
       long progressTimeoutMillis,
       LoadMeter meter,
       StandbyAssignments standbys,
@@ -64,6 +70,10 @@ final class TermDriver {
     this.services = services;
     this.endHandler = endHandler;
     initialView = view;
+    isRebuilding =
+        isNewTerm
+            && CheckpointLocations.isLost(context.state().getNodes(), view)
+            && context.state().listInputViews(view.viewId()).isEmpty();
     unfinishedReset = context.state().findResetInProgress(view.viewId());
     urgencyEndMillis = context.clock().getMillis() + URGENCY_MILLIS;
     controller = new TermController(view, progressTimeoutMillis);
@@ -137,8 +147,7 @@ final class TermDriver {
     switch (action) {
       case TermAction.SendBarrier(Barrier barrier) ->
           sendToTask(barrier.task().taskIndex(), barrier);
-      case TermAction.DeployTask(int taskIndex) ->
-          sendToTask(taskIndex, createDeployment(taskIndex));
+      case TermAction.DeployTask(int taskIndex) -> deployTask(taskIndex);
       case TermAction.EndTerm end -> endHandler.accept(end);
       case TermAction.ProposeCommit proposal ->
           context
@@ -175,6 +184,17 @@ final class TermDriver {
     }
   }
 
+  /** An earlier leader may have told the other tasks to rebuild, and all must do the same. */
+  private void deployTask(int taskIndex) {
+    if (!isRebuilding && CheckpointLocations.isLost(context.state().getNodes(), initialView)) {
+      handleEvent(
+          new TermEvent.ResetRequired(
+              "the checkpoint of epoch " + initialView.getCommittedEpoch() + " is lost"));
+    } else {
+      sendToTask(taskIndex, createDeployment(taskIndex));
+    }
+  }
+
   private void sendToTask(int taskIndex, TaskMessage message) {
     context.membership().sendMessage(getMembers().get(taskIndex), message);
   }
@@ -196,13 +216,24 @@ final class TermDriver {
     }
     List<WorkerEndpoint> members =
         getMembers().stream().map(member -> nodes.getNode(member.nodeId()).toEndpoint()).toList();
+    CommittedEpoch restored = initialView.committed();
+    if (restored != null && isRebuilding) {
+      restored =
+          new CommittedEpoch(
+              restored.term(),
+              restored.epoch(),
+              restored.timeMicros(),
+              restored.offsets(),
+              List.of(),
+              List.of());
+    }
     return new Deploy(
         getTaskId(taskIndex),
         view.name(),
         view.plan(),
         catalog.listInputTables(view.id()),
         members,
-        initialView.committed(),
+        restored,
         List.copyOf(checkpointWorkers.values()),
         chooseHolders(taskIndex));
   }

@@ -177,7 +177,14 @@ final class ViewSupervisor {
         Math.min(MAX_PROGRESS_TIMEOUT_MILLIS, PROGRESS_TIMEOUT_MILLIS << Math.min(failureCount, 8));
     TermDriver started =
         new TermDriver(
-            context, view, progressTimeoutMillis, meter, standbys, services, this::handleTermEnd);
+            context,
+            view,
+            isNewTerm,
+            progressTimeoutMillis,
+            meter,
+            standbys,
+            services,
+            this::handleTermEnd);
     driver = started;
     services.addDriver(started);
     view.members().forEach(member -> checkMember(member.nodeId()));
@@ -252,7 +259,17 @@ final class ViewSupervisor {
   private void handleTaskFailure(ViewRecord view, TaskFailed failure) {
     String reporterId = view.members().get(failure.task().taskIndex()).nodeId();
     switch (failure.kind()) {
-      case QUERY -> suspendView(view, failure.sqlState(), truncateText(failure.error()));
+      case QUERY ->
+          suspendView(
+              view,
+              failure.sqlState(),
+              truncateText(
+                  (CheckpointLocations.isLost(context.state().getNodes(), view)
+                          ? "the checkpoint of epoch "
+                              + view.getCommittedEpoch()
+                              + " is lost, and rebuilding it from the log failed: "
+                          : "")
+                      + failure.error()));
       case MEMORY -> handleMemoryFailure(view, reporterId, failure);
       case CHECKPOINT_UNAVAILABLE -> {
         resetError =
@@ -318,9 +335,10 @@ final class ViewSupervisor {
     CommittedEpoch committed = view.committed();
     List<String> ownerIds = committed == null ? List.of() : committed.owners();
     CheckpointLocations.Loss loss = CheckpointLocations.findLoss(context.state().getNodes(), view);
-    if (loss != null && loss.isPermanent()) {
+    if (loss != null && loss.isPermanent() && !context.state().listInputViews(viewId).isEmpty()) {
+      // The old epochs of an input view are not kept, so only a view on tables can be rebuilt.
       suspendView(view, SqlState.DATA_CORRUPTED, loss.message());
-    } else if (loss != null) {
+    } else if (loss != null && !loss.isPermanent()) {
       deferPlacement(view, loss.message());
     } else if (context.clock().getMillis() < backoffEndMillis
         || ownerIds.stream().anyMatch(context.membership()::isExpected)) {

@@ -91,32 +91,44 @@ public final class StatelessOperators {
 
   public static Operator createValues(OperatorContext context, PlanNode.Values node) {
     return new Generator() {
+      private boolean isEmitted;
+
+      @Override
+      public boolean finishRestore(long epoch, long timeMicros) {
+        isEmitted = epoch > 0;
+        return true;
+      }
+
       @Override
       public void beginEpoch(long epoch, long timeMicros) {
-        if (epoch == 1 && context.taskIndex() == 0) {
+        if (!isEmitted && context.taskIndex() == 0) {
           context.emitBatch(Batch.fromRows(node.types(), node.rows()));
         }
+        isEmitted = true;
       }
     };
   }
 
   public static Operator createClock(OperatorContext context) {
     return new Generator() {
+      private boolean isEmitted;
       private long emittedMicros;
 
       @Override
       public boolean finishRestore(long epoch, long timeMicros) {
+        isEmitted = epoch > 0;
         emittedMicros = timeMicros;
         return true;
       }
 
       @Override
       public void beginEpoch(long epoch, long timeMicros) {
-        if (context.taskIndex() == 0 && (epoch == 1 || timeMicros != emittedMicros)) {
+        if (context.taskIndex() == 0 && (!isEmitted || timeMicros != emittedMicros)) {
           List<Vector> column =
               List.of(new LongVector(new long[] {timeMicros, emittedMicros}, null));
-          context.emitBatch(new Batch(epoch == 1 ? 1 : 2, column, new long[] {1, -1}));
+          context.emitBatch(new Batch(isEmitted ? 2 : 1, column, new long[] {1, -1}));
         }
+        isEmitted = true;
         emittedMicros = timeMicros;
       }
     };

@@ -1,7 +1,5 @@
 package io.termflow.dataflow.state;
 
-import io.termflow.core.SqlState;
-import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.BytesDictionary;
 import io.termflow.core.batch.BytesVector;
@@ -10,31 +8,43 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The interned BYTES values of one task, in a compacting arena. Equal values have equal ids, so
- * tables hash and compare them as integers. An unreferenced id stays valid until {@link
- * #collectGarbage}.
+ * The interned BYTES values of one task, in pages that are compacted gradually. Equal values have
+ * equal ids, so tables hash and compare them as integers. An unreferenced id stays valid until
+ * {@link #collectGarbage}.
  */
 public final class BytesPool {
-  private static final int MAX_ARENA_BYTES = Integer.MAX_VALUE - 16;
+  private static final int MIN_PAGE_BYTES = 256;
+  private static final int MAX_PAGE_BYTES = 1 << 20;
   private static final int CODE_CACHE_SIZE = 1024;
   private static final int FREE = -1;
+  private static final byte[] FREE_PAGE = {};
 
   private final HashIndex index = new HashIndex();
   private final IntList freeIds = new IntList();
   private final IntList unreferencedIds = new IntList();
   private final int[] cachedCodes = new int[CODE_CACHE_SIZE];
-  private byte[] arena = new byte[256];
+  private final IntList freePageIndexes = new IntList();
+  private byte[][] pages = {new byte[MIN_PAGE_BYTES]};
+  private int[] pageLiveBytes = new int[1];
+  private int pageLimit = 1;
+  private int[] pageIndexes = new int[16];
   private int[] starts = new int[16];
   private int[] lengths = new int[16];
   private int[] referenceCounts = new int[16];
   private int idLimit;
-  private int arenaLength;
+  private int activePageIndex;
+  private int activePageLength;
+  private long pageBytes = MIN_PAGE_BYTES;
+
+  /** The ids below this one have yet to be moved out of sparse pages. */
+  private int uncompactedIdLimit;
+
   private long liveBytes;
   private int maxLength;
 
-  /** Returns the array that holds all values; interning a value may replace it. */
-  public byte[] getData() {
-    return arena;
+  /** Returns the array that holds a value until the next {@link #collectGarbage}. */
+  public byte[] getData(long id) {
+    return pages[pageIndexes[(int) id]];
   }
 
   /** Returns the length of the longest value that was ever interned. */
@@ -61,7 +71,7 @@ public final class BytesPool {
   int findId(byte[] data, int start, int end, boolean shouldIntern) {
     int hash = (int) Hashing.hashBytes(data, start, end);
     int id = index.findFirst(hash);
-    while (id >= 0 && !Arrays.equals(arena, starts[id], getEnd(id), data, start, end)) {
+    while (id >= 0 && !Arrays.equals(getData(id), starts[id], getEnd(id), data, start, end)) {
       id = index.findNext(hash, id);
     }
     return id >= 0 || !shouldIntern ? id : addValue(data, start, end, hash);
@@ -113,7 +123,7 @@ public final class BytesPool {
     byte[] data = new byte[offsets[entryCount]];
     for (int code = 0; code < entryCount; code++) {
       int id = entryIds[code];
-      System.arraycopy(arena, starts[id], data, offsets[code], lengths[id]);
+      System.arraycopy(getData(id), starts[id], data, offsets[code], lengths[id]);
     }
     return new BytesVector(
         codes, new BytesDictionary(data, offsets, Math.max(1, entryCount)), nulls);
@@ -131,67 +141,105 @@ public final class BytesPool {
     }
   }
 
-  /** Frees a bounded number of unreferenced values; returns true if none is left. */
+  /** Frees or moves a bounded number of values; returns true if no such work is left. */
   boolean collectGarbage() {
     for (int step = 0; step < 4 * Batch.TARGET_ROW_COUNT && !unreferencedIds.isEmpty(); step++) {
       int id = unreferencedIds.removeLast();
       if (referenceCounts[id] == 0) {
-        index.removeId((int) Hashing.hashBytes(arena, starts[id], getEnd(id)), id);
+        index.removeId((int) Hashing.hashBytes(getData(id), starts[id], getEnd(id)), id);
         referenceCounts[id] = FREE;
         liveBytes -= lengths[id];
         freeIds.add(id);
+        releaseBytes(pageIndexes[id], lengths[id]);
       }
     }
-    return unreferencedIds.isEmpty();
+    return unreferencedIds.isEmpty() && compactPages();
   }
 
   long getMemoryBytes() {
-    return arena.length + 3L * Integer.BYTES * starts.length + index.getMemoryBytes();
+    return pageBytes + 4L * Integer.BYTES * starts.length + index.getMemoryBytes();
   }
 
   private int addValue(byte[] data, int start, int end, int hash) {
-    maxLength = Math.max(maxLength, end - start);
-    int length = end - start;
-    if (length > arena.length - arenaLength) {
-      compactArena(length);
-    }
     int id = freeIds.isEmpty() ? idLimit++ : freeIds.removeLast();
     if (id == starts.length) {
+      pageIndexes = Arrays.copyOf(pageIndexes, id * 2);
       starts = Arrays.copyOf(starts, id * 2);
       lengths = Arrays.copyOf(lengths, id * 2);
       referenceCounts = Arrays.copyOf(referenceCounts, id * 2);
     }
-    System.arraycopy(data, start, arena, arenaLength, length);
-    starts[id] = arenaLength;
-    lengths[id] = length;
+    lengths[id] = end - start;
+    maxLength = Math.max(maxLength, lengths[id]);
     referenceCounts[id] = 0;
-    arenaLength += length;
-    liveBytes += length;
+    liveBytes += lengths[id];
+    storeValue(id, data, start);
     index.insertId(hash, id);
     unreferencedIds.add(id);
     return id;
   }
 
-  private void compactArena(int extraBytes) {
-    long requiredBytes = liveBytes + extraBytes;
-    if (requiredBytes > MAX_ARENA_BYTES) {
-      throw new TermflowException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "the distinct variable-length values of one task need "
-              + requiredBytes
-              + " bytes, but the limit is "
-              + MAX_ARENA_BYTES
-              + "; increase the parallelism");
+  private void storeValue(int id, byte[] data, int start) {
+    int length = lengths[id];
+    if (length > pages[activePageIndex].length - activePageLength) {
+      addPage(length);
     }
-    byte[] compacted = new byte[(int) Math.min(MAX_ARENA_BYTES, 2 * requiredBytes + 4L * idLimit)];
-    arenaLength = 0;
-    for (int id = 0; id < idLimit; id++) {
-      if (referenceCounts[id] != FREE) {
-        System.arraycopy(arena, starts[id], compacted, arenaLength, lengths[id]);
-        starts[id] = arenaLength;
-        arenaLength += lengths[id];
+    System.arraycopy(data, start, pages[activePageIndex], activePageLength, length);
+    pageIndexes[id] = activePageIndex;
+    // The page of an empty value can be freed, and its index reused.
+    starts[id] = length == 0 ? 0 : activePageLength;
+    activePageLength += length;
+    pageLiveBytes[activePageIndex] += length;
+  }
+
+  private void addPage(int minimumBytes) {
+    int previousIndex = activePageIndex;
+    activePageIndex = freePageIndexes.isEmpty() ? pageLimit++ : freePageIndexes.removeLast();
+    if (activePageIndex == pages.length) {
+      pages = Arrays.copyOf(pages, 2 * pages.length);
+      pageLiveBytes = Arrays.copyOf(pageLiveBytes, pages.length);
+    }
+    pages[activePageIndex] =
+        new byte[Math.max(minimumBytes, Math.clamp(liveBytes / 4, MIN_PAGE_BYTES, MAX_PAGE_BYTES))];
+    pageBytes += pages[activePageIndex].length;
+    activePageLength = 0;
+    freePageIfEmpty(previousIndex);
+  }
+
+  private void releaseBytes(int pageIndex, int length) {
+    if (length > 0) {
+      pageLiveBytes[pageIndex] -= length;
+      freePageIfEmpty(pageIndex);
+    }
+  }
+
+  private void freePageIfEmpty(int pageIndex) {
+    if (pageLiveBytes[pageIndex] == 0 && pageIndex != activePageIndex) {
+      pageBytes -= pages[pageIndex].length;
+      pages[pageIndex] = FREE_PAGE;
+      freePageIndexes.add(pageIndex);
+    }
+  }
+
+  /**
+   * Empties some pages that are under half full; returns true if no pass is in progress. A pass
+   * starts when the unused bytes pay for it.
+   */
+  private boolean compactPages() {
+    if (uncompactedIdLimit == 0
+        && pageBytes - pages[activePageIndex].length > 5 * liveBytes / 2 + 4L * idLimit) {
+      uncompactedIdLimit = idLimit;
+    }
+    for (long budget = MAX_PAGE_BYTES; budget > 0 && uncompactedIdLimit > 0; budget -= 32) {
+      int id = --uncompactedIdLimit;
+      int pageIndex = pageIndexes[id];
+      if (referenceCounts[id] != FREE
+          && pageIndex != activePageIndex
+          && pageLiveBytes[pageIndex] < pages[pageIndex].length / 2) {
+        storeValue(id, pages[pageIndex], starts[id]);
+        releaseBytes(pageIndex, lengths[id]);
+        budget -= lengths[id];
       }
     }
-    arena = compacted;
+    return uncompactedIdLimit == 0;
   }
 }

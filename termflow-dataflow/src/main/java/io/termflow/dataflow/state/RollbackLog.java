@@ -11,6 +11,8 @@ import java.util.TreeMap;
  * proportional to the changes since. It writes the images of the tables' undo logs back.
  */
 final class RollbackLog {
+  private static final int MIN_IMAGE_LIMIT = 1 << 19;
+
   /** {@code writtenRows} are those that checkpoints wrote in full until the next savepoint. */
   private record TableSavepoint(long version, IntList writtenRows) {}
 
@@ -37,11 +39,26 @@ final class RollbackLog {
               table.table.enableRollback().getVersion(), table.startRecordingWrites()));
     }
     savepoints.put(epoch, new Savepoint(chain.getPosition(), tables));
-    savepoints.headMap(Math.min(epoch, committedEpoch)).clear();
+    savepoints.headMap(areImagesTooMany() ? epoch : Math.min(epoch, committedEpoch)).clear();
     List<TableSavepoint> oldest = savepoints.firstEntry().getValue().tables;
     for (int index = 0; index < oldest.size(); index++) {
       chain.tables.get(index).table.getUndoLog().retainForRollback(oldest.get(index).version);
     }
+  }
+
+  /**
+   * After changes to a large share of the rows, the images would cost more than a rollback saves.
+   */
+  private boolean areImagesTooMany() {
+    long excessCount = -MIN_IMAGE_LIMIT;
+    List<TableSavepoint> oldest = savepoints.firstEntry().getValue().tables;
+    for (int index = 0; index < oldest.size(); index++) {
+      StateTable table = chain.tables.get(index).table;
+      excessCount +=
+          table.getUndoLog().getImageCapacityAfter(oldest.get(index).version)
+              - table.getRowCount() / 2;
+    }
+    return excessCount > 0;
   }
 
   /** Returns false if {@code epoch} has no savepoint. Otherwise all savepoints are discarded. */

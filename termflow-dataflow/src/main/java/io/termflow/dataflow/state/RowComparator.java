@@ -71,10 +71,10 @@ public final class RowComparator {
         result =
             signs[index]
                 * orders[index].compareBytes(
-                    pool.getData(),
+                    pool.getData(leftWord),
                     pool.getStart(leftWord),
                     pool.getEnd(leftWord),
-                    pool.getData(),
+                    pool.getData(rightWord),
                     pool.getStart(rightWord),
                     pool.getEnd(rightWord));
       } else {
@@ -111,7 +111,7 @@ public final class RowComparator {
                     dictionary.data(),
                     dictionary.getStart(code),
                     dictionary.getEnd(code),
-                    pool.getData(),
+                    pool.getData(word),
                     pool.getStart(word),
                     pool.getEnd(word));
       }

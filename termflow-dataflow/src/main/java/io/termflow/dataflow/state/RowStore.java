@@ -31,7 +31,8 @@ public sealed class RowStore permits StateTable {
   final int stride;
   final int[] bytesColumns;
   private final boolean[] isBytes;
-  private final boolean[] isNullable; private final long[] initialWords;
+  private final boolean[] isNullable;
+  private final long[] initialWords;
   private final Set<Long> literalCells = new HashSet<>();
   private long[][] pages = new long[4][];
   private int pageCount;
@@ -46,10 +47,12 @@ public sealed class RowStore permits StateTable {
     this.pool = pool;
     stride = types.size() + derivedWordCount;
     isBytes = new boolean[stride];
-    isNullable = new boolean[stride]; initialWords = new long[stride];
+    isNullable = new boolean[stride];
+    initialWords = new long[stride];
     for (int column = 0; column < types.size(); column++) {
       isBytes[column] = !types.get(column).isLong();
-      isNullable[column] = !types.get(column).equals(TableSpec.WORD); initialWords[column] = isNullable[column] ? NULL_WORD : 0;
+      isNullable[column] = !types.get(column).equals(TableSpec.WORD);
+      initialWords[column] = isNullable[column] ? NULL_WORD : 0;
     }
     bytesColumns = IntStream.range(0, stride).filter(column -> isBytes[column]).toArray();
   }
@@ -107,7 +110,7 @@ public sealed class RowStore permits StateTable {
   /** Returns a copy of a BYTES value that is not NULL. */
   public final byte[] getBytes(int row, int column) {
     long id = getWord(row, column);
-    return Arrays.copyOfRange(pool.getData(), pool.getStart(id), pool.getEnd(id));
+    return Arrays.copyOfRange(pool.getData(id), pool.getStart(id), pool.getEnd(id));
   }
 
   /** Sets a column to the value at {@code index} of {@code vector}. */
@@ -146,7 +149,7 @@ public sealed class RowStore permits StateTable {
     BytesDictionary dictionary = ((BytesVector) vector).dictionary();
     int code = ((BytesVector) vector).codes()[index];
     return Arrays.equals(
-        pool.getData(),
+        pool.getData(word),
         pool.getStart(word),
         pool.getEnd(word),
         dictionary.data(),
@@ -212,12 +215,16 @@ public sealed class RowStore permits StateTable {
   }
 
   /** Gives the columns from {@code startColumn} on the values that they have in a new row. */
-public final void resetColumns(int startColumn, int[] rows, int count) {
- for (int column : bytesColumns) { for (int index = 0; column >= startColumn && index < count; index++) { pool.releaseId(getWord(rows[index], column)); } }
- resetWords(startColumn, types.size(), rows, count);
-}
+  public final void resetColumns(int startColumn, int[] rows, int count) {
+    for (int column : bytesColumns) {
+      for (int index = 0; column >= startColumn && index < count; index++) {
+        pool.releaseId(getWord(rows[index], column));
+      }
+    }
+    resetWords(startColumn, types.size(), rows, count);
+  }
 
-/** Loads both ends of each row without branching on them, so that the cache misses overlap. */
+  /** Loads both ends of each row without branching on them, so that the cache misses overlap. */
   public final void prefetchRows(int[] rows, int count) {
     if (stride == 0) {
       return;
@@ -274,15 +281,19 @@ public final void resetColumns(int startColumn, int[] rows, int count) {
 
   /** Sets the words {@code [startColumn, endColumn)} to NULL, or to 0 if they cannot be NULL. */
   final void resetWords(int startColumn, int endColumn, int[] rows, int count) {
-for (int index = 0; index < count; index++) {
- long[] page = getPage(rows[index]);
- int offset = getOffset(rows[index]);
- for (int column = startColumn; column < endColumn; column++) { page[offset + column] = initialWords[column]; }
-}
-for (int index = 0; hasLiteralCells && index < count; index++) {
- for (int column = startColumn; column < endColumn; column++) { literalCells.remove(getCellId(rows[index], column)); }
-}
-}
+    for (int index = 0; index < count; index++) {
+      long[] page = getPage(rows[index]);
+      int offset = getOffset(rows[index]);
+      for (int column = startColumn; column < endColumn; column++) {
+        page[offset + column] = initialWords[column];
+      }
+    }
+    for (int index = 0; hasLiteralCells && index < count; index++) {
+      for (int column = startColumn; column < endColumn; column++) {
+        literalCells.remove(getCellId(rows[index], column));
+      }
+    }
+  }
 
   /** Copies a row of a store with the same columns to an unused row. */
   final void copyRow(int row, RowStore source, int sourceRow) {

@@ -58,8 +58,9 @@ public interface TaskProgram {
 
   /**
    * Between epochs, lets {@link #createSuccessor} return to the last one, and discards the
-   * savepoints before {@code committedEpoch}. From the first call on, every changed row is copied
-   * once per epoch. It must not be called for an epoch that was restored from another parallelism.
+   * savepoints before {@code committedEpoch}. Epochs that change much of the state discard the
+   * savepoints before them too. From the first call on, every changed row is copied once per epoch.
+   * It must not be called for an epoch that was restored from another parallelism.
    */
   void createSavepoint(long committedEpoch);
 
@@ -73,7 +74,7 @@ public interface TaskProgram {
 
   /**
    * Rebuilds derived structures; called until it returns true. The result is then readable at
-   * {@code epoch}, which is 0 for a new view.
+   * {@code epoch}, which is 0 for a state that has processed no input.
    */
   boolean finishRestore(long epoch, long timeMicros);
 

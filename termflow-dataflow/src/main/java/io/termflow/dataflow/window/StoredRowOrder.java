@@ -80,10 +80,10 @@ final class StoredRowOrder {
     return isLong[column]
         ? valueOrders[column].compareLongs(left, right)
         : valueOrders[column].compareBytes(
-            pool.getData(),
+            pool.getData(left),
             pool.getStart(left),
             pool.getEnd(left),
-            pool.getData(),
+            pool.getData(right),
             pool.getStart(right),
             pool.getEnd(right));
   }

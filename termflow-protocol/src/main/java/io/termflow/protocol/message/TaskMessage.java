@@ -25,7 +25,9 @@ public sealed interface TaskMessage extends Message {
    *
    * @param members by task index; all different workers
    * @param tables the inputs
-   * @param restoredEpoch null for a view that has never committed
+   * @param restoredEpoch null for a view that has never committed. If it has no checkpoints, they
+   *     are lost: the task starts empty, and its first epoch reads all input up to these offsets
+   *     again
    * @param checkpointWorkers those of the restored epoch's holders that are alive
    */
   record Deploy(

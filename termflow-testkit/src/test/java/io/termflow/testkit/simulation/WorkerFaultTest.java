@@ -13,6 +13,7 @@ import io.termflow.log.LogNode;
 import io.termflow.protocol.message.CatalogMessage.CreateRelation;
 import io.termflow.protocol.message.CatalogMessage.GetEpochs;
 import io.termflow.protocol.message.CatalogMessage.ResetView;
+import io.termflow.protocol.message.CatalogMessage.SetRetention;
 import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
 import io.termflow.protocol.message.MembershipMessage.GetClusterStatus;
 import io.termflow.protocol.message.MembershipMessage.ViewStatus;
@@ -20,6 +21,7 @@ import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.runtime.NodeConfig.Role;
 import io.termflow.simulation.SimulatedCluster;
+import io.termflow.simulation.SimulatedDisk;
 import io.termflow.simulation.SimulatedMachine;
 import io.termflow.worker.WorkerNode;
 import java.lang.reflect.Proxy;
@@ -29,6 +31,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults that take too long or need too exact a setup for the random simulation. */
 class WorkerFaultTest {
@@ -195,6 +199,40 @@ class WorkerFaultTest {
         stateBytes > 0 && stateBytes <= heapBytes * 0.65,
         stateBytes + " bytes in a heap of " + heapBytes);
     checkViewCommitsAndIsCorrect();
+  }
+
+  private void replaceAllWorkerDisks() {
+    for (String name : workers.keySet()) {
+      cluster.getMachine(name).losePower();
+    }
+    for (String name : List.copyOf(workers.keySet())) {
+      cluster.getMachine(name).replaceDisk(new SimulatedDisk());
+      startWorker(cluster.getMachine(name));
+    }
+    cluster.runFor(30_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2, 5, 6})
+  void viewWithoutAnyCheckpointCopyIsRebuiltFromTheLog(int shapeIndex) {
+    startCluster(3, Workload.SHAPES.get(shapeIndex), 2);
+    administrator.readView(views.getFirst(), 0);
+    cluster.runUntil(administrator::isIdle, TIMEOUT_MILLIS);
+    replaceAllWorkerDisks();
+    checkViewCommitsAndIsCorrect();
+  }
+
+  @Test
+  void viewIsSuspendedIfItsCheckpointAndItsInputAreGone() {
+    startCluster(3, Workload.PADDED_SHAPE, 2);
+    cluster.await(
+        administrator.changeCatalog(new SetRetention(Workload.EVENTS.id(), 1000)), TIMEOUT_MILLIS);
+    cluster.runFor(120_000);
+    replaceAllWorkerDisks();
+    assertEquals(ViewState.SUSPENDED, getStatus().state());
+    assertTrue(
+        getStatus().lastError().contains("rebuilding it from the log failed"),
+        getStatus().lastError());
   }
 
   @Test

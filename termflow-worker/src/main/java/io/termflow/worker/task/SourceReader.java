@@ -10,6 +10,7 @@ import io.termflow.log.client.LogClient;
 import io.termflow.protocol.message.LogMessage.PartitionData;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
 import io.termflow.protocol.message.TaskMessage.Deploy;
+import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.runtime.EventLoop;
@@ -34,15 +35,21 @@ final class SourceReader {
   private static final class Partition {
     final long tableId;
     final int index;
+    final boolean hasPrimaryKey;
     final List<Integer> sourceIndexes;
     final List<ScanSpec> scans;
     long startOffset = -1;
     long offset = -1;
     long targetOffset;
+
+    /** The end of the restored epoch, before which no epoch may end. */
+    long committedOffset;
+
     boolean isStatementEnd = true;
 
-    Partition(long tableId, int index, List<Integer> sourceIndexes, List<ScanSpec> scans) {
-      this.tableId = tableId;
+    Partition(Relation.Table table, int index, List<Integer> sourceIndexes, List<ScanSpec> scans) {
+      tableId = table.id();
+      hasPrimaryKey = !table.primaryKey().isEmpty();
       this.index = index;
       this.sourceIndexes = sourceIndexes;
       this.scans = scans;
@@ -99,19 +106,19 @@ final class SourceReader {
           sourceIndexes.stream().map(index -> sources.get(index).scan()).toList();
       for (int index = 0; index < table.partitionCount(); index++) {
         if ((tableIndex + index) % deployment.members().size() == deployment.task().taskIndex()) {
-          partitions.add(new Partition(table.id(), index, sourceIndexes, scans));
+          partitions.add(new Partition(table, index, sourceIndexes, scans));
         }
       }
     }
     if (deployment.restoredEpoch() != null) {
-      rewindOffsets(deployment.restoredEpoch().offsets());
+      rewindOffsets(deployment.restoredEpoch());
     }
   }
 
-  private void rewindOffsets(List<PartitionRange> committedOffsets) {
+  private void rewindOffsets(CommittedEpoch restored) {
     for (Partition partition : partitions) {
       PartitionRange range =
-          committedOffsets.stream()
+          restored.offsets().stream()
               .filter(
                   committed ->
                       committed.relationId() == partition.tableId
@@ -119,7 +126,10 @@ final class SourceReader {
               .findFirst()
               .orElseThrow();
       partition.startOffset = range.startOffset();
-      partition.offset = range.endOffset();
+      partition.committedOffset = range.endOffset();
+      // Compaction keeps the rows of a table with a primary key, whatever its oldest offset is.
+      long rebuildOffset = partition.hasPrimaryKey ? -1 : range.startOffset();
+      partition.offset = restored.checkpoints().isEmpty() ? rebuildOffset : range.endOffset();
     }
   }
 
@@ -220,7 +230,9 @@ final class SourceReader {
     for (int position = 0; position < partitions.size(); position++) {
       Partition partition = partitions.get(Math.floorMod(position + fetchCount, partitions.size()));
       if (!partition.hasReachedTarget()
-          && !(isOverdue && partition.isStatementEnd && partition.offset >= 0)) {
+          && !(isOverdue
+              && partition.isStatementEnd
+              && partition.offset >= partition.committedOffset)) {
         unfinished.add(partition);
         reads.add(
             new PartitionRead(

@@ -17,12 +17,12 @@ import java.util.List;
  */
 final class ExtremeAccumulator extends Accumulator {
   /** A buffered value has at most this many bits besides its sign. */
-private static final int MAX_BUFFERED_VALUE_BITS = 61;
+  private static final int MAX_BUFFERED_VALUE_BITS = 61;
 
-/** Makes every buffered value positive, so that 0 stands for none. */
-private static final long BUFFER_BIAS = (1L << MAX_BUFFERED_VALUE_BITS) + 1;
+  /** Makes every buffered value positive, so that 0 stands for none. */
+  private static final long BUFFER_BIAS = (1L << MAX_BUFFERED_VALUE_BITS) + 1;
 
-private final DataType type;
+  private final DataType type;
   private final ValueOrder order;
   private final int sign;
 
@@ -53,22 +53,31 @@ private final DataType type;
   }
 
   @Override
-boolean bufferRows(long[] buffer, int[] rows, Batch batch) {
- if (order != ValueOrder.INTEGER || !(batch.getColumn(argument) instanceof LongVector(long[] values, boolean[] nulls)) || nulls != null || !AggregateKernels.fitsBits(values, batch.rowCount(), MAX_BUFFERED_VALUE_BITS)) { return false; }
- AggregateKernels.maximizeValues(rows, batch.rowCount(), values, getMask(), BUFFER_BIAS, buffer);
- return true;
-}
+  boolean bufferRows(long[] buffer, int[] rows, Batch batch) {
+    if (order != ValueOrder.INTEGER
+        || !(batch.getColumn(argument) instanceof LongVector(long[] values, boolean[] nulls))
+        || nulls != null
+        || !AggregateKernels.fitsBits(values, batch.rowCount(), MAX_BUFFERED_VALUE_BITS)) {
+      return false;
+    }
+    AggregateKernels.maximizeValues(rows, batch.rowCount(), values, getMask(), BUFFER_BIAS, buffer);
+    return true;
+  }
 
-@Override
-void flushBuffer(StateTable table, long[] buffer, int groupCount) {
- long mask = getMask();
- for (int row = 0; row < groupCount; row++) {
-  long rank = buffer[row] - BUFFER_BIAS;
-  if (buffer[row] != 0 && (table.isNull(row, column) || rank > (table.getWord(row, column) ^ mask))) { table.setLong(row, column, rank ^ mask); }
- }
-}
+  @Override
+  void flushBuffer(StateTable table, long[] buffer, int groupCount) {
+    long mask = getMask();
+    for (int row = 0; row < groupCount; row++) {
+      long rank = buffer[row] - BUFFER_BIAS;
+      if (buffer[row] != 0
+          && (table.isNull(row, column) || rank > (table.getWord(row, column) ^ mask))) {
+        table.setLong(row, column, rank ^ mask);
+      }
+    }
+  }
 
-@Override void mergeStates(StateTable table, int[] rows, Batch states) {
+  @Override
+  void mergeStates(StateTable table, int[] rows, Batch states) {
     addValues(table, rows, states.rowCount(), states.getColumn(column));
   }
 
@@ -83,9 +92,11 @@ void flushBuffer(StateTable table, long[] buffer, int groupCount) {
   }
 
   /** Complementing both operands reverses their order, so a greater masked value always wins. */
-private long getMask() { return sign > 0 ? 0 : -1; }
+  private long getMask() {
+    return sign > 0 ? 0 : -1;
+  }
 
-private void addValues(StateTable table, int[] rows, int count, Vector vector) {
+  private void addValues(StateTable table, int[] rows, int count, Vector vector) {
     if (vector instanceof BytesVector bytes) {
       addBytes(table, rows, count, bytes);
       return;
@@ -119,7 +130,7 @@ private void addValues(StateTable table, int[] rows, int count, Vector vector) {
                           dictionary.data(),
                           dictionary.getStart(code),
                           dictionary.getEnd(code),
-                          pool.getData(),
+                          pool.getData(id),
                           pool.getStart(id),
                           pool.getEnd(id))
                   > 0)) {

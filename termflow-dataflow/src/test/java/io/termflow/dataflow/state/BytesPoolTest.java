@@ -1,0 +1,44 @@
+package io.termflow.dataflow.state;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class BytesPoolTest {
+  @Test
+  void keepsValuesAndBoundsMemoryWhileFewOfEachPageSurvive() {
+    Random random = new Random(1);
+    BytesPool pool = new BytesPool();
+    Map<Integer, byte[]> retained = new HashMap<>();
+    long retainedBytes = 0;
+    for (int epoch = 0; epoch < 200; epoch++) {
+      for (int count = 0; count < 500; count++) {
+        byte[] value = new byte[random.nextInt(1 << random.nextInt(12))];
+        random.nextBytes(value);
+        int id = pool.findId(value, 0, value.length, true);
+        if (random.nextInt(20) == 0 && retained.putIfAbsent(id, value) == null) {
+          pool.retainId(id);
+          retainedBytes += value.length;
+        }
+      }
+      for (boolean isFinished = false; !isFinished; ) {
+        isFinished = pool.collectGarbage();
+      }
+      retained.forEach(
+          (id, value) -> {
+            assertArrayEquals(
+                value, Arrays.copyOfRange(pool.getData(id), pool.getStart(id), pool.getEnd(id)));
+            assertEquals(id, pool.findId(value, 0, value.length, false));
+          });
+    }
+    assertTrue(
+        pool.getMemoryBytes() < 4 * retainedBytes,
+        pool.getMemoryBytes() + " bytes for values of " + retainedBytes);
+  }
+}
