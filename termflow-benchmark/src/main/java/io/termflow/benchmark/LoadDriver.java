@@ -322,6 +322,8 @@ final class LoadDriver implements AutoCloseable {
 
   private void monitorResources(
       LoadClock clock, long warmUpNanos, long endNanos, ResourceMonitor resources) {
+    // The first sample of a remote cluster opens a connection to every node.
+    resources.takeSample();
     clock.sleepUntil(warmUpNanos);
     resources.startMeasurement();
     for (long nanos = warmUpNanos; nanos < endNanos; ) {

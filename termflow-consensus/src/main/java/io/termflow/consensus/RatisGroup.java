@@ -127,7 +127,10 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
             .setStateMachine(stateMachine)
             .setProperties(
                 RatisSettings.createProperties(
-                    marker.getRaftDirectory(), layout.getMemberCount(), snapshotIntervalBytes))
+                    marker.getRaftDirectory(),
+                    layout.getMemberCount(),
+                    snapshotIntervalBytes,
+                    environment.getConfig().role() == NodeConfig.Role.LOG))
             .setParameters(transport.createParameters())
             .build();
     RaftServer.Division member = server.getDivision(group.getGroupId());

@@ -20,7 +20,7 @@ final class RatisSettings {
   private RatisSettings() {}
 
   static RaftProperties createProperties(
-      Path directory, int memberCount, long snapshotIntervalBytes) {
+      Path directory, int memberCount, long snapshotIntervalBytes, boolean hasLargeEntries) {
     RaftProperties properties = new RaftProperties();
     RaftConfigKeys.Rpc.setType(properties, new PeerTransport.Type());
     RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
@@ -46,6 +46,10 @@ final class RatisSettings {
     RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(segmentBytes));
     RaftServerConfigKeys.Log.setSegmentCacheNumMax(properties, 2);
     RaftServerConfigKeys.Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf("48MB"));
+    if (hasLargeEntries) {
+      // Space that is filled in advance reaches the disk twice: with an earlier sync, and as data.
+      RaftServerConfigKeys.Log.setPreallocatedSize(properties, SizeInBytes.valueOf("64KB"));
+    }
     RaftServerConfigKeys.Log.setPurgeGap(properties, 1);
     RaftServerConfigKeys.Log.Appender.setSnapshotChunkSizeMax(
         properties, SizeInBytes.valueOf("2MB"));

@@ -71,6 +71,7 @@ public final class ClusterGateway {
   private final EpochClient epochClient;
   private final LeasedEpochs leasedEpochs;
   private final ViewReader viewReader;
+  private final EventLoop statusLoop;
   private final ConnectionPool statusConnections;
   private final List<LogLoop> logLoops = new ArrayList<>();
   private final AtomicInteger logCallCount = new AtomicInteger();
@@ -84,7 +85,9 @@ public final class ClusterGateway {
     epochClient = new EpochClient(readLoop, coordinator);
     leasedEpochs = new LeasedEpochs(readLoop, coordinator, epochClient, MIN_LEASE_RATE);
     viewReader = new ViewReader(readLoop, epochClient);
-    statusConnections = new ConnectionPool(readLoop, Connection.Handler.NONE);
+    // The TLS handshakes of a first call to 400 nodes take over a second.
+    statusLoop = environment.createEventLoop("status");
+    statusConnections = new ConnectionPool(statusLoop, Connection.Handler.NONE);
     for (int index = 0;
         index < Math.min(MAX_LOG_LOOP_COUNT, environment.getProcessorCount());
         index++) {
@@ -193,7 +196,7 @@ public final class ClusterGateway {
   public <R extends Message> List<Optional<R>> callNodes(
       List<Address> nodes, IntFunction<Request<R>> requests, Cancellation cancellation) {
     return call(
-        readLoop,
+        statusLoop,
         () -> {
           List<CompletableFuture<Optional<R>>> calls =
               IntStream.range(0, nodes.size())

@@ -94,7 +94,8 @@ final class ServerDirectory {
     }
     if (address.equals(getAddress(replicaIndex))) {
       do {
-        replicaIndex++;
+        // Opposite directions divide a failed replica's readers between its two neighbors.
+        replicaIndex += preferredIndex % 2 == 0 ? 1 : -1;
       } while (silentReplicas.contains(getAddress(replicaIndex))
           && !silentReplicas.containsAll(addresses));
       nextReturnMillis = loop.getMonotonicMillis() + RETURN_INTERVAL_MILLIS;

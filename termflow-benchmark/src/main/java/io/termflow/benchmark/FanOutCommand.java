@@ -1,0 +1,251 @@
+package io.termflow.benchmark;
+
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.cli.CommandException;
+import io.termflow.cli.cluster.ClusterLayout;
+import io.termflow.cli.cluster.Directories;
+import io.termflow.cli.cluster.LocalCluster;
+import io.termflow.cli.cluster.Ports;
+import io.termflow.core.type.DataType;
+import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.plan.DataflowPlan;
+import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.ScanSpec;
+import io.termflow.log.client.EncodedBatches;
+import io.termflow.log.client.LogClient;
+import io.termflow.log.client.RemoteLogClient;
+import io.termflow.protocol.client.LeaderClient;
+import io.termflow.protocol.message.CatalogMessage.GetCatalog;
+import io.termflow.protocol.message.LogMessage.PartitionData;
+import io.termflow.protocol.message.LogMessage.PartitionRead;
+import io.termflow.protocol.model.PartitionRange;
+import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.protocol.runtime.NodeConfig;
+import io.termflow.protocol.runtime.NodeConfig.Role;
+import io.termflow.protocol.system.SystemEnvironment;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/**
+ * Measures what each way of distributing the log would send to the workers. It fetches a running
+ * cluster's retained rows with the scans of each design, and counts the encoded bytes.
+ */
+@Command(
+    name = "fan-out",
+    description =
+        "Compare the bytes per event of ways to distribute the log, on the tables and views of a local cluster.",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true)
+final class FanOutCommand implements Callable<Integer> {
+  private static final long TIMEOUT_MILLIS = 30_000;
+
+  @Option(
+      names = "--cluster",
+      required = true,
+      paramLabel = "DIRECTORY",
+      description = "The --data-dir of the running cluster.")
+  Path clusterDirectory = Path.of("");
+
+  @Option(
+      names = "--hosts",
+      paramLabel = "N",
+      description = "The number of worker hosts to assume.")
+  int hostCount = 25;
+
+  /** The scans of one task on one partition. */
+  private record Reader(
+      int hostIndex, Relation.Table table, PartitionRange range, List<ScanSpec> scans) {}
+
+  private record Client(EventLoop loop, LogClient log) {
+    <T> T call(Supplier<CompletableFuture<T>> action) {
+      return CompletableFuture.supplyAsync(action, loop).thenCompose(result -> result).join();
+    }
+  }
+
+  @Override
+  public Integer call() throws IOException {
+    CommandException.check(hostCount >= 2, "--hosts is " + hostCount + "; it must be at least 2");
+    ClusterLayout layout = LocalCluster.open(clusterDirectory).getLayout();
+    List<Address> coordinators =
+        layout.getNodes(Role.COORDINATOR).stream()
+            .map(node -> new Address(Ports.LOOPBACK, node.port()))
+            .toList();
+    Path directory = Files.createTempDirectory("termflow-");
+    try (var environment =
+        SystemEnvironment.open(
+            new NodeConfig(
+                layout.clusterId(),
+                "fan-out",
+                Role.FRONTEND,
+                "fan-out",
+                directory,
+                new Address(Ports.LOOPBACK, 0),
+                Ports.LOOPBACK,
+                null,
+                coordinators,
+                List.of(),
+                false))) {
+      EventLoop loop = environment.createEventLoop("fan-out");
+      var coordinator = new LeaderClient(loop, coordinators);
+      var client = new Client(loop, new RemoteLogClient(loop, coordinator));
+      printDesigns(
+          client,
+          client.call(() -> coordinator.call(new GetCatalog(), TIMEOUT_MILLIS)).relations());
+    } finally {
+      Directories.deleteTree(directory);
+    }
+    return 0;
+  }
+
+  private void printDesigns(Client client, List<Relation> relations) {
+    Map<Long, Relation.Table> tables = new TreeMap<>();
+    for (Relation relation : relations) {
+      if (relation instanceof Relation.Table table && table.primaryKey().isEmpty()) {
+        tables.put(table.id(), table);
+      }
+    }
+    List<PartitionRange> ranges =
+        client.call(() -> client.log().getOffsets(List.copyOf(tables.values())));
+    double eventCount =
+        ranges.stream().mapToLong(range -> range.endOffset() - range.startOffset()).sum();
+    Map<String, List<Reader>> designs = new LinkedHashMap<>();
+    List<Reader> tasks = placeTasks(relations, tables, ranges, false);
+    designs.put("each task: its columns, filtered at the log", tasks);
+    designs.put(
+        "each task: its columns, unfiltered",
+        tasks.stream().map(task -> mergeReaders(List.of(task), false)).toList());
+    for (boolean isByPartition : List.of(false, true)) {
+      Collection<List<Reader>> byHost =
+          placeTasks(relations, tables, ranges, isByPartition).stream()
+              .collect(Collectors.groupingBy(reader -> List.of(reader.hostIndex(), reader.range())))
+              .values();
+      for (boolean isFiltered : List.of(false, true)) {
+        designs.put(
+            "each host"
+                + (isByPartition ? ", tasks placed by partition" : "")
+                + ": "
+                + (isFiltered ? "union of the filters" : "unfiltered"),
+            byHost.stream().map(readers -> mergeReaders(readers, isFiltered)).toList());
+      }
+    }
+    designs.forEach(
+        (name, readers) ->
+            System.out.printf(
+                Locale.ROOT,
+                "%8.1f bytes per event  %s%n",
+                readers.stream().mapToLong(reader -> countBytes(client, reader)).sum() / eventCount,
+                name));
+  }
+
+  /**
+   * Gives each view two tasks on two hosts. By partition, each half of the hosts has one task
+   * index.
+   */
+  private List<Reader> placeTasks(
+      List<Relation> relations,
+      Map<Long, Relation.Table> tables,
+      List<PartitionRange> ranges,
+      boolean isByPartition) {
+    var random = new Random(0);
+    List<Reader> readers = new ArrayList<>();
+    for (Relation relation : relations) {
+      if (relation instanceof Relation.View view) {
+        int half = hostCount / 2;
+        int first = random.nextInt(isByPartition ? half : hostCount);
+        int second =
+            isByPartition
+                ? random.nextInt(half, hostCount)
+                : (first + random.nextInt(1, hostCount)) % hostCount;
+        for (PartitionRange range : ranges) {
+          List<ScanSpec> scans =
+              view.plan().sources().stream()
+                  .filter(source -> source.relationId() == range.relationId())
+                  .map(DataflowPlan.Source::scan)
+                  .toList();
+          if (!scans.isEmpty()) {
+            readers.add(
+                new Reader(
+                    range.partition() % 2 == 0 ? first : second,
+                    requireNonNull(tables.get(range.relationId())),
+                    range,
+                    scans));
+          }
+        }
+      }
+    }
+    return readers;
+  }
+
+  /** Returns one scan with every column that the receiver needs to evaluate all of the scans. */
+  private static Reader mergeReaders(List<Reader> readers, boolean isFiltered) {
+    Set<Integer> columns = new TreeSet<>();
+    List<ScanSpec> scans = readers.stream().flatMap(reader -> reader.scans().stream()).toList();
+    List<Expression> filters =
+        scans.stream().map(ScanSpec::filter).filter(Objects::nonNull).toList();
+    scans.forEach(scan -> columns.addAll(scan.columns()));
+    filters.forEach(filter -> collectColumns(filter, columns));
+    Expression union =
+        isFiltered && filters.size() == scans.size()
+            ? filters.stream()
+                .distinct()
+                .reduce(
+                    (left, right) ->
+                        new Expression.Call(Expressions.OR, List.of(left, right), DataType.BOOLEAN))
+                .orElseThrow()
+            : null;
+    Reader first = readers.getFirst();
+    return new Reader(
+        first.hostIndex(),
+        first.table(),
+        first.range(),
+        List.of(
+            new ScanSpec(List.copyOf(columns), union, List.of(), -1, scans.getFirst().timeZone())));
+  }
+
+  private static void collectColumns(Expression expression, Set<Integer> columns) {
+    if (expression instanceof Expression.Column column) {
+      columns.add(column.index());
+    } else if (expression instanceof Expression.Call call) {
+      call.arguments().forEach(argument -> collectColumns(argument, columns));
+    }
+  }
+
+  private static long countBytes(Client client, Reader reader) {
+    PartitionRange range = reader.range();
+    long byteCount = 0;
+    for (long offset = range.startOffset(); offset < range.endOffset(); ) {
+      var read =
+          new PartitionRead(
+              range.relationId(), range.partition(), offset, range.endOffset(), reader.scans());
+      PartitionData data = client.call(() -> client.log().fetch(List.of(read))).getFirst();
+      byteCount +=
+          data.batches().stream()
+              .flatMap(List::stream)
+              .mapToLong(batch -> EncodedBatches.countBytes(EncodedBatches.encodeBatch(batch)))
+              .sum();
+      offset = data.nextOffset();
+    }
+    return byteCount;
+  }
+}
