@@ -59,7 +59,7 @@ import java.util.function.Supplier;
  * is discarded when it steps down; the next leader rebuilds it from the nodes' registrations.
  */
 final class Leader {
-  private static final int TICKS_PER_DEADLINE_CHECK = 4;
+  private static final int TICKS_PER_DEADLINE_CHECK = 2;
   private static final long HOLD_TIMEOUT_MILLIS = 2000;
 
   private final NodeConfig config;
@@ -156,6 +156,7 @@ final class Leader {
   void handleMessage(Connection connection, Message message) {
     Member sender = membership.findSender(connection);
     if (sender != null && message instanceof TaskMessage taskMessage) {
+      membership.recordContact(sender);
       views.handleTaskMessage(sender, taskMessage);
     } else if (sender != null && message instanceof LogEntrySynced(long entryCount)) {
       storageCheck.handleEntrySynced(entryCount);
@@ -175,7 +176,7 @@ final class Leader {
       case RenewEpochLease renewal ->
           proposer.confirmLeadership().thenCompose(_ -> leases.renewLease(renewal));
       case Heartbeat heartbeat ->
-          CompletableFuture.completedFuture(membership.handleHeartbeat(heartbeat));
+          CompletableFuture.completedFuture(membership.handleHeartbeat(connection, heartbeat));
       case Register registration -> registerNode(connection, registration);
       case GetCatalog _ ->
           readState(

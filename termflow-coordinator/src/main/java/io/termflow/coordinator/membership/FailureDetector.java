@@ -23,9 +23,11 @@ final class FailureDetector {
   private static final long MAX_TIMEOUT_MILLIS = 8000;
   private static final long MAX_OVERLOAD_TIMEOUT_MILLIS = 3000;
   private static final long MAX_MACHINE_TIMEOUT_MILLIS = 1500;
-  private static final long CALM_GAP_MILLIS = 300;
+  private static final long CALM_GAP_MILLIS = 450;
   private static final long CALM_LATENCY_MILLIS = 150;
-  private static final long LATE_MILLIS = 500;
+  private static final long QUIET_MILLIS = 350;
+  private static final long LATE_MILLIS = 550;
+  private static final long INSPECTION_INTERVAL_MILLIS = 100;
 
   /** Nodes that were silent together resume one after another, so the last ones get more time. */
   private static final long RESUME_GRACE_MILLIS = 500;
@@ -55,7 +57,7 @@ final class FailureDetector {
   private static final class History {
     final NodeInfo node;
     final long warmUpEndMillis;
-    long lastHeartbeatMillis;
+    long lastContactMillis;
     long peakGapMillis;
     long peakTimeMillis;
     long stallMillis;
@@ -63,7 +65,7 @@ final class FailureDetector {
     int inspectionCount;
     long nextInspectionMillis;
 
-    // What witnesses have reported since the last heartbeat.
+    // What witnesses have reported since the last contact.
     ProcessState processState = ProcessState.UNKNOWN;
     boolean hasBeenBusy;
     int idleCount;
@@ -71,7 +73,7 @@ final class FailureDetector {
     History(NodeInfo node, long nowMillis, long warmUpEndMillis) {
       this.node = node;
       this.warmUpEndMillis = warmUpEndMillis;
-      lastHeartbeatMillis = nowMillis;
+      lastContactMillis = nowMillis;
     }
 
     long getRecentGapMillis(long nowMillis) {
@@ -79,7 +81,7 @@ final class FailureDetector {
     }
 
     boolean isLate(long nowMillis) {
-      return nowMillis - lastHeartbeatMillis > LATE_MILLIS;
+      return nowMillis - lastContactMillis > LATE_MILLIS;
     }
 
     boolean sharesAddressWith(History other) {
@@ -106,14 +108,19 @@ final class FailureDetector {
   }
 
   void recordHeartbeat(String nodeId, long stallMillis, long nowMillis) {
+    recordContact(nodeId, nowMillis);
+    requireNonNull(histories.get(nodeId)).stallMillis = stallMillis;
+  }
+
+  void recordContact(String nodeId, long nowMillis) {
     History history = requireNonNull(histories.get(nodeId));
-    long gapMillis = nowMillis - history.lastHeartbeatMillis;
+    long gapMillis = nowMillis - history.lastContactMillis;
     if (gapMillis > history.getRecentGapMillis(nowMillis)) {
       history.peakGapMillis = gapMillis;
       history.peakTimeMillis = nowMillis;
     }
-    history.lastHeartbeatMillis = nowMillis;
-    history.stallMillis = stallMillis;
+    history.lastContactMillis = nowMillis;
+
     history.processState = ProcessState.UNKNOWN;
     history.hasBeenBusy = false;
     history.idleCount = 0;
@@ -124,10 +131,18 @@ final class FailureDetector {
         (heapBytes >> 20) * PAUSE_MILLIS_PER_HEAP_MIB;
   }
 
-  /** Returns whether the node has missed heartbeats, so that it should get no new work. */
+  /** Returns whether the node has left a ping unanswered, so that it should get no new work. */
   boolean isLate(String nodeId, long nowMillis) {
     History history = histories.get(nodeId);
     return history == null || history.isLate(nowMillis);
+  }
+
+  /** Returns the nodes that need a ping. */
+  List<String> listQuietNodeIds(long nowMillis) {
+    return histories.values().stream()
+        .filter(history -> nowMillis - history.lastContactMillis >= QUIET_MILLIS)
+        .map(history -> history.node.nodeId())
+        .toList();
   }
 
   /**
@@ -144,6 +159,7 @@ final class FailureDetector {
         int witnessIndex =
             Math.floorMod(
                 suspect.node.nodeId().hashCode() + suspect.inspectionCount++, witnesses.size());
+        suspect.nextInspectionMillis = nowMillis + INSPECTION_INTERVAL_MILLIS;
         inspections.add(
             new Inspection(suspect.node, witnesses.get(witnessIndex).node.nodeId(), nowMillis));
       }
@@ -166,7 +182,7 @@ final class FailureDetector {
   void recordInspection(Inspection inspection, ProcessState state, long nowMillis) {
     History history = histories.get(inspection.suspect().nodeId());
     if (history == null
-        || history.lastHeartbeatMillis >= inspection.requestMillis()
+        || history.lastContactMillis >= inspection.requestMillis()
         || state == ProcessState.UNKNOWN) {
       return;
     }
@@ -194,14 +210,14 @@ final class FailureDetector {
     boolean isWidespread = nowMillis < widespreadEndMillis;
     long overloadTimeoutMillis = lateNodes.isEmpty() ? 0 : computeOverloadTimeout(nowMillis);
     for (History history : lateNodes) {
-      long silenceMillis = nowMillis - history.lastHeartbeatMillis;
+      long silenceMillis = nowMillis - history.lastContactMillis;
       if (silenceMillis
           > (isWidespread
               ? MAX_TIMEOUT_MILLIS
               : computeTimeout(history, overloadTimeoutMillis, nowMillis))) {
         failures.put(
             history.node.nodeId(),
-            "no heartbeat for "
+            "silent for "
                 + silenceMillis
                 + " ms; the state of its process is "
                 + history.processState);

@@ -42,6 +42,7 @@ import org.slf4j.LoggerFactory;
 public final class Membership {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
   private static final long INSPECTION_TIMEOUT_MILLIS = 1000;
+  private static final long PING_TIMEOUT_MILLIS = 8000;
   private static final long GRACE_MILLIS = 3000;
   private static final long RESTART_GRACE_MILLIS = 15_000;
   private static final long MAX_GRACE_MILLIS = 90_000;
@@ -67,6 +68,7 @@ public final class Membership {
   private final Map<Connection, Session> sessionsByConnection = new HashMap<>();
   private final Set<Session> logSessions = new LinkedHashSet<>();
 
+  private final Map<String, Connection> heartbeatConnections = new HashMap<>();
   private final Set<Connection> pingedConnections = new HashSet<>();
 
   /** Nodes that were alive under the previous leader, and have not registered with this one. */
@@ -237,12 +239,13 @@ public final class Membership {
     }
   }
 
-  public HeartbeatResult handleHeartbeat(Heartbeat heartbeat) {
+  public HeartbeatResult handleHeartbeat(Connection connection, Heartbeat heartbeat) {
     Session session = sessions.get(heartbeat.nodeId());
     boolean hasSession =
         session != null && session.member().incarnation() == heartbeat.incarnation();
     if (hasSession) {
       detector.recordHeartbeat(heartbeat.nodeId(), heartbeat.stallMillis(), clock.getMillis());
+      heartbeatConnections.put(heartbeat.nodeId(), connection);
       detector.setHeapSize(heartbeat.nodeId(), heartbeat.heapBytes());
       recordLogStatus(heartbeat.nodeId(), heartbeat.log());
     }
@@ -298,12 +301,10 @@ public final class Membership {
     }
   }
 
-  /** Called about ten times a second. */
+  /** Called about twenty times a second. */
   public void checkDeadlines(long commitLatencyMillis) {
     detector.setCommitLatency(commitLatencyMillis);
-    sessions.values().stream()
-        .filter(session -> isLate(session.member().nodeId()))
-        .forEach(this::pingSession);
+    detector.listQuietNodeIds(clock.getMillis()).forEach(this::pingNode);
     detector.planInspections(clock.getMillis()).forEach(this::startInspection);
     boolean isGraceOver = isInGracePeriod && hasGraceExpired();
     if (isConfirmingFailures
@@ -315,18 +316,34 @@ public final class Membership {
     loop.observe(proposer.confirmLeadership(), _ -> declareFailures(), _ -> {});
   }
 
-  /** A node that answers on its session is alive, whatever delays its heartbeat connection. */
-  private void pingSession(Session session) {
-    if (pingedConnections.add(session.connection())) {
+  /** Records any sign of life of a node with a session. */
+  public void recordContact(Member member) {
+    detector.recordContact(member.nodeId(), clock.getMillis());
+  }
+
+  /** A late node is also pinged on its session, in case its heartbeat connection is at fault. */
+  private void pingNode(String nodeId) {
+    Session session = requireNonNull(sessions.get(nodeId));
+    Connection heartbeats = heartbeatConnections.get(nodeId);
+    if (heartbeats != null && heartbeats.isOpen()) {
+      sendPing(session, heartbeats);
+    }
+    if (isLate(nodeId)) {
+      sendPing(session, session.connection());
+    }
+  }
+
+  private void sendPing(Session session, Connection connection) {
+    if (pingedConnections.add(connection)) {
       loop.observe(
-          session.connection().call(new Message.Ping(), INSPECTION_TIMEOUT_MILLIS),
+          connection.call(new Message.Ping(), PING_TIMEOUT_MILLIS),
           _ -> {
-            pingedConnections.remove(session.connection());
+            pingedConnections.remove(connection);
             if (session.equals(sessions.get(session.member().nodeId()))) {
-              detector.recordHeartbeat(session.member().nodeId(), 0, clock.getMillis());
+              recordContact(session.member());
             }
           },
-          _ -> pingedConnections.remove(session.connection()));
+          _ -> pingedConnections.remove(connection));
     }
   }
 
@@ -403,6 +420,7 @@ public final class Membership {
       sessionsByConnection.remove(session.connection());
       logSessions.remove(session);
       detector.removeNode(nodeId);
+      heartbeatConnections.remove(nodeId);
       logTerms.remove(nodeId);
     }
     return session;

@@ -130,7 +130,7 @@ class FailureDetectorTest {
     for (long nowMillis = 200; nowMillis <= 800; nowMillis += 200) {
       detector.recordHeartbeat("a", 0, nowMillis);
     }
-    assertEquals(3100, measureDetectionMillis(800));
+    assertEquals(2800, measureDetectionMillis(800));
   }
 
   @Test

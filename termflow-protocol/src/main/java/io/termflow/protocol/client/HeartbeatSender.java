@@ -2,20 +2,29 @@ package io.termflow.protocol.client;
 
 import io.termflow.protocol.message.MembershipMessage.Heartbeat;
 import io.termflow.protocol.message.MembershipMessage.LogStatus;
+import io.termflow.protocol.message.MembershipMessage.NodeInfo;
 import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.ConnectionPool;
 import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.protocol.runtime.NodeConfig;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends a node's heartbeats from a loop of its own, so that a busy main loop does not delay them.
+ * Sends a node's heartbeats from a loop of its own, which also answers the leader's pings, so that
+ * a busy main loop delays neither.
  */
 final class HeartbeatSender {
   private static final long INTERVAL_MILLIS = 200;
-  private static final long SUSPICION_MILLIS = 2 * INTERVAL_MILLIS;
+
+  /**
+   * A worker's acknowledgements show that it is alive, and the leader pings it in their absence.
+   */
+  private static final long WORKER_INTERVAL_MILLIS = 1000;
+
+  private static final long SUSPICION_MILLIS = 400;
   private static final long TIMEOUT_MILLIS = 3000;
   private static final long MAIN_LOOP_CHECK_MILLIS = 2000;
 
@@ -30,14 +39,14 @@ final class HeartbeatSender {
   private final PositionWitness witness;
   private final ConnectionPool connections;
   private @Nullable Target target;
-  private long lastResponseMillis;
+
   private long mainLoopCheckMillis;
   private volatile boolean isMainLoopCheckPending;
 
   HeartbeatSender(
       EventLoop loop,
       EventLoop mainLoop,
-      String nodeId,
+      NodeInfo node,
       Supplier<LogStatus> logStatus,
       PositionWitness witness,
       LongSupplier heapBytes) {
@@ -46,9 +55,11 @@ final class HeartbeatSender {
     this.witness = witness;
     this.loop = loop;
     this.mainLoop = mainLoop;
-    this.nodeId = nodeId;
+    nodeId = node.nodeId();
+    long intervalMillis =
+        node.role() == NodeConfig.Role.WORKER ? WORKER_INTERVAL_MILLIS : INTERVAL_MILLIS;
     connections = new ConnectionPool(loop, Connection.Handler.NONE);
-    loop.execute(() -> loop.scheduleRepeating(INTERVAL_MILLIS, this::sendHeartbeat));
+    loop.execute(() -> loop.scheduleRepeating(intervalMillis, this::sendHeartbeat));
   }
 
   /** Directs heartbeats to a new session. The two callbacks run on the main loop. */
@@ -56,7 +67,6 @@ final class HeartbeatSender {
     loop.execute(
         () -> {
           target = new Target(address, incarnation, onSilence, onSessionLost);
-          lastResponseMillis = loop.getMonotonicMillis();
           sendHeartbeat();
         });
   }
@@ -67,9 +77,14 @@ final class HeartbeatSender {
       return;
     }
     long nowMillis = loop.getMonotonicMillis();
-    if (nowMillis - lastResponseMillis >= SUSPICION_MILLIS) {
-      mainLoop.execute(current.onSilence());
-    }
+    EventLoop.Timer suspicion =
+        loop.schedule(
+            SUSPICION_MILLIS,
+            () -> {
+              if (current.equals(target)) {
+                mainLoop.execute(current.onSilence());
+              }
+            });
     Connection connection = connections.getConnection(current.address());
     loop.observe(
         connection.call(
@@ -81,7 +96,7 @@ final class HeartbeatSender {
                 heapBytes.getAsLong()),
             TIMEOUT_MILLIS),
         result -> {
-          lastResponseMillis = loop.getMonotonicMillis();
+          suspicion.cancel();
           if (result.hasSession()) {
             witness.recordPosition(result.position());
           } else {

@@ -84,7 +84,7 @@ public final class NodeSession {
         new HeartbeatSender(
             environment.createEventLoop("heartbeat"),
             loop,
-            nodeInfo.nodeId(),
+            nodeInfo,
             listener::getLogStatus,
             witness,
             environment::getHeapBytes);

@@ -62,7 +62,8 @@ public sealed interface MembershipMessage extends Message {
   record Registered(long leaderTerm, long incarnation) implements MembershipMessage {}
 
   /**
-   * Sent every 200 ms on a second connection, from a thread that does nothing else.
+   * Sent every 200 ms, by a worker every second, on a second connection, from a thread that does
+   * nothing else.
    *
    * @param stallMillis for how long the node's main event loop has not responded
    * @param heapBytes the current size of the node's heap, which bounds a collector pause
