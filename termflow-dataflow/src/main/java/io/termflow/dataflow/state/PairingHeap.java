@@ -1,5 +1,7 @@
 package io.termflow.dataflow.state;
 
+import io.termflow.core.batch.Hashing;
+
 /**
  * Priority queues of a table's rows, linked through two derived words of each row. A queue is
  * identified by its root, which is its first row in the order, or -1 if it is empty. Insertion
@@ -7,6 +9,9 @@ package io.termflow.dataflow.state;
  */
 public final class PairingHeap {
   public static final int WORD_COUNT = 2;
+
+  /** In a smaller table, removing a root is fast however many children it has. */
+  private static final int MIN_PAIRED_ROW = 1 << 19;
 
   private final RowStore store;
   private final RowComparator comparator;
@@ -16,6 +21,8 @@ public final class PairingHeap {
 
   /** Holds the previous sibling, or the parent of a first child. */
   private final int previousWord;
+
+  private long insertionCount;
 
   public PairingHeap(RowStore store, int firstWord, RowComparator comparator) {
     this.store = store;
@@ -27,7 +34,11 @@ public final class PairingHeap {
   /** Returns the new root. */
   public int insertRow(int root, int row) {
     setLinks(row, -1, -1);
-    return root < 0 ? row : mergeTrees(root, row);
+    int newRoot = root < 0 ? row : mergeTrees(root, row);
+    if (row >= MIN_PAIRED_ROW) {
+      pairChildren(newRoot);
+    }
+    return newRoot;
   }
 
   /** Returns the new root. */
@@ -64,6 +75,29 @@ public final class PairingHeap {
       if (position >= rootLimit && getSibling(row) >= 0) {
         roots.add(getSibling(row));
       }
+    }
+  }
+
+  /**
+   * Merges the first two children of a root a random number of times, once on average. After n
+   * insertions it then has about the square root of n children, and not n, which bounds its
+   * removal.
+   */
+  private void pairChildren(int root) {
+    for (int count = Long.numberOfTrailingZeros(Hashing.combineHash(1, ++insertionCount));
+        count > 0;
+        count--) {
+      int first = getChild(root);
+      int second = first < 0 ? -1 : getSibling(first);
+      if (second < 0) {
+        return;
+      }
+      int next = getSibling(second);
+      int pair = mergeTrees(first, second);
+      setLinks(pair, getChild(pair), next);
+      setPrevious(next, pair);
+      setPrevious(pair, root);
+      setLinks(root, pair, -1);
     }
   }
 
