@@ -15,7 +15,7 @@ public enum DiskFormat {
   RAFT_STORAGE(1),
   RAFT_SNAPSHOT(1),
   /** The coordinator's entries and snapshots, which include the plans of the views. */
-  COORDINATOR_STATE(2),
+  COORDINATOR_STATE(3),
   /** The log server's frames, entries and snapshots. */
   LOG(1),
   CHECKPOINT_SEGMENT(1),

@@ -12,6 +12,7 @@ import io.termflow.dataflow.function.Kernel;
 import io.termflow.dataflow.function.LongRange;
 import io.termflow.dataflow.function.Overload;
 import io.termflow.dataflow.plan.Expression.Call;
+import io.termflow.dataflow.result.ColumnReader;
 import io.termflow.dataflow.value.ValueOrder;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -40,6 +41,8 @@ final class CallEvaluator implements Evaluator {
   /** Whether the kernel may run on dictionary entries that no row refers to. */
   private final boolean runsOnAllEntries;
 
+  private @Nullable ResultCache cache;
+
   /** Evaluates an overload of the function registry. */
   CallEvaluator(Call call, ZoneId zone, List<Evaluator> operands, Overload overload) {
     this(
@@ -50,6 +53,9 @@ final class CallEvaluator implements Evaluator {
         overload.isStrict(),
         overload.isCheap(call),
         overload.canFail(call));
+    if (overload.isExpensive() && varyingIndex >= 0 && !Expressions.containsNow(call)) {
+      cache = new ResultCache(call.type());
+    }
   }
 
   CallEvaluator(
@@ -229,7 +235,17 @@ final class CallEvaluator implements Evaluator {
   }
 
   private Vector applyKernel(Vector[] vectors, int rowCount) {
-    return kernel.apply(new Arguments(call, zone, vectors, isConstant, rowCount));
+    if (cache == null) {
+      return kernel.apply(new Arguments(call, zone, vectors, isConstant, rowCount));
+    }
+    return cache.computeResults(
+        vectors[varyingIndex],
+        rowCount,
+        (missed, missedCount) -> {
+          Vector[] operandVectors = vectors.clone();
+          operandVectors[varyingIndex] = missed;
+          return kernel.apply(new Arguments(call, zone, operandVectors, isConstant, missedCount));
+        });
   }
 
   /** An entry that only NULL rows refer to may be empty, which is a valid value only of text. */

@@ -146,7 +146,10 @@ public final class ExpressionCompiler {
       case Expressions.AND, Expressions.OR ->
           new LogicalEvaluator(call.name().equals(Expressions.OR), operands);
       case Expressions.PREFILTER -> new PrefilterEvaluator(operands.getFirst());
-      case Expressions.CASE -> new CaseEvaluator(call.type(), operands);
+      case Expressions.CASE ->
+          MaskEvaluator.canEvaluate(call)
+              ? new MaskEvaluator(operands.get(0), operands.get(1))
+              : new CaseEvaluator(call.type(), operands);
       case Expressions.COALESCE -> new CoalesceEvaluator(call.type(), operands);
       default -> {
         // Comparison kernels are fastest with the constant on the right.

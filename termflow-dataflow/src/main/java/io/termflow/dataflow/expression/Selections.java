@@ -2,6 +2,7 @@ package io.termflow.dataflow.expression;
 
 import io.termflow.core.batch.LongVector;
 import io.termflow.dataflow.function.LongRange;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,5 +75,15 @@ final class Selections {
       kept += nulls[row] ? 0 : 1;
     }
     return kept;
+  }
+
+  /** Returns a flag for each of {@code rowCount} rows that is not among {@code rows[0..count)}. */
+  static boolean[] markUnselected(int[] rows, int count, int rowCount) {
+    boolean[] flags = new boolean[rowCount];
+    Arrays.fill(flags, true);
+    for (int index = 0; index < count; index++) {
+      flags[rows[index]] = false;
+    }
+    return flags;
   }
 }

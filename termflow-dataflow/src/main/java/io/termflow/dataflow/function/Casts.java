@@ -36,6 +36,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import java.time.ZoneOffset;
 import java.util.UUID;
 
 /** The kernels of all casts. */
@@ -78,7 +79,11 @@ final class Casts {
       case DATE, TIMESTAMP, TIMESTAMPTZ ->
           source.kind() == target.kind() && target.precision() < 0
               ? arguments.getVector(0)
-              : RowKernels.computeLongs(arguments, Casts::castTime);
+              : source.kind() != DATE
+                      && target.kind() == DATE
+                      && TimeOperators.getCalendarZone(arguments, 0) instanceof ZoneOffset offset
+                  ? castToDates(arguments, offset)
+                  : RowKernels.computeLongs(arguments, Casts::castTime);
       case JSONB -> RowKernels.computeObjects(arguments, row -> castJson(row.getJson(0), target));
     };
   }
@@ -224,6 +229,16 @@ final class Casts {
               DoubleKernels.roundToIntegers(arguments.getLongs(0), arguments.getRowCount(), target),
               null);
     };
+  }
+
+  private static Vector castToDates(Arguments arguments, ZoneOffset offset) {
+    long[] micros = arguments.getLongs(0);
+    long offsetMicros = DateTimes.getOffset(0, offset);
+    long[] days = new long[arguments.getRowCount()];
+    for (int row = 0; row < days.length; row++) {
+      days[row] = Math.floorDiv(micros[row] + offsetMicros, MICROS_PER_DAY);
+    }
+    return new LongVector(days, null);
   }
 
   private static long castTime(Arguments row) {

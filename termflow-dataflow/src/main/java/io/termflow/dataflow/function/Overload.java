@@ -27,6 +27,7 @@ public final class Overload {
   private @Nullable Kernel kernel;
   private @Nullable Predicate<Call> infallibleCondition;
   private boolean isCheap;
+  private boolean isExpensive;
   private boolean isStrict = true;
   private boolean isVariadic;
 
@@ -51,6 +52,11 @@ public final class Overload {
         call.arguments().stream()
             .anyMatch(argument -> !argument.type().isLong() && !(argument instanceof Literal));
     return isCheap && call.type().isLong() && !(hasBytesInput && canFail(call));
+  }
+
+  /** Returns whether a row takes so long that looking up an earlier result pays. */
+  public boolean isExpensive() {
+    return isExpensive;
   }
 
   public boolean isStrict() {
@@ -83,6 +89,11 @@ public final class Overload {
 
   Overload markInfallibleIf(Predicate<Call> condition) {
     infallibleCondition = condition;
+    return this;
+  }
+
+  Overload markExpensive() {
+    isExpensive = true;
     return this;
   }
 

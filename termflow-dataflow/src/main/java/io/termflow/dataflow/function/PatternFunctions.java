@@ -41,6 +41,7 @@ final class PatternFunctions {
                   });
       case "~", "!~", "~*", "!~*" ->
           defineMatch(functions, pattern -> new Regex(pattern, ""))
+              .markExpensive()
               .computeBoolean(
                   row ->
                       isNegated
@@ -59,11 +60,13 @@ final class PatternFunctions {
       case "substring", "regexp_substr" ->
           functions
               .define(TEXT, TEXT, TEXT)
+              .markExpensive()
               .computeObject(
                   row -> getRegex(row, "").findMatch(row.getString(0), name.equals("substring")));
       case "regexp_count" ->
           functions
               .define(INTEGER, TEXT, TEXT)
+              .markExpensive()
               .computeLong(row -> getRegex(row, "").countMatches(row.getString(0)));
       case "regexp_like" -> {
         functions
@@ -71,15 +74,18 @@ final class PatternFunctions {
             .expandTo(operands -> new Call("~", operands, DataType.BOOLEAN));
         functions
             .define(BOOLEAN, TEXT, TEXT, TEXT)
+            .markExpensive()
             .computeBoolean(row -> getRegexWithFlags(row, 2).matchesText(row.getString(0)));
       }
       case "regexp_replace" -> {
         functions
             .define(TEXT, TEXT, TEXT, TEXT)
+            .markExpensive()
             .computeObject(
                 row -> getRegex(row, "").replaceMatches(row.getString(0), row.getString(2), false));
         functions
             .define(TEXT, TEXT, TEXT, TEXT, TEXT)
+            .markExpensive()
             .computeObject(
                 row ->
                     getRegexWithFlags(row, 3)

@@ -9,6 +9,8 @@ import static io.termflow.dataflow.function.Overload.ANY;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.BytesVectorBuilder;
+import io.termflow.core.batch.Value;
+import io.termflow.core.batch.Vector;
 import io.termflow.core.batch.VectorBuilder;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.Expressions;
@@ -82,8 +84,8 @@ final class StringFunctions {
               .define(INTEGER, TEXT)
               .markInfallible()
               .computeLong(row -> 8L * (row.getEnd(0) - row.getStart(0)));
-      case "lower" -> defineUnary(functions, StringFunctions::toLowerCase);
-      case "upper" -> defineUnary(functions, text -> mapCodePoints(text, Character::toUpperCase));
+      case "lower" -> defineCaseMapping(functions, 'A', Character::toLowerCase);
+      case "upper" -> defineCaseMapping(functions, 'a', Character::toUpperCase);
       case "initcap" -> defineUnary(functions, StringFunctions::capitalizeWords);
       case "reverse" ->
           defineUnary(functions, text -> new StringBuilder(text).reverse().toString());
@@ -194,9 +196,7 @@ final class StringFunctions {
               .computeObject(
                   row -> translateText(row.getString(0), row.getString(1), row.getString(2)));
       case "split_part" ->
-          functions
-              .define(TEXT, TEXT, TEXT, INTEGER)
-              .computeObject(row -> findPart(row.getString(0), row.getString(1), row.getInt(2)));
+          functions.define(TEXT, TEXT, TEXT, INTEGER).appendRows(StringFunctions::appendPart);
       case "ascii" ->
           functions
               .define(INTEGER, TEXT)
@@ -228,6 +228,21 @@ final class StringFunctions {
         .define(TEXT, TEXT)
         .markInfallible()
         .computeObject(row -> function.apply(row.getString(0)));
+  }
+
+  private static void defineCaseMapping(
+      Functions functions, char firstLetter, IntUnaryOperator mapping) {
+    functions
+        .define(TEXT, TEXT)
+        .markInfallible()
+        .computeVector(
+            arguments -> {
+              Vector ascii = TextKernels.flipAsciiCase(arguments, firstLetter);
+              return ascii != null
+                  ? ascii
+                  : RowKernels.computeObjects(
+                      arguments, row -> mapCodePoints(row.getString(0), mapping));
+            });
   }
 
   /** Drops the code points that {@code mapping} maps to -1. */
@@ -355,6 +370,14 @@ final class StringFunctions {
           int targetIndex = findIndex(to, from.codePointCount(0, index));
           return targetIndex < to.length() ? to.codePointAt(targetIndex) : -1;
         });
+  }
+
+  private static void appendPart(Arguments row, VectorBuilder output) {
+    if (row.getInt(2) > 0 && row.getEnd(1) > row.getStart(1)) {
+      TextKernels.appendPart(row, (BytesVectorBuilder) output);
+    } else {
+      output.appendValue(Value.of(findPart(row.getString(0), row.getString(1), row.getInt(2))));
+    }
   }
 
   private static String findPart(String text, String delimiter, int position) {

@@ -31,12 +31,6 @@ public final class KeyedRows {
   private static final int PREVIOUS_WEIGHT_SHIFT = 1;
   private static final int INITIAL_STATE_LENGTH = 32;
 
-  private static final int MIN_SAMPLE_ROW_COUNT = 32;
-  private static final int UNMERGED_ROWS_PER_SAMPLE = 16;
-
-  /** No retraction looks up a row of an append-only input, and an expiry bounds its duplicates. */
-  private final boolean isMergeOptional;
-
   private final StateTable table;
   private final int columnCount;
   private final int[] keys;
@@ -57,7 +51,6 @@ public final class KeyedRows {
   private long[] touchStates = new long[INITIAL_STATE_LENGTH];
 
   private long timeMicros;
-  private int unmergedRowCredit;
 
   /** With {@code countsMatches}, each row also has a checkpointed counter. */
   public KeyedRows(OperatorContext context, PlanNode.JoinInput input, boolean countsMatches) {
@@ -68,7 +61,7 @@ public final class KeyedRows {
         input.expiry() == null
             ? null
             : ExpressionCompiler.compile(input.expiry(), ZoneId.of(context.timeZone()));
-    isMergeOptional = input.isAppendOnly() && expiry != null;
+
     weightColumn = columnCount + (expiry == null ? 0 : 1);
     matchCountColumn = countsMatches ? weightColumn + 1 : -1;
     touchWord = Math.max(weightColumn, matchCountColumn) + 1;
@@ -79,7 +72,9 @@ public final class KeyedRows {
             .createTable(
                 new TableSpec(types)
                     .setKeyCount(columnCount)
-                    .setKeyPerEpoch(isMergeOptional)
+
+                    // No retraction looks up a row of an append-only input.
+                    .setKeyPartial(input.isAppendOnly())
                     .setImmutableCount(weightColumn)
                     .setChainColumns(input.keys())
                     .setExpiryColumn(expiry == null ? -1 : columnCount)
@@ -112,7 +107,7 @@ public final class KeyedRows {
         expiry == null
             ? input
             : appendExpiry(input, (LongVector) expiry.evaluate(input, timeMicros));
-    storeRows(batch);
+    table.storeRows(batch, rowIds);
     for (int index = 0; index < batch.rowCount(); index++) {
       int state = touchRow(rowIds[index]);
       touchStates[state] += batch.getWeight(index);
@@ -221,24 +216,6 @@ public final class KeyedRows {
     long oldWeight =
         ((previous & HAD_MATCH) != 0) == isMatched ? previous >>> PREVIOUS_WEIGHT_SHIFT : 0;
     return (hasMatch(row) == isMatched ? getWeight(row) : 0) - oldWeight;
-  }
-
-  /**
-   * Stores the row id of each row. Where merging equal rows is optional, it samples whether that
-   * pays.
-   */
-  private void storeRows(Batch batch) {
-    if (unmergedRowCredit > 0) {
-      unmergedRowCredit -= batch.rowCount();
-      table.insertRows(batch, rowIds);
-      return;
-    }
-    int insertedCount = table.findOrInsertRows(batch, rowIds);
-    if (isMergeOptional
-        && insertedCount >= MIN_SAMPLE_ROW_COUNT
-        && insertedCount == batch.rowCount()) {
-      unmergedRowCredit = UNMERGED_ROWS_PER_SAMPLE * insertedCount;
-    }
   }
 
   /** The list's array also holds the rows that were taken but not finished. */

@@ -10,13 +10,24 @@ import org.jspecify.annotations.Nullable;
  * @param uniqueKey result columns that identify a row, or null if rows can repeat
  * @param partitionKeys result columns by which rows are distributed over tasks: empty if task 0 has
  *     all rows, null if any task may have any row
+ * @param isAppendOnly true only if no row of the result is ever retracted
  */
 public record DataflowPlan(
     List<Source> sources,
     PlanNode root,
     @Nullable List<Integer> uniqueKey,
     @Nullable List<Integer> partitionKeys,
-    String timeZone) {
+    String timeZone,
+    boolean isAppendOnly) {
+  public DataflowPlan(
+      List<Source> sources,
+      PlanNode root,
+      @Nullable List<Integer> uniqueKey,
+      @Nullable List<Integer> partitionKeys,
+      String timeZone) {
+    this(sources, root, uniqueKey, partitionKeys, timeZone, false);
+  }
+
   /** One read of a table or view. Sources of the same relation receive the same prefix of it. */
   public record Source(long relationId, ScanSpec scan) {}
 }

@@ -30,7 +30,9 @@ final class IndexLookup {
         }
       }
     }
-    boolean isChainKey = !literalsByReaderColumn.keySet().containsAll(result.keyColumns());
+    boolean isChainKey =
+        result.table().isKeyPartial()
+            || !literalsByReaderColumn.keySet().containsAll(result.keyColumns());
     if (isChainKey && !result.table().hasChains()) {
       return null;
     }

@@ -61,7 +61,8 @@ public final class ResultWriter implements Operator {
       spec.setPartitionColumns(ColumnLists.findIndexes(tableColumns, plan.partitionKeys()));
     }
     if (firstResultColumn >= 0 && keyCount > 0 && !keys.equals(List.of(0))) {
-      spec.setChainColumns(List.of(firstResultColumn));
+      spec.setChainColumns(List.of(firstResultColumn))
+          .setKeyPartial(plan.uniqueKey() == null && plan.isAppendOnly());
     }
     table = context.state().createTable(spec);
     deferredChanges =
@@ -85,6 +86,13 @@ public final class ResultWriter implements Operator {
   @Override
   public void addInput(int inputIndex, Batch batch) {
     Batch changes = batch.selectColumns(selectedColumns);
+    if (table.isKeyPartial()) {
+      table.storeRows(changes, rows);
+      for (int position = 0; position < changes.rowCount(); position++) {
+        table.addWeight(rows[position], changes.getWeight(position));
+      }
+      return;
+    }
     int conflictCount = applyChanges(changes);
     if (conflictCount > 0) {
       deferredChanges.addWeightedRows(changes.gather(positions, conflictCount), rows);

@@ -17,12 +17,15 @@ public final class BytesPool {
   private static final int MAX_PAGE_BYTES = 1 << 20;
   private static final int CODE_CACHE_SIZE = 1024;
   private static final int FREE = -1;
+  private static final int WINDOW_SIZE = 128;
   private static final byte[] FREE_PAGE = {};
 
   private final HashIndex index = new HashIndex();
   private final IntList freeIds = new IntList();
   private final IntList unreferencedIds = new IntList();
   private final int[] cachedCodes = new int[CODE_CACHE_SIZE];
+  private final int[] windowHashes = new int[WINDOW_SIZE];
+  private final int[] windowIds = new int[WINDOW_SIZE];
   private final IntList freePageIndexes = new IntList();
   private byte[][] pages = {new byte[MIN_PAGE_BYTES]};
   private int[] pageLiveBytes = new int[1];
@@ -41,6 +44,10 @@ public final class BytesPool {
 
   private long liveBytes;
   private int maxLength;
+
+  /** Keeps the compiler from eliminating the loads of {@link #prefetchValues}. */
+  @SuppressWarnings("unused")
+  private int prefetchChecksum;
 
   /** Returns the array that holds a value until the next {@link #collectGarbage}. */
   public byte[] getData(long id) {
@@ -69,7 +76,10 @@ public final class BytesPool {
   }
 
   int findId(byte[] data, int start, int end, boolean shouldIntern) {
-    int hash = (int) Hashing.hashBytes(data, start, end);
+    return findId(data, start, end, (int) Hashing.hashBytes(data, start, end), shouldIntern);
+  }
+
+  private int findId(byte[] data, int start, int end, int hash, boolean shouldIntern) {
     int id = index.findFirst(hash);
     while (id >= 0 && !Arrays.equals(getData(id), starts[id], getEnd(id), data, start, end)) {
       id = index.findNext(hash, id);
@@ -82,17 +92,23 @@ public final class BytesPool {
     BytesDictionary dictionary = vector.dictionary();
     int[] codes = vector.codes();
     if (dictionary.entryCount() > 2 * count) {
+      int[] rowIds = findEntryIds(dictionary, codes, count, shouldIntern);
       for (int row = 0; row < count; row++) {
-        ids[row] = findId(dictionary, codes[row], shouldIntern);
+        ids[row] = rowIds[row];
       }
     } else {
-      int[] idsPlusOne = new int[dictionary.entryCount()];
+      int[] ranksPlusOne = new int[dictionary.entryCount()];
+      int[] usedCodes = new int[Math.min(count, ranksPlusOne.length)];
+      int usedCount = 0;
       for (int row = 0; row < count; row++) {
-        int code = codes[row];
-        if (idsPlusOne[code] == 0) {
-          idsPlusOne[code] = findId(dictionary, code, shouldIntern) + 1;
+        if (ranksPlusOne[codes[row]] == 0) {
+          usedCodes[usedCount] = codes[row];
+          ranksPlusOne[codes[row]] = ++usedCount;
         }
-        ids[row] = idsPlusOne[code] - 1L;
+      }
+      int[] usedIds = findEntryIds(dictionary, usedCodes, usedCount, shouldIntern);
+      for (int row = 0; row < count; row++) {
+        ids[row] = usedIds[ranksPlusOne[codes[row]] - 1];
       }
     }
     boolean[] nulls = vector.nulls();
@@ -158,6 +174,42 @@ public final class BytesPool {
 
   long getMemoryBytes() {
     return pageBytes + 4L * Integer.BYTES * starts.length + index.getMemoryBytes();
+  }
+
+  /** Returns the id of each code. It loads what a window of them needs first, so misses overlap. */
+  private int[] findEntryIds(
+      BytesDictionary dictionary, int[] codes, int count, boolean shouldIntern) {
+    int[] ids = new int[count];
+    byte[] data = dictionary.data();
+    for (int first = 0; first < count; first += WINDOW_SIZE) {
+      int size = Math.min(WINDOW_SIZE, count - first);
+      for (int offset = 0; offset < size; offset++) {
+        int code = codes[first + offset];
+        windowHashes[offset] =
+            (int) Hashing.hashBytes(data, dictionary.getStart(code), dictionary.getEnd(code));
+      }
+      index.findFirstIds(windowHashes, size, windowIds);
+      prefetchValues(size);
+      for (int offset = 0; offset < size; offset++) {
+        int start = dictionary.getStart(codes[first + offset]);
+        int end = dictionary.getEnd(codes[first + offset]);
+        int id = windowIds[offset];
+        ids[first + offset] =
+            id >= 0 && Arrays.equals(getData(id), starts[id], getEnd(id), data, start, end)
+                ? id
+                : findId(data, start, end, windowHashes[offset], shouldIntern);
+      }
+    }
+    return ids;
+  }
+
+  private void prefetchValues(int count) {
+    int checksum = 0;
+    for (int offset = 0; offset < count; offset++) {
+int id = windowIds[offset];
+if (id >= 0 && lengths[id] > 0) { checksum += getData(id)[starts[id]]; }
+    }
+    prefetchChecksum = checksum;
   }
 
   private int addValue(byte[] data, int start, int end, int hash) {

@@ -52,7 +52,7 @@ final class ForeignChain {
     } else if (writerIndex % taskCount != taskIndex) {
       return;
     }
-    if (spec.keyCount < 0 || spec.isKeyPerEpoch) {
+    if (spec.keyCount < 0 || spec.isKeyPartial) {
       target.insertRows(owned, rows);
       return;
     }

@@ -15,6 +15,8 @@ final class KeyBatch {
 
   final int[] hashes = new int[Batch.TARGET_ROW_COUNT];
   final int[] insertedRows = new int[Batch.TARGET_ROW_COUNT];
+  final int[] pendingKeys = new int[Batch.TARGET_ROW_COUNT];
+  final int[] pendingHashes = new int[Batch.TARGET_ROW_COUNT];
   final int[] positions = new int[Batch.TARGET_ROW_COUNT];
   final int[] selectedRows = new int[Batch.TARGET_ROW_COUNT];
   final long[] wideScratch = new long[Batch.TARGET_ROW_COUNT];

@@ -20,6 +20,9 @@ public final class StateTable extends RowStore {
   /** The expiry second of a row that never expires. */
   public static final long NEVER = Long.MAX_VALUE;
 
+  private static final int MIN_SAMPLE_ROW_COUNT = 32;
+  private static final int UNMERGED_ROWS_PER_SAMPLE = 16;
+
   final TableSpec spec;
   final RowSet liveRows = new RowSet();
 
@@ -41,6 +44,10 @@ public final class StateTable extends RowStore {
   private int rowCount;
   private int rowLimit;
   private int freeRowSearchStart;
+  private int unmergedRowCredit;
+
+  /** Whether the last lookups inserted nearly all of their keys. */
+  private boolean isInsertingMostKeys;
 
   StateTable(TableSpec spec, BytesPool pool, KeyBatch keys) {
     super(
@@ -86,6 +93,10 @@ public final class StateTable extends RowStore {
 
   public boolean hasChains() {
     return chainIndex != null;
+  }
+
+  public boolean isKeyPartial() {
+    return spec.isKeyPartial;
   }
 
   public UndoLog getUndoLog() {
@@ -176,9 +187,23 @@ public final class StateTable extends RowStore {
     return insertedIndexes;
   }
 
+  /** Like {@link #findOrInsertRows}, but skips a partial key while samples find few equal rows. */
+  public void storeRows(Batch batch, int[] rows) {
+    if (unmergedRowCredit > 0) {
+      unmergedRowCredit -= batch.rowCount();
+      insertRows(batch, rows);
+      return;
+    }
+    int insertedCount = findOrInsertRows(batch, rows);
+    if (spec.isKeyPartial
+        && insertedCount >= MIN_SAMPLE_ROW_COUNT
+        && batch.rowCount() - insertedCount < insertedCount / UNMERGED_ROWS_PER_SAMPLE) {
+      unmergedRowCredit = UNMERGED_ROWS_PER_SAMPLE * insertedCount;
+    }
+  }
+
   /**
-   * Inserts every row of {@code batch} into a table whose key, if any, is per epoch; stores the
-   * ids.
+   * Inserts every row of {@code batch} into a table whose key, if any, is partial; stores the ids.
    */
   public void insertRows(Batch batch, int[] rows) {
     for (int position = 0; position < batch.rowCount(); position++) {
@@ -271,6 +296,8 @@ public final class StateTable extends RowStore {
       }
       fullIndex.cache.removeKeys(keys);
       saveDeletedKeys(rows, count);
+    } else if (keyIndex != null) {
+      keyIndex.hashIndex.clear();
     }
     if (chainIndex != null) {
       chainIndex.unlinkRows(keys, rows, count);
@@ -401,7 +428,7 @@ public final class StateTable extends RowStore {
 
   void finishEpoch() {
     changedRows.clear();
-    if (spec.isKeyPerEpoch && keyIndex != null) {
+    if (spec.isKeyPartial && keyIndex != null && expiryIndex != null) {
       keyIndex.hashIndex.clear();
     }
     if (undoLog != null) {
@@ -424,7 +451,7 @@ public final class StateTable extends RowStore {
   private int lookUpKeys(KeyIndex index, int[] rows, boolean shouldInsert) {
     int count = keys.count;
     DirectKeyCache cache = index.cache;
-    if (index != keyIndex || !spec.isKeyPerEpoch) {
+    if (index != keyIndex || !spec.isKeyPartial) {
       cache.adaptRanges(keys, rowLimit);
     }
     int[] foundRows = rows;
@@ -432,18 +459,19 @@ public final class StateTable extends RowStore {
       cache.findRows(keys, rows);
       foundRows = keys.selectedRows;
     }
-    index.findRows(keys, foundRows);
+    if (shouldInsert && isInsertingMostKeys) {
+      keys.computeHashes();
+      Arrays.fill(foundRows, 0, keys.count, -1);
+    } else {
+      index.findRows(keys, foundRows);
+    }
     int missingCount = 0;
-    for (int key = 0; key < keys.count; key++) {
-      if (!shouldInsert) {
+    if (shouldInsert) {
+      missingCount = insertMissingKeys(index, foundRows);
+      isInsertingMostKeys = missingCount > keys.count / 4 * 3;
+    } else {
+      for (int key = 0; key < keys.count; key++) {
         missingCount += foundRows[key] >>> 31;
-      } else if (foundRows[key] < 0) {
-        foundRows[key] = index.findRow(keys, key);
-        if (foundRows[key] < 0) {
-          foundRows[key] = insertKey(index, key);
-          keys.insertedRows[missingCount] = foundRows[key];
-          insertedIndexes[missingCount++] = keys.getPosition(key);
-        }
       }
     }
     if (cache.isActive()) {
@@ -456,9 +484,33 @@ public final class StateTable extends RowStore {
     return missingCount;
   }
 
+  /** Finds or inserts the loaded keys whose row is -1, and returns the number of new rows. */
+  private int insertMissingKeys(KeyIndex index, int[] rows) {
+    int pendingCount = 0;
+    int[] pendingKeys = keys.pendingKeys;
+    int[] pendingHashes = keys.pendingHashes;
+    for (int key = 0; key < keys.count; key++) {
+      pendingKeys[pendingCount] = key;
+      pendingHashes[pendingCount] = keys.hashes[key];
+      pendingCount += rows[key] >>> 31;
+    }
+    int insertedCount = 0;
+    for (int pending = 0; pending < pendingCount; pending++) {
+      index.hashIndex.prefetchSlots(pendingHashes, pending, pendingCount);
+      int key = pendingKeys[pending];
+      rows[key] = index.findRow(keys, key);
+      if (rows[key] < 0) {
+        rows[key] = insertKey(index, key);
+        keys.insertedRows[insertedCount] = rows[key];
+        insertedIndexes[insertedCount++] = keys.getPosition(key);
+      }
+    }
+    return insertedCount;
+  }
+
   /** Returns the index of the unique key if it covers all rows. */
   private @Nullable KeyIndex getFullKeyIndex() {
-    return spec.isKeyPerEpoch ? null : keyIndex;
+    return spec.isKeyPartial ? null : keyIndex;
   }
 
   private void clearIndex(KeyIndex index) {

@@ -21,7 +21,7 @@ public final class TableSpec {
 
   final List<DataType> types;
   int keyCount = -1;
-  boolean isKeyPerEpoch;
+  boolean isKeyPartial;
   int immutableCount;
   int derivedWordCount;
   int expiryColumn = -1;
@@ -41,11 +41,11 @@ public final class TableSpec {
   }
 
   /**
-   * Limits the unique key to the rows of one epoch, so its index stays small and is not restored.
-   * No key may be looked up after a deletion in the same epoch.
+   * Lets the index of the key omit rows, so that equal rows are only usually merged. It is not
+   * restored, and is emptied by a deletion, and after each epoch if rows expire.
    */
-  public TableSpec setKeyPerEpoch(boolean isPerEpoch) {
-    isKeyPerEpoch = isPerEpoch;
+  public TableSpec setKeyPartial(boolean isPartial) {
+    isKeyPartial = isPartial;
     return this;
   }
 

@@ -8,6 +8,7 @@ import io.termflow.dataflow.operator.ColumnLists;
 import io.termflow.dataflow.operator.ExchangeSender;
 import io.termflow.dataflow.operator.Operator;
 import io.termflow.dataflow.operator.OperatorContext;
+import io.termflow.dataflow.operator.RowMerger;
 import io.termflow.dataflow.operator.StatelessOperators;
 import io.termflow.dataflow.operator.TableOperator;
 import io.termflow.dataflow.operator.TemporalFilterOperator;
@@ -140,6 +141,13 @@ final class ProgramBuilder {
     }
     if (node instanceof PlanNode.AdditiveJoin join) {
       nodeInputs.add(buildNode(join.input().right().node(), null));
+    } else if (node instanceof PlanNode.TableFunction function) {
+      nodeInputs.set(
+          0,
+          addOperator(
+              List.copyOf(nodeInputs),
+              null,
+              context -> new RowMerger(context, function.input().getOutputTypes())));
     }
     return addOperator(
         nodeInputs, resultColumns, context -> createOperator(context, node, reducedInput != null));

@@ -98,6 +98,17 @@ final class RandomPlans {
   }
 
   DataflowPlan createRandomPlan() {
+    if (isAppendOnly && random.nextInt(5) == 0) {
+      List<DataType> sourceTypes = node.getOutputTypes();
+      PlanNode projection =
+          new PlanNode.Project(
+              node,
+              pickColumns(random.nextInt(1, 6), _ -> true).stream()
+                  .<Expression>map(column -> new Expression.Column(column, sourceTypes.get(column)))
+                  .toList());
+      return new DataflowPlan(
+          createPlan(projection, null, null).sources(), projection, null, null, "UTC", true);
+    }
     List<Integer> partitionKeys = List.of();
     for (int depth = random.nextInt(1, 4); depth > 0; depth--) {
       List<Integer> keys = pickColumns(random.nextInt(3), ValueOrder::isCanonical);

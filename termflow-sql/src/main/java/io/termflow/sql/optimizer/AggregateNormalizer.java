@@ -37,6 +37,9 @@ final class AggregateNormalizer {
   private final PlannerContext context;
   private final Map<Branch, List<AggregateFunction>> branches = new LinkedHashMap<>();
 
+  /** The further functions of a branch's lower aggregate, by its distinct arguments. */
+  private final Map<List<Expression>, List<AggregateFunction>> matchCounts = new LinkedHashMap<>();
+
   AggregateNormalizer(PlannerContext context) {
     this.context = context;
   }
@@ -50,7 +53,11 @@ final class AggregateNormalizer {
             Plans.mapList(
                 aggregate.functions(),
                 function ->
-                    new Assignment(function.column(), reduceFunction(function, notNullIds))));
+                    new Assignment(
+                        function.column(),
+                        isFilteredDistinctCount(function, aggregate)
+                            ? addFilteredDistinctCount(function)
+                            : reduceFunction(function, notNullIds))));
     List<AggregateFunction> plain =
         Objects.requireNonNullElse(branches.remove(Branch.PLAIN), List.of());
     // The plain functions share the first DISTINCT branch, so the usual query reads its input once.
@@ -88,6 +95,43 @@ final class AggregateNormalizer {
                           Assignment.getColumns(aggregate.keys()), Assignment.getColumns(keys))));
     }
     return new Project(requireNonNull(plan), results);
+  }
+
+  /** Returns whether another call counts the same distinct values without the filter. */
+  private static boolean isFilteredDistinctCount(AggregateFunction function, Aggregate aggregate) {
+    return function.filter() != null
+        && isDistinctCount(function)
+        && !function.arguments().stream().allMatch(Columns::readsNone)
+        && aggregate.functions().stream()
+            .anyMatch(
+                other ->
+                    other.filter() == null
+                        && isDistinctCount(other)
+                        && other.arguments().equals(function.arguments()));
+  }
+
+  private static boolean isDistinctCount(AggregateFunction function) {
+    return function.isDistinct() && function.name().equals("count");
+  }
+
+  /**
+   * Counts the matching rows of each value in the unfiltered branch, and then the values with one.
+   */
+  private Expression addFilteredDistinctCount(AggregateFunction function) {
+    AggregateFunction matches =
+        new AggregateFunction(
+            context.createColumn(DataType.BIGINT),
+            "count",
+            AggregateReducer.applyFilter(function.arguments(), function.filter()));
+    matchCounts.computeIfAbsent(function.arguments(), _ -> new ArrayList<>()).add(matches);
+    Expression hasMatch =
+        context.createCall(Expressions.GREATER, matches.column(), Expressions.createBigint(0));
+    return addCall(
+        "count",
+        AggregateReducer.applyFilter(List.of(), hasMatch),
+        DataType.BIGINT,
+        function.arguments(),
+        List.of());
   }
 
   private Expression reduceFunction(AggregateFunction function, BitSet notNullIds) {
@@ -147,7 +191,15 @@ final class AggregateNormalizer {
     }
     List<Assignment> values = Plans.mapList(branch.distinctArguments(), context::createAssignment);
     PartialAggregation levels = PartialAggregation.split(plain, context);
-    Aggregate lower = new Aggregate(input, Plans.concatenate(keys, values), levels.partials());
+    Aggregate lower =
+        new Aggregate(
+            input,
+            Plans.concatenate(keys, values),
+            Plans.concatenate(
+                levels.partials(),
+                branch.isMergeable()
+                    ? matchCounts.getOrDefault(branch.distinctArguments(), List.of())
+                    : List.of()));
     Aggregate upper =
         (Aggregate)
             Plans.mapExpressions(

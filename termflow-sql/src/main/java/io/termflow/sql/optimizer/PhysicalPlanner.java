@@ -83,7 +83,12 @@ final class PhysicalPlanner {
       node = new PlanNode.Exchange(node, partitionKeys);
     }
     return new DataflowPlan(
-        List.copyOf(sources), node, uniqueKey, partitionKeys, context.zone().getId());
+        List.copyOf(sources),
+        node,
+        uniqueKey,
+        partitionKeys,
+        context.zone().getId(),
+        flow.isAppendOnly());
   }
 
   /**

@@ -23,6 +23,9 @@ final class EvaluationOrderTest {
       WITH c AS (SELECT *, row_number() OVER (PARTITION BY k) AS n FROM t) SELECT x.a + y.b FROM c x JOIN c y USING (k, n)
       WITH c AS (SELECT * FROM (SELECT * FROM t ORDER BY b) s LIMIT 1) SELECT * FROM c x, c y
       SELECT lag(1) OVER w, (SELECT min(k) FROM u), lag((SELECT min(k) FROM u) + (SELECT max(k) FROM u)) OVER w, row_number() OVER w IN (TABLE u) FROM (SELECT k FROM t) s WINDOW w AS (ORDER BY k)
+      SELECT k, count(*), count(DISTINCT a / 2) FILTER (WHERE b > 6), count(DISTINCT a / 2), count(DISTINCT a / 2) FILTER (WHERE b < 9), sum(DISTINCT a / 2) FROM t GROUP BY k
+      SELECT count(DISTINCT nullif(a, 1)) FILTER (WHERE b > 6), count(DISTINCT nullif(a, 1)), count(DISTINCT k), count(DISTINCT k) FILTER (WHERE b > 10), count(DISTINCT 100 / a) FILTER (WHERE a > 0) FROM t
+      SELECT count(DISTINCT a), count(DISTINCT a) FILTER (WHERE b > 6) FROM t WHERE k > 2
       SELECT (SELECT sum(100 / a) FROM t WHERE t.k = u.k) FROM u
       SELECT (SELECT 100 / min(a) FROM t WHERE t.k = u.k) FROM u
       SELECT (SELECT max(label::integer) FROM t WHERE t.k = u.k) FROM u

@@ -48,12 +48,18 @@ final class FirstRowWriter {
     }
     long[] keys = keyColumn < 0 ? null : plainColumns[keyColumn];
     int count = keys == null ? batch.rowCount() : selectCandidates(keys, batch.rowCount());
-    int insertedIndex = 0;
-    for (int index = 0; index < count; index++) {
+    // The better end of the batch goes first, so that ordered input replaces each row only once.
+    boolean isReversed =
+        keys != null && count > 0 && (keys[batch.rowCount() - 1] ^ keyMask) > (keys[0] ^ keyMask);
+    int step = isReversed ? -1 : 1;
+    int insertedIndex = isReversed ? insertedCount - 1 : 0;
+    for (int index = isReversed ? count - 1 : 0; index >= 0 && index < count; index += step) {
       int position = keys == null ? index : candidates[index];
       // A new row equals its batch row, so it is always a candidate.
-      if (insertedIndex < insertedCount && insertedPositions[insertedIndex] == position) {
-        insertedIndex++;
+      if (insertedIndex >= 0
+          && insertedIndex < insertedCount
+          && insertedPositions[insertedIndex] == position) {
+        insertedIndex += step;
         continue;
       }
       int row = rows[position];
