@@ -100,20 +100,40 @@ final class ColumnCodec {
       previousMinimum = minimum;
       int position =
           output.reserveBytes(Math.ceilDiv((end - start) * width, Byte.SIZE) + Long.BYTES);
-      byte[] buffer = output.getBuffer();
-      long remainderMask = width == Long.SIZE ? 0 : -1;
-      long word = 0;
-      int bitCount = 0;
-      for (int index = start; width > 0 && index < end; index++) {
-        word |= stride.divideExactly(values[index] - minimum) << bitCount;
-        WORDS.set(buffer, position, word);
-        bitCount += width;
-        position += bitCount >>> 3;
-        word = word >>> (bitCount & ~7) & remainderMask;
-        bitCount &= 7;
+      if (width > 0) {
+        packValues(values, start, end, minimum, stride, width, output.getBuffer(), position);
       }
       output.truncate(output.getLength() - Long.BYTES);
     }
+  }
+
+  /** Stores whole words, so it overwrites up to 8 bytes after the values. */
+  private static void packValues(
+      long[] values,
+      int start,
+      int end,
+      long minimum,
+      Stride stride,
+      int width,
+      byte[] buffer,
+      int firstPosition) {
+    boolean hasStride = stride.divisor() != 1;
+    int position = firstPosition;
+    long word = 0;
+    int bitCount = 0;
+    for (int index = start; index < end; index++) {
+      long quotient =
+          hasStride ? stride.divideExactly(values[index] - minimum) : values[index] - minimum;
+      word |= quotient << bitCount;
+      bitCount += width;
+      if (bitCount >= Long.SIZE) {
+        WORDS.set(buffer, position, word);
+        position += Long.BYTES;
+        bitCount -= Long.SIZE;
+        word = quotient >>> 1 >>> (width - bitCount - 1);
+      }
+    }
+    WORDS.set(buffer, position, word);
   }
 
   private static long[] readLongs(ByteReader input, int count, long[] values) {

@@ -5,7 +5,8 @@ final class KeyKernels {
   private KeyKernels() {}
 
   /** Starts each code with the word's offset among the values {@code base + i * stride}. */
-  static void storeOffsets(long[] words, int count, long base, Stride stride, int bitCount, long[] codes) {
+  static void storeOffsets(
+      long[] words, int count, long base, Stride stride, int bitCount, long[] codes) {
     long inverse = stride.inverse();
     int shift = stride.shift();
     for (int index = 0; index < count; index++) {
@@ -14,7 +15,8 @@ final class KeyKernels {
     }
   }
 
-  static void appendOffsets(long[] words, int count, long base, Stride stride, int bitCount, long[] codes) {
+  static void appendOffsets(
+      long[] words, int count, long base, Stride stride, int bitCount, long[] codes) {
     long inverse = stride.inverse();
     int shift = stride.shift();
     for (int index = 0; index < count; index++) {
@@ -34,7 +36,8 @@ final class KeyKernels {
   }
 
   /** Stores the row, or -1, of each code and the positions of the misses; returns their number. */
-  static int findUntaggedRows(int[] slots, long[] codes, int count, int[] rows, int[] missedPositions) {
+  static int findUntaggedRows(
+      int[] slots, long[] codes, int count, int[] rows, int[] missedPositions) {
     int mask = slots.length - 1;
     int signs = 0;
     for (int index = 0; index < count; index++) {
@@ -47,7 +50,8 @@ final class KeyKernels {
   }
 
   /** Like {@link #findUntaggedRows}, for slots that end with the code's bits beyond the index. */
-  static int findTaggedRows(int[] slots, int tagBitCount, long[] codes, int count, int[] rows, int[] missedPositions) {
+  static int findTaggedRows(
+      int[] slots, int tagBitCount, long[] codes, int count, int[] rows, int[] missedPositions) {
     int mask = slots.length - 1;
     // A short loop of its own lets more cache misses overlap.
     for (int index = 0; index < count; index++) {
@@ -68,7 +72,16 @@ final class KeyKernels {
     int missCount = 0;
     for (int start = 0; start < count; start += 8) {
       int end = Math.min(count, start + 8);
-      if (end - start < 8 || (rows[start] | rows[start + 1] | rows[start + 2] | rows[start + 3] | rows[start + 4] | rows[start + 5] | rows[start + 6] | rows[start + 7]) < 0) {
+      if (end - start < 8
+          || (rows[start]
+                  | rows[start + 1]
+                  | rows[start + 2]
+                  | rows[start + 3]
+                  | rows[start + 4]
+                  | rows[start + 5]
+                  | rows[start + 6]
+                  | rows[start + 7])
+              < 0) {
         for (int index = start; index < end; index++) {
           positions[missCount] = index;
           missCount += rows[index] >>> 31;

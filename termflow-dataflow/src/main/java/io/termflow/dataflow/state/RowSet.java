@@ -4,6 +4,17 @@ import java.util.Arrays;
 
 /** A bitmap of row ids. Unlike {@code BitSet}, it exposes its words and maintains nothing else. */
 final class RowSet {
+  /** A sequence in which every pattern of 6 bits occurs once. */
+  private static final long DE_BRUIJN_SEQUENCE = 0x03F7_9D71_B4CB_0A89L;
+
+  private static final byte[] BIT_INDEXES = new byte[Long.SIZE];
+
+  static {
+    for (int bit = 0; bit < Long.SIZE; bit++) {
+      BIT_INDEXES[(int) (DE_BRUIJN_SEQUENCE << bit >>> 58)] = (byte) bit;
+    }
+  }
+
   private long[] words = new long[16];
 
   /** False only if all words are 0, which spares large idle tables a pass in each epoch. */
@@ -63,7 +74,7 @@ final class RowSet {
     while (absent == 0) {
       absent = ~getWord(++index);
     }
-    return index * Long.SIZE + Long.numberOfTrailingZeros(absent);
+    return index * Long.SIZE + findLowestBit(absent);
   }
 
   /** Stores the lowest ids from {@code startRow} on in {@code rows}, and returns their number. */
@@ -74,7 +85,7 @@ final class RowSet {
         isUsed && index < words.length && count < rows.length;
         index++, mask = -1L) {
       for (long word = words[index] & mask; word != 0 && count < rows.length; word &= word - 1) {
-        rows[count++] = index * Long.SIZE + Long.numberOfTrailingZeros(word);
+        rows[count++] = index * Long.SIZE + findLowestBit(word);
       }
     }
     return count;
@@ -93,5 +104,10 @@ final class RowSet {
       Arrays.fill(words, 0);
       isUsed = false;
     }
+  }
+
+  /** The quick compiler turns {@link Long#numberOfTrailingZeros} into unpredictable branches. */
+  private static int findLowestBit(long word) {
+    return BIT_INDEXES[(int) ((word & -word) * DE_BRUIJN_SEQUENCE >>> 58)];
   }
 }

@@ -176,8 +176,12 @@ public sealed class RowStore permits StateTable {
 
   /** Copies one word of each of {@code rows[0..count)} to {@code words}. */
   public final void gatherWords(int column, int[] rows, int count, long[] words) {
+    // The quick compiler would load the fields again for each row.
+    long[][] allPages = pages;
+    int rowWords = stride;
     for (int index = 0; index < count; index++) {
-      words[index] = getWord(rows[index], column);
+      int row = rows[index];
+      words[index] = allPages[row >>> PAGE_BITS][(row & (PAGE_ROW_COUNT - 1)) * rowWords + column];
     }
   }
 
@@ -229,10 +233,14 @@ public sealed class RowStore permits StateTable {
     if (stride == 0) {
       return;
     }
+    long[][] allPages = pages;
+    int rowWords = stride;
     long checksum = 0;
     for (int index = 0; index < count; index++) {
       int row = rows[index];
-      checksum += getPage(row)[getOffset(row)] + getPage(row)[getOffset(row) + stride - 1];
+      long[] page = allPages[row >>> PAGE_BITS];
+      int offset = (row & (PAGE_ROW_COUNT - 1)) * rowWords;
+      checksum += page[offset] + page[offset + rowWords - 1];
     }
     prefetchChecksum = checksum;
   }
@@ -351,16 +359,23 @@ public sealed class RowStore permits StateTable {
     return (long) pageCount * PAGE_ROW_COUNT * stride * Long.BYTES;
   }
 
-  /**
-   * Returns whether {@code words[0..count)} contain {@link #NULL_WORD}, with a vectorizable loop.
-   */
+  /** Returns whether {@code words[0..count)} contain {@link #NULL_WORD}. */
   public static boolean containsNullWord(long[] words, int count) {
-    long signs = 0;
-    for (int index = 0; index < count; index++) {
-      long difference = words[index] ^ NULL_WORD;
-      signs |= (difference - 1) & ~difference;
+    int index = 0;
+    for (; index + 4 <= count; index += 4) {
+      if (words[index] == NULL_WORD
+          || words[index + 1] == NULL_WORD
+          || words[index + 2] == NULL_WORD
+          || words[index + 3] == NULL_WORD) {
+        return true;
+      }
     }
-    return signs < 0;
+    for (; index < count; index++) {
+      if (words[index] == NULL_WORD) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void replaceId(int row, int column, long id) {

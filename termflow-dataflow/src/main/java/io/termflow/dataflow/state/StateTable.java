@@ -20,6 +20,9 @@ public final class StateTable extends RowStore {
   /** The expiry second of a row that never expires. */
   public static final long NEVER = Long.MAX_VALUE;
 
+  /** After this many batches of mostly new keys, a lookup before the insertions is wasted. */
+  private static final int INSERTING_BATCH_LIMIT = 4;
+
   private static final int MIN_SAMPLE_ROW_COUNT = 32;
   private static final int UNMERGED_ROWS_PER_SAMPLE = 16;
 
@@ -46,8 +49,8 @@ public final class StateTable extends RowStore {
   private int freeRowSearchStart;
   private int unmergedRowCredit;
 
-  /** Whether the last lookups inserted nearly all of their keys. */
-  private boolean isInsertingMostKeys;
+  /** The number of consecutive batches that have inserted most of their keys, up to the limit. */
+  private int insertingBatchCount;
 
   StateTable(TableSpec spec, BytesPool pool, KeyBatch keys) {
     super(
@@ -459,7 +462,7 @@ public final class StateTable extends RowStore {
       cache.findRows(keys, rows);
       foundRows = keys.selectedRows;
     }
-    if (shouldInsert && isInsertingMostKeys) {
+    if (shouldInsert && insertingBatchCount == INSERTING_BATCH_LIMIT) {
       keys.computeHashes();
       Arrays.fill(foundRows, 0, keys.count, -1);
     } else {
@@ -468,7 +471,10 @@ public final class StateTable extends RowStore {
     int missingCount = 0;
     if (shouldInsert) {
       missingCount = insertMissingKeys(index, foundRows);
-      isInsertingMostKeys = missingCount > keys.count / 4 * 3;
+      insertingBatchCount =
+          missingCount > keys.count / 4 * 3
+              ? Math.min(INSERTING_BATCH_LIMIT, insertingBatchCount + 1)
+              : 0;
     } else {
       for (int key = 0; key < keys.count; key++) {
         missingCount += foundRows[key] >>> 31;
