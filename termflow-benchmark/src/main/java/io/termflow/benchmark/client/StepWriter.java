@@ -1,5 +1,7 @@
 package io.termflow.benchmark.client;
 
+import org.jspecify.annotations.Nullable;
+
 import io.termflow.benchmark.history.History;
 import io.termflow.benchmark.history.LoadClock;
 import io.termflow.benchmark.history.Write;
@@ -29,6 +31,9 @@ public final class StepWriter implements AutoCloseable {
   private final History history;
   private final CsvBuffer payload = new CsvBuffer();
 
+ /** The connection on which the next step's write id is already set, which saves a round trip. */
+ private @Nullable Connection preparedConnection;
+
   public StepWriter(SqlClient client, String producer, StepSource source, History history) {
     this.client = client;
     this.producer = producer;
@@ -42,19 +47,20 @@ public final class StepWriter implements AutoCloseable {
    */
   public void sendSteps(List<Step> steps, LoadClock clock, long deadlineNanos)
       throws IOException, SQLException {
-    for (Step step : steps) {
+    preparedConnection = null; for (int index = 0; index < steps.size(); index++) { Step step = steps.get(index); Step nextStep = index + 1 < steps.size() ? steps.get(index + 1) : null;
       if (clock.getNanos() > deadlineNanos) {
         return;
       }
       source.writePayload(step, clock.start(), payload);
-      history.addWrite(client.runWithRetry(connection -> sendStep(connection, step, clock)));
+      history.addWrite(client.runWithRetry(connection -> sendStep(connection, step, nextStep, clock)));
     }
   }
 
-  private Write sendStep(Connection connection, Step step, LoadClock clock) throws SQLException {
+  private Write sendStep(Connection connection, Step step, @Nullable Step nextStep, LoadClock clock) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
-      statement.execute("SET termflow.write_id = '" + producer + ":" + (step.index() + 1) + "'");
+      if (!connection.equals(preparedConnection)) { statement.execute(formatWriteId(step)); }
+preparedConnection = null;
       clock.sleepUntil(step.scheduledNanos());
       if (step.isCopy()) {
         copyRows(connection, step.table(), payload.getBytes(), payload.getLength());
@@ -62,8 +68,9 @@ public final class StepWriter implements AutoCloseable {
         statement.execute(payload.getText());
       }
       long acknowledgedNanos = clock.getNanos();
-      ResultSet result = statement.executeQuery("SHOW termflow.last_write");
-      result.next();
+      statement.execute("SHOW termflow.last_write" + (nextStep == null ? "" : "; " + formatWriteId(nextStep)));
+preparedConnection = nextStep == null ? null : connection;
+ResultSet result = statement.getResultSet(); result.next();
       String[] position = result.getString(1).split(":", 2);
       return new Write(
           step, Integer.parseInt(position[0]), Long.parseLong(position[1]), acknowledgedNanos);
@@ -73,7 +80,9 @@ public final class StepWriter implements AutoCloseable {
     }
   }
 
-  /** Sends {@code length} bytes of CSV as one COPY, and returns its row count. */
+  private String formatWriteId(Step step) { return "SET termflow.write_id = '" + producer + ":" + (step.index() + 1) + "'"; }
+
+/** Sends {@code length} bytes of CSV as one COPY, and returns its row count. */
   public static long copyRows(Connection connection, String table, byte[] csv, int length)
       throws SQLException {
     CopyIn copy =

@@ -32,7 +32,13 @@ final class FloatFormat extends ValueFormat {
   public void parseText(byte[] source, int start, int end, VectorBuilder builder) {
     boolean isNegative = start < end && source[start] == '-';
     int firstDigit = isNegative ? start + 1 : start;
-    int position = firstDigit;
+    long decimal = isReal ? DigitWords.NO_VALUE : DigitWords.parseDecimal(source, firstDigit, end);
+if (decimal != DigitWords.NO_VALUE) {
+  double magnitude = (double) DigitWords.getUnscaled(decimal) / Numerics.getPowerOfTen(DigitWords.getScale(decimal));
+  ((LongVectorBuilder) builder).appendLong(Double.doubleToRawLongBits(isNegative ? -magnitude : magnitude));
+  return;
+}
+int position = firstDigit;
     int point = -1;
     long digits = 0;
     for (; position < end; position++) {

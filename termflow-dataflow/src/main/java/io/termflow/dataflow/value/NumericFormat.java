@@ -30,7 +30,13 @@ final class NumericFormat extends ValueFormat {
   public void parseText(byte[] source, int start, int end, VectorBuilder builder) {
     boolean isNegative = start < end && source[start] == '-';
     int firstDigit = isNegative ? start + 1 : start;
-    int position = firstDigit;
+    long decimal = DigitWords.parseDecimal(source, firstDigit, end);
+if (decimal != DigitWords.NO_VALUE) {
+  long unscaled = DigitWords.getUnscaled(decimal);
+  appendUnscaled(isNegative ? -unscaled : unscaled, DigitWords.getScale(decimal), builder);
+  return;
+}
+int position = firstDigit;
     int point = -1;
     long digits = 0;
     for (; position < end; position++) {

@@ -46,6 +46,18 @@ public abstract class ValueFormat {
   /** Appends the value of the text {@code source[start..end)} to a builder for this type. */
   public abstract void parseText(byte[] source, int start, int end, VectorBuilder builder);
 
+  /**
+   * Appends the values of {@code count} texts, and NULL for each negative start. Returns the number of
+   * NULLs. After a failure, the builder can have some of the values.
+   */
+  public int parseTexts(byte[] source, int[] starts, int[] ends, int count, VectorBuilder builder) {
+    int nullCount = 0;
+    for (int index = 0; index < count; index++) {
+      if (starts[index] < 0) { builder.appendNull(); nullCount++; } else { parseText(source, starts[index], ends[index], builder); }
+    }
+    return nullCount;
+  }
+
   public abstract void parseBinary(byte[] source, int start, int end, VectorBuilder builder);
 
   /** Appends the text of a row that is not NULL, without a length or terminator. */

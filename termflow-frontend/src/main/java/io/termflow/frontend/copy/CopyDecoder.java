@@ -1,5 +1,7 @@
 package io.termflow.frontend.copy;
 
+import io.termflow.log.client.EncodedBatches;
+
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
@@ -17,13 +19,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Decodes the data of one COPY FROM STDIN into batches of the copied columns. */
 public final class CopyDecoder {
-  private final String tableName;
+  /** The log stores batches of this size, so they need no merging. */
+private static final int BATCH_ROW_COUNT = EncodedBatches.MAX_ROW_COUNT;
+
+private final String tableName;
   private final List<Relation.ColumnDefinition> columns;
   private final CopyOptions options;
   private final ValueFormat[] valueFormats;
   private final boolean[] isNotNull;
   private final RowSplitter splitter;
   private boolean isEnded;
+ private int capacity = BATCH_ROW_COUNT;
 
   /** The column being parsed, for error messages; -1 between fields. */
   private int currentColumn = -1;
@@ -55,7 +61,10 @@ public final class CopyDecoder {
                 columns.size());
   }
 
-  /** Returns the next rows, or null after the last. A data error names its line and column. */
+  /** Sizes the arrays of the first batch; they grow if the data has more rows. */
+public void setExpectedRowCount(long rowCount) { capacity = Math.clamp(rowCount, 64, BATCH_ROW_COUNT); }
+
+/** Returns the next rows, or null after the last. A data error names its line and column. */
   public @Nullable Batch readBatch() {
     try {
       if (splitter.lineNumber == 0 && options.header() != CopyOptions.Header.ABSENT) {
@@ -114,15 +123,21 @@ public final class CopyDecoder {
       isEnded = true;
       return null;
     }
-    VectorBuilder[] builders = new VectorBuilder[columns.size()];
+     VectorBuilder[] builders = new VectorBuilder[columns.size()];
     Arrays.setAll(
         builders,
-        column -> VectorBuilder.create(columns.get(column).type(), Batch.TARGET_ROW_COUNT));
+        column -> VectorBuilder.create(columns.get(column).type(), capacity));
+ capacity = BATCH_ROW_COUNT;
     int rowCount = 0;
     long endByteCount = splitter.buffer.receivedBytes + Limits.MAX_COPY_ROW_BYTES;
     do {
       appendRow(builders);
-      if (++rowCount == Batch.TARGET_ROW_COUNT || splitter.buffer.receivedBytes > endByteCount) {
+rowCount++;
+for (int count = 1; count > 0 && rowCount < BATCH_ROW_COUNT; rowCount += count) {
+  count = splitter.parseRows(valueFormats, isNotNull, builders, BATCH_ROW_COUNT - rowCount);
+  if (count == RowSplitter.INVALID_ROWS) { reportInvalidRow(builders); }
+}
+if (rowCount == BATCH_ROW_COUNT || splitter.buffer.receivedBytes > endByteCount) {
         break;
       }
       isEnded = !splitter.readRow();
@@ -130,7 +145,13 @@ public final class CopyDecoder {
     return new Batch(rowCount, Arrays.stream(builders).map(VectorBuilder::build).toList(), null);
   }
 
-  private void appendRow(VectorBuilder[] builders) {
+  /** Parses row by row, which finds the first error with its line and column. */
+private void reportInvalidRow(VectorBuilder[] builders) {
+  while (splitter.readRow()) { appendRow(builders); }
+  throw new IllegalStateException("a row of table \"" + tableName + "\" was invalid only when parsed by column");
+}
+
+private void appendRow(VectorBuilder[] builders) {
     checkFieldCount();
     byte[] data = splitter.fieldData;
     boolean isBinary = options.format() == CopyOptions.Format.BINARY;

@@ -1,5 +1,11 @@
 package io.termflow.frontend.copy;
 
+import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.VectorBuilder;
+import io.termflow.dataflow.value.ValueFormat;
+import org.jspecify.annotations.Nullable;
+
 import io.termflow.core.codec.ByteWriter;
 import io.termflow.sql.binder.CopyOptions;
 import java.lang.invoke.MethodHandles;
@@ -16,7 +22,7 @@ final class DelimitedSplitter extends RowSplitter {
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long ONES = 0x0101010101010101L;
-  private static final long LOW_BITS = 0x7F7F7F7F7F7F7F7FL;
+  
   private static final byte[] UTF8_BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
   private static final byte[] END_MARKER = {'\\', '.'};
   private static final int END_OF_INPUT = -1;
@@ -32,6 +38,9 @@ final class DelimitedSplitter extends RowSplitter {
   private final byte[] nullText;
   private final boolean[] forceNotNull;
   private final boolean[] forceNull;
+  /** Null if a line without quotes could be the end marker. */
+  private final @Nullable PlainLines plainLines;
+
   private final ByteWriter decoded = new ByteWriter(256);
 
   /** Line breaks inside the fields of the current row. */
@@ -39,6 +48,11 @@ final class DelimitedSplitter extends RowSplitter {
 
   /** The byte that ends the lines of this input: '\n' (also for CRLF), '\r', or 0 before line 1. */
   private int lineEnding;
+
+  /** While the lines are not plain, attempts to parse many at once become rarer. */
+  private long nextAttemptLineNumber;
+
+  private int skippedLineCount;
 
   /** The index of the next byte to decode, relative to the start of the row. */
   private int cursor;
@@ -51,7 +65,8 @@ final class DelimitedSplitter extends RowSplitter {
     escape = options.escape();
     canSplitQuoted = isCsv && escape == quote && options.forceNullColumns().isEmpty();
     nullText = options.nullText().getBytes(StandardCharsets.UTF_8);
-    forceNotNull = new boolean[columnCount + 2];
+    plainLines = isCsv && (columnCount == 1 || delimiter == '.' || delimiter == '\\') ? null : new PlainLines(columnCount, delimiter, isCsv ? quote : (byte) '\\', nullText);
+forceNotNull = new boolean[columnCount + 2];
     forceNull = new boolean[columnCount + 2];
     for (int column = 0; column < columnCount; column++) {
       forceNotNull[column] = options.forceNotNullColumns().contains(column);
@@ -78,6 +93,33 @@ final class DelimitedSplitter extends RowSplitter {
     return true;
   }
 
+  @Override
+  int parseRows(ValueFormat[] formats, boolean[] isNotNull, VectorBuilder[] builders, int maxRowCount) {
+    if (plainLines == null || lineEnding != '\n' || lineNumber < nextAttemptLineNumber) {
+      return 0;
+    }
+    int rowCount = plainLines.findLines(buffer.data, buffer.position, buffer.end, maxRowCount);
+    if (rowCount == 0) {
+      nextAttemptLineNumber = lineNumber + skippedLineCount;
+      skippedLineCount = Math.min(2 * skippedLineCount + 1, Batch.TARGET_ROW_COUNT);
+      return 0;
+    }
+    try {
+      for (int column = 0; column < columnCount; column++) {
+        plainLines.selectColumn(buffer.data, column, !forceNotNull[column]);
+        int nullCount = formats[column].parseTexts(buffer.data, plainLines.fieldStarts, plainLines.fieldEnds, rowCount, builders[column]); if (nullCount > 0 && isNotNull[column]) {
+          return INVALID_ROWS;
+        }
+      }
+    } catch (TermflowException _) {
+      return INVALID_ROWS;
+    }
+    skippedLineCount = 0;
+    buffer.position = plainLines.getEnd();
+    lineNumber += rowCount;
+    return rowCount;
+  }
+
   /** Forgets the buffered data. The next row ends with a line feed, and has no byte order mark. */
   void discardInput() {
     buffer.position = 0;
@@ -98,10 +140,10 @@ final class DelimitedSplitter extends RowSplitter {
     for (int wordStart = fieldStart; wordStart < end; wordStart += Long.BYTES) {
       long word = (long) LONGS.get(data, wordStart);
       long matches =
-          findZeroBytes(word ^ delimiters)
-              | findZeroBytes(word ^ specials)
-              | findZeroBytes(word ^ ('\n' * ONES))
-              | findZeroBytes(word ^ ('\r' * ONES));
+          PlainLines.findZeroBytes(word ^ delimiters)
+              | PlainLines.findZeroBytes(word ^ specials)
+              | PlainLines.findZeroBytes(word ^ ('\n' * ONES))
+              | PlainLines.findZeroBytes(word ^ ('\r' * ONES));
       for (; matches != 0; matches &= matches - 1) {
         int index = wordStart + (Long.numberOfTrailingZeros(matches) >>> 3);
         if (index >= end) {
@@ -139,11 +181,6 @@ final class DelimitedSplitter extends RowSplitter {
       }
     }
     return false;
-  }
-
-  /** Returns the high bit of each byte of {@code word} that is zero. */
-  private static long findZeroBytes(long word) {
-    return ~(((word & LOW_BITS) + LOW_BITS) | word | LOW_BITS);
   }
 
   private boolean isNullText(byte[] data, int start, int end) {

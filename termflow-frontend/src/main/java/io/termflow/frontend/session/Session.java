@@ -33,7 +33,10 @@ public final class Session implements AutoCloseable {
   /** The value of termflow.write_id, which the next write statement consumes. */
   @Nullable WriteId nextWriteId;
 
-  private final Settings settings;
+  /** A connection's COPY statements tend to have similar sizes. */
+ long lastCopyRowCount;
+
+ private final Settings settings;
   private final Cancellation cancellation;
   private final PreparedStatements preparedStatements = new PreparedStatements();
 

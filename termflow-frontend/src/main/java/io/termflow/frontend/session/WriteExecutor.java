@@ -117,12 +117,14 @@ final class WriteExecutor {
             copy.options(),
             session.getZone(),
             input);
-    for (Batch fields = decoder.readBatch(); fields != null; fields = decoder.readBatch()) {
+    decoder.setExpectedRowCount(session.lastCopyRowCount);
+ for (Batch fields = decoder.readBatch(); fields != null; fields = decoder.readBatch()) {
       Batch batch = addDefaults(table, copy.columns(), fields);
       checkNotNull(table, batch);
       addRows(table, batch);
     }
-    return Result.fromTag("COPY " + appendRows(table));
+    session.lastCopyRowCount = appendRows(table);
+ return Result.fromTag("COPY " + session.lastCopyRowCount);
   }
 
   static void checkWriteSize(Relation.Table table, long byteCount) {
