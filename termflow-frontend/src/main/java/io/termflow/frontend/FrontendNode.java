@@ -46,7 +46,14 @@ public final class FrontendNode {
     Address httpAddress = environment.getConfig().httpAddress();
     if (httpAddress != null) {
       Credentials.checkListenAddress(environment.getConfig(), httpAddress);
-      MonitoringServer.start(httpAddress, services, isServing::get, kafka::collectMetrics);
+      MonitoringServer.start(
+          httpAddress,
+          services,
+          isServing::get,
+          metrics -> {
+            kafka.collectMetrics(metrics);
+            services.resultCache().collectMetrics(metrics);
+          });
     }
     EventLoop loop = environment.createEventLoop("session");
     Address address = environment.listen(List.of(new NodeEnvironment.Acceptor(loop, kafka)));

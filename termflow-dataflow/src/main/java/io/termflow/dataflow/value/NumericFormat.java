@@ -17,6 +17,9 @@ final class NumericFormat extends ValueFormat {
   private static final int NEGATIVE_SIGN = 0x4000;
   private static final int HEADER_LENGTH = 8;
 
+  /** This many digits fit a long also when they are padded to whole groups. */
+  private static final int MAX_SHORT_PRECISION = 15;
+
   private final boolean isLong;
   private final int scale;
 
@@ -31,12 +34,12 @@ final class NumericFormat extends ValueFormat {
     boolean isNegative = start < end && source[start] == '-';
     int firstDigit = isNegative ? start + 1 : start;
     long decimal = DigitWords.parseDecimal(source, firstDigit, end);
-if (decimal != DigitWords.NO_VALUE) {
-  long unscaled = DigitWords.getUnscaled(decimal);
-  appendUnscaled(isNegative ? -unscaled : unscaled, DigitWords.getScale(decimal), builder);
-  return;
-}
-int position = firstDigit;
+    if (decimal != DigitWords.NO_VALUE) {
+      long unscaled = DigitWords.getUnscaled(decimal);
+      appendUnscaled(isNegative ? -unscaled : unscaled, DigitWords.getScale(decimal), builder);
+      return;
+    }
+    int position = firstDigit;
     int point = -1;
     long digits = 0;
     for (; position < end; position++) {
@@ -124,6 +127,10 @@ int position = firstDigit;
   @Override
   public void formatBinary(Vector vector, int row, ByteWriter output) {
     BigDecimal value = getDecimal(vector, row);
+    if (value.precision() <= MAX_SHORT_PRECISION && value.scale() >= 0) {
+      formatShortBinary(value.scaleByPowerOfTen(value.scale()).longValue(), value.scale(), output);
+      return;
+    }
     BigDecimal stripped = value.abs().stripTrailingZeros();
     int fractionGroupCount = Math.ceilDiv(stripped.scale(), 4);
     String digits =
@@ -131,13 +138,36 @@ int position = firstDigit;
             ? ""
             : stripped.scaleByPowerOfTen(4 * fractionGroupCount).toPlainString();
     int groupCount = Math.ceilDiv(digits.length(), 4);
-    BigEndian.writeInteger(groupCount, 2, output);
-    BigEndian.writeInteger(groupCount == 0 ? 0 : groupCount - fractionGroupCount - 1, 2, output);
-    BigEndian.writeInteger(value.signum() < 0 ? NEGATIVE_SIGN : 0, 2, output);
-    BigEndian.writeInteger(value.scale(), 2, output);
+    writeHeader(groupCount, fractionGroupCount, value.signum() < 0, value.scale(), output);
     for (int end = digits.length() - 4 * (groupCount - 1); end <= digits.length(); end += 4) {
       BigEndian.writeInteger(Integer.parseInt(digits, Math.max(0, end - 4), end, 10), 2, output);
     }
+  }
+
+  private static void formatShortBinary(long unscaled, int displayScale, ByteWriter output) {
+    int fractionGroupCount = Math.ceilDiv(displayScale, 4);
+    long digits =
+        Math.abs(unscaled) * Numerics.getPowerOfTen(4 * fractionGroupCount - displayScale);
+    for (; digits != 0 && digits % 10_000 == 0; digits /= 10_000) {
+      fractionGroupCount--;
+    }
+    int groupCount = digits == 0 ? 0 : Math.ceilDiv(Numerics.countDigits(digits), 4);
+    writeHeader(groupCount, fractionGroupCount, unscaled < 0, displayScale, output);
+    for (int group = groupCount - 1; group >= 0; group--) {
+      BigEndian.writeInteger(digits / Numerics.getPowerOfTen(4 * group) % 10_000, 2, output);
+    }
+  }
+
+  private static void writeHeader(
+      int groupCount,
+      int fractionGroupCount,
+      boolean isNegative,
+      int displayScale,
+      ByteWriter output) {
+    BigEndian.writeInteger(groupCount, 2, output);
+    BigEndian.writeInteger(groupCount == 0 ? 0 : groupCount - fractionGroupCount - 1, 2, output);
+    BigEndian.writeInteger(isNegative ? NEGATIVE_SIGN : 0, 2, output);
+    BigEndian.writeInteger(displayScale, 2, output);
   }
 
   private static int readGroup(byte[] source, int position) {

@@ -7,7 +7,6 @@ import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.frontend.query.BatchSource;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.read.ViewReader.TaskRows;
-import io.termflow.sql.optimizer.QueryPlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +33,7 @@ public final class CachedEpoch {
 
   private static final long MAX_RESULT_BYTES = 1 << 20;
 
-  /** Stands for the plan that is a result's key. */
+  /** Covers the objects around a result's arrays. */
   private static final long ENTRY_BYTES = 2048;
 
   /** A timestamp of 8 bytes has up to 36 as a text field. */
@@ -50,8 +49,8 @@ public final class CachedEpoch {
 
   private final long term;
   private final long epoch;
-  private final ResultCache.MemoryBudget budget;
-  private final Map<QueryPlan, ResultRows> results = new ConcurrentHashMap<>();
+  private final ResultCache.Usage usage;
+  private final Map<ResultKey, ResultRows> results = new ConcurrentHashMap<>();
   private final AtomicReferenceArray<@Nullable List<Batch>> wholeTasks;
   private final AtomicInteger taskScanCount = new AtomicInteger();
 
@@ -63,12 +62,12 @@ public final class CachedEpoch {
 
   CachedEpoch(
       CommittedEpoch committed,
-      ResultCache.MemoryBudget budget,
+      ResultCache.Usage usage,
       @Nullable CachedEpoch previous,
       long nowMillis) {
     term = committed.term();
     epoch = committed.epoch();
-    this.budget = budget;
+    this.usage = usage;
     lastReadMillis = nowMillis;
     wholeTasks = new AtomicReferenceArray<>(committed.checkpoints().size());
     scansPerEpoch =
@@ -78,26 +77,30 @@ public final class CachedEpoch {
                 * Math.pow(DECAY, (double) (epoch - previous.epoch - 1));
   }
 
-  public @Nullable ResultRows findResult(QueryPlan plan) {
-    return results.get(plan);
+  public @Nullable ResultRows findResult(ResultKey key) {
+    ResultRows rows = results.get(key);
+    if (rows != null) {
+      usage.resultHitCount.increment();
+    }
+    return rows;
   }
 
   /**
    * Returns {@code batches} as rows, and caches them if they are small. Apart from cached tasks,
    * they keep at most {@code retainedBytes} reachable.
    */
-  public ResultRows addResult(QueryPlan plan, List<Batch> batches, long retainedBytes) {
+  public ResultRows addResult(ResultKey key, List<Batch> batches, long retainedBytes) {
     long encodedBytes = 0;
     for (Batch batch : batches) {
       encodedBytes += ENCODING_GROWTH * batch.estimateBytes() + estimateTextBytes(batch);
     }
     if (retainedBytes > MAX_RESULT_BYTES
         || encodedBytes > MAX_RESULT_BYTES
-        || !tryReserveBytes(ENTRY_BYTES + retainedBytes + encodedBytes)) {
+        || !tryReserveBytes(ENTRY_BYTES + key.estimateBytes() + retainedBytes + encodedBytes)) {
       return new ResultRows(batches);
     }
     ResultRows rows = new ResultRows(batches, encodedBytes);
-    results.put(plan, rows);
+    results.put(key, rows);
     return rows;
   }
 
@@ -133,6 +136,8 @@ public final class CachedEpoch {
         wholeBatches.addAll(batches);
       }
     }
+    usage.cachedScanCount.add((long) taskIndexes.size() - missingTasks.size());
+    usage.remoteScanCount.add(missingTasks.size());
     if (!missingTasks.isEmpty()) {
       int maxValueCount =
           isClosed
@@ -174,7 +179,7 @@ public final class CachedEpoch {
   /** Releases the memory. Running statements can still read the contents, but add nothing. */
   synchronized void close() {
     isClosed = true;
-    budget.releaseBytes(reservedBytes);
+    usage.releaseBytes(reservedBytes);
     reservedBytes = 0;
   }
 
@@ -184,8 +189,8 @@ public final class CachedEpoch {
 
   private synchronized boolean tryReserveBytes(long byteCount) {
     if (isClosed
-        || reservedBytes + byteCount > budget.capacityBytes / MAX_SHARE_DIVISOR
-        || !budget.tryReserveBytes(byteCount)) {
+        || reservedBytes + byteCount > usage.capacityBytes / MAX_SHARE_DIVISOR
+        || !usage.tryReserveBytes(byteCount)) {
       return false;
     }
     reservedBytes += byteCount;

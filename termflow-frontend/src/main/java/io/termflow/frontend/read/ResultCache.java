@@ -1,9 +1,11 @@
 package io.termflow.frontend.read;
 
+import io.termflow.frontend.monitoring.MetricSet;
 import io.termflow.protocol.model.CommittedEpoch;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 
 /**
@@ -15,13 +17,13 @@ import java.util.function.LongSupplier;
 public final class ResultCache {
   static final long IDLE_MILLIS = 5000;
 
-  private final MemoryBudget budget;
+  private final Usage usage;
   private final LongSupplier clockMillis;
   private final Map<Long, CachedEpoch> epochsByViewId = new ConcurrentHashMap<>();
   private volatile long nextEvictionMillis = Long.MIN_VALUE;
 
   public ResultCache(long capacityBytes, LongSupplier clockMillis) {
-    budget = new MemoryBudget(capacityBytes);
+    usage = new Usage(capacityBytes);
     this.clockMillis = clockMillis;
   }
 
@@ -43,11 +45,11 @@ public final class ResultCache {
                 if (current != null) {
                   current.close();
                 }
-                return new CachedEpoch(epoch, budget, current, nowMillis);
+                return new CachedEpoch(epoch, usage, current, nowMillis);
               });
     }
     if (!cached.isFor(epoch)) {
-      CachedEpoch uncached = new CachedEpoch(epoch, budget, null, nowMillis);
+      CachedEpoch uncached = new CachedEpoch(epoch, usage, null, nowMillis);
       uncached.close();
       return uncached;
     }
@@ -55,8 +57,20 @@ public final class ResultCache {
     return cached;
   }
 
+  public void collectMetrics(MetricSet metrics) {
+    metrics.addGauge(
+        "result_cache_bytes", "Memory of this frontend's result cache.", (double) getUsedBytes());
+    metrics.addCounter(
+        "result_cache_hits",
+        "Queries that this frontend answered with a cached result.",
+        usage.resultHitCount.sum());
+    String help = "Scans of one task of a view by this frontend.";
+    metrics.addCounter("task_scans", help, usage.cachedScanCount.sum(), "source", "cache");
+    metrics.addCounter("task_scans", help, usage.remoteScanCount.sum(), "source", "worker");
+  }
+
   long getUsedBytes() {
-    return budget.usedBytes.get();
+    return usage.usedBytes.get();
   }
 
   private void evictIdleViews(long nowMillis) {
@@ -70,12 +84,15 @@ public final class ResultCache {
         });
   }
 
-  /** The memory of all cached epochs. */
-  static final class MemoryBudget {
+  /** The memory and the counters of all cached epochs. */
+  static final class Usage {
+    final LongAdder resultHitCount = new LongAdder();
+    final LongAdder cachedScanCount = new LongAdder();
+    final LongAdder remoteScanCount = new LongAdder();
     final long capacityBytes;
     private final AtomicLong usedBytes = new AtomicLong();
 
-    MemoryBudget(long capacityBytes) {
+    Usage(long capacityBytes) {
       this.capacityBytes = capacityBytes;
     }
 

@@ -9,7 +9,6 @@ import io.termflow.dataflow.state.Partitioner;
 import io.termflow.dataflow.value.ValueOrder;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the tasks of a view that can hold rows that pass a filter. */
@@ -56,6 +55,10 @@ public final class TaskSelector {
   }
 
   private static List<Integer> listTasks(int taskCount) {
-    return IntStream.range(0, taskCount).boxed().toList();
+    List<Integer> tasks = new ArrayList<>(taskCount);
+    for (int task = 0; task < taskCount; task++) {
+      tasks.add(task);
+    }
+    return tasks;
   }
 }

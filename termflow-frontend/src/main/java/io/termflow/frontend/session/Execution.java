@@ -19,9 +19,7 @@ import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.read.EpochClient;
 import io.termflow.sql.binder.BoundStatement;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a statement: its parameters, its time, and the epochs of the views that it reads. */
@@ -34,30 +32,55 @@ final class Execution {
   final MemoryPool.Reservation memory;
   final StatementPlan plan;
 
-  /** The views that the statement scans or passes to termflow.get_epoch, by the scanned id. */
-  private final Map<Long, Relation.View> views = new HashMap<>();
+  final ScannedViews views;
+
+  /** Whether other executions can share {@link #plan}, whose text is then short. */
+  final boolean isPlanShared;
 
   private @Nullable Epochs epochs;
 
   Execution(
       Session session,
-      StatementPlan plan,
-      List<Value> parameters,
+      PreparedStatement statement,
+      StatementPlan unboundPlan,
+      List<RawParameter> rawParameters,
       long nowMicros,
       MemoryPool.Reservation memory) {
     this.session = session;
     this.cluster = session.services.cluster();
     this.cancellation = session.getCancellation();
-    this.plan = plan;
-    this.parameters = parameters;
+    plan = unboundPlan.bindArrays(statement, rawParameters, session.getSettings());
+    parameters = unboundPlan.parseParameters(rawParameters);
+    isPlanShared =
+        statement.parsed.isShort
+            && unboundPlan.binding().arrayIndexes().isEmpty()
+            && !plan.binding().usesSessionFunctions();
     this.nowMicros = nowMicros;
     this.memory = memory;
-    for (Relation relation : getRelations()) {
-      if (relation instanceof Relation.View view) {
-        views.put(view.id(), view);
+    views = findScannedViews();
+  }
+
+  private ScannedViews findScannedViews() {
+    StatementPlan.PlannedQuery query = plan.query();
+    if (query == null && plan.epochArguments().isEmpty()) {
+      return ScannedViews.NONE;
+    }
+    ScannedViews found = query == null ? null : query.constantViews().get();
+    if (found == null) {
+      found = ScannedViews.collect(getRelations(), plan.epochArguments(), this::getNamedView);
+      if (query != null
+          && plan.epochArguments().values().stream()
+              .noneMatch(
+                  argument ->
+                      Expressions.containsNode(
+                          argument,
+                          node ->
+                              node instanceof Expression.Parameter
+                                  || node instanceof Expression.Now))) {
+        query.constantViews().set(found);
       }
     }
-    plan.epochArguments().forEach((id, argument) -> views.put(id, getNamedView(argument)));
+    return found;
   }
 
   /** Returns the relations that the statement's query scans. */
@@ -67,7 +90,7 @@ final class Execution {
 
   /** Returns the view behind a scanned relation, or null if it is a table or system table. */
   Relation.@Nullable View findView(long relationId) {
-    return views.get(relationId);
+    return views.byScannedId().get(relationId);
   }
 
   /** Such a statement needs nothing from the coordinator. */
@@ -75,16 +98,14 @@ final class Execution {
     Transaction transaction = session.transaction;
     return transaction != null
         && plan.binding().statement() instanceof BoundStatement.Query
-        && !views.isEmpty()
-        && views.size() == getRelations().size()
-        && views.values().stream().allMatch(view -> transaction.pinnedViews.containsKey(view.id()));
+        && !views.viewIds().isEmpty()
+        && views.areAllRelations()
+        && transaction.pinnedViews.keySet().containsAll(views.viewIds());
   }
 
   /** Learns the latest committed epochs, and returns the current catalog version. */
   long loadEpochs() {
-    epochs =
-        cluster.getLeasedEpochs(
-            views.values().stream().map(Relation.View::id).toList(), cancellation);
+    epochs = cluster.getLeasedEpochs(views.viewIds(), cancellation);
     return epochs.catalogVersion();
   }
 
@@ -112,7 +133,7 @@ final class Execution {
   void awaitFirstCommits() {
     while (epochs != null) {
       List<Long> waitingIds = new ArrayList<>();
-      for (Relation.View view : views.values()) {
+      for (Relation.View view : views.views()) {
         ViewEpoch epoch = EpochClient.findView(epochs, view.id());
         if (epoch != null && epoch.committed() == null) {
           if (epoch.state() == ViewState.SUSPENDED) {

@@ -13,6 +13,7 @@ import io.termflow.frontend.query.BatchSource;
 import io.termflow.frontend.query.QueryRunner;
 import io.termflow.frontend.query.TableSource;
 import io.termflow.frontend.read.CachedEpoch;
+import io.termflow.frontend.read.ResultKey;
 import io.termflow.frontend.read.ResultRows;
 import io.termflow.frontend.read.TaskSelector;
 import io.termflow.frontend.system.EpochTable;
@@ -25,6 +26,7 @@ import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.read.ViewReader;
 import io.termflow.sql.binder.CopyOptions;
+import io.termflow.sql.optimizer.PreparedQuery;
 import io.termflow.sql.optimizer.QueryPlan;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -99,13 +101,12 @@ final class QueryExecutor {
   }
 
   private ResultRows computeResult() {
-    QueryPlan plan = query.prepared().bindParameters(execution.parameters, execution.nowMicros);
     execution.awaitFirstCommits();
     warnOfSuspendedViews();
     long deadlineMillis = cluster.getMonotonicMillis() + STATEMENT_RETRY_MILLIS;
     while (true) {
       try {
-        return runQuery(plan);
+        return findOrComputeResult();
       } catch (TermflowException failure) {
         if (failure.getSqlState() != SqlState.SERIALIZATION_FAILURE
             || session.isInTransaction()
@@ -118,24 +119,27 @@ final class QueryExecutor {
     }
   }
 
-  /**
-   * A plan has no parameters and no volatile function, so an epoch of its only view decides its
-   * result.
-   */
-  private ResultRows runQuery(QueryPlan plan) {
-    List<DataflowPlan.Source> sources = plan.plan().sources();
-    Relation.View view =
-        sources.size() == 1 ? execution.findView(sources.getFirst().relationId()) : null;
-    CachedEpoch cached = view == null ? null : getCachedEpoch(view);
-    ResultRows rows = cached == null ? null : cached.findResult(plan);
+  private ResultRows findOrComputeResult() {
+    Relation.View view = execution.isPlanShared ? execution.views.findOnlyView() : null;
+    if (view == null) {
+      return new ResultRows(runQuery());
+    }
+    PreparedQuery prepared = query.prepared();
+    ResultKey key =
+        new ResultKey(prepared, execution.parameters, prepared.usesNow() ? execution.nowMicros : 0);
+    CachedEpoch cached = getCachedEpoch(view);
+    ResultRows rows = cached.findResult(key);
     if (rows != null) {
       return rows;
     }
-    List<Batch> batches = runner.runQuery(plan, openSources(sources));
+    List<Batch> batches = runQuery();
     // The result can share arrays with any batch that the statement has read.
-    return cached == null
-        ? new ResultRows(batches)
-        : cached.addResult(plan, batches, execution.memory.getReservedBytes());
+    return cached.addResult(key, batches, execution.memory.getReservedBytes());
+  }
+
+  private List<Batch> runQuery() {
+    QueryPlan plan = query.prepared().bindParameters(execution.parameters, execution.nowMicros);
+    return runner.runQuery(plan, openSources(plan.plan().sources()));
   }
 
   private CachedEpoch getCachedEpoch(Relation.View view) {
@@ -147,10 +151,9 @@ final class QueryExecutor {
 
   /** This also pins views whose scan the planner removed. */
   private void warnOfSuspendedViews() {
-    for (Relation relation : query.relations()) {
-      Relation.View view = execution.findView(relation.id());
-      ViewEpoch epoch = view == null ? null : execution.getEpoch(view);
-      if (view != null && epoch != null && epoch.state() == ViewState.SUSPENDED) {
+    for (Relation.View view : execution.views.views()) {
+      ViewEpoch epoch = execution.getEpoch(view);
+      if (epoch.state() == ViewState.SUSPENDED) {
         session.client.sendWarning(
             SqlState.WARNING,
             "materialized view \""

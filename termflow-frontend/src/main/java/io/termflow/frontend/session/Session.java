@@ -34,9 +34,9 @@ public final class Session implements AutoCloseable {
   @Nullable WriteId nextWriteId;
 
   /** A connection's COPY statements tend to have similar sizes. */
- long lastCopyRowCount;
+  long lastCopyRowCount;
 
- private final Settings settings;
+  private final Settings settings;
   private final Cancellation cancellation;
   private final PreparedStatements preparedStatements = new PreparedStatements();
 
@@ -278,13 +278,7 @@ public final class Session implements AutoCloseable {
     StatementPlan plan = bindWithCachedCatalog(statement);
     Execution execution;
     try {
-      execution =
-          new Execution(
-              this,
-              plan.bindArrays(statement, parameters, settings),
-              plan.parseParameters(parameters),
-              nowMicros,
-              memory);
+      execution = new Execution(this, statement, plan, parameters, nowMicros, memory);
       if (execution.readsOnlyPinnedViews()
           || execution.loadEpochs() <= plan.catalog().getVersion()) {
         return execution;
@@ -293,13 +287,7 @@ public final class Session implements AutoCloseable {
       checkCatalogIsStale(plan.catalog(), failure);
     }
     plan = bindWithCatalog(statement, services.catalogCache().getCurrent(cancellation));
-    execution =
-        new Execution(
-            this,
-            plan.bindArrays(statement, parameters, settings),
-            plan.parseParameters(parameters),
-            nowMicros,
-            memory);
+    execution = new Execution(this, statement, plan, parameters, nowMicros, memory);
     execution.loadEpochs();
     return execution;
   }

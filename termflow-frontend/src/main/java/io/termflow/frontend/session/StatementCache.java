@@ -19,10 +19,13 @@ final class StatementCache {
     /** Null for an empty query string. */
     final @Nullable StatementNode node;
 
+    final boolean isShort;
+
     volatile @Nullable StatementPlan latestPlan;
 
-    private ParsedStatement(@Nullable StatementNode node) {
+    private ParsedStatement(@Nullable StatementNode node, String sql) {
       this.node = node;
+      isShort = sql.length() <= MAX_SQL_LENGTH;
     }
   }
 
@@ -37,8 +40,8 @@ final class StatementCache {
     List<StatementNode> nodes = SqlParser.parseStatements(ClientQueries.rewriteQuery(sql));
     statements =
         nodes.isEmpty()
-            ? List.of(new ParsedStatement(null))
-            : nodes.stream().map(ParsedStatement::new).toList();
+            ? List.of(new ParsedStatement(null, sql))
+            : nodes.stream().map(node -> new ParsedStatement(node, sql)).toList();
     // SET termflow.write_id is never repeated, and would evict the statements that are.
     // A statement about a role can contain a password.
     if (sql.length() <= MAX_SQL_LENGTH

@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,8 +41,12 @@ record StatementPlan(
     Binding binding,
     @Nullable PlannedQuery query,
     Map<Long, Expression> epochArguments) {
+  /** {@code constantViews} is set by the first execution, unless they depend on its parameters. */
   record PlannedQuery(
-      PreparedQuery prepared, List<ResultColumn> columns, List<Relation> relations) {}
+      PreparedQuery prepared,
+      List<ResultColumn> columns,
+      List<Relation> relations,
+      AtomicReference<@Nullable ScannedViews> constantViews) {}
 
   static StatementPlan create(
       StatementNode node, List<DataType> declaredTypes, CatalogVersion catalog, Settings settings) {
@@ -134,6 +139,9 @@ record StatementPlan(
             .mapToObj(index -> new ResultColumn(query.columnNames().get(index), types.get(index)))
             .toList();
     return new PlannedQuery(
-        Planner.planQuery(query.plan(), zone.getId()), columns, query.relations());
+        Planner.planQuery(query.plan(), zone.getId()),
+        columns,
+        query.relations(),
+        new AtomicReference<>());
   }
 }

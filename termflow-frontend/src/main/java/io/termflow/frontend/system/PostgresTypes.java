@@ -13,6 +13,9 @@ public final class PostgresTypes {
 
   private static final int MODIFIER_OFFSET = 4;
 
+  private static final int[] ARRAY_OIDS =
+      Arrays.stream(TypeKind.values()).mapToInt(PostgresTypes::getArrayOid).sorted().toArray();
+
   private PostgresTypes() {}
 
   /**
@@ -38,7 +41,7 @@ public final class PostgresTypes {
   }
 
   public static boolean isArrayOid(int oid) {
-    return Arrays.stream(TypeKind.values()).anyMatch(kind -> getArrayOid(kind) == oid);
+    return Arrays.binarySearch(ARRAY_OIDS, oid) >= 0;
   }
 
   /** Returns pg_type.typarray. */

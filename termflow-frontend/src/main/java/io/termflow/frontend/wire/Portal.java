@@ -12,6 +12,7 @@ import io.termflow.frontend.session.Result;
 import io.termflow.frontend.session.ResultColumn;
 import io.termflow.frontend.session.Session;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -132,9 +133,11 @@ final class Portal implements AutoCloseable {
   }
 
   private List<ValueFormat> createFormats(List<ResultColumn> columns) {
-    return columns.stream()
-        .map(column -> ValueFormat.create(column.type(), session.getZone()))
-        .toList();
+    List<ValueFormat> formats = new ArrayList<>(columns.size());
+    for (ResultColumn column : columns) {
+      formats.add(ValueFormat.create(column.type(), session.getZone()));
+    }
+    return formats;
   }
 
   @Override

@@ -9,14 +9,13 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.LongVector;
-import io.termflow.core.type.DataType;
-import io.termflow.dataflow.plan.DataflowPlan;
-import io.termflow.dataflow.plan.PlanNode;
+import io.termflow.core.batch.Value;
 import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.frontend.query.BatchSource;
 import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.read.ViewReader.TaskRows;
+import io.termflow.sql.optimizer.PreparedQuery;
 import io.termflow.sql.optimizer.QueryPlan;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -26,6 +25,19 @@ import org.junit.jupiter.api.Test;
 class ResultCacheTest {
   private static final long CAPACITY_BYTES = 1 << 20;
   private static final ScanSpec SCAN = new ScanSpec(List.of(0), null, List.of(), -1, "UTC");
+
+  private static final PreparedQuery QUERY =
+      new PreparedQuery() {
+        @Override
+        public QueryPlan bindParameters(List<Value> parameters, long nowMicros) {
+          throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public boolean usesNow() {
+          return false;
+        }
+      };
 
   private long nowMillis;
   private final ResultCache cache = new ResultCache(CAPACITY_BYTES, () -> nowMillis);
@@ -39,18 +51,8 @@ class ResultCacheTest {
             term, epoch, 0, List.of(), List.of(checkpoint, checkpoint), List.of("a", "b")));
   }
 
-  private static QueryPlan createPlan(long limit) {
-    return new QueryPlan(
-        new DataflowPlan(
-            List.of(new DataflowPlan.Source(1, SCAN)),
-            new PlanNode.Scan(0, List.of(DataType.BIGINT)),
-            null,
-            null,
-            "UTC"),
-        List.of(),
-        0,
-        limit,
-        1);
+  private static ResultKey createKey(long parameter) {
+    return new ResultKey(QUERY, List.of(Value.of(parameter)), 0);
   }
 
   private static List<Batch> createRows(int rowCount) {
@@ -78,35 +80,35 @@ class ResultCacheTest {
   }
 
   @Test
-  void resultBelongsToOneViewTermEpochAndPlan() {
-    ResultRows rows = getEpoch(1, 1, 5).addResult(createPlan(1), createRows(1), 100);
-    assertSame(rows, getEpoch(1, 1, 5).findResult(createPlan(1)));
-    assertNull(getEpoch(1, 1, 5).findResult(createPlan(2)));
-    assertNull(getEpoch(2, 1, 5).findResult(createPlan(1)));
-    assertNull(getEpoch(1, 2, 5).findResult(createPlan(1)));
-    assertNull(getEpoch(1, 1, 4).findResult(createPlan(1)));
-    assertNull(getEpoch(1, 1, 6).findResult(createPlan(1)));
+  void resultBelongsToOneViewTermEpochAndKey() {
+    ResultRows rows = getEpoch(1, 1, 5).addResult(createKey(1), createRows(1), 100);
+    assertSame(rows, getEpoch(1, 1, 5).findResult(createKey(1)));
+    assertNull(getEpoch(1, 1, 5).findResult(createKey(2)));
+    assertNull(getEpoch(2, 1, 5).findResult(createKey(1)));
+    assertNull(getEpoch(1, 2, 5).findResult(createKey(1)));
+    assertNull(getEpoch(1, 1, 4).findResult(createKey(1)));
+    assertNull(getEpoch(1, 1, 6).findResult(createKey(1)));
   }
 
   @Test
   void pinnedOlderEpochNeitherAddsNorEvicts() {
     CachedEpoch replaced = getEpoch(1, 1, 4);
-    ResultRows rows = getEpoch(1, 1, 5).addResult(createPlan(1), createRows(1), 100);
+    ResultRows rows = getEpoch(1, 1, 5).addResult(createKey(1), createRows(1), 100);
     long usedBytes = cache.getUsedBytes();
-    assertFalse(replaced.addResult(createPlan(1), createRows(2), 100).isCached());
-    assertFalse(getEpoch(1, 1, 4).addResult(createPlan(1), createRows(2), 100).isCached());
-    assertSame(rows, getEpoch(1, 1, 5).findResult(createPlan(1)));
+    assertFalse(replaced.addResult(createKey(1), createRows(2), 100).isCached());
+    assertFalse(getEpoch(1, 1, 4).addResult(createKey(1), createRows(2), 100).isCached());
+    assertSame(rows, getEpoch(1, 1, 5).findResult(createKey(1)));
     assertEquals(usedBytes, cache.getUsedBytes());
   }
 
   @Test
   void memoryIsBoundedAndIdleViewsAreEvicted() {
     for (int index = 0; index < 10_000; index++) {
-      getEpoch(index / 200, 1, 1).addResult(createPlan(index), createRows(10), 100);
+      getEpoch(index / 200, 1, 1).addResult(createKey(index), createRows(10), 100);
       assertTrue(cache.getUsedBytes() <= CAPACITY_BYTES);
     }
     assertNotNull(
-        getEpoch(4, 1, 1).findResult(createPlan(800)), "the first view took the whole cache");
+        getEpoch(4, 1, 1).findResult(createKey(800)), "the first view took the whole cache");
     nowMillis += ResultCache.IDLE_MILLIS;
     getEpoch(100, 1, 1);
     assertEquals(0, cache.getUsedBytes());

@@ -186,6 +186,30 @@ class ViewReaderTest {
   }
 
   @Test
+  void onlyTheFirstReadWaitsForASilentOwner() {
+    startCluster(6);
+    assertAllRows(startRead(1000), 1000);
+    cluster.getMachine("owner").setPaused(true);
+    cluster.await(startRead(1000), 1000);
+    cluster.await(startRead(1000), 45);
+  }
+
+  @Test
+  void recurringShortPausesDoNotMakeHoldersLoadCheckpoints() {
+    startCluster(7);
+    for (int pause = 0; pause < 6; pause++) {
+      requestedWorkers.clear();
+      cluster.getMachine("owner").setPaused(true);
+      CompletableFuture<List<Batch>> read = startRead(1000);
+      cluster.runFor(250);
+      cluster.getMachine("owner").setPaused(false);
+      cluster.await(read, 1000);
+      cluster.runFor(300);
+      assertEquals(pause == 0, requestedWorkers.contains("holder"), "pause " + pause);
+    }
+  }
+
+  @Test
   void retriesUntilAWorkerCanServe() {
     startCluster(2);
     WORKERS.forEach(name -> errors.put(name, SqlState.SERIALIZATION_FAILURE));

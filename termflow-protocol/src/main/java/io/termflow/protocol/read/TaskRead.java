@@ -3,7 +3,6 @@ package io.termflow.protocol.read;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
-import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.ReadMessage.CloseCursor;
 import io.termflow.protocol.message.ReadMessage.ReadNextPage;
 import io.termflow.protocol.message.ReadMessage.ReadResult;
@@ -32,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * their row orders can differ.
  */
 final class TaskRead {
-  /** After this much silence the worker is pinged, and has as long again to answer the ping. */
+  /** After this much silence the worker is pinged. */
   private static final long PING_DELAY_MILLIS = 50;
 
   /** A worker that answers pings gets longer, because the next one must load a checkpoint. */
@@ -58,6 +57,7 @@ final class TaskRead {
 
   private final EventLoop loop;
   private final EpochClient epochClient;
+  private final WorkerProbes probes;
   private final Function<WorkerEndpoint, Connection> connector;
   private final ViewReader.ViewRead read;
   private final int taskIndex;
@@ -82,6 +82,7 @@ final class TaskRead {
     this.loop = reader.loop;
     this.epochClient = reader.epochClient;
     this.connector = reader.connector;
+    this.probes = reader.probes;
     this.maxWholeValueCount = maxWholeValueCount;
     this.read = read;
     this.taskIndex = taskIndex;
@@ -146,7 +147,7 @@ final class TaskRead {
   }
 
   private void requestPage(Attempt attempt, Request<ResultPage> request) {
-    scheduleHedge(attempt.connection);
+    scheduleHedge(attempt);
     loop.observe(
         attempt.connection.call(request, PAGE_TIMEOUT_MILLIS),
         page -> handlePage(attempt, page),
@@ -204,17 +205,18 @@ final class TaskRead {
     memory.reserveBytes(-attempt.reservedBytes);
   }
 
-  private void scheduleHedge(Connection connection) {
+  private void scheduleHedge(Attempt attempt) {
     cancelHedge();
     long generation = hedgeGeneration;
     hedgeTimer =
         loop.schedule(
-            PING_DELAY_MILLIS,
+            probes.isSilent(attempt.nodeId) ? 0 : PING_DELAY_MILLIS,
             () ->
                 loop.observe(
-                    connection.call(new Message.Ping(), PING_DELAY_MILLIS),
-                    _ -> hedgeAfter(generation, BUSY_HEDGE_DELAY_MILLIS),
-                    _ -> hedgeAfter(generation, 0)));
+                    probes.probeWorker(attempt.nodeId, attempt.connection),
+                    isResponsive ->
+                        hedgeAfter(generation, isResponsive ? BUSY_HEDGE_DELAY_MILLIS : 0),
+                    _ -> {}));
   }
 
   private void hedgeAfter(long generation, long delayMillis) {

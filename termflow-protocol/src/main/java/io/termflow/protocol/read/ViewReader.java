@@ -51,6 +51,7 @@ public final class ViewReader {
 
   final EventLoop loop;
   final EpochClient epochClient;
+  final WorkerProbes probes;
   final Function<WorkerEndpoint, Connection> connector;
 
   public ViewReader(EventLoop loop, EpochClient epochClient) {
@@ -62,6 +63,7 @@ public final class ViewReader {
     this.loop = loop;
     this.epochClient = epochClient;
     this.connector = connector;
+    probes = new WorkerProbes(loop);
   }
 
   private static Function<WorkerEndpoint, Connection> createConnector(ConnectionPool connections) {

@@ -7,4 +7,6 @@ import java.util.List;
 public interface PreparedQuery {
   /** Substitutes the parameters, which have the types that the binder gave them, and now(). */
   QueryPlan bindParameters(List<Value> parameters, long nowMicros);
+
+  boolean usesNow();
 }

@@ -36,6 +36,7 @@ final class QueryTemplate implements PreparedQuery {
   private final String timeZone;
   private final ZoneId zone;
   private final boolean hasParameters;
+  private final boolean usesNow;
   private final @Nullable QueryPlan template;
 
   QueryTemplate(LogicalPlan query, String timeZone) {
@@ -53,6 +54,10 @@ final class QueryTemplate implements PreparedQuery {
         nodes.stream()
             .flatMap(node -> Plans.getExpressions(node).stream())
             .anyMatch(QueryTemplate::containsParameter);
+    usesNow =
+        nodes.stream()
+            .flatMap(node -> Plans.getExpressions(node).stream())
+            .anyMatch(expression -> Expressions.containsNode(expression, NOW::equals));
     QueryPlan plan =
         !hasParameters || nodes.stream().allMatch(QueryTemplate::isScanStep)
             ? createPlan(root)
@@ -79,6 +84,11 @@ final class QueryTemplate implements PreparedQuery {
                         : node);
     QueryPlan bound = template == null ? null : bindScan(template, binder);
     return bound != null ? bound : createPlan(Plans.rewriteExpressions(root, binder));
+  }
+
+  @Override
+  public boolean usesNow() {
+    return usesNow;
   }
 
   /** Returns null if the bound filter can fail, and so must not run at the source. */
