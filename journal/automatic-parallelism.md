@@ -17,6 +17,7 @@ All figures are single runs at 2 million events/s.
 | Also divide when a task is 15% busy and five times busier than the average worker | Steady p99 0.48 s in the small cluster. The heaviest view went from 2 to 8 tasks, and 30 s later to 16, for no gain: its table has 4 partitions, so 4 tasks do all the reading, and exchanges cost the square of the task count |
 | That rule stops at 8 tasks, and counts are doubled | No second raise |
 | The size limit is 512 MiB | No freight view is divided for its size |
+| A lagging view is divided from 30% busy, not 70% | On 32 workers and 18 saturated vCPUs, the heaviest view had fallen 200 s behind without a raise: its workers got half a core each |
 
 The comparison with the average worker has two purposes. On 32 workers every worker is busy, and more tasks
 would only add fixed cost. And busy time is wall time, so contention raises it for all views at once,

@@ -18,7 +18,8 @@ final class ParallelismPolicy {
   /** A standby makes a large task recover quickly, so size matters only for the worker's memory. */
   private static final long MAX_TASK_BYTES = 512L << 20;
 
-  private static final double SATURATED_BUSY_FRACTION = 0.7;
+  /** Well below 1, because a task shares its worker, and waits for its input and its peers. */
+  private static final double SATURATED_BUSY_FRACTION = 0.3;
 
   /**
    * A task below this load has short epochs, and catches up several times faster than its input.
