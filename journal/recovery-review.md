@@ -17,7 +17,6 @@ found. The faults below cost availability, isolation or a checkpoint copy.
 
 ## Known limits
 
-- A suspended view has no task, so nothing replaces its lost checkpoint copies.
 - A view whose every copy is lost stays suspended; it is not rebuilt from the log.
 - An allocation that fails outside a task's or a read's step still ends the worker.
 - After a long partition, a pooled connection recovers only at TCP's next retransmission, unless a

@@ -99,6 +99,10 @@ final class ChangeRequests {
         .checkpoint()
         .ranges()
         .forEach(range -> state.getNodes().collectLiveEndpoints(range.holders(), workers));
+    // A pinned epoch can have gained holders since the reader received it.
+    retained
+        .listPinnedEpochs(request.viewId())
+        .forEach(epoch -> state.getNodes().collectLiveEndpoints(epoch, workers));
     ViewRecord view = state.findView(request.viewId());
     if (view != null && view.committed() != null) {
       state.getNodes().collectLiveEndpoints(view.committed(), workers);
@@ -213,7 +217,7 @@ final class ChangeRequests {
   }
 
   private void checkNotLost(PinnedEpoch input) {
-    if (CheckpointLocations.isLost(state.getNodes(), input.epoch(), input.commitIndex())) {
+    if (CheckpointLocations.isLost(state.getNodes(), input.epoch(), input.holderIndex())) {
       throw new TermflowException(
           SqlState.DATA_CORRUPTED,
           "epoch "

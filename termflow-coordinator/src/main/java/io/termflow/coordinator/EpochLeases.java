@@ -138,6 +138,7 @@ final class EpochLeases implements Proposer.Listener {
     return switch (change) {
       case Change.CommitEpoch commit -> commit.viewId();
       case Change.SuspendView suspension -> suspension.viewId();
+      case Change.AddHolder addition -> addition.writer().viewId();
       default -> null;
     };
   }

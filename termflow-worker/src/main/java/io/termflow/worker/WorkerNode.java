@@ -12,6 +12,7 @@ import io.termflow.protocol.client.NodeSession;
 import io.termflow.protocol.message.CatalogMessage.HoldChannels;
 import io.termflow.protocol.message.ChannelMessage;
 import io.termflow.protocol.message.ChannelMessage.OpenChannel;
+import io.termflow.protocol.message.CheckpointMessage.CopyChunks;
 import io.termflow.protocol.message.CheckpointMessage.FetchChunks;
 import io.termflow.protocol.message.CheckpointMessage.StoreChunks;
 import io.termflow.protocol.message.Message;
@@ -37,6 +38,7 @@ import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.protocol.runtime.NodeEnvironment;
 import io.termflow.worker.channel.ChannelGate;
 import io.termflow.worker.channel.ChannelHold;
+import io.termflow.worker.checkpoint.ChunkCopier;
 import io.termflow.worker.read.ResultServer;
 import io.termflow.worker.runtime.Peers;
 import io.termflow.worker.runtime.Scheduler;
@@ -55,6 +57,7 @@ import org.jspecify.annotations.Nullable;
 public final class WorkerNode {
   private final boolean isFaultInjectionEnabled;
   private final ChannelHold hold = new ChannelHold();
+  private final WorkerServices services;
   private final ChannelGate gate;
   private final ChunkStore store;
   private final TaskManager tasks;
@@ -69,7 +72,7 @@ public final class WorkerNode {
     CoordinatorClient coordinator = new LeaderClient(loop, config.coordinators());
     PeerHandler peerHandler = new PeerHandler();
     Peers peers = new Peers(loop, config.nodeId(), peerHandler);
-    WorkerServices services =
+    services =
         new WorkerServices(
             loop,
             new Scheduler(loop),
@@ -140,6 +143,9 @@ public final class WorkerNode {
     public CompletableFuture<? extends Message> handleRequest(Request<?> request) {
       if (request instanceof AdvanceStandby advance) {
         return CompletableFuture.completedFuture(tasks.advanceStandby(advance));
+      }
+      if (request instanceof CopyChunks copy) {
+        return ChunkCopier.copyChunks(services.loop(), services.peers(), copy);
       }
       handleMessage((Message) request);
       return CompletableFuture.completedFuture(Message.DONE);

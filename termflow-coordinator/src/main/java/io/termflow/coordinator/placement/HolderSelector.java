@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Chooses the checkpoint holders of tasks, given the workers at one moment. */
 public final class HolderSelector {
@@ -101,6 +102,27 @@ public final class HolderSelector {
             .map(ranked -> ranked.worker().toEndpoint())
             .toList();
     return new HolderPolicy(candidates, copyCount);
+  }
+
+  /**
+   * Returns a worker for one more copy of what the live {@code holders} have; null if they suffice.
+   */
+  public @Nullable NodeRecord findAdditionalHolder(long key, List<NodeRecord> holders) {
+    Set<String> domains = new HashSet<>();
+    holders.stream()
+        .filter(holder -> !holder.isDraining())
+        .forEach(holder -> domains.add(getDomain(holder)));
+    return domains.size() >= COPY_COUNT
+        ? null
+        : liveWorkers.values().stream()
+            .filter(
+                worker ->
+                    !undesirableIds.contains(worker.getNodeId())
+                        && !domains.contains(getDomain(worker)))
+            .min(
+                Comparator.comparingDouble(
+                    worker -> Rendezvous.computeRank(key, worker.getNodeId())))
+            .orElse(null);
   }
 
   private record RankedWorker(NodeRecord worker, double rank) {}

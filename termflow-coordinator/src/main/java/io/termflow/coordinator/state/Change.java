@@ -3,6 +3,7 @@ package io.termflow.coordinator.state;
 import io.termflow.core.SqlState;
 import io.termflow.protocol.message.CatalogMessage.CatalogChange;
 import io.termflow.protocol.message.MembershipMessage.NodeInfo;
+import io.termflow.protocol.message.TaskMessage.TaskId;
 import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.runtime.Address;
@@ -40,6 +41,13 @@ public sealed interface Change {
    * Requires that {@code term} is current, and that {@code epoch} is its next one without a pin.
    */
   record PinInputEpochs(long viewId, long term, long epoch) implements Change {}
+
+  /**
+   * {@code holder}, which must be alive, has synced the range of {@code epoch} that starts at
+   * {@code firstSequence}.
+   */
+  record AddHolder(long epoch, TaskId writer, long firstSequence, Member holder)
+      implements Change {}
 
   /** From now on, the view's recent epochs are retained for subscribers. */
   record RetainHistory(long viewId) implements Change {}

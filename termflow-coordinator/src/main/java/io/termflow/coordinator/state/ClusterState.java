@@ -2,6 +2,7 @@ package io.termflow.coordinator.state;
 
 import static java.util.Objects.requireNonNull;
 
+import io.termflow.coordinator.state.RetainedEpochs.PinnedEpoch;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.codec.DiskFormat;
@@ -164,6 +165,7 @@ public final class ClusterState {
             case Change.CommitEpoch commit -> commitEpoch(commit, index, wallMicros);
             case Change.PlaceView placement -> placeView(placement, wallMicros);
             case Change.SuspendView suspension -> suspendView(suspension, wallMicros);
+            case Change.AddHolder addition -> addHolder(addition, index);
             case Change.PinInputEpochs pin -> pinInputs(pin);
             case Change.RetainHistory(long viewId) -> {
               retainedEpochs.startHistory(getView(viewId).viewId());
@@ -241,6 +243,19 @@ public final class ClusterState {
         return false;
       }
     }
+    return true;
+  }
+
+  private boolean addHolder(Change.AddHolder addition, long index) {
+    ViewRecord view = views.get(addition.writer().viewId());
+    if (view == null || view.committed() == null || !nodes.isAlive(addition.holder())) {
+      return false;
+    }
+    HolderUpdate update = new HolderUpdate(nodes, addition, index);
+    PinnedEpoch latest =
+        update.applyTo(new PinnedEpoch(view.viewId(), view.committed(), view.holderIndex()));
+    views.put(view.viewId(), view.withHolders(latest.epoch(), latest.holderIndex()));
+    retainedEpochs.updatePins(update::applyTo);
     return true;
   }
 

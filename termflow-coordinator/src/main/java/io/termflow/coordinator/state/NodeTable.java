@@ -50,6 +50,15 @@ public final class NodeTable {
     return node != null && node.isAlive() && node.incarnation() == member.incarnation();
   }
 
+  /**
+   * Returns whether the node still has the data directory that it had at the log index {@code
+   * index}.
+   */
+  public boolean hasKeptStorage(String nodeId, long index) {
+    NodeRecord node = nodes.get(nodeId);
+    return node != null && node.storageIndex() <= index;
+  }
+
   public List<Address> getLogServers() {
     return logServers;
   }

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +21,11 @@ public final class RetainedEpochs {
   public static final long HISTORY_SECONDS = 120;
   public static final int MAX_HISTORY_COUNT = 10_000;
 
-  /** An epoch of the view {@code viewId}, which the log entry {@code commitIndex} committed. */
-  public record PinnedEpoch(long viewId, CommittedEpoch epoch, long commitIndex) {}
+  /**
+   * An epoch of the view {@code viewId}, whose holders had their copies at the log index {@code
+   * holderIndex}.
+   */
+  public record PinnedEpoch(long viewId, CommittedEpoch epoch, long holderIndex) {}
 
   /** The epochs of its input views that an epoch of a dependent view contains. */
   record Pin(long viewId, long term, long epoch, List<PinnedEpoch> inputs) {}
@@ -66,18 +71,32 @@ public final class RetainedEpochs {
     return epochs;
   }
 
-  private List<CommittedEpoch> listPinnedEpochs(long viewId) {
-    List<CommittedEpoch> epochs = new ArrayList<>();
-    for (NavigableMap<Long, Pin> viewPins : pins.values()) {
-      for (Pin pin : viewPins.values()) {
-        for (PinnedEpoch input : pin.inputs()) {
-          if (input.viewId() == viewId) {
-            epochs.add(input.epoch());
-          }
-        }
-      }
-    }
+  /** Returns the epochs of the view that dependent views have pinned. */
+  public List<CommittedEpoch> listPinnedEpochs(long viewId) {
+    return listPins().stream()
+        .filter(pin -> pin.viewId() == viewId)
+        .map(PinnedEpoch::epoch)
+        .collect(Collectors.toCollection(ArrayList::new));
+  }
+
+  /** Returns a new list of the pinned epochs of all views; an epoch may repeat. */
+  public List<PinnedEpoch> listPins() {
+    List<PinnedEpoch> epochs = new ArrayList<>();
+    pins.values()
+        .forEach(viewPins -> viewPins.values().forEach(pin -> epochs.addAll(pin.inputs())));
     return epochs;
+  }
+
+  void updatePins(UnaryOperator<PinnedEpoch> update) {
+    for (NavigableMap<Long, Pin> viewPins : pins.values()) {
+      viewPins.replaceAll(
+          (_, pin) ->
+              new Pin(
+                  pin.viewId(),
+                  pin.term(),
+                  pin.epoch(),
+                  pin.inputs().stream().map(update).toList()));
+    }
   }
 
   private NavigableMap<Long, PastEpoch> getHistory(long viewId) {
@@ -106,7 +125,7 @@ public final class RetainedEpochs {
                 .map(
                     input ->
                         new PinnedEpoch(
-                            input.viewId(), requireNonNull(input.committed()), input.commitIndex()))
+                            input.viewId(), requireNonNull(input.committed()), input.holderIndex()))
                 .toList()));
     return true;
   }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param parallelism the task count to use if there are enough workers
  * @param isParallelismFixed whether the user chose {@code parallelism}
  * @param errorState the SQLSTATE of {@code lastError} if the view is suspended
- * @param commitIndex the log index of {@code committed}
+ * @param holderIndex the log index at which the holders of {@code committed} had their copies
  */
 public record ViewRecord(
     long viewId,
@@ -26,7 +26,7 @@ public record ViewRecord(
     @Nullable String lastError,
     @Nullable SqlState errorState,
     @Nullable CommittedEpoch committed,
-    long commitIndex) {
+    long holderIndex) {
   static final int DEFAULT_PARALLELISM = 2;
 
   static ViewRecord create(long viewId, int requestedParallelism) {
@@ -59,7 +59,7 @@ public record ViewRecord(
         lastError,
         errorState,
         committed,
-        commitIndex);
+        holderIndex);
   }
 
   ViewRecord withTerm(
@@ -74,7 +74,7 @@ public record ViewRecord(
         error,
         null,
         committed,
-        commitIndex);
+        holderIndex);
   }
 
   ViewRecord withSuspension(SqlState sqlState, String error) {
@@ -88,7 +88,21 @@ public record ViewRecord(
         error,
         sqlState,
         committed,
-        commitIndex);
+        holderIndex);
+  }
+
+  ViewRecord withHolders(CommittedEpoch epoch, long index) {
+    return new ViewRecord(
+        viewId,
+        state,
+        term,
+        members,
+        parallelism,
+        isParallelismFixed,
+        lastError,
+        errorState,
+        epoch,
+        index);
   }
 
   ViewRecord withCommit(CommittedEpoch epoch, long index) {

@@ -1,6 +1,5 @@
 package io.termflow.coordinator.view;
 
-import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.NodeTable;
 import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.protocol.model.Checkpoint;
@@ -27,7 +26,7 @@ public final class CheckpointLocations {
     return ranges.getLast().holders().stream()
         .filter(
             nodeId ->
-                hasKeptStorage(nodes, view.commitIndex(), nodeId)
+                nodes.hasKeptStorage(nodeId, view.holderIndex())
                     && ranges.stream().allMatch(range -> range.holders().contains(nodeId)))
         .toList();
   }
@@ -43,7 +42,7 @@ public final class CheckpointLocations {
       for (Checkpoint.ChunkRange range : checkpoint.ranges()) {
         List<String> holderIds =
             range.holders().stream()
-                .filter(nodeId -> hasKeptStorage(nodes, view.commitIndex(), nodeId))
+                .filter(nodeId -> nodes.hasKeptStorage(nodeId, view.holderIndex()))
                 .toList();
         if (holderIds.isEmpty()) {
           return new Loss(
@@ -68,23 +67,18 @@ public final class CheckpointLocations {
     return loss;
   }
 
-  /** Returns whether all holders of a chunk have lost their disks since {@code commitIndex}. */
-  public static boolean isLost(NodeTable nodes, CommittedEpoch epoch, long commitIndex) {
+  /** Returns whether all holders of a chunk have lost their disks since {@code holderIndex}. */
+  public static boolean isLost(NodeTable nodes, CommittedEpoch epoch, long holderIndex) {
     return epoch.checkpoints().stream()
         .flatMap(checkpoint -> checkpoint.ranges().stream())
         .anyMatch(
             range ->
                 range.holders().stream()
-                    .noneMatch(nodeId -> hasKeptStorage(nodes, commitIndex, nodeId)));
+                    .noneMatch(nodeId -> nodes.hasKeptStorage(nodeId, holderIndex)));
   }
 
   /** Returns whether the committed epoch is lost; it then stays so until the next commit. */
   static boolean isLost(NodeTable nodes, ViewRecord view) {
-    return view.committed() != null && isLost(nodes, view.committed(), view.commitIndex());
-  }
-
-  private static boolean hasKeptStorage(NodeTable nodes, long commitIndex, String nodeId) {
-    NodeRecord node = nodes.findNode(nodeId);
-    return node != null && node.storageIndex() <= commitIndex;
+    return view.committed() != null && isLost(nodes, view.committed(), view.holderIndex());
   }
 }

@@ -76,6 +76,7 @@ public final class ViewRegistry implements Membership.Listener {
 
   private final Services services = new RegistryServices();
   private final TaskMover mover;
+  private final IdleCheckpointRepair idleRepair;
   private @Nullable HolderSelector holderSelector;
   private boolean areHoldersOutdated;
   private boolean isPlacementScheduled;
@@ -88,6 +89,7 @@ public final class ViewRegistry implements Membership.Listener {
   public ViewRegistry(LeaderContext context, Consumer<Long> changeListener) {
     this.context = context;
     this.changeListener = changeListener;
+    idleRepair = new IdleCheckpointRepair(context, services);
     mover = new TaskMover(context, supervisors, this::createPlacer);
   }
 
@@ -289,6 +291,7 @@ public final class ViewRegistry implements Membership.Listener {
       context.brokenLinks().removeExpiredLinks(nowMillis);
       invalidateHolders();
       mover.startMoves();
+      idleRepair.startCopies();
       services.schedulePlacement();
     }
   }

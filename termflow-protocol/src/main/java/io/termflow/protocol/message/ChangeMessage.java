@@ -33,7 +33,8 @@ public sealed interface ChangeMessage extends Message {
   record EpochSteps(List<EpochStep> steps, List<WorkerEndpoint> workers) implements ChangeMessage {}
 
   /**
-   * Returns the live workers that hold chunks of {@code checkpoint} or of the view's latest epoch.
+   * Returns the live workers that hold chunks of {@code checkpoint} or of the view's latest or
+   * pinned epochs.
    */
   record GetHolders(long viewId, Checkpoint checkpoint)
       implements ChangeMessage, Request<Holders> {}

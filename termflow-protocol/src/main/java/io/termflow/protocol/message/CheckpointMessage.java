@@ -1,6 +1,9 @@
 package io.termflow.protocol.message;
 
 import io.termflow.dataflow.task.StateDelta;
+import io.termflow.protocol.message.Message.Done;
+import io.termflow.protocol.model.Checkpoint;
+import io.termflow.protocol.model.WorkerEndpoint;
 import java.util.List;
 
 /**
@@ -15,6 +18,14 @@ public sealed interface CheckpointMessage extends Message {
   record FetchChunks(
       TaskMessage.TaskId writer, long firstSequence, long endSequence, Selection selection)
       implements CheckpointMessage, Request<FetchedChunks> {}
+
+  /**
+   * From the coordinator. Completes when the worker has synced {@code range}, from any of {@code
+   * sources}.
+   */
+  record CopyChunks(
+      TaskMessage.TaskId writer, Checkpoint.ChunkRange range, List<WorkerEndpoint> sources)
+      implements CheckpointMessage, Request<Done> {}
 
   /** Which of the chunks that the holder has are returned. */
   enum Selection {

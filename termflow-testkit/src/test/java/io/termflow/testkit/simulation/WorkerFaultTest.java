@@ -12,7 +12,9 @@ import io.termflow.dataflow.task.TaskPrograms;
 import io.termflow.log.LogNode;
 import io.termflow.protocol.message.CatalogMessage.CreateRelation;
 import io.termflow.protocol.message.CatalogMessage.GetEpochs;
+import io.termflow.protocol.message.CatalogMessage.HoldChannels;
 import io.termflow.protocol.message.CatalogMessage.ResetView;
+import io.termflow.protocol.message.CatalogMessage.SetParallelism;
 import io.termflow.protocol.message.CatalogMessage.SetRetention;
 import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
 import io.termflow.protocol.message.MembershipMessage.GetClusterStatus;
@@ -57,6 +59,14 @@ class WorkerFaultTest {
   }
 
   private void startCluster(int workerCount, Workload.Shape shape, int parallelism) {
+    startEmptyCluster(workerCount);
+    administrator.createView(shape, parallelism, views::add);
+    writer.writeEvents("producer", 1, 200, shape.canFail());
+    writer.writeLabels(1, 200);
+    cluster.runFor(5000);
+  }
+
+  private void startEmptyCluster(int workerCount) {
     CoordinatorNode.start(
         cluster.addMachine("coordinator-0", Role.COORDINATOR, "services").startProcess(),
         cluster.getConsensus());
@@ -69,10 +79,6 @@ class WorkerFaultTest {
     for (Relation table : List.of(Workload.EVENTS, Workload.LABELS)) {
       cluster.await(administrator.changeCatalog(new CreateRelation(table, 0)), TIMEOUT_MILLIS);
     }
-    administrator.createView(shape, parallelism, views::add);
-    writer.writeEvents("producer", 1, 200, shape.canFail());
-    writer.writeLabels(1, 200);
-    cluster.runFor(5000);
   }
 
   private void startWorker(SimulatedMachine machine) {
@@ -318,6 +324,55 @@ class WorkerFaultTest {
         3, Workload.SHAPES.stream().filter(Workload.Shape::canFail).findFirst().orElseThrow());
     cluster.runFor(60_000);
     assertEquals(SqlState.DIVISION_BY_ZERO, getEpoch().errorState());
+  }
+
+  @Test
+  void suspendedViewSurvivesTheSuccessiveLossOfAllDisks() {
+    startCluster(
+        4, Workload.SHAPES.stream().filter(Workload.Shape::canFail).findFirst().orElseThrow());
+
+    while (getStatus().state() != ViewState.SUSPENDED) {
+      cluster.runFor(1000);
+    }
+    writer.stop();
+    replaceDisksSuccessively();
+    administrator.readView(views.getFirst(), 0);
+    cluster.runUntil(() -> history.getReadCount() == 1, TIMEOUT_MILLIS);
+    history.checkHistory();
+  }
+
+  /** The input's chain is superseded, so only the dependent view's pin needs the older chunks. */
+  @Test
+  void pinnedEpochSurvivesTheSuccessiveLossOfAllDisks() {
+    startEmptyCluster(4);
+    writer.writeEvents("producer", 1, 200, false);
+    Workload.Shape input = Workload.UPSTREAM_SHAPES.getFirst();
+    history.addUpstreamView(input.view().id(), input);
+    cluster.await(administrator.changeCatalog(new CreateRelation(input.view(), 1)), TIMEOUT_MILLIS);
+    administrator.createView(Workload.DEPENDENT_SHAPES.get(3), 2, views::add);
+    cluster.runFor(5000);
+    long dependentId = views.getFirst().id();
+    cluster.await(
+        administrator.callCoordinator(new HoldChannels(dependentId, Long.MAX_VALUE)),
+        TIMEOUT_MILLIS);
+    cluster.runFor(1000);
+    cluster.await(
+        administrator.changeCatalog(new SetParallelism(input.view().id(), 2)), TIMEOUT_MILLIS);
+    replaceDisksSuccessively();
+    long stalledEpoch = getEpoch().committed().epoch();
+    cluster.await(administrator.callCoordinator(new HoldChannels(dependentId, 0)), TIMEOUT_MILLIS);
+    cluster.runFor(15_000);
+    assertTrue(getEpoch().committed().epoch() > stalledEpoch + 2, getEpoch().toString());
+  }
+
+  private void replaceDisksSuccessively() {
+    for (String name : List.copyOf(workers.keySet())) {
+      SimulatedMachine machine = cluster.getMachine(name);
+      machine.killProcess();
+      machine.replaceDisk(new SimulatedDisk());
+      startWorker(machine);
+      cluster.runFor(25_000);
+    }
   }
 
   @Test

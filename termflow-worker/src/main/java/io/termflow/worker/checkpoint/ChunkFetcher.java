@@ -7,6 +7,8 @@ import io.termflow.protocol.message.ChangeMessage.GetHolders;
 import io.termflow.protocol.message.ChangeMessage.Holders;
 import io.termflow.protocol.message.CheckpointMessage.FetchChunks;
 import io.termflow.protocol.message.CheckpointMessage.FetchedChunks;
+import io.termflow.protocol.message.CheckpointMessage.StoreChunks;
+import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.TaskMessage.TaskId;
 import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.WorkerEndpoint;
@@ -89,6 +91,18 @@ public final class ChunkFetcher {
                               tryNextWorker(request, holders, attempts, result);
                               return result;
                             }));
+  }
+
+  /** Completes when this worker's disk has the chunks of {@code fetched}. */
+  public CompletableFuture<Message.Done> storeLocalCopy(Fetched fetched) {
+    return fetched.isRemote()
+        ? peers
+            .getLoopback()
+            .call(
+                new StoreChunks(
+                    fetched.writer(), fetched.firstSequence(), fetched.response().chunks()),
+                0)
+        : CompletableFuture.completedFuture(Message.DONE);
   }
 
   private record Attempt(WorkerEndpoint worker, int round) {}

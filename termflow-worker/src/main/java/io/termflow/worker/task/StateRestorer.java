@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.termflow.core.TermflowException;
 import io.termflow.dataflow.task.TaskProgram;
 import io.termflow.protocol.message.CheckpointMessage.Selection;
-import io.termflow.protocol.message.CheckpointMessage.StoreChunks;
 import io.termflow.protocol.message.TaskMessage.Deploy;
 import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.CommittedEpoch;
@@ -49,15 +48,7 @@ final class StateRestorer {
           fetcher,
           fetched -> {
             // A local copy lets a restore that is superseded continue without fetching again.
-            if (fetched.isRemote()) {
-              services
-                  .peers()
-                  .getLoopback()
-                  .call(
-                      new StoreChunks(
-                          fetched.writer(), fetched.firstSequence(), fetched.response().chunks()),
-                      0);
-            }
+            var _ = fetcher.storeLocalCopy(fetched);
             onReady.run();
           },
           onUnavailable);
