@@ -263,6 +263,25 @@ final class KafkaInputTest {
     sql.execute("DROP TABLE gaps");
   }
 
+  /** An empty partition's position is also valid in its successor, so no fetch fails. */
+  @Test
+  void recordsOfATopicThatReplacesAnEmptyOneCountOnce() throws Exception {
+    broker.createTopic("replaced", 1);
+    createTable("replaced", "id integer", "csv");
+    sql.waitForResult(
+        "SELECT end_offset FROM termflow.kafka_partitions WHERE table_name = 'replaced'", "0");
+    broker.getAdmin().deleteTopics(List.of("replaced")).all().get();
+    broker.createTopic("replaced", 1);
+    produceValues("replaced", "1");
+    sql.waitForResult("SELECT count(*) > 0 FROM replaced", "t");
+    // Longer than the reader's metadata interval.
+    Thread.sleep(3000);
+    produceValues("replaced", "2");
+    sql.waitForResult("SELECT max(id) FROM replaced", "2");
+    assertEquals("1\n2", sql.execute("SELECT id FROM replaced ORDER BY id"));
+    sql.execute("DROP TABLE replaced");
+  }
+
   @Test
   void invalidDefinitionsAndWritesAreRefused() throws Exception {
     broker.createTopic("plain", 1);

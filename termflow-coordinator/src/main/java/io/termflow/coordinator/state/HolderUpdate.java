@@ -25,6 +25,10 @@ record HolderUpdate(NodeTable nodes, Change.AddHolder addition, long index) {
       for (Checkpoint.ChunkRange range : checkpoint.ranges()) {
         Set<String> holderIds = new LinkedHashSet<>(range.holders());
         holderIds.removeIf(nodeId -> !nodes.hasKeptStorage(nodeId, pinned.holderIndex()));
+        if (holderIds.isEmpty()) {
+          // A lost epoch stays lost, because a term may be rebuilding it.
+          return pinned;
+        }
         if (addition.writer().equals(new TaskId(pinned.viewId(), range.term(), checkpoints.size()))
             && range.firstSequence() == addition.firstSequence()) {
           holderIds.add(addition.holder().nodeId());

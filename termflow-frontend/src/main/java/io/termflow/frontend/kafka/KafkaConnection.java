@@ -35,6 +35,7 @@ final class KafkaConnection {
 
   private final KafkaSource source;
   private final Properties settings = new Properties();
+  private final MetadataObserver metadataObserver = new MetadataObserver();
 
   /** Reads the connection file, if {@code source} names one, from {@code directory}. */
   KafkaConnection(KafkaSource source, Path directory) {
@@ -87,8 +88,12 @@ final class KafkaConnection {
   }
 
   KafkaConsumer<ByteBuffer, ByteBuffer> createConsumer() {
-    return new KafkaConsumer<>(
-        settings, new ByteBufferDeserializer(), new ByteBufferDeserializer());
+    return new KafkaConsumer<>(settings, metadataObserver, new ByteBufferDeserializer());
+  }
+
+  /** Returns whether the consumer has updated its metadata since the previous call. */
+  boolean pollMetadataUpdate() {
+    return metadataObserver.pollUpdate();
   }
 
   CompletableFuture<TopicDescription> describeTopic(Admin admin) {

@@ -182,6 +182,10 @@ final class ReaderSession {
       handleMissingOffsets(failure);
       return;
     }
+    if (!records.nextOffsets().isEmpty() && connection.pollMetadataUpdate()) {
+      // Records do not name their topic's id, and those of a successor would be stored twice.
+      applyMetadata(connection.describeTopic(admin).join());
+    }
     Checks.checkState(
         records.nextOffsets().keySet().containsAll(records.partitions()),
         "the consumer returned records without their next offset");
