@@ -107,7 +107,8 @@ public final class KeyedRows {
         expiry == null
             ? input
             : appendExpiry(input, (LongVector) expiry.evaluate(input, timeMicros));
-    table.storeRows(batch, rowIds);
+    // Each unmerged copy of a row would be paired with all of its matches again.
+    table.storeRows(batch, rowIds, /* maxDuplicateCount= */ 0);
     for (int index = 0; index < batch.rowCount(); index++) {
       int state = touchRow(rowIds[index]);
       touchStates[state] += batch.getWeight(index);

@@ -18,6 +18,9 @@ import java.util.List;
  * an insertion of one key become an update of its row; without one, all columns form the key.
  */
 public final class ResultWriter implements Operator {
+  /** Unmerged duplicates then at most double the size of an append-only result. */
+  private static final int MAX_SAMPLED_DUPLICATE_COUNT = StateTable.SAMPLE_ROW_COUNT / 16;
+
   private enum Phase {
     INPUT,
     DEFERRED_RETRACTIONS,
@@ -87,7 +90,7 @@ public final class ResultWriter implements Operator {
   public void addInput(int inputIndex, Batch batch) {
     Batch changes = batch.selectColumns(selectedColumns);
     if (table.isKeyPartial()) {
-      table.storeRows(changes, rows);
+      table.storeRows(changes, rows, MAX_SAMPLED_DUPLICATE_COUNT);
       for (int position = 0; position < changes.rowCount(); position++) {
         table.addWeight(rows[position], changes.getWeight(position));
       }

@@ -23,7 +23,7 @@ public final class StateTable extends RowStore {
   /** After this many batches of mostly new keys, a lookup before the insertions is wasted. */
   private static final int INSERTING_BATCH_LIMIT = 4;
 
-  private static final int MIN_SAMPLE_ROW_COUNT = 32;
+  public static final int SAMPLE_ROW_COUNT = 2048;
   private static final int UNMERGED_ROWS_PER_SAMPLE = 16;
 
   final TableSpec spec;
@@ -48,6 +48,8 @@ public final class StateTable extends RowStore {
   private int rowLimit;
   private int freeRowSearchStart;
   private int unmergedRowCredit;
+  private int sampledRowCount;
+  private int sampledDuplicateCount;
 
   /** The number of consecutive batches that have inserted most of their keys, up to the limit. */
   private int insertingBatchCount;
@@ -190,18 +192,23 @@ public final class StateTable extends RowStore {
     return insertedIndexes;
   }
 
-  /** Like {@link #findOrInsertRows}, but skips a partial key while samples find few equal rows. */
-  public void storeRows(Batch batch, int[] rows) {
+  /**
+   * Like {@link #findOrInsertRows}, but skips a partial key for a while after each sample in which
+   * at most {@code maxDuplicateCount} of {@link #SAMPLE_ROW_COUNT} rows were already stored.
+   */
+  public void storeRows(Batch batch, int[] rows, int maxDuplicateCount) {
     if (unmergedRowCredit > 0) {
       unmergedRowCredit -= batch.rowCount();
       insertRows(batch, rows);
       return;
     }
-    int insertedCount = findOrInsertRows(batch, rows);
-    if (spec.isKeyPartial
-        && insertedCount >= MIN_SAMPLE_ROW_COUNT
-        && batch.rowCount() - insertedCount < insertedCount / UNMERGED_ROWS_PER_SAMPLE) {
-      unmergedRowCredit = UNMERGED_ROWS_PER_SAMPLE * insertedCount;
+    sampledDuplicateCount += batch.rowCount() - findOrInsertRows(batch, rows);
+    sampledRowCount += batch.rowCount();
+    if (sampledRowCount >= SAMPLE_ROW_COUNT) {
+      if (spec.isKeyPartial && sampledDuplicateCount <= maxDuplicateCount) {
+        unmergedRowCredit = UNMERGED_ROWS_PER_SAMPLE * sampledRowCount;
+      }
+      sampledRowCount = sampledDuplicateCount = 0;
     }
   }
 

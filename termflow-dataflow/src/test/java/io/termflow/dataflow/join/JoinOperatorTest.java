@@ -12,6 +12,7 @@ import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.JoinKind;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.state.StateStore;
+import io.termflow.dataflow.state.StateTable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -64,6 +65,26 @@ class JoinOperatorTest {
     assertEquals(2 * leftCount, result.size());
   }
 
+  /** A row that is a small share of the input must not be stored, and paired, once per copy. */
+  @Test
+  void rareDuplicatesOfAppendOnlyInputsAreMerged() {
+    StateStore state = new StateStore(0, 1);
+    KeyedRows rows =
+        new KeyedRows(
+            new OperatorContext(state, 0, "UTC", output, null),
+            new PlanNode.JoinInput(new PlanNode.Scan(0, TYPES), List.of(0), null, List.of(0), true),
+            false);
+    for (int start = 0; start < 20_000; start += 1000) {
+      rows.addChanges(
+          Batch.fromRows(
+              TYPES,
+              IntStream.range(start, start + 1000)
+                  .mapToObj(value -> List.of(Value.of(value % 500 == 0 ? 0 : value), Value.of(1)))
+                  .toList()));
+    }
+    assertEquals(20_000 - 39, rows.getTouchedRows().size());
+  }
+
   /** Large batches without duplicates suspend merging, so the later duplicates are stored apart. */
   @Test
   void expiringAppendOnlyInputsEqualNestedLoops() {
@@ -91,10 +112,10 @@ class JoinOperatorTest {
         }
         for (int side = 0; side < 2; side++) {
           List<List<Value>> rows = new ArrayList<>();
-          for (int index = 0; index < 40; index++) {
+          for (int index = 0; index < (second == 1 ? StateTable.SAMPLE_ROW_COUNT : 40); index++) {
             rows.add(
                 List.of(
-                    Value.of(second == 5 ? index : random.nextInt(60)),
+                    Value.of(second == 1 ? index : random.nextInt(60)),
                     Value.of(timeMicros + random.nextInt(1, 3) * 1_000_000L)));
           }
           join.addInput(side, Batch.fromRows(TYPES, rows));
