@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -101,6 +102,13 @@ public final class BenchmarkOptions {
       paramLabel = "N",
       description = "Create each of those views N times.")
   int viewCopyCount = 1;
+
+  @Option(
+      names = "--parallelism",
+      paramLabel = "REGEX=N",
+      description =
+          "Set the parallelism of the views whose whole name matches; the last match applies.")
+  Map<Pattern, Integer> parallelisms = new LinkedHashMap<>();
 
   @Option(
       names = "--seed",

@@ -125,6 +125,17 @@ final class LoadDriver implements AutoCloseable {
             () -> {
               try (var client = new SqlClient(frontends, 0)) {
                 client.execute(view.statement());
+                options.parallelisms.forEach(
+                    (pattern, parallelism) -> {
+                      if (pattern.matcher(view.name()).matches()) {
+                        client.execute(
+                            "ALTER MATERIALIZED VIEW "
+                                + SqlText.quoteIdentifier(view.name())
+                                + " SET (parallelism = "
+                                + parallelism
+                                + ")");
+                      }
+                    });
               }
             });
         dropStatements.add("DROP MATERIALIZED VIEW " + SqlText.quoteIdentifier(view.name()));

@@ -13,6 +13,7 @@ import io.termflow.log.state.PartitionBounds;
 import io.termflow.log.storage.LocalJournal;
 import io.termflow.log.storage.SegmentStores;
 import io.termflow.protocol.client.CoordinatorClient;
+import io.termflow.protocol.message.LogMessage;
 import io.termflow.protocol.message.LogMessage.GetLogProgress;
 import io.termflow.protocol.message.LogMessage.LogProgress;
 import io.termflow.protocol.message.MembershipMessage.LogStatus;
@@ -130,6 +131,13 @@ final class LogReplica implements ConsensusGroup.StateMachine {
   /** May be called from any thread. */
   boolean canServeReads() {
     return lease.isValid();
+  }
+
+  /** May be called from any thread. */
+  LogMessage.ReplicaState getReplicaState() {
+    return leaderTerm > 0
+        ? LogMessage.ReplicaState.LEADING
+        : lease.isRenewalLate() ? LogMessage.ReplicaState.LAGGING : LogMessage.ReplicaState.CURRENT;
   }
 
   /**

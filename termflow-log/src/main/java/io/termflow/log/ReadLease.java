@@ -18,6 +18,7 @@ final class ReadLease {
   private static final long RENEW_INTERVAL_MILLIS = 150;
   private static final long EARLY_RENEW_INTERVAL_MILLIS = 20;
   private static final long DURATION_MILLIS = 800;
+  private static final long TOLERATED_LAG_MILLIS = 100;
 
   private record Grant(long entryCount, long expiryMillis) {}
 
@@ -36,6 +37,15 @@ final class ReadLease {
   /** May be called from any thread. */
   boolean isValid() {
     return loop.getMonotonicMillis() < expiryMillis;
+  }
+
+  /** May be called from any thread. */
+  boolean isRenewalLate() {
+    return loop.getMonotonicMillis()
+            + DURATION_MILLIS
+            - RENEW_INTERVAL_MILLIS
+            - TOLERATED_LAG_MILLIS
+        > expiryMillis;
   }
 
   /** For a single server, which cannot fall behind. */

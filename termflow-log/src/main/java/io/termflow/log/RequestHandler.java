@@ -48,7 +48,11 @@ final class RequestHandler implements Connection.Handler {
   public CompletableFuture<? extends Message> handleRequest(
       Connection connection, Request<?> request) {
     return switch (request) {
-      case FetchPartitions fetch -> fetchPartitions(fetch.reads());
+      case FetchPartitions fetch ->
+          fetchPartitions(fetch.reads())
+              .thenApply(
+                  fetched ->
+                      new FetchedPartitions(fetched.partitions(), replica.getReplicaState()));
       case WriteStatement write -> writeStatement(connection, write);
       case UploadPiece piece -> {
         uploads.addPiece(connection, piece);

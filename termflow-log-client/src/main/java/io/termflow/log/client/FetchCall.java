@@ -36,7 +36,12 @@ final class FetchCall extends RetriedCall<FetchedPartitions> {
         .thenCompose(
             address -> {
               replica = address;
-              return callServer(servers.connectToReplica(address), request);
+              return callServer(servers.connectToReplica(address), request)
+                  .thenApply(
+                      fetched -> {
+                        servers.handleReplicaState(address, fetched.state());
+                        return fetched;
+                      });
             });
   }
 

@@ -3,6 +3,7 @@ package io.termflow.log.client;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.protocol.client.CoordinatorClient;
+import io.termflow.protocol.message.LogMessage;
 import io.termflow.protocol.message.LogMessage.FetchPartitions;
 import io.termflow.protocol.message.LogMessage.GetLogProgress;
 import io.termflow.protocol.message.MembershipMessage.GetLogServers;
@@ -36,7 +37,9 @@ final class ServerDirectory {
   private final ConnectionPool leaderConnections;
   private final int group;
   private final IntConsumer groupCountListener;
-  private final int preferredIndex;
+
+  /** 1 or -1, which divides the readers that leave a replica between its two neighbors. */
+  private final int direction;
 
   /** Replicas whose connection has failed, until they answer again. */
   private final Set<Address> silentReplicas = new HashSet<>();
@@ -44,6 +47,7 @@ final class ServerDirectory {
   private List<Address> addresses = List.of();
   private long nextRefreshMillis = Long.MIN_VALUE;
   private @Nullable CompletableFuture<Connection> leader;
+  private int preferredIndex;
   private int replicaIndex;
   private long nextReturnMillis;
   private long nextSuccessorCheckMillis = Long.MIN_VALUE;
@@ -58,13 +62,14 @@ final class ServerDirectory {
     leaderConnections = new ConnectionPool(loop, Connection.Handler.NONE);
     preferredIndex = loop.getRandom().nextInt(1 << 16);
     replicaIndex = preferredIndex;
+    direction = loop.getRandom().nextBoolean() ? 1 : -1;
   }
 
   int getServerCount() {
     return addresses.size();
   }
 
-  /** Returns the replica to read from: a random one, unless that has failed. */
+  /** Returns the replica to read from: a random follower, unless that has failed or lags. */
   CompletableFuture<Address> findReplica() {
     return findAddresses()
         .thenApply(
@@ -75,7 +80,12 @@ final class ServerDirectory {
                 var _ =
                     connectToReplica(getAddress(preferredIndex))
                         .call(new FetchPartitions(List.of()), LOOKUP_TIMEOUT_MILLIS)
-                        .thenRun(() -> replicaIndex = preferredIndex);
+                        .thenAccept(
+                            fetched -> {
+                              if (fetched.state() != LogMessage.ReplicaState.LAGGING) {
+                                replicaIndex = preferredIndex;
+                              }
+                            });
               }
               return getAddress(replicaIndex);
             });
@@ -92,15 +102,30 @@ final class ServerDirectory {
     if (isSilent && addresses.size() > 1 && silentReplicas.add(address)) {
       pingSilentReplica(address);
     }
+    leaveReplica(address);
+    refreshAddresses();
+  }
+
+  /** Prefers a neighbor of the leader, and reads elsewhere while a replica lags. */
+  void handleReplicaState(Address address, LogMessage.ReplicaState state) {
+    if (state == LogMessage.ReplicaState.LAGGING) {
+      leaveReplica(address);
+    } else if (state == LogMessage.ReplicaState.LEADING
+        && addresses.size() > 1
+        && address.equals(getAddress(preferredIndex))) {
+      preferredIndex += direction;
+      nextReturnMillis = loop.getMonotonicMillis();
+    }
+  }
+
+  private void leaveReplica(Address address) {
     if (address.equals(getAddress(replicaIndex))) {
       do {
-        // Opposite directions divide a failed replica's readers between its two neighbors.
-        replicaIndex += preferredIndex % 2 == 0 ? 1 : -1;
+        replicaIndex += direction;
       } while (silentReplicas.contains(getAddress(replicaIndex))
           && !silentReplicas.containsAll(addresses));
       nextReturnMillis = loop.getMonotonicMillis() + RETURN_INTERVAL_MILLIS;
     }
-    refreshAddresses();
   }
 
   private void pingSilentReplica(Address address) {

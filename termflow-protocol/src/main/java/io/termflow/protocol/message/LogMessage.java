@@ -139,7 +139,17 @@ public sealed interface LogMessage extends Message {
   record FetchPartitions(List<PartitionRead> reads)
       implements LogMessage, Request<FetchedPartitions> {}
 
-  record FetchedPartitions(List<EncodedPartitionData> partitions) implements LogMessage {}
+  record FetchedPartitions(List<EncodedPartitionData> partitions, ReplicaState state)
+      implements LogMessage {}
+
+  /** How well a replica suits further fetches. */
+  enum ReplicaState {
+    CURRENT,
+    /** Its network also carries every write to the followers, and fetches delay those. */
+    LEADING,
+    /** It applies entries late, so its readers see old ends. */
+    LAGGING
+  }
 
   /** The wire form of {@link PartitionData}. */
   record EncodedPartitionData(
