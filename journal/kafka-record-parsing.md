@@ -32,5 +32,26 @@ warm-up, and part of the series with 4 readers ran under the profiler.
 The log server stored 1.3 to 4.6 million events per second of its CPU. At these costs 2 million
 events/s need 3 to 4 frontend cores; that rate itself was not reached with 4 readers here.
 
-The profile is flat. The largest entry, 11% of the samples, is the copy of each CSV record into the
-splitter's buffer; splitting in place would remove it.
+## Second measurement
+
+Those runs lasted 2 to 3 seconds, so JIT compilation was a large part of them. With a backlog of 8
+million events, 4 readers, the log on disk and a load average near 80 on 14 shared cores, the unchanged
+code reached 2.0 to 3.3 million events/s after its first run. Wall rates vary with the other load, so
+the table has the frontend's CPU time per event, without compiler threads, in the second and third run
+of one JVM.
+
+| Version | CSV, ns | JSON, ns |
+|---|---|---|
+| Before | 1041, 1030 | 1289, 1163 |
+| Digits, names and strings by 8-byte words, and polls of 512 records instead of 4,096 | 831, 846 | 1063, 928 |
+| The same with polls of 128 | 888, 878 | 1074, 992 |
+| Polls of 512 with `-XX:AllocatePrefetchInstr=3` | 846, 853 | 1060, 1038 |
+
+The chosen version ran at 1.9 to 3.7 million events/s, and the log server took 300 to 400 ns per event.
+
+- The words alone, with compiler threads included, took JSON from 1365 to 1220 ns, and CSV from 1116 to
+  1098 ns, which is within the noise. The expected gain was larger.
+- The 11% that the first profile showed for copying a CSV record was mostly a cache miss: a poll of
+  4,096 records leaves over 1 MB of objects. The copy itself is under 2%, so it stays.
+- A third of the remaining time is inside Kafka's consumer, which decompresses each batch and allocates
+  a buffer and several objects per record. Avoiding that needs a fetch client of our own.

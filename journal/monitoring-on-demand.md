@@ -38,3 +38,19 @@ exchange of a join within one refresh.
   string as markup, also in later changes.
 - Without a password on loopback, any web page could read the data by DNS rebinding; the server
   checks the `Host` header.
+
+## Cost
+
+CPU time per uncached request, on a real cluster of 6 workers, from alternating windows of 12 requests
+with and without them, and without compiler threads. The first window of each kind, before the JIT had
+run, cost 2 to 7 times as much in the frontend. Workers showed no difference above their noise.
+
+| Request | Views | Frontend, ms | Coordinator, ms | Compressed size |
+|---|---|---|---|---|
+| Dashboard refresh | 300 | 6 to 7 | 2 to 4 | 4 kB |
+| Scrape | 300 | 13 to 24 | 0 to 4 | 15 kB |
+| Dashboard refresh | 3,000 | 15 | 15 | 33 kB |
+| Scrape | 3,000 | 72 | 14 | 121 kB |
+
+With 300 views, an open dashboard and a scrape every 15 s together take about 0.01 cores. With 3,000
+views the page keeps Chromium's main thread 15 to 23% busy, also while 1,100 views reset.

@@ -22,6 +22,7 @@
         <include>README.md</include>
         <include>CHANGELOG.md</include>
         <include>docs/**</include>
+        <include>journal/**</include>
         <include>workloads/**</include>
         <include>packaging/*.service</include>
         <include>packaging/alert-rules.yml</include>

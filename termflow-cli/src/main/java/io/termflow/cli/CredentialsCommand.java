@@ -31,7 +31,7 @@ final class CredentialsCommand {
       throws IOException {
     CredentialsGenerator.createCredentials(directory, sqlHosts == null ? List.of() : sqlHosts);
     System.out.printf(
-        "Created credentials in %s. Copy them to every machine, and start each node with --credentials.%nThe password of role termflow is in %s. Clients verify the frontends with %s.%n",
+        "Created credentials in %s. Copy all but the password to every machine, and start each node with --credentials.%nThe password of role termflow is in %s. Clients verify the frontends with %s.%n",
         directory,
         directory.resolve(Credentials.ADMINISTRATOR_PASSWORD),
         directory.resolve(Credentials.SQL_CERTIFICATE));

@@ -19,6 +19,14 @@ public final class FrontendOption {
 
   /** Statements on the connection have no timeout. */
   public Connection openConnection() throws SQLException {
-    return SqlConnections.connect(address, Duration.ZERO);
+    try {
+      return SqlConnections.connect(address, Duration.ZERO);
+    } catch (SQLException failure) {
+      if (String.valueOf(failure.getMessage()).contains("no password was provided")) {
+        throw new CommandException(
+            "the frontend at " + address + " requires a password; set PGPASSWORD", failure);
+      }
+      throw failure;
+    }
   }
 }

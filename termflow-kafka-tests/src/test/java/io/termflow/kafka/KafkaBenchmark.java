@@ -24,7 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
  * of the test suite.
  */
 final class KafkaBenchmark {
-  private static final int EVENT_COUNT = Integer.getInteger("events", 3_000_000);
+  private static final int EVENT_COUNT = Integer.getInteger("events", 8_000_000);
   private static final int READER_COUNT = Integer.getInteger("readers", 1);
   private static final int PARTITION_COUNT = 4;
   private static final int RUN_COUNT = 4;

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -14,6 +15,7 @@ import io.termflow.cli.cluster.LocalCluster;
 import io.termflow.cli.cluster.Ports;
 import io.termflow.protocol.runtime.Address;
 import java.io.IOException;
+import java.io.StringReader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,6 +36,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGConnection;
 
 /** Uses one real cluster through psql, pgJDBC, psycopg and node-postgres. */
 @Timeout(value = 5, unit = TimeUnit.MINUTES)
@@ -140,6 +143,49 @@ final class ClientCompatibilityTest {
           assertThrows(SQLException.class, () -> statement.execute("TABLE pair_count"))
               .getSQLState());
       statement.execute("DROP TABLE trips");
+    }
+  }
+
+  @Test
+  void copyWarnsOfAHeaderInAnotherOrder() throws SQLException, IOException {
+    try (Connection connection = openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute("CREATE TABLE positions (latitude real, longitude real)");
+      var copies = connection.unwrap(PGConnection.class).getCopyAPI();
+      copies.copyIn(
+          "COPY positions FROM STDIN CSV HEADER", new StringReader("Latitude,lon\n1,2\n"));
+      assertNull(connection.getWarnings());
+      copies.copyIn(
+          "COPY positions FROM STDIN CSV HEADER", new StringReader("Longitude,Latitude\n2,1\n"));
+      assertTrue(
+          connection
+              .getWarnings()
+              .getMessage()
+              .contains("is \"Longitude\", but COPY loads it into column \"latitude\""));
+    }
+  }
+
+  /** The queries have the shapes by which those of Grafana's query builder are recognized. */
+  @Test
+  void grafanaListsTablesAndColumns() throws SQLException {
+    try (Connection connection = openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute(
+          "CREATE TABLE \"A panel\" (seen timestamptz); INSERT INTO \"A panel\" VALUES ('1970-01-01 00:01:30Z')");
+      for (var expected :
+          Map.of(
+                  "SELECT current_setting('server_version_num')::int / 100", "1500",
+                  "SELECT quote_ident(table_name) AS \"table\" FROM information_schema.tables WHERE quote_ident(table_schema) NOT IN ('pg_catalog') AND table_schema = ANY (string_to_array('public', ','))",
+                      "\"A panel\"",
+                  "SELECT quote_ident(column_name) AS \"column\", data_type AS \"type\" FROM information_schema.columns WHERE CASE WHEN array_length(parse_ident('\"A panel\"'), 1) = 1 THEN true END",
+                      "seen",
+                  "SELECT floor(extract(epoch FROM seen) / 60) * 60 FROM \"A panel\" WHERE seen BETWEEN '1970-01-01T00:00:00Z' AND '1970-01-02T00:00:00.5Z'",
+                      "60")
+              .entrySet()) {
+        ResultSet row = statement.executeQuery(expected.getKey());
+        assertTrue(row.next(), expected.getKey());
+        assertEquals(expected.getValue(), row.getString(1));
+      }
     }
   }
 

@@ -171,6 +171,10 @@ final class CommandLineTest {
     Result resumed = runCommand(start);
     assertTrue(resumed.output().contains("Dashboard: https://"), resumed::toString);
     DriverManager.getConnection(url, "termflow", "changed").close();
+    assertError("termflow rebalance --frontend 127.0.0.1:" + port, "set PGPASSWORD");
+    assertTrue(
+        Files.readString(directory.resolve("cluster/logs/worker-0.log"))
+            .contains("starts node worker-0"));
 
     assertTrue(
         IntStream.range(0, 100)

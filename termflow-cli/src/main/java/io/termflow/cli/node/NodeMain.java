@@ -1,5 +1,6 @@
 package io.termflow.cli.node;
 
+import io.termflow.cli.Commands;
 import io.termflow.consensus.RatisConsensus;
 import io.termflow.coordinator.CoordinatorNode;
 import io.termflow.core.SqlState;
@@ -25,6 +26,13 @@ public final class NodeMain {
     SystemEnvironment environment;
     try {
       environment = SystemEnvironment.open(config);
+      LoggerFactory.getLogger(NodeMain.class)
+          .info(
+              "{} starts node {} as process {}, in {}",
+              Commands.VERSION,
+              config.nodeId(),
+              ProcessHandle.current().pid(),
+              config.dataDirectory());
       switch (config.role()) {
         case COORDINATOR -> CoordinatorNode.start(environment, new RatisConsensus());
         case LOG -> LogNode.start(environment, new RatisConsensus());

@@ -1,13 +1,12 @@
 package io.termflow.frontend.copy;
 
-import io.termflow.log.client.EncodedBatches;
-
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.VectorBuilder;
 import io.termflow.dataflow.value.ValueFormat;
 import io.termflow.frontend.Limits;
+import io.termflow.log.client.EncodedBatches;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.binder.CopyOptions;
 import java.nio.charset.Charset;
@@ -20,16 +19,17 @@ import org.jspecify.annotations.Nullable;
 /** Decodes the data of one COPY FROM STDIN into batches of the copied columns. */
 public final class CopyDecoder {
   /** The log stores batches of this size, so they need no merging. */
-private static final int BATCH_ROW_COUNT = EncodedBatches.MAX_ROW_COUNT;
+  private static final int BATCH_ROW_COUNT = EncodedBatches.MAX_ROW_COUNT;
 
-private final String tableName;
+  private final String tableName;
   private final List<Relation.ColumnDefinition> columns;
   private final CopyOptions options;
   private final ValueFormat[] valueFormats;
   private final boolean[] isNotNull;
   private final RowSplitter splitter;
   private boolean isEnded;
- private int capacity = BATCH_ROW_COUNT;
+  private int capacity = BATCH_ROW_COUNT;
+  private @Nullable String headerWarning;
 
   /** The column being parsed, for error messages; -1 between fields. */
   private int currentColumn = -1;
@@ -62,9 +62,11 @@ private final String tableName;
   }
 
   /** Sizes the arrays of the first batch; they grow if the data has more rows. */
-public void setExpectedRowCount(long rowCount) { capacity = Math.clamp(rowCount, 64, BATCH_ROW_COUNT); }
+  public void setExpectedRowCount(long rowCount) {
+    capacity = Math.clamp(rowCount, 64, BATCH_ROW_COUNT);
+  }
 
-/** Returns the next rows, or null after the last. A data error names its line and column. */
+  /** Returns the next rows, or null after the last. A data error names its line and column. */
   public @Nullable Batch readBatch() {
     try {
       if (splitter.lineNumber == 0 && options.header() != CopyOptions.Header.ABSENT) {
@@ -84,27 +86,24 @@ public void setExpectedRowCount(long rowCount) { capacity = Math.clamp(rowCount,
               + ", line "
               + splitter.lineNumber
               + column
-              + ")",
+              + ")"
+              + (headerWarning == null ? "" : "; " + headerWarning),
           failure);
     }
   }
 
   private void readHeader() {
     isEnded = !splitter.readRow();
-    if (isEnded || options.header() != CopyOptions.Header.MATCH) {
+    if (isEnded) {
+      return;
+    }
+    if (options.header() != CopyOptions.Header.MATCH) {
+      headerWarning = findMisplacedName();
       return;
     }
     checkFieldCount();
     for (int column = 0; column < columns.size(); column++) {
-      int start = splitter.fieldStarts[column];
-      String name =
-          start == RowSplitter.NULL_FIELD
-              ? options.nullText()
-              : new String(
-                  splitter.fieldData,
-                  start,
-                  splitter.fieldEnds[column] - start,
-                  StandardCharsets.UTF_8);
+      String name = getHeaderName(column);
       if (!name.equals(columns.get(column).name())) {
         throw RowSplitter.createFormatError(
             "column name mismatch in header line field "
@@ -118,26 +117,56 @@ public void setExpectedRowCount(long rowCount) { capacity = Math.clamp(rowCount,
     }
   }
 
+  private String getHeaderName(int field) {
+    int start = splitter.fieldStarts[field];
+    return start == RowSplitter.NULL_FIELD
+        ? options.nullText()
+        : new String(
+            splitter.fieldData, start, splitter.fieldEnds[field] - start, StandardCharsets.UTF_8);
+  }
+
+  private @Nullable String findMisplacedName() {
+    for (int field = 0; field < Math.min(splitter.fieldCount, columns.size()); field++) {
+      String name = getHeaderName(field).strip();
+      if (!name.equalsIgnoreCase(columns.get(field).name())
+          && columns.stream().anyMatch(column -> name.equalsIgnoreCase(column.name()))) {
+        return "field "
+            + (field + 1)
+            + " of the header is \""
+            + name
+            + "\", but COPY loads it into column \""
+            + columns.get(field).name()
+            + "\"; list the columns in the file's order";
+      }
+    }
+    return null;
+  }
+
+  /** Returns a warning if the skipped header has a column's name at another column's position. */
+  public @Nullable String getHeaderWarning() {
+    return headerWarning;
+  }
+
   private @Nullable Batch decodeRows() {
     if (!splitter.readRow()) {
       isEnded = true;
       return null;
     }
-     VectorBuilder[] builders = new VectorBuilder[columns.size()];
-    Arrays.setAll(
-        builders,
-        column -> VectorBuilder.create(columns.get(column).type(), capacity));
- capacity = BATCH_ROW_COUNT;
+    VectorBuilder[] builders = new VectorBuilder[columns.size()];
+    Arrays.setAll(builders, column -> VectorBuilder.create(columns.get(column).type(), capacity));
+    capacity = BATCH_ROW_COUNT;
     int rowCount = 0;
     long endByteCount = splitter.buffer.receivedBytes + Limits.MAX_COPY_ROW_BYTES;
     do {
       appendRow(builders);
-rowCount++;
-for (int count = 1; count > 0 && rowCount < BATCH_ROW_COUNT; rowCount += count) {
-  count = splitter.parseRows(valueFormats, isNotNull, builders, BATCH_ROW_COUNT - rowCount);
-  if (count == RowSplitter.INVALID_ROWS) { reportInvalidRow(builders); }
-}
-if (rowCount == BATCH_ROW_COUNT || splitter.buffer.receivedBytes > endByteCount) {
+      rowCount++;
+      for (int count = 1; count > 0 && rowCount < BATCH_ROW_COUNT; rowCount += count) {
+        count = splitter.parseRows(valueFormats, isNotNull, builders, BATCH_ROW_COUNT - rowCount);
+        if (count == RowSplitter.INVALID_ROWS) {
+          reportInvalidRow(builders);
+        }
+      }
+      if (rowCount == BATCH_ROW_COUNT || splitter.buffer.receivedBytes > endByteCount) {
         break;
       }
       isEnded = !splitter.readRow();
@@ -146,12 +175,15 @@ if (rowCount == BATCH_ROW_COUNT || splitter.buffer.receivedBytes > endByteCount)
   }
 
   /** Parses row by row, which finds the first error with its line and column. */
-private void reportInvalidRow(VectorBuilder[] builders) {
-  while (splitter.readRow()) { appendRow(builders); }
-  throw new IllegalStateException("a row of table \"" + tableName + "\" was invalid only when parsed by column");
-}
+  private void reportInvalidRow(VectorBuilder[] builders) {
+    while (splitter.readRow()) {
+      appendRow(builders);
+    }
+    throw new IllegalStateException(
+        "a row of table \"" + tableName + "\" was invalid only when parsed by column");
+  }
 
-private void appendRow(VectorBuilder[] builders) {
+  private void appendRow(VectorBuilder[] builders) {
     checkFieldCount();
     byte[] data = splitter.fieldData;
     boolean isBinary = options.format() == CopyOptions.Format.BINARY;
@@ -174,7 +206,8 @@ private void appendRow(VectorBuilder[] builders) {
 
   private void checkFieldCount() {
     if (splitter.fieldCount > columns.size()) {
-      throw RowSplitter.createFormatError("extra data after last expected column");
+      throw RowSplitter.createFormatError(
+          "extra data after last expected column \"" + columns.getLast().name() + "\"");
     }
     if (splitter.fieldCount < columns.size()) {
       throw RowSplitter.createFormatError(

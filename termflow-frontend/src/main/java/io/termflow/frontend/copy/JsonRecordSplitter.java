@@ -1,5 +1,8 @@
 package io.termflow.frontend.copy;
 
+import static io.termflow.frontend.copy.ByteWords.ONES;
+import static io.termflow.frontend.copy.PlainLines.findZeroBytes;
+
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -123,7 +126,18 @@ final class JsonRecordSplitter extends RecordSplitter {
     if (start == end || data[start] != '"') {
       return NO_MATCH;
     }
-    for (int position = start + 1; position < end; position++) {
+    int position = start + 1;
+    for (int skippedCount = Long.BYTES;
+        skippedCount == Long.BYTES && position + Long.BYTES <= end;
+        position += skippedCount) {
+      long word = ByteWords.readWord(data, position);
+      skippedCount =
+          ByteWords.getFirstMatch(
+              findZeroBytes(word ^ ('"' * ONES))
+                  | findZeroBytes(word ^ ('\\' * ONES))
+                  | ByteWords.findBytesBelow(word, ' '));
+    }
+    for (; position < end; position++) {
       int next = data[position] & 0xFF;
       if (next == '"') {
         return position + 1;
@@ -154,6 +168,9 @@ final class JsonRecordSplitter extends RecordSplitter {
 
   private static int skipDigits(byte[] data, int start, int end) {
     int position = start;
+    if (start + Long.BYTES <= end) {
+      position += ByteWords.getFirstMatch(ByteWords.findNonDigits(ByteWords.readWord(data, start)));
+    }
     while (position < end && data[position] >= '0' && data[position] <= '9') {
       position++;
     }
@@ -162,16 +179,31 @@ final class JsonRecordSplitter extends RecordSplitter {
 
   private static int skipBytes(byte[] data, int start, int end, byte[] expected) {
     int expectedEnd = start + expected.length;
-    return expectedEnd <= end
-            && Arrays.equals(data, start, expectedEnd, expected, 0, expected.length)
+    if (expectedEnd > end) {
+      return NO_MATCH;
+    }
+    int lastWordStart = expected.length - Long.BYTES;
+    if (lastWordStart < 0 || lastWordStart > Long.BYTES) {
+      return Arrays.equals(data, start, expectedEnd, expected, 0, expected.length)
+          ? expectedEnd
+          : NO_MATCH;
+    }
+    // Two overlapping words cover most names, and cost less than a call.
+    return ByteWords.readWord(data, start) == ByteWords.readWord(expected, 0)
+            && ByteWords.readWord(data, start + lastWordStart)
+                == ByteWords.readWord(expected, lastWordStart)
         ? expectedEnd
         : NO_MATCH;
   }
 
   private static int skipWhitespace(byte[] data, int start, int end) {
+    // This test is small enough to be inlined at every call.
+    return start < end && data[start] > ' ' ? start : findNonWhitespace(data, start, end);
+  }
+
+  private static int findNonWhitespace(byte[] data, int start, int end) {
     int position = start;
     while (position < end
-        && data[position] <= ' '
         && (data[position] == ' '
             || data[position] == '\n'
             || data[position] == '\r'

@@ -2,7 +2,6 @@ package io.termflow.frontend.kafka;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
-import io.termflow.core.batch.Batch;
 import io.termflow.protocol.model.KafkaSource;
 import java.io.IOException;
 import java.io.Reader;
@@ -30,6 +29,13 @@ import org.apache.kafka.common.serialization.ByteBufferDeserializer;
  */
 final class KafkaConnection {
   private static final int METADATA_TIMEOUT_MILLIS = 5000;
+
+  /**
+   * The consumer's objects for this many records stay in the processor's cache until they are
+   * parsed.
+   */
+  private static final int POLL_RECORD_COUNT = 512;
+
   private static final Pattern SECRET_KEY =
       Pattern.compile(".*(password|secret|jaas|keystore\\.key).*");
 
@@ -47,7 +53,7 @@ final class KafkaConnection {
             "enable.metrics.push",
             "false",
             "max.poll.records",
-            Integer.toString(Batch.TARGET_ROW_COUNT),
+            Integer.toString(POLL_RECORD_COUNT),
             "receive.buffer.bytes",
             "-1",
             "fetch.max.bytes",

@@ -118,13 +118,17 @@ final class WriteExecutor {
             session.getZone(),
             input);
     decoder.setExpectedRowCount(session.lastCopyRowCount);
- for (Batch fields = decoder.readBatch(); fields != null; fields = decoder.readBatch()) {
+    for (Batch fields = decoder.readBatch(); fields != null; fields = decoder.readBatch()) {
       Batch batch = addDefaults(table, copy.columns(), fields);
       checkNotNull(table, batch);
       addRows(table, batch);
     }
+    String warning = decoder.getHeaderWarning();
+    if (warning != null) {
+      session.client.sendWarning(SqlState.WARNING, warning);
+    }
     session.lastCopyRowCount = appendRows(table);
- return Result.fromTag("COPY " + session.lastCopyRowCount);
+    return Result.fromTag("COPY " + session.lastCopyRowCount);
   }
 
   static void checkWriteSize(Relation.Table table, long byteCount) {

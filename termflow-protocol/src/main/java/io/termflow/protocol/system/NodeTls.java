@@ -112,7 +112,12 @@ public final class NodeTls {
     long now = System.nanoTime();
     long next = nextWarningNanos.get();
     if (now - next >= 0 && nextWarningNanos.compareAndSet(next, now + WARNING_INTERVAL_NANOS)) {
-      LOGGER.warn("TLS handshake with {} failed: {} ({})", peer, cause, failure.getMessage());
+      LOGGER.warn(
+          "TLS handshake with {} failed: {} ({})",
+          peer,
+          cause,
+          // Netty appends the received bytes, which could be a misdirected client's password.
+          String.valueOf(failure.getMessage()).replaceFirst(": \\p{XDigit}+$", ""));
     }
   }
 }
