@@ -158,6 +158,9 @@ final class FrontendFixture implements AutoCloseable {
 
     final List<String> writeIds = Collections.synchronizedList(new ArrayList<>());
 
+    /** If set, every write fails with it. */
+    volatile TermflowException writeFailure;
+
     /** If set, the next fetch never completes, and counts this down. */
     volatile CountDownLatch fetchBlocked;
 
@@ -166,6 +169,9 @@ final class FrontendFixture implements AutoCloseable {
     @Override
     public synchronized CompletableFuture<WriteResult> write(
         Relation.Table table, Mutation mutation, WriteId writeId) {
+      if (writeFailure != null) {
+        return CompletableFuture.failedFuture(writeFailure);
+      }
       writeIds.add(writeId == null ? "none" : writeId.producer() + ":" + writeId.sequence());
       long startOffset = getEndOffset(table.id());
       for (Batch batch : ((InsertRows) mutation).rows()) {

@@ -1,6 +1,7 @@
 package io.termflow.frontend;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -14,16 +15,20 @@ import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.protocol.system.Credentials;
+import java.io.OutputStream;
 import java.io.StringReader;
 import java.io.StringWriter;
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.sql.BatchUpdateException;
 import java.sql.Connection;
 import java.sql.DatabaseMetaData;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.sql.Types;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
@@ -115,6 +120,75 @@ class JdbcClientTest {
         query("SELECT b, a FROM t WHERE a > 5 ORDER BY b NULLS FIRST, a DESC LIMIT 9"));
     assertEquals("é|5;null|5", query("SELECT b, count(*) FROM t GROUP BY b ORDER BY b"));
     assertEquals("é;null", query("SELECT b FROM t ORDER BY 1 LIMIT 2 OFFSET 4"));
+    assertEquals(0, frontend.getReservedBytes());
+  }
+
+  /** Inserts 1,000 rows in one pipeline; the one at {@code invalidIndex} violates NOT NULL. */
+  private void insertBatch(int invalidIndex) throws SQLException {
+    try (PreparedStatement insert = connection.prepareStatement("INSERT INTO t (a) VALUES (?)")) {
+      for (int index = 0; index < 1000; index++) {
+        insert.setObject(1, index == invalidIndex ? null : index, Types.INTEGER);
+        insert.addBatch();
+      }
+      assertEquals(1000, Arrays.stream(insert.executeBatch()).sum());
+    }
+  }
+
+  @Test
+  void pipelinedInsertsShareWritesAndStillCommitOneByOne() throws SQLException {
+    insertBatch(-1);
+    assertEquals("0:1000", query("SHOW termflow.last_write"));
+    assertTrue(
+        frontend.getLog().writeIds.size() < 100, frontend.getLog().writeIds.size() + " writes");
+    assertEquals("23502", assertThrows(SQLException.class, () -> insertBatch(700)).getSQLState());
+    assertEquals("1700", query("SELECT count(*) FROM t"));
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(
+          "INSERT INTO u VALUES (1); INSERT INTO t VALUES (1); INSERT INTO u VALUES (2); INSERT INTO u SELECT sum(a) FROM u; INSERT INTO u VALUES (4); SELECT sum(a) FROM u");
+      while (!statement.getMoreResults()) {
+        assertEquals(1, statement.getUpdateCount());
+      }
+      assertEquals("10", formatRows(statement.getResultSet()));
+    }
+  }
+
+  @Test
+  void failedSharedWriteAcknowledgesNoInsert() throws SQLException {
+    frontend.getLog().writeFailure = new TermflowException(SqlState.DISK_FULL, "scripted error");
+    for (int invalidIndex : List.of(-1, 3)) {
+      BatchUpdateException failure =
+          assertThrows(BatchUpdateException.class, () -> insertBatch(invalidIndex));
+      assertEquals("53100", failure.getSQLState());
+      assertTrue(failure.getMessage().startsWith("Batch entry 0 "), failure.getMessage());
+    }
+    assertEquals("0", query("SELECT count(*) FROM t"));
+    frontend.getLog().writeFailure =
+        new TermflowException(SqlState.STATEMENT_COMPLETION_UNKNOWN, "scripted error");
+    assertFails("40003", "INSERT INTO u VALUES (1)");
+    assertThrows(
+        SQLException.class, () -> execute("INSERT INTO u VALUES (1); INSERT INTO u VALUES (2)"));
+    assertFalse(connection.isValid(1));
+  }
+
+  @Test
+  void streamsATableThatExceedsTheStatementsMemory() throws Exception {
+    for (int part = 0; part < 50; part++) {
+      execute("INSERT INTO u SELECT * FROM generate_series(1, 100000)");
+    }
+    assertFails("53200", "SELECT a FROM u ORDER BY a");
+    assertEquals(
+        5_000_000,
+        getCopyManager()
+            .copyOut("COPY u TO STDOUT (FORMAT binary)", OutputStream.nullOutputStream()));
+    connection.setAutoCommit(false);
+    try (Statement statement = connection.createStatement()) {
+      statement.setFetchSize(30_000);
+      long sum = 0;
+      for (ResultSet rows = statement.executeQuery("SELECT a FROM u"); rows.next(); ) {
+        sum += rows.getLong(1);
+      }
+      assertEquals(50 * 100_000L * 100_001 / 2, sum);
+    }
     assertEquals(0, frontend.getReservedBytes());
   }
 
@@ -242,7 +316,7 @@ class JdbcClientTest {
   void refusesWhatExceedsALimit() throws Exception {
     assertFails("54000", "SELECT '" + "x".repeat(Limits.MAX_MESSAGE_BYTES) + "'");
     getCopyManager().copyIn("COPY u FROM STDIN", new StringReader("1\n".repeat(1 << 20)));
-    assertFails("53200", "SELECT a, a + 1, a + 2, a + 3, a + 4 FROM u");
+    assertFails("53200", "SELECT a, a + 1, a + 2, a + 3, a + 4 FROM u ORDER BY a");
     assertEquals("1", query("SELECT a FROM u ORDER BY a + 1 LIMIT 1"));
     assertEquals(0, frontend.getReservedBytes());
     assertEquals(

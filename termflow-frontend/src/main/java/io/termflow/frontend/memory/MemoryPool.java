@@ -37,7 +37,7 @@ public final class MemoryPool {
       }
       reservedBytes += byteCount;
       long totalBytes = usedBytes.addAndGet(byteCount);
-      if (byteCount > 0 && reservedBytes > capacityBytes / 2) {
+      if (byteCount > 0 && reservedBytes > getLimitBytes()) {
         throw new TermflowException(
             SqlState.OUT_OF_MEMORY,
             "statement exceeds its memory limit of "
@@ -57,6 +57,10 @@ public final class MemoryPool {
     public synchronized void close() {
       releaseAll();
       isClosed = true;
+    }
+
+    public long getLimitBytes() {
+      return capacityBytes / 2;
     }
 
     public synchronized long getReservedBytes() {

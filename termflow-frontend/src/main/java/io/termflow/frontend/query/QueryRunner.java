@@ -53,7 +53,7 @@ public final class QueryRunner {
   }
 
   /** Returns the result in its final order, in batches without weights. */
-  public List<Batch> runQuery(QueryPlan query, List<BatchSource> sources) {
+  public BatchSource runQuery(QueryPlan query, List<BatchSource> sources) {
     List<Expression> projection = query.getScanProjection();
     BatchSource rows;
     if (query.isScanOnly()) {
@@ -63,7 +63,7 @@ public final class QueryRunner {
     } else {
       rows = runProgram(query.plan(), sources);
     }
-    return new ResultCollector(query, memory, cancellation).collectRows(rows);
+    return new ResultCollector(query, rows, memory, cancellation);
   }
 
   /** Returns the sum of {@code changes}, whose weights can be negative. */

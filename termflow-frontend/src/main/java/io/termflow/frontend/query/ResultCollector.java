@@ -9,48 +9,64 @@ import io.termflow.dataflow.value.ValueOrder;
 import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.memory.MemoryPool;
 import io.termflow.sql.optimizer.QueryPlan;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Applies a query's ORDER BY, OFFSET and LIMIT, and repeats each row by its weight. */
-final class ResultCollector {
+final class ResultCollector implements BatchSource {
   /** With a limit, the rows kept for sorting are pruned whenever this many more have arrived. */
   private static final int PRUNE_ROW_COUNT = 1 << 16;
 
   private final QueryPlan query;
   private final MemoryPool.Reservation memory;
   private final Cancellation cancellation;
-  private final List<Batch> output = new ArrayList<>();
+  private final Queue<Batch> output = new ArrayDeque<>();
+  private final BatchSource ordered;
   private long rowsToSkip;
   private long rowsToReturn;
 
-  ResultCollector(QueryPlan query, MemoryPool.Reservation memory, Cancellation cancellation) {
+  /** Sorts {@code source} at once; without an order, it is read on demand. */
+  ResultCollector(
+      QueryPlan query,
+      BatchSource source,
+      MemoryPool.Reservation memory,
+      Cancellation cancellation) {
     this.query = query;
     this.memory = memory;
     this.cancellation = cancellation;
     rowsToSkip = query.offset();
     rowsToReturn = query.limit() < 0 ? Long.MAX_VALUE : query.limit();
+    ordered = query.order().isEmpty() || rowsToReturn == 0 ? source : sortRows(source);
   }
 
-  List<Batch> collectRows(BatchSource source) {
-    BatchSource ordered = query.order().isEmpty() || rowsToReturn == 0 ? source : sortRows(source);
-    while (rowsToReturn > 0) {
+  /** The returned batch has no weights, and is no longer charged to the statement's memory. */
+  @Override
+  public @Nullable Batch readBatch() {
+    while (output.isEmpty() && rowsToReturn > 0) {
       Batch batch = ordered.readBatch();
       if (batch == null) {
-        break;
+        rowsToReturn = 0;
+      } else {
+        appendRows(
+            new Batch(
+                batch.rowCount(),
+                batch.columns().subList(0, query.visibleColumnCount()),
+                batch.weights()));
       }
-      appendRows(
-          new Batch(
-              batch.rowCount(),
-              batch.columns().subList(0, query.visibleColumnCount()),
-              batch.weights()));
     }
-    return output;
+    Batch next = output.poll();
+    if (next != null) {
+      memory.reserveBytes(-next.estimateBytes());
+    }
+    return next;
   }
 
   private void appendRows(Batch batch) {
@@ -114,7 +130,7 @@ final class ResultCollector {
         batches.isEmpty()
             ? List.of()
             : List.of(sortBatch(Batch.concatenate(batches), keptRowCount));
-    memory.reserveBytes(-reservedBytes);
+    memory.reserveBytes((sorted.isEmpty() ? 0 : sorted.getFirst().estimateBytes()) - reservedBytes);
     return BatchSource.fromBatches(sorted);
   }
 

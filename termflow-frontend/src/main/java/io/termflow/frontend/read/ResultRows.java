@@ -1,6 +1,7 @@
 package io.termflow.frontend.read;
 
 import io.termflow.core.batch.Batch;
+import io.termflow.frontend.query.BatchSource;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,7 @@ public final class ResultRows {
   private record Encoded(Object encoding, byte[] bytes) {}
 
   private final List<Batch> batches;
+  private final @Nullable BatchSource remainder;
   private final long maxEncodedBytes;
   private volatile @Nullable Encoded encoded;
 
@@ -20,12 +22,30 @@ public final class ResultRows {
     this(batches, 0);
   }
 
+  /** The rows after {@code batches} are computed while they are sent, and can be read only once. */
+  public ResultRows(List<Batch> batches, BatchSource remainder) {
+    this.batches = batches;
+    this.remainder = remainder;
+    maxEncodedBytes = 0;
+  }
+
   /** An encoding of up to {@code maxEncodedBytes} is retained. */
   ResultRows(List<Batch> batches, long maxEncodedBytes) {
     this.batches = batches;
     this.maxEncodedBytes = maxEncodedBytes;
+    remainder = null;
   }
 
+  public boolean hasRemainder() {
+    return remainder != null;
+  }
+
+  public BatchSource openSource() {
+    BatchSource source = BatchSource.fromBatches(batches);
+    return remainder == null ? source : source.concatenate(remainder);
+  }
+
+  /** Excludes the remainder, as {@link #getRowCount} does. */
   public List<Batch> getBatches() {
     return batches;
   }

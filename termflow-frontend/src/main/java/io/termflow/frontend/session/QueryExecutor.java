@@ -47,6 +47,8 @@ final class QueryExecutor {
 
   private static final long STATEMENT_RETRY_MILLIS = 60_000;
 
+  private static final long MAX_BUFFERED_BYTES = 64 << 20;
+
   private final Execution execution;
   private final Session session;
   private final ClusterGateway cluster;
@@ -79,11 +81,12 @@ final class QueryExecutor {
             columns.stream().map(ResultColumn::type).toList(),
             options,
             session.getZone());
-    List<Batch> rows = computeRows();
+    BatchSource rows = computeRows();
     session.client.beginCopyOut(options.format() == CopyOptions.Format.BINARY, columns.size());
     session.client.sendCopyData(encoder::writeHeader);
     long rowCount = 0;
-    for (Batch batch : rows) {
+    for (Batch next = rows.readBatch(); next != null; next = rows.readBatch()) {
+      Batch batch = next;
       execution.cancellation.throwIfCanceled();
       IntStream.range(0, batch.rowCount())
           .forEach(
@@ -96,8 +99,8 @@ final class QueryExecutor {
   }
 
   /** Returns batches without weights. */
-  List<Batch> computeRows() {
-    return computeResult().getBatches();
+  BatchSource computeRows() {
+    return computeResult().openSource();
   }
 
   private ResultRows computeResult() {
@@ -122,7 +125,7 @@ final class QueryExecutor {
   private ResultRows findOrComputeResult() {
     Relation.View view = execution.isPlanShared ? execution.views.findOnlyView() : null;
     if (view == null) {
-      return new ResultRows(runQuery());
+      return runQuery();
     }
     PreparedQuery prepared = query.prepared();
     ResultKey key =
@@ -132,14 +135,29 @@ final class QueryExecutor {
     if (rows != null) {
       return rows;
     }
-    List<Batch> batches = runQuery();
+    rows = runQuery();
     // The result can share arrays with any batch that the statement has read.
-    return cached.addResult(key, batches, execution.memory.getReservedBytes());
+    return rows.hasRemainder()
+        ? rows
+        : cached.addResult(key, rows.getBatches(), execution.memory.getReservedBytes());
   }
 
-  private List<Batch> runQuery() {
+  /** Buffers the first rows, so that a failure of a result of ordinary size can be retried. */
+  private ResultRows runQuery() {
     QueryPlan plan = query.prepared().bindParameters(execution.parameters, execution.nowMicros);
-    return runner.runQuery(plan, openSources(plan.plan().sources()));
+    BatchSource source = runner.runQuery(plan, openSources(plan.plan().sources()));
+    List<Batch> batches = new ArrayList<>();
+    long maxByteCount = Math.min(MAX_BUFFERED_BYTES, execution.memory.getLimitBytes() / 4);
+    for (long byteCount = 0; byteCount < maxByteCount; ) {
+      Batch batch = source.readBatch();
+      if (batch == null) {
+        return new ResultRows(batches);
+      }
+      execution.memory.reserveBytes(batch.estimateBytes());
+      byteCount += batch.estimateBytes();
+      batches.add(batch);
+    }
+    return new ResultRows(batches, source);
   }
 
   private CachedEpoch getCachedEpoch(Relation.View view) {

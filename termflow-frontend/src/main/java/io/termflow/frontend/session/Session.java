@@ -36,6 +36,8 @@ public final class Session implements AutoCloseable {
   /** A connection's COPY statements tend to have similar sizes. */
   long lastCopyRowCount;
 
+  final PipelinedInserts pipelinedInserts = new PipelinedInserts(this);
+
   private final Settings settings;
   private final Cancellation cancellation;
   private final PreparedStatements preparedStatements = new PreparedStatements();
@@ -78,6 +80,16 @@ public final class Session implements AutoCloseable {
       transaction.isFailed = true;
       transaction.close();
     }
+  }
+
+  /** While set, an INSERT outside a transaction block can wait for {@link #writePipelinedRows}. */
+  public void setInPipeline(boolean isInPipeline) {
+    pipelinedInserts.isInPipeline = isInPipeline;
+  }
+
+  /** A failure is that of the first waiting INSERT, and all later output was discarded. */
+  public void writePipelinedRows() {
+    pipelinedInserts.writeRows();
   }
 
   /** Parses a simple query. Each statement is bound when it runs. */
@@ -133,6 +145,9 @@ public final class Session implements AutoCloseable {
   /** {@code isDescribed} tells whether the client receives the columns of this result. */
   public Result executeStatement(
       PreparedStatement statement, List<RawParameter> parameters, boolean isDescribed) {
+    if (!(statement.parsed.node instanceof StatementNode.Insert)) {
+      writePipelinedRows();
+    }
     beginStatement(statement);
     if (statement.parsed.node == null) {
       return Result.fromTag("");
@@ -168,6 +183,7 @@ public final class Session implements AutoCloseable {
 
   @Override
   public void close() {
+    pipelinedInserts.close();
     abortTransaction();
   }
 

@@ -10,6 +10,7 @@ import io.termflow.dataflow.plan.Expression;
 import io.termflow.frontend.Limits;
 import io.termflow.frontend.copy.CopyDecoder;
 import io.termflow.frontend.copy.CopyInput;
+import io.termflow.frontend.query.BatchSource;
 import io.termflow.protocol.message.LogMessage.CheckedMutation;
 import io.termflow.protocol.message.LogMessage.ConflictAction;
 import io.termflow.protocol.message.LogMessage.DeleteRows;
@@ -48,22 +49,34 @@ final class WriteExecutor {
     Relation.Table table = insert.table();
     ConflictAction conflict = insert.onConflict();
     session.checkWritable("INSERT");
+    boolean canMerge =
+        session.transaction == null
+            && writeId == null
+            && !(insert.source() instanceof BoundStatement.QueryRows);
+    if (!canMerge) {
+      session.writePipelinedRows();
+    }
 
-    List<Batch> batches =
+    BatchSource batches =
         switch (insert.source()) {
-          case BoundStatement.ConstantRows(Batch constants) -> List.of(constants);
+          case BoundStatement.ConstantRows(Batch constants) ->
+              BatchSource.fromBatches(List.of(constants));
           case BoundStatement.ExpressionRows(List<List<Expression>> expressions) ->
-              List.of(
-                  Batch.fromRows(
-                      table.getColumnTypes(),
-                      expressions.stream()
-                          .map(row -> row.stream().map(execution::evaluateConstant).toList())
-                          .toList()));
+              BatchSource.fromBatches(
+                  List.of(
+                      Batch.fromRows(
+                          table.getColumnTypes(),
+                          expressions.stream()
+                              .map(row -> row.stream().map(execution::evaluateConstant).toList())
+                              .toList())));
           case BoundStatement.QueryRows _ -> new QueryExecutor(execution).computeRows();
         };
-    for (Batch batch : batches) {
+    for (Batch batch = batches.readBatch(); batch != null; batch = batches.readBatch()) {
       checkNotNull(table, batch);
       addRows(table, batch);
+    }
+    if (canMerge && session.pipelinedInserts.tryAddRows(table, rows, rowBytes)) {
+      return Result.fromTag("INSERT 0 " + countRows());
     }
     long rowCount =
         conflict == null || table.primaryKey().isEmpty()
@@ -157,6 +170,10 @@ final class WriteExecutor {
       return write(table, new InsertRows(rows, null, timeZone));
     }
     session.transaction.appendRows(table, rows, writeId);
+    return countRows();
+  }
+
+  private long countRows() {
     return rows.stream().mapToLong(Batch::rowCount).sum();
   }
 

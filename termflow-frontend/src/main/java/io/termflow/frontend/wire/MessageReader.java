@@ -54,6 +54,11 @@ final class MessageReader {
     return type;
   }
 
+  /** Returns whether more than the current message was already received. */
+  boolean hasBufferedMessage() {
+    return end - position > remainingBytes;
+  }
+
   /** Reads the whole body. An oversized one is refused, and skipped by the next read. */
   MessageBody readBody() {
     if (remainingBytes > Limits.MAX_MESSAGE_BYTES) {

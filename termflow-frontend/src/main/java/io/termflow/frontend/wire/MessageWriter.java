@@ -1,5 +1,6 @@
 package io.termflow.frontend.wire;
 
+import io.termflow.core.Checks;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
@@ -28,6 +29,9 @@ final class MessageWriter {
 
   /** The end of the last finished message; an exception can leave a partial one after it. */
   private int finishedLength;
+
+  /** The start of the messages that must not be sent yet, or -1. */
+  private int withheldStart = -1;
 
   private volatile boolean isWriting;
   private volatile long writeStartNanos;
@@ -77,7 +81,7 @@ final class MessageWriter {
 
   private void acceptMessages() {
     finishedLength = buffer.getLength();
-    if (finishedLength >= FLUSH_BYTES) {
+    if (finishedLength >= FLUSH_BYTES && withheldStart < 0) {
       flush();
     }
   }
@@ -170,7 +174,27 @@ final class MessageWriter {
     }
   }
 
+  void withholdOutput() {
+    withheldStart = finishedLength;
+  }
+
+  void releaseOutput() {
+    withheldStart = -1;
+  }
+
+  void discardWithheldOutput() {
+    if (withheldStart >= 0) {
+      finishedLength = withheldStart;
+      withheldStart = -1;
+    }
+  }
+
+  boolean isFull() {
+    return finishedLength >= FLUSH_BYTES;
+  }
+
   void flush() {
+    Checks.checkState(withheldStart < 0, "withheld output cannot be flushed");
     if (finishedLength == 0) {
       return;
     }

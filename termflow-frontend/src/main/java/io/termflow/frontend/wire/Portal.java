@@ -5,6 +5,7 @@ import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.codec.ByteWriter;
 import io.termflow.dataflow.value.ValueFormat;
+import io.termflow.frontend.query.BatchSource;
 import io.termflow.frontend.read.ResultRows;
 import io.termflow.frontend.session.PreparedStatement;
 import io.termflow.frontend.session.RawParameter;
@@ -26,7 +27,13 @@ final class Portal implements AutoCloseable {
   private final List<RawParameter> parameters;
   private final FormatCodes resultFormats;
   private @Nullable Result result;
-  private int nextBatch;
+
+  /** Null before the first row is sent. */
+  private @Nullable BatchSource source;
+
+  /** The batch that has the next row to send; null if there is none. */
+  private @Nullable Batch batch;
+
   private int nextRow;
 
   Portal(
@@ -66,7 +73,7 @@ final class Portal implements AutoCloseable {
               current.columns(),
               current.rows(),
               maxRowCount > 0 ? maxRowCount : Long.MAX_VALUE);
-      if (nextBatch < current.rows().getBatches().size()) {
+      if (batch != null) {
         writer.sendEmptyMessage('s');
         return;
       }
@@ -93,21 +100,20 @@ final class Portal implements AutoCloseable {
   private long sendRows(
       MessageWriter writer, List<ResultColumn> columns, ResultRows resultRows, long maxRowCount) {
     resultFormats.checkCount(columns.size(), "result columns");
-    List<Batch> rows = resultRows.getBatches();
-    if (resultRows.isCached()
-        && nextBatch == 0
-        && nextRow == 0
-        && resultRows.getRowCount() <= maxRowCount) {
-      writer.sendMessages(
-          resultRows.getEncoding(
-              new Encoding(resultFormats, session.getZone()), () -> encodeRows(columns, rows)));
-      nextBatch = rows.size();
-      return resultRows.getRowCount();
+    if (source == null) {
+      if (resultRows.isCached() && resultRows.getRowCount() <= maxRowCount) {
+        writer.sendMessages(
+            resultRows.getEncoding(
+                new Encoding(resultFormats, session.getZone()),
+                () -> encodeRows(columns, resultRows.getBatches())));
+        return resultRows.getRowCount();
+      }
+      source = resultRows.openSource();
+      batch = source.readBatch();
     }
     List<ValueFormat> valueFormats = createFormats(columns);
     long rowCount = 0;
-    for (; nextBatch < rows.size(); nextBatch++) {
-      Batch batch = rows.get(nextBatch);
+    for (; batch != null; batch = source.readBatch()) {
       session.getCancellation().throwIfCanceled();
       for (; nextRow < batch.rowCount(); nextRow++) {
         if (rowCount == maxRowCount) {
@@ -118,15 +124,17 @@ final class Portal implements AutoCloseable {
       }
       nextRow = 0;
     }
+    // This releases the rows, although the portal stays open.
+    source = null;
     return rowCount;
   }
 
   private byte[] encodeRows(List<ResultColumn> columns, List<Batch> rows) {
     List<ValueFormat> valueFormats = createFormats(columns);
     ByteWriter output = new ByteWriter(256);
-    for (Batch batch : rows) {
-      for (int row = 0; row < batch.rowCount(); row++) {
-        MessageWriter.writeDataRow(batch, row, valueFormats, resultFormats, output);
+    for (Batch part : rows) {
+      for (int row = 0; row < part.rowCount(); row++) {
+        MessageWriter.writeDataRow(part, row, valueFormats, resultFormats, output);
       }
     }
     return output.toByteArray();

@@ -35,24 +35,52 @@ final class QueryProtocol implements AutoCloseable {
   /** Returns when the client terminates the connection. */
   void serveMessages() {
     sendReadyForQuery();
-    for (char type = reader.readMessageType(); type != 'X'; type = reader.readMessageType()) {
-      if (type == 'S') {
+    while (true) {
+      char type = reader.readMessageType();
+      if (type != 'P' && type != 'B' && type != 'D' && type != 'E') {
+        writePipelinedRows();
+      }
+      if (type == 'X') {
+        return;
+      } else if (type == 'S') {
         isSkippingToSync = false;
         sendReadyForQuery();
       } else if (!isSkippingToSync) {
-        boolean isSimple = type == 'Q' || type == 'F';
-        try {
-          handleMessage(type);
-        } catch (FatalException fatal) {
-          throw fatal;
-        } catch (RuntimeException | StackOverflowError failure) {
-          reportError(failure);
-          isSkippingToSync = !isSimple;
-        }
-        if (isSimple) {
-          sendReadyForQuery();
-        }
+        serveMessage(type);
       }
+    }
+  }
+
+  private void serveMessage(char type) {
+    boolean isSimple = type == 'Q' || type == 'F';
+    session.setInPipeline(!isSimple);
+    try {
+      handleMessage(type);
+    } catch (FatalException fatal) {
+      throw fatal;
+    } catch (RuntimeException | StackOverflowError failure) {
+      // If the earlier INSERTs fail, this message counts as skipped.
+      writePipelinedRows();
+      if (!isSkippingToSync) {
+        reportError(failure);
+      }
+      isSkippingToSync = !isSimple;
+    }
+    if (isSimple) {
+      sendReadyForQuery();
+    } else if (!reader.hasBufferedMessage() || writer.isFull()) {
+      writePipelinedRows();
+    }
+  }
+
+  private void writePipelinedRows() {
+    try {
+      session.writePipelinedRows();
+    } catch (FatalException fatal) {
+      throw fatal;
+    } catch (RuntimeException failure) {
+      reportError(failure);
+      isSkippingToSync = true;
     }
   }
 
@@ -90,6 +118,10 @@ final class QueryProtocol implements AutoCloseable {
     List<Integer> oids = new ArrayList<>();
     for (int count = body.readUnsignedShort(); count > 0; count--) {
       oids.add(body.readInt());
+    }
+    if (!name.isEmpty()) {
+      // A failed INSERT must skip this message, or the client would repeat the name.
+      session.writePipelinedRows();
     }
     session.prepareStatement(name, sql, oids);
     writer.sendEmptyMessage('1');

@@ -27,6 +27,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -202,7 +203,10 @@ final class InProcessDatabase implements TestedDatabase, Catalog {
                 new MemoryPool(1L << 30).createReservation(),
                 cancellation,
                 getTimeMicros());
-        return formatRows(runner.runQuery(plan, sources), query.getColumnTypes());
+        BatchSource rows = runner.runQuery(plan, sources);
+        return formatRows(
+            Stream.generate(rows::readBatch).takeWhile(Objects::nonNull).toList(),
+            query.getColumnTypes());
       }
     };
   }
