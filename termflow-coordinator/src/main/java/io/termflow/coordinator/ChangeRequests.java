@@ -8,7 +8,6 @@ import io.termflow.coordinator.state.Proposer;
 import io.termflow.coordinator.state.RetainedEpochs;
 import io.termflow.coordinator.state.RetainedEpochs.PinnedEpoch;
 import io.termflow.coordinator.state.ViewRecord;
-import io.termflow.coordinator.view.CheckpointLocations;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.protocol.message.ChangeMessage.AwaitNextEpoch;
@@ -217,7 +216,7 @@ final class ChangeRequests {
   }
 
   private void checkNotLost(PinnedEpoch input) {
-    if (CheckpointLocations.isLost(state.getNodes(), input.epoch(), input.holderIndex())) {
+    if (state.getNodes().isLost(input.epoch(), input.holderIndex())) {
       throw new TermflowException(
           SqlState.DATA_CORRUPTED,
           "epoch "

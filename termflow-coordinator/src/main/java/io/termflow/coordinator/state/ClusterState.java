@@ -254,7 +254,10 @@ public final class ClusterState {
     HolderUpdate update = new HolderUpdate(nodes, addition, index);
     PinnedEpoch latest =
         update.applyTo(new PinnedEpoch(view.viewId(), view.committed(), view.holderIndex()));
-    views.put(view.viewId(), view.withHolders(latest.epoch(), latest.holderIndex()));
+    // A loss is final, because some tasks may already be rebuilding the view from the log.
+    if (!nodes.isLost(view.committed(), view.holderIndex())) {
+      views.put(view.viewId(), view.withHolders(latest.epoch(), latest.holderIndex()));
+    }
     retainedEpochs.updatePins(update::applyTo);
     return true;
   }

@@ -59,6 +59,15 @@ public final class NodeTable {
     return node != null && node.storageIndex() <= index;
   }
 
+  /** Returns whether all holders of a chunk have lost their disks since {@code holderIndex}. */
+  public boolean isLost(CommittedEpoch epoch, long holderIndex) {
+    return epoch.checkpoints().stream()
+        .flatMap(checkpoint -> checkpoint.ranges().stream())
+        .anyMatch(
+            range ->
+                range.holders().stream().noneMatch(nodeId -> hasKeptStorage(nodeId, holderIndex)));
+  }
+
   public List<Address> getLogServers() {
     return logServers;
   }

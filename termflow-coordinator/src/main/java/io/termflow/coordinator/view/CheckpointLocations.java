@@ -67,18 +67,8 @@ public final class CheckpointLocations {
     return loss;
   }
 
-  /** Returns whether all holders of a chunk have lost their disks since {@code holderIndex}. */
-  public static boolean isLost(NodeTable nodes, CommittedEpoch epoch, long holderIndex) {
-    return epoch.checkpoints().stream()
-        .flatMap(checkpoint -> checkpoint.ranges().stream())
-        .anyMatch(
-            range ->
-                range.holders().stream()
-                    .noneMatch(nodeId -> nodes.hasKeptStorage(nodeId, holderIndex)));
-  }
-
   /** Returns whether the committed epoch is lost; it then stays so until the next commit. */
   static boolean isLost(NodeTable nodes, ViewRecord view) {
-    return view.committed() != null && isLost(nodes, view.committed(), view.holderIndex());
+    return view.committed() != null && nodes.isLost(view.committed(), view.holderIndex());
   }
 }

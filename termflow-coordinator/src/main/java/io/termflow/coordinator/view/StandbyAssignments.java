@@ -4,11 +4,17 @@ import static java.util.Objects.requireNonNull;
 
 import io.termflow.coordinator.state.Member;
 import io.termflow.coordinator.state.NodeTable;
+import io.termflow.coordinator.state.RelationCatalog;
 import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.protocol.message.TaskMessage.AdvanceStandby;
+import io.termflow.protocol.message.TaskMessage.Deploy;
 import io.termflow.protocol.message.TaskMessage.DropStandby;
 import io.termflow.protocol.message.TaskMessage.HolderPolicy;
+import io.termflow.protocol.message.TaskMessage.RehearseView;
+import io.termflow.protocol.message.TaskMessage.TaskId;
 import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.model.PartitionRange;
+import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.WorkerEndpoint;
 import io.termflow.protocol.runtime.Connection;
 import java.util.ArrayList;
@@ -59,7 +65,11 @@ final class StandbyAssignments {
       if (!isLarge) {
         assignStandby(viewId, taskIndex, null);
       } else if (policy != null) {
-        assignStandby(viewId, taskIndex, chooseStandby(view, epoch, taskIndex, policy));
+        Member standby = chooseStandby(view, epoch, taskIndex, policy);
+        if (standby != null && !standbys.containsValue(standby)) {
+          requestRehearsal(viewId, epoch, standby);
+        }
+        assignStandby(viewId, taskIndex, standby);
       }
     }
     for (int taskIndex : List.copyOf(standbys.keySet())) {
@@ -111,6 +121,34 @@ final class StandbyAssignments {
     if (previous != null && !previous.equals(standby)) {
       context.membership().sendMessage(previous, new DropStandby(viewId, taskIndex));
     }
+  }
+
+  /** The rehearsal is like the rebuild of a view whose input starts at the end of {@code epoch}. */
+  private void requestRehearsal(long viewId, CommittedEpoch epoch, Member standby) {
+    RelationCatalog catalog = context.state().getCatalog();
+    Relation.View view = catalog.getView(viewId);
+    List<PartitionRange> offsets =
+        epoch.offsets().stream()
+            .map(
+                range ->
+                    new PartitionRange(
+                        range.relationId(),
+                        range.partition(),
+                        range.endOffset(),
+                        range.endOffset()))
+            .toList();
+    Deploy input =
+        new Deploy(
+            new TaskId(viewId, epoch.term(), 0),
+            view.name(),
+            view.plan(),
+            catalog.listInputTables(viewId),
+            List.of(context.state().getNodes().getNode(standby.nodeId()).toEndpoint()),
+            new CommittedEpoch(
+                epoch.term(), epoch.epoch(), epoch.timeMicros(), offsets, List.of(), List.of()),
+            List.of(),
+            new HolderPolicy(List.of(), 1));
+    context.membership().sendMessage(standby, new RehearseView(input, epoch.checkpoints().size()));
   }
 
   private void announceEpoch(AdvanceStandby request) {

@@ -64,6 +64,13 @@ public sealed interface TaskMessage extends Message {
   /** {@code isAccepted} is false if the worker lacks the memory, and then has no such standby. */
   record StandbyStatus(boolean isAccepted) implements TaskMessage {}
 
+  /**
+   * Asks a new standby's worker to warm up the view's code for {@code taskCount} tasks.
+   *
+   * @param input describes one task that reads all partitions; it is not deployed
+   */
+  record RehearseView(Deploy input, int taskCount) implements TaskMessage {}
+
   record DropStandby(long viewId, int taskIndex) implements TaskMessage {}
 
   /** Stops the view's tasks of terms below {@code term}; {@code Long.MAX_VALUE} after a drop. */

@@ -26,6 +26,7 @@ import io.termflow.simulation.SimulatedCluster;
 import io.termflow.simulation.SimulatedDisk;
 import io.termflow.simulation.SimulatedMachine;
 import io.termflow.worker.WorkerNode;
+import io.termflow.worker.channel.TaskChannels;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
@@ -135,8 +136,7 @@ class WorkerFaultTest {
   }
 
   /**
-   * Returns the number of programs and result loaders that start empty while a killed task
-   * recovers.
+   * Returns the number of tasks and result loaders that start empty while a killed task recovers.
    */
   private int countLoadsAfterKill(long standbyThresholdBytes) {
     AtomicInteger loadCount = new AtomicInteger();
@@ -145,7 +145,8 @@ class WorkerFaultTest {
           @Override
           public TaskProgram createProgram(
               DataflowPlan plan, int taskIndex, int taskCount, TaskProgram.ExchangeOutput output) {
-            loadCount.incrementAndGet();
+            // Standbys and rehearsals have no channels.
+            loadCount.addAndGet(output instanceof TaskChannels ? 1 : 0);
             return new TaskPrograms().createProgram(plan, taskIndex, taskCount, output);
           }
 

@@ -15,6 +15,7 @@ import io.termflow.protocol.message.TaskMessage.Deploy;
 import io.termflow.protocol.message.TaskMessage.DropStandby;
 import io.termflow.protocol.message.TaskMessage.FailureKind;
 import io.termflow.protocol.message.TaskMessage.FenceView;
+import io.termflow.protocol.message.TaskMessage.RehearseView;
 import io.termflow.protocol.message.TaskMessage.RunningTask;
 import io.termflow.protocol.message.TaskMessage.StandbyStatus;
 import io.termflow.protocol.message.TaskMessage.TaskFailed;
@@ -50,6 +51,9 @@ public final class TaskManager {
 
   private static final double MAX_HEAP_SHARE_WITH_RESULTS = 0.75;
 
+  private static final double REHEARSAL_HEAP_SHARE = 0.01;
+  private static final int MAX_REHEARSAL_COUNT = 4;
+
   private record MonitoredTask(Task task, StallMonitor monitor) {}
 
   private final WorkerServices services;
@@ -62,6 +66,7 @@ public final class TaskManager {
   private final Map<Long, TaskFailed> removedTaskFailures = new TreeMap<>();
 
   private final Standbys standbys;
+  private final Map<Long, Rehearsal> rehearsals = new TreeMap<>();
   private long nextMemoryCheckMillis = Long.MIN_VALUE;
 
   public TaskManager(WorkerServices services, ChannelGate gate, long heapBytes) {
@@ -86,6 +91,7 @@ public final class TaskManager {
     switch (message) {
       case Deploy deployment -> deployTask(deployment);
       case FenceView(long viewId, long term) -> fenceView(viewId, term);
+      case RehearseView request -> startRehearsal(request);
       case DropStandby(long viewId, int taskIndex) -> standbys.dropStandby(viewId, taskIndex);
       case Barrier barrier -> withTask(barrier.task(), task -> task.handleBarrier(barrier));
       case UpdateHolders update ->
@@ -162,6 +168,23 @@ public final class TaskManager {
             + standbys.countBytes()
             + retiredTasks.stream().mapToLong(Task::getStateBytes).sum();
     return Math.max(0, (long) (MAX_HEAP_SHARE_WITH_RESULTS * heapBytes) - usedBytes);
+  }
+
+  private void startRehearsal(RehearseView request) {
+    long viewId = request.input().task().viewId();
+    if (!rehearsals.containsKey(viewId) && rehearsals.size() < MAX_REHEARSAL_COUNT) {
+      try {
+        rehearsals.put(
+            viewId,
+            new Rehearsal(
+                services,
+                request,
+                (long) (REHEARSAL_HEAP_SHARE * heapBytes),
+                () -> rehearsals.remove(viewId)));
+      } catch (RuntimeException | StackOverflowError failure) {
+        LOGGER.warn("view {}: cannot rehearse the plan", request.input().viewName(), failure);
+      }
+    }
   }
 
   private long countTaskBytes() {

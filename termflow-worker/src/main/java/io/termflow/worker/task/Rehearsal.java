@@ -1,0 +1,129 @@
+package io.termflow.worker.task;
+
+import io.termflow.core.batch.Batch;
+import io.termflow.dataflow.task.TaskProgram;
+import io.termflow.protocol.message.TaskMessage.Deploy;
+import io.termflow.protocol.message.TaskMessage.RehearseView;
+import io.termflow.worker.runtime.Scheduler;
+
+/**
+ * Runs a view's plan for a few seconds on new input and an empty state, and discards all results.
+ * The JVM thereby compiles the view's code before this worker has to replace one of its tasks.
+ */
+final class Rehearsal implements Scheduler.Job, TaskProgram.ExchangeOutput {
+  private static final int EPOCH_COUNT = 30;
+  private static final long INTERVAL_MILLIS = 200;
+  private static final long MAX_BUSY_MICROS = 3_000_000;
+
+  private final WorkerServices services;
+  private final long maxStateBytes;
+  private final TaskProgram program;
+  private final SourceReader sources;
+  private final int sourceCount;
+  private final Runnable onEnd;
+  private long epoch;
+  private long busyMicros;
+  private boolean isInEpoch;
+  private boolean isEpochDue = true;
+  private boolean isEnded;
+
+  Rehearsal(WorkerServices services, RehearseView request, long maxStateBytes, Runnable onEnd) {
+    this.services = services;
+    this.maxStateBytes = maxStateBytes;
+    this.onEnd = onEnd;
+    Deploy input = request.input();
+    sourceCount = input.plan().sources().size();
+    program = services.programs().createProgram(input.plan(), 0, request.taskCount(), this);
+    sources = new SourceReader(services.loop(), services.log(), input, this::wake, _ -> end());
+    wake();
+  }
+
+  @Override
+  public boolean isBackground() {
+    return true;
+  }
+
+  @Override
+  public boolean runStep() {
+    try {
+      return !isEnded && advanceEpoch();
+    } catch (RuntimeException | StackOverflowError | OutOfMemoryError _) {
+      // The query can fail on a part of its input, and only the view's own tasks report errors.
+      end();
+      return false;
+    }
+  }
+
+  @Override
+  public void finishSlice(long sliceMicros) {
+    busyMicros += sliceMicros;
+    if (busyMicros > MAX_BUSY_MICROS || program.getStateBytes() > maxStateBytes) {
+      end();
+    }
+  }
+
+  @Override
+  public boolean hasCapacity(int exchangeIndex) {
+    return program.canAcceptInput(sourceCount + exchangeIndex);
+  }
+
+  /** The rows of all tasks return to this one. */
+  @Override
+  public void sendBatch(int exchangeIndex, int targetTask, Batch batch) {
+    program.addInput(sourceCount + exchangeIndex, batch);
+  }
+
+  @Override
+  public void sendBarrier(int exchangeIndex) {
+    program.finishInput(sourceCount + exchangeIndex);
+  }
+
+  private boolean advanceEpoch() {
+    if (!isInEpoch) {
+      return isEpochDue && beginEpoch();
+    }
+    if (!program.isEpochComplete()) {
+      return program.runStep() || sources.feedProgram(program, true) || program.isEpochComplete();
+    }
+    isInEpoch = false;
+    program.takeDelta();
+    program.createSavepoint(epoch);
+    program.getResult().releaseEpochsBefore(epoch);
+    if (epoch == EPOCH_COUNT) {
+      end();
+    } else {
+      services
+          .loop()
+          .schedule(
+              INTERVAL_MILLIS,
+              () -> {
+                isEpochDue = true;
+                wake();
+              });
+    }
+    return false;
+  }
+
+  private boolean beginEpoch() {
+    if (epoch == 0 && !program.finishRestore(0, 0)) {
+      return true;
+    }
+    isEpochDue = false;
+    isInEpoch = true;
+    sources.beginEpoch();
+    program.beginEpoch(++epoch, services.loop().getWallMicros() / 1_000_000 * 1_000_000);
+    return true;
+  }
+
+  private void wake() {
+    services.scheduler().wakeJob(this);
+  }
+
+  private void end() {
+    if (!isEnded) {
+      isEnded = true;
+      sources.close();
+      onEnd.run();
+    }
+  }
+}
