@@ -41,7 +41,7 @@ its size, so routine commits wait up to 20 ms to share one. The first commits of
 that a client waits for do not. The two changes in the second row were not measured separately.
 
 At 3,000 views the loop keeps up with the commits but is saturated, and reads miss a 20 ms target.
-The next step is to move socket I/O to other threads, or to shard the views over several groups.
+[coordinator-scale.md](coordinator-scale.md) continues from there.
 
 ## Do the tests notice?
 

@@ -30,14 +30,14 @@ Peer ids are indexes in the member list, so a machine is replaced by changing it
 
 Ratis's ReadIndex costs a heartbeat round on the connection that also carries 3 MB entries. Its lease
 depends on the same appends, and a restarted follower forgets it. We probe each follower every 60 ms
-on a separate connection. A follower that answers refuses votes for 300 ms, also after a restart, and
-the leader trusts that for 270 ms from sending. `confirmLeadership` is then a comparison.
+on a separate connection. A follower that answers refuses votes for 400 ms, also after a restart, and
+the leader trusts that for 360 ms from sending. `confirmLeadership` is then a comparison.
 
 ## Defaults that we changed
 
 | Setting | Default | Ours | Reason |
 |---|---|---|---|
-| Election timeout | 150-300 ms | 300-420 ms | Detection takes up to two timeouts; a loaded host pauses for 150 ms |
+| Election timeout | 150-300 ms | 450-600 ms | A fallback behind our own trigger; see [leader-failover.md](leader-failover.md) |
 | Startup option | `FORMAT` | `RECOVER` | The default fails on an existing directory |
 | Close after a JVM pause | 60 s | never | A frozen node must be able to return |
 | Wait after losing the majority | 10 s | 1 s | The member with the longest log may be the only electable one |

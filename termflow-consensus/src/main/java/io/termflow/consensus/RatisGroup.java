@@ -43,6 +43,12 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
   /** Replaces the lease renewal interval while an election is imminent or in progress. */
   private static final long ELECTION_POLL_MILLIS = 10;
 
+  /**
+   * Log followers serve reads, so they are sent the commit index unless another entry carries it
+   * this soon.
+   */
+  private static final long COMMIT_NOTICE_DELAY_MILLIS = 8;
+
   private final NodeEnvironment environment;
   private final EventLoop loop;
   private final GroupLayout layout;
@@ -73,6 +79,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
   private final Queue<CompletableFuture<Boolean>> pendingAppends = new ArrayDeque<>();
   private final Queue<CompletableFuture<Boolean>> waitingReads = new ArrayDeque<>();
   private long leaderTerm;
+  private EventLoop.Timer commitNotice = () -> {};
 
   RatisGroup(
       NodeEnvironment environment,
@@ -296,6 +303,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
     try {
       submitter.execute(() -> submitEntry(term, entry));
       pendingAppends.add(result);
+      commitNotice.cancel();
     } catch (RejectedExecutionException closed) {
       result.completeExceptionally(createNotLeaderError(term));
     }
@@ -362,8 +370,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
     if (term == leaderTerm) {
       pendingAppends.remove().complete(true);
       if (environment.getConfig().role() == NodeConfig.Role.LOG && pendingAppends.isEmpty()) {
-        // Log followers serve reads, so they need the commit index at once.
-        transport.triggerHeartbeats();
+        commitNotice = loop.schedule(COMMIT_NOTICE_DELAY_MILLIS, transport::triggerHeartbeats);
       }
     }
   }

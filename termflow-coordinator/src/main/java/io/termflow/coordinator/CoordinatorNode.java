@@ -60,6 +60,8 @@ public final class CoordinatorNode {
   /** Starts listening and joins the coordinators' group. Call it outside any event loop. */
   public static CoordinatorNode start(
       NodeEnvironment environment, ConsensusGroup.Factory consensus) {
+    // An invalid setting stops the node now, and not when it becomes the leader.
+    var _ = environment.getPlacementSettings();
     CoordinatorNode node = new CoordinatorNode(environment);
     Address address =
         environment.listen(

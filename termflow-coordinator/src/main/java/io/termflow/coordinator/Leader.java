@@ -104,7 +104,8 @@ final class Leader {
                 membership,
                 clock,
                 new BrokenLinks(),
-                environment.getStandbyThresholdBytes()),
+                environment.getStandbyThresholdBytes(),
+                environment.getPlacementSettings()),
             this::handleViewChange);
     queries = new StateQueries(state, membership, views);
     membership.setListener(views);

@@ -11,6 +11,7 @@ import io.termflow.protocol.message.MembershipMessage.ResetStatus;
 import io.termflow.protocol.message.MembershipMessage.ViewStatus;
 import io.termflow.protocol.message.TaskMessage.FailureKind;
 import io.termflow.protocol.message.TaskMessage.TaskFailed;
+import io.termflow.protocol.runtime.PlacementSettings;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -40,6 +41,39 @@ class PlacementTest {
       cluster.simulation.runFor(100);
     }
     cluster.waitUntilRunning();
+  }
+
+  @Test
+  void packedViewsOfTheDefaultParallelismUseOneHostEach() {
+    TestCluster cluster = new TestCluster(1, 1, 16, 4, 8, new PlacementSettings(4, true));
+    for (ViewStatus view : cluster.getStatus().views()) {
+      assertEquals(4, view.taskNodeIds().size());
+      assertEquals(
+          1,
+          view.taskNodeIds().stream()
+              .map(id -> cluster.getMachine(id).getConfig().hostId())
+              .distinct()
+              .count());
+    }
+    assertEquals(Set.of(2L), Set.copyOf(cluster.countTasksByWorker().values()));
+    List.of(0, 4, 8, 12).forEach(index -> cluster.getMachine("worker-" + index).killProcess());
+    cluster.waitUntilRunning();
+    assertEquals(2, cluster.getTerms().values().stream().filter(term -> term > 1).count());
+  }
+
+  @Test
+  void onlyLastingLoadRaisesParallelism() {
+    TestCluster cluster = new TestCluster(1, 1, 40, 4, 1);
+    cluster.simulation.runFor(60_000);
+    cluster.script.busyMicros = 290_000;
+    cluster.simulation.runFor(10_000);
+    cluster.script.busyMicros = 1000;
+    cluster.simulation.runFor(60_000);
+    assertEquals(List.of(), cluster.getStatus().resets());
+
+    cluster.script.busyMicros = 290_000;
+    cluster.simulation.runFor(30_000);
+    assertEquals(1, cluster.getStatus().resets().size());
   }
 
   @Test

@@ -17,6 +17,7 @@ import io.termflow.protocol.message.Request;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.runtime.NodeConfig;
+import io.termflow.protocol.runtime.PlacementSettings;
 import io.termflow.simulation.SimulatedCluster;
 import io.termflow.simulation.SimulatedMachine;
 import io.termflow.simulation.SimulatedProcess;
@@ -48,7 +49,18 @@ final class TestCluster {
   private long nextRequestId;
 
   TestCluster(long seed, int coordinatorCount, int workerCount, int hostCount, int viewCount) {
+    this(seed, coordinatorCount, workerCount, hostCount, viewCount, PlacementSettings.DEFAULT);
+  }
+
+  TestCluster(
+      long seed,
+      int coordinatorCount,
+      int workerCount,
+      int hostCount,
+      int viewCount,
+      PlacementSettings settings) {
     simulation = new SimulatedCluster(seed, coordinatorCount, 1);
+    simulation.setPlacementSettings(settings);
     for (int index = 0; index < coordinatorCount; index++) {
       simulation.addMachine(
           "coordinator-" + index, NodeConfig.Role.COORDINATOR, "coordinator-host-" + index);

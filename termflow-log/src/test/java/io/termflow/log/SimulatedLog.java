@@ -140,7 +140,7 @@ final class SimulatedLog implements CoordinatorClient {
   void restartAfterPowerLoss() {
     servers.forEach(SimulatedMachine::losePower);
     servers.forEach(this::startServer);
-    client.getOffsets(List.of()).whenComplete((_, _) -> {});
+    client.getOffsets(List.of(createTable(1, 1, false, 0))).whenComplete((_, _) -> {});
     cluster.runFor(1_000);
   }
 

@@ -8,6 +8,7 @@ import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.protocol.runtime.NodeConfig.Role;
+import io.termflow.protocol.runtime.PlacementSettings;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -78,6 +79,7 @@ public final class SimulatedCluster {
   private long standbyThresholdBytes = 32 << 20;
   private long eventCount;
   private long entrySyncMicros;
+  private PlacementSettings placementSettings = PlacementSettings.DEFAULT;
 
   public SimulatedCluster(long seed, int coordinatorCount, int logServerCount) {
     random = new SplittableRandom(seed);
@@ -164,6 +166,15 @@ public final class SimulatedCluster {
   /** Makes every consensus group sync its entries one at a time, each for {@code syncMicros}. */
   public void setEntrySyncMicros(long syncMicros) {
     entrySyncMicros = syncMicros;
+  }
+
+  /** Applies to coordinators that become the leader later. */
+  public void setPlacementSettings(PlacementSettings settings) {
+    placementSettings = settings;
+  }
+
+  PlacementSettings getPlacementSettings() {
+    return placementSettings;
   }
 
   long getEntrySyncMicros() {

@@ -7,6 +7,7 @@ import io.termflow.protocol.runtime.Disk;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.protocol.runtime.NodeEnvironment;
+import io.termflow.protocol.runtime.PlacementSettings;
 import io.termflow.protocol.runtime.ProcessState;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
@@ -70,6 +71,11 @@ public final class SimulatedProcess implements NodeEnvironment, EventLoop {
    */
   public void setPausedState(ProcessState state) {
     pausedState = state;
+  }
+
+  @Override
+  public PlacementSettings getPlacementSettings() {
+    return cluster.getPlacementSettings();
   }
 
   @Override

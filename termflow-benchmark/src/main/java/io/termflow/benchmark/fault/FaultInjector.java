@@ -39,7 +39,13 @@ import java.util.stream.Stream;
 public final class FaultInjector implements AutoCloseable {
   private static final int OVERLAP_VIEW_COUNT = 40;
   private static final Duration CATCH_UP_BACKLOG = Duration.ofSeconds(8);
-  private static final int STORM_PARALLELISM = 5;
+  private static final int STORM_REQUEST_COUNT = 5000;
+  private static final int MAX_STORM_PARALLELISM = 6;
+  private static final int STORM_EXCHANGE_COUNT = 32;
+
+  /** A killed worker loses the messages that it withheld. */
+  private static final int PLANNED_STORM_REQUEST_COUNT = STORM_REQUEST_COUNT * 3 / 2;
+
   private static final int ALTER_CONNECTION_COUNT = 16;
   private static final int SLOW_INPUT_STATEMENT_COUNT = 100;
   private static final int SLOW_INPUT_ROWS_PER_STATEMENT = 10_000;
@@ -143,24 +149,24 @@ public final class FaultInjector implements AutoCloseable {
    * until term N+2.
    */
   private void injectStorm(FaultSession session) throws IOException {
+    List<String> extraViews = createStormViews();
     failWorker(session, Signal.KILL);
+    long firstFailureNanos = session.getLastFailureNanos();
     session.waitUntilRecovered();
     session.restoreNodes();
-    List<String> heldViews =
+    List<String> workloadViews =
         Stream.concat(
                 session.getAffectedViews().stream(),
                 context.history().getViews().stream().map(ViewHistory::getView))
             .distinct()
             .limit(Math.ceilDiv(context.history().getViews().size(), 3))
             .toList();
-    // A held channel carries only a few messages, so thousands need many channels.
-    heldViews.forEach(session::addAffectedView);
-    alterViews(heldViews, "SET (parallelism = " + STORM_PARALLELISM + ")");
-    session.waitUntilRecovered();
+    workloadViews.forEach(session::addAffectedView);
+    List<String> heldViews = Stream.concat(workloadViews.stream(), extraViews.stream()).toList();
     Map<String, ViewStatus> views = tables.getViews();
     Map<String, Long> lastHeldTerms = new TreeMap<>();
     heldViews.forEach(view -> lastHeldTerms.put(view, requireNonNull(views.get(view)).term() + 1));
-    lastHeldTerms.forEach((view, term) -> holdChannels(session, view, term));
+    lastHeldTerms.forEach(this::holdChannels);
     for (int termIncrement = 0; termIncrement < 2; termIncrement++) {
       Waiting.sleepFor(Duration.ofSeconds(2));
       failMember(session, lastHeldTerms.keySet());
@@ -179,6 +185,17 @@ public final class FaultInjector implements AutoCloseable {
       }
       session.restoreNodes();
     }
+    session.addCriterion(
+        Criterion.createMaximum(
+            "T9 time from the first failure to the third (s)",
+            (session.getLastFailureNanos() - firstFailureNanos) / 1e9,
+            10));
+    Waiting.waitUntil(
+        Duration.ofSeconds(30),
+        Duration.ofMillis(200),
+        () ->
+            tables.getViews().values().stream()
+                .allMatch(view -> view.isRunning() || !extraViews.contains(view.name())));
     Map<String, ViewStatus> beforeRelease = tables.getViews();
     Map<String, Long> refusalsBefore = tables.getStaleRefusals();
     lastHeldTerms.keySet().forEach(this::releaseChannels);
@@ -189,7 +206,8 @@ public final class FaultInjector implements AutoCloseable {
         () -> countNewRefusals(refusalsBefore, "") > 0);
     long refusalCount = countNewRefusals(refusalsBefore, "");
     session.addCriterion(
-        Criterion.createMinimum("T9 stale requests refused", (double) refusalCount, 5000));
+        Criterion.createMinimum(
+            "T9 stale requests refused", (double) refusalCount, STORM_REQUEST_COUNT));
     session.addCriterion(
         Criterion.createInvariant("T9 releases without any refusal", refusalCount > 0 ? 0 : 1));
     session.addCriterion(
@@ -201,6 +219,46 @@ public final class FaultInjector implements AutoCloseable {
             tables.getViews().values().stream()
                 .filter(view -> view.term() != beforeRelease.getOrDefault(view.name(), view).term())
                 .count()));
+    tables.execute("DROP TABLE benchmark_storm_input CASCADE");
+  }
+
+  /**
+   * A held channel carries about one barrier per exchange, so thousands need many exchanges. Views
+   * of an empty table provide them without changing the workload's views.
+   */
+  private List<String> createStormViews() {
+    int parallelism =
+        Math.clamp(
+            tables.getNodeIds("role = 'worker' AND state = 'ALIVE'").size() - 1,
+            2,
+            MAX_STORM_PARALLELISM);
+    int viewCount =
+        Math.min(
+            Math.ceilDiv(context.history().getViews().size(), 3),
+            Math.ceilDiv(
+                PLANNED_STORM_REQUEST_COUNT,
+                STORM_EXCHANGE_COUNT * parallelism * (parallelism - 1)));
+    List<String> views =
+        IntStream.range(0, viewCount).mapToObj(index -> "benchmark_storm_view_" + index).toList();
+    tables.execute("CREATE TABLE benchmark_storm_input (group_key integer NOT NULL)");
+    String query =
+        IntStream.rangeClosed(1, STORM_EXCHANGE_COUNT)
+            .mapToObj(
+                divisor ->
+                    "SELECT group_key / "
+                        + divisor
+                        + " AS quotient, count(*) AS row_count FROM benchmark_storm_input GROUP BY 1")
+            .collect(Collectors.joining(" UNION ALL "));
+    for (String view : views) {
+      tables.execute(
+          "CREATE MATERIALIZED VIEW "
+              + view
+              + " WITH (parallelism = "
+              + parallelism
+              + ") AS "
+              + query);
+    }
+    return views;
   }
 
   private void alterViews(List<String> views, String action) {
@@ -283,7 +341,11 @@ public final class FaultInjector implements AutoCloseable {
             .map(TaskPlacement::view)
             .toList();
     Map<String, ViewStatus> statuses = tables.getViews();
-    views.forEach(view -> holdChannels(session, view, requireNonNull(statuses.get(view)).term()));
+    views.forEach(
+        view -> {
+          session.addAffectedView(view);
+          holdChannels(view, requireNonNull(statuses.get(view)).term());
+        });
     session.recordFailure("hold the channels of the " + views.size() + " views on " + worker);
     Waiting.sleepFor(CATCH_UP_BACKLOG);
     session.recordFailure("reset them");
@@ -293,7 +355,8 @@ public final class FaultInjector implements AutoCloseable {
 
   private void stallView(FaultSession session) {
     String view = selectRandom(session.getLiveTasks()).view();
-    holdChannels(session, view, 1_000_000);
+    session.addAffectedView(view);
+    holdChannels(view, 1_000_000);
     session.recordFailure("hold the channels of " + view);
     measureMemoryGrowth(session);
     session.recordFailure("release the channels of " + view);
@@ -355,8 +418,7 @@ public final class FaultInjector implements AutoCloseable {
     session.restoreNodes();
   }
 
-  private void holdChannels(FaultSession session, String view, long lastTerm) {
-    session.addAffectedView(view);
+  private void holdChannels(String view, long lastTerm) {
     tables.execute(
         "CALL termflow.hold_channels(" + SqlText.quoteLiteral(view) + ", " + lastTerm + ")");
   }

@@ -77,6 +77,10 @@ final class FaultSession implements AutoCloseable {
         .toList();
   }
 
+  long getLastFailureNanos() {
+    return lastFailureNanos;
+  }
+
   void addCriterion(Criterion criterion) {
     criteria.add(criterion);
   }

@@ -22,6 +22,10 @@ public final class Placer {
   private static final double SAME_HOST_PENALTY = 1e4;
   private static final double STANDBY_BONUS = 1000;
   private static final double BROKEN_LINK_PENALTY = 100;
+
+  /** Below the bonus of a holder, which is on another host and makes a recovery faster. */
+  private static final double PACKING_BONUS = 0.9;
+
   private static final int MIN_TASK_LIMIT = 8;
 
   /** Lower bounds of the averages, so that the noise of an idle cluster carries no weight. */
@@ -44,11 +48,13 @@ public final class Placer {
 
   private final Map<String, Candidate> candidates = new LinkedHashMap<>();
   private final BrokenLinks brokenLinks;
+  private final double sameHostCost;
   private int totalTaskCount;
   private double totalBusyFraction;
   private long totalStateBytes;
 
-  public Placer(BrokenLinks brokenLinks) {
+  public Placer(BrokenLinks brokenLinks, boolean isPacked) {
+    sameHostCost = isPacked ? -PACKING_BONUS : SAME_HOST_PENALTY;
     this.brokenLinks = brokenLinks;
   }
 
@@ -170,7 +176,7 @@ public final class Placer {
       cost -= Math.min(50, 2 + task.load().stateBytes() / MIN_STATE_BYTES);
     }
     for (Candidate other : chosen) {
-      cost += other.node.getHostId().equals(candidate.node.getHostId()) ? SAME_HOST_PENALTY : 0;
+      cost += other.node.getHostId().equals(candidate.node.getHostId()) ? sameHostCost : 0;
     }
     double taskLimit = Math.max(MIN_TASK_LIMIT, 1.5 * totalTaskCount / candidates.size() + 1);
     if (nodeId.equals(task.standbyId())) {

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * The replicated state of a view's subgraph.
  *
  * @param members by task index; empty while the term waits for its placement
- * @param parallelism the task count to use if there are enough workers
+ * @param parallelism the task count to use if there are enough workers, or 0 until the leader has
+ *     chosen one
  * @param isParallelismFixed whether the user chose {@code parallelism}
  * @param errorState the SQLSTATE of {@code lastError} if the view is suspended
  * @param holderIndex the log index at which the holders of {@code committed} had their copies
@@ -27,7 +28,6 @@ public record ViewRecord(
     @Nullable SqlState errorState,
     @Nullable CommittedEpoch committed,
     long holderIndex) {
-  static final int DEFAULT_PARALLELISM = 2;
 
   static ViewRecord create(long viewId, int requestedParallelism) {
     return new ViewRecord(viewId, ViewState.STARTING, 1, List.of(), 0, false, null, null, null, 0)
@@ -54,7 +54,7 @@ public record ViewRecord(
         state,
         term,
         members,
-        requested == 0 ? DEFAULT_PARALLELISM : requested,
+        requested,
         requested != 0,
         lastError,
         errorState,

@@ -7,6 +7,7 @@ import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.Proposer;
 import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.protocol.runtime.PlacementSettings;
 
 /** What the views of one leader term share. */
 public record LeaderContext(
@@ -16,7 +17,8 @@ public record LeaderContext(
     Membership membership,
     ActiveClock clock,
     BrokenLinks brokenLinks,
-    long standbyThresholdBytes) {
+    long standbyThresholdBytes,
+    PlacementSettings placementSettings) {
   /** Returns whether the worker should get neither tasks nor checkpoint copies. */
   boolean isUndesirable(NodeRecord worker) {
     return worker.isDraining() || membership.isQuarantined(worker);

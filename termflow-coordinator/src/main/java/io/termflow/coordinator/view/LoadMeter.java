@@ -7,7 +7,13 @@ import java.util.Arrays;
 final class LoadMeter {
   private static final double SMOOTHING_MILLIS = 10_000;
 
+  private static final double RECENT_SMOOTHING_MILLIS = 1500;
+
+  /** The recent load of a steady task varies by less than this factor. */
+  private static final double RECENT_LOAD_TOLERANCE = 1.5;
+
   private final double[] busyFractions;
+  private double recentMaxBusyFraction;
   private final long startMillis;
   private long lastEpochMillis;
   private long freshMicros;
@@ -34,6 +40,11 @@ final class LoadMeter {
     double elapsedMillis = Math.max(1e-3, (double) (nowMillis - lastEpochMillis));
     double weight = 1 - Math.exp(-elapsedMillis / SMOOTHING_MILLIS);
     lastEpochMillis = nowMillis;
+    long maxBusyMicros =
+        epoch.acknowledgements().stream().mapToLong(Acknowledge::busyMicros).max().orElse(0);
+    recentMaxBusyFraction +=
+        (1 - Math.exp(-elapsedMillis / RECENT_SMOOTHING_MILLIS))
+            * (maxBusyMicros / 1000.0 / elapsedMillis - recentMaxBusyFraction);
     boolean hasBacklog = false;
     for (int taskIndex = 0; taskIndex < busyFractions.length; taskIndex++) {
       Acknowledge acknowledgement = epoch.acknowledgements().get(taskIndex);
@@ -54,6 +65,11 @@ final class LoadMeter {
 
   double getMaxBusyFraction() {
     return Arrays.stream(busyFractions).max().orElse(0);
+  }
+
+  /** Like {@link #getMaxBusyFraction}, but it falls within seconds when a burst ends. */
+  double getSustainedBusyFraction() {
+    return Math.min(getMaxBusyFraction(), RECENT_LOAD_TOLERANCE * recentMaxBusyFraction);
   }
 
   double getTotalBusyFraction() {

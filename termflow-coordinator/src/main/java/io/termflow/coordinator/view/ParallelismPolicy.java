@@ -65,7 +65,7 @@ final class ParallelismPolicy {
           !view.isParallelismFixed(),
           meter.getAgeMillis(nowMillis),
           (wallMicros - meter.getFreshMicros()) / 1000,
-          meter.getMaxBusyFraction(),
+          meter.getSustainedBusyFraction(),
           meter.getTotalBusyFraction(),
           maxTaskBytes,
           view.getStateBytes());

@@ -319,7 +319,7 @@ public final class ViewRegistry implements Membership.Listener {
   }
 
   private Placer createPlacer() {
-    Placer placer = new Placer(context.brokenLinks());
+    Placer placer = new Placer(context.brokenLinks(), context.placementSettings().isPacked());
     for (NodeRecord worker : context.state().getNodes().listWorkers()) {
       if (context.membership().hasSession(worker.getNodeId())) {
         placer.addWorker(

@@ -345,8 +345,7 @@ final class ViewSupervisor {
       deferPlacement(view, resetError);
     } else {
       forEachPlannedTask(placer::removeTask);
-      int parallelism =
-          nextParallelism > 0 && !view.isParallelismFixed() ? nextParallelism : view.parallelism();
+      int parallelism = chooseParallelism(view);
       plannedMembers = placer.chooseMembers(createRequest(view, ownerIds, parallelism));
       forEachPlannedTask(placer::addTask);
       if (plannedMembers.isEmpty()) {
@@ -357,6 +356,17 @@ final class ViewSupervisor {
                 viewId, view.term(), plannedMembers, parallelism, resetCause, resetError));
       }
     }
+  }
+
+  private int chooseParallelism(ViewRecord view) {
+    if (view.isParallelismFixed()) {
+      return view.parallelism();
+    } else if (nextParallelism > 0) {
+      return nextParallelism;
+    }
+    return view.parallelism() > 0
+        ? view.parallelism()
+        : context.placementSettings().defaultParallelism();
   }
 
   private PlacementRequest createRequest(ViewRecord view, List<String> ownerIds, int parallelism) {

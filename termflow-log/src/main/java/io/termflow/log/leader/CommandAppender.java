@@ -14,8 +14,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Appends the commands of one term in order; those submitted in one turn of the loop share an
- * entry.
+ * Appends the commands of one term in order. Those submitted in one turn of the loop, or while an
+ * entry is in flight, share an entry.
  */
 final class CommandAppender {
   private static final int MAX_ENTRY_BYTES = ConsensusGroup.MAX_ENTRY_BYTES / 2;
@@ -27,6 +27,7 @@ final class CommandAppender {
   private List<LogCommand> commands = new ArrayList<>();
   private CompletableFuture<Done> applied = new CompletableFuture<>();
   private int byteCount;
+  private int inFlightEntryCount;
 
   CommandAppender(EventLoop loop, ConsensusGroup group, long term) {
     this.loop = loop;
@@ -48,11 +49,18 @@ final class CommandAppender {
       appendEntry();
     }
     if (commands.isEmpty()) {
-      loop.schedule(0, this::appendEntry);
+      loop.schedule(0, this::appendIfIdle);
     }
     commands.add(command);
     byteCount += commandBytes;
     return applied;
+  }
+
+  /** Much of an entry's cost is fixed, and the next one would wait for the same sync anyway. */
+  private void appendIfIdle() {
+    if (inFlightEntryCount == 0) {
+      appendEntry();
+    }
   }
 
   private void appendEntry() {
@@ -66,11 +74,14 @@ final class CommandAppender {
     commands = new ArrayList<>();
     applied = new CompletableFuture<>();
     byteCount = 0;
+    inFlightEntryCount++;
     var _ =
         group
             .appendEntry(term, entry)
             .whenComplete(
                 (_, failure) -> {
+                  inFlightEntryCount--;
+                  loop.schedule(0, this::appendIfIdle);
                   if (failure == null) {
                     result.complete(Message.DONE);
                   } else {

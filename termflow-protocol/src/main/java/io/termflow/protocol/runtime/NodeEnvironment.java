@@ -38,6 +38,10 @@ public interface NodeEnvironment {
     return thresholdMib < 0 ? Long.MAX_VALUE : thresholdMib << 20;
   }
 
+  default PlacementSettings getPlacementSettings() {
+    return PlacementSettings.readProperties();
+  }
+
   /** Returns a thread-safe generator for identifiers and seeds. */
   RandomGenerator getSeedSource();
 
