@@ -55,3 +55,9 @@ The chosen version ran at 1.9 to 3.7 million events/s, and the log server took 3
   4,096 records leaves over 1 MB of objects. The copy itself is under 2%, so it stays.
 - A third of the remaining time is inside Kafka's consumer, which decompresses each batch and allocates
   a buffer and several objects per record. Avoiding that needs a fetch client of our own.
+
+`KafkaBenchmark` on the final code, whose digit parser is COPY's, ran on the same busy cores with its
+broker on the quick compiler. It gave 0.95, 1.46, 2.25 and 2.18 million CSV events/s, and 0.84, 1.23, 0.85
+and 0.72 million JSON events/s. After the first run, a second of frontend CPU, compilation included,
+stored 0.76 to 1.05 million events. The JSON readers together ran on only about one core. The rate has
+not been measured on an idle machine, nor with views reading the table.
