@@ -10,6 +10,7 @@ import io.termflow.core.batch.VectorBuilder;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.function.Functions;
 import io.termflow.dataflow.function.InList;
+import io.termflow.dataflow.function.RoundedQuotient;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Call;
 import io.termflow.dataflow.plan.Expression.Column;
@@ -127,13 +128,7 @@ public final class ExpressionCompiler {
         && arguments.size() == 2
         && arguments.getFirst() instanceof Call quotient
         && quotient.name().equals("/")) {
-      return compileCall(
-          Expressions.createCall(
-              Expressions.ROUND_QUOTIENT,
-              call.type(),
-              quotient.arguments().get(0),
-              quotient.arguments().get(1),
-              arguments.get(1)));
+      return compileRoundedQuotient(call, quotient);
     }
     List<Evaluator> operands = new ArrayList<>(arguments.size());
     for (int index = 0; index < arguments.size(); index++) {
@@ -168,6 +163,24 @@ public final class ExpressionCompiler {
             Functions.getOverload(oriented));
       }
     };
+  }
+
+  private Evaluator compileRoundedQuotient(Call rounding, Call quotient) {
+    Call call =
+        Expressions.createCall(
+            Expressions.ROUND_QUOTIENT,
+            rounding.type(),
+            RoundedQuotient.removeWidening(quotient.arguments().get(0)),
+            RoundedQuotient.removeWidening(quotient.arguments().get(1)),
+            rounding.arguments().get(1));
+    return new CallEvaluator(
+        call,
+        zone,
+        call.arguments().stream().map(this::compileNode).toList(),
+        new RoundedQuotient(),
+        /* isStrict= */ true,
+        /* isCheap= */ false,
+        /* canFail= */ true);
   }
 
   /** Looks the value up among the literals, and compares it with any other item separately. */

@@ -78,7 +78,7 @@ public final class Expressions {
   public static final String CANONICAL_KEY = "canonical_key";
 
   /** {@code round(dividend / divisor, scale)} without the long intermediate quotient. */
-  public static final String ROUND_QUOTIENT = "round_quotient";
+  static final String ROUND_QUOTIENT = "round_quotient";
 
   /** The first timestamp minus the second, as a bigint. */
   public static final String MICROSECONDS_BETWEEN = "microseconds_between";

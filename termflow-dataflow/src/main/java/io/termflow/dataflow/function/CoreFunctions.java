@@ -67,14 +67,7 @@ final class CoreFunctions {
               .markNonStrict()
               .markInfallible()
               .markCheap()
-              .appendRows(
-                  (row, builder) -> {
-                    if (areEqual(row)) {
-                      builder.appendNull();
-                    } else {
-                      row.appendArgument(0, builder);
-                    }
-                  });
+              .computeVector(CoreFunctions::nullifyEqualRows);
       case Expressions.GREATEST, Expressions.LEAST -> {
         int sign = name.equals(Expressions.GREATEST) ? 1 : -1;
         functions
@@ -192,5 +185,25 @@ final class CoreFunctions {
         yield new LongVector(result, null);
       }
     };
+  }
+
+  private static Vector nullifyEqualRows(Arguments arguments) {
+    if (arguments.isConstant(1)
+        && !arguments.isNull(1)
+        && ValueOrder.of(arguments.getType(0)) == ValueOrder.INTEGER
+        && arguments.getType(0).equals(arguments.getType(1))
+        && !LongKernels.containsValue(
+            arguments.getLongs(0), arguments.getRowCount(), arguments.getLong(1))) {
+      return arguments.getVector(0);
+    }
+    return RowKernels.appendRows(
+        arguments,
+        (row, builder) -> {
+          if (areEqual(row)) {
+            builder.appendNull();
+          } else {
+            row.appendArgument(0, builder);
+          }
+        });
   }
 }

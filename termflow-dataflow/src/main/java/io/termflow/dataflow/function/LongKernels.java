@@ -11,9 +11,9 @@ import io.termflow.core.type.DataType;
 /** Loops over integers. They collect overflow flags without branching, and check them once. */
 final class LongKernels {
   /** Below this, a quotient needs only a 64-bit product, which the JIT compiler can vectorize. */
-private static final long NEARBY_LIMIT = 1L << Integer.SIZE;
+  private static final long NEARBY_LIMIT = 1L << Integer.SIZE;
 
-private LongKernels() {}
+  private LongKernels() {}
 
   static TermflowException createOverflow(DataType type) {
     return new TermflowException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, type + " out of range");
@@ -45,6 +45,15 @@ private LongKernels() {}
       signs |= (values[row] - low) | (high - values[row]);
     }
     return signs >= 0;
+  }
+
+  static boolean containsValue(long[] values, int rowCount, long value) {
+    for (int row = 0; row < rowCount; row++) {
+      if (values[row] == value) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns {@code value * factor + addend}, wrapping on overflow. */
@@ -123,11 +132,14 @@ private LongKernels() {}
    */
   static long[] floorToStride(long[] values, long origin, long stride, int rowCount) {
     long[] result = new long[rowCount];
-if (rowCount > 0 && stride < NEARBY_LIMIT / 2) {
- long lowest = Math.max(origin, values[0] - NEARBY_LIMIT / 4);
- if (floorNearbyValues(values, lowest - Long.remainderUnsigned(lowest - origin, stride), stride, result)) { return result; }
-}
-long reciprocal = Long.divideUnsigned(-1, stride);
+    if (rowCount > 0 && stride < NEARBY_LIMIT / 2) {
+      long lowest = Math.max(origin, values[0] - NEARBY_LIMIT / 4);
+      if (floorNearbyValues(
+          values, lowest - Long.remainderUnsigned(lowest - origin, stride), stride, result)) {
+        return result;
+      }
+    }
+    long reciprocal = Long.divideUnsigned(-1, stride);
     for (int row = 0; row < rowCount; row++) {
       long distance = values[row] - origin;
       long excess = distance - Math.unsignedMultiplyHigh(distance, reciprocal) * stride - stride;
@@ -137,36 +149,40 @@ long reciprocal = Long.divideUnsigned(-1, stride);
   }
 
   /** Returns false unless every value is less than {@link #NEARBY_LIMIT} above {@code base}. */
-private static boolean floorNearbyValues(long[] values, long base, long stride, long[] result) {
- long reciprocal = NEARBY_LIMIT / stride;
- long bits = 0;
- for (int row = 0; row < result.length; row++) {
-  long distance = values[row] - base;
-  long multiple = (distance * reciprocal >>> Integer.SIZE) * stride;
-  result[row] = base + multiple + (stride & ((stride - 1 - distance + multiple) >> 63));
-  bits |= distance;
- }
- return bits >>> Integer.SIZE == 0;
-}
+  private static boolean floorNearbyValues(long[] values, long base, long stride, long[] result) {
+    long reciprocal = NEARBY_LIMIT / stride;
+    long bits = 0;
+    for (int row = 0; row < result.length; row++) {
+      long distance = values[row] - base;
+      long multiple = (distance * reciprocal >>> Integer.SIZE) * stride;
+      result[row] = base + multiple + (stride & ((stride - 1 - distance + multiple) >> 63));
+      bits |= distance;
+    }
+    return bits >>> Integer.SIZE == 0;
+  }
 
-/** Returns false unless every value plus {@code bias} is in {@code [bias, NEARBY_LIMIT)}. */
-private static boolean divideSmallValues(long[] values, long divisor, long bias, long[] result) {
- long reciprocal = NEARBY_LIMIT / divisor;
- long bits = 0;
- for (int row = 0; row < result.length; row++) {
-  long dividend = values[row] + bias;
-  long quotient = dividend * reciprocal >>> Integer.SIZE;
-  result[row] = quotient + ((divisor - 1 - dividend + quotient * divisor) >>> 63);
-  bits |= dividend | values[row];
- }
- return bits >>> Integer.SIZE == 0;
-}
+  /** Returns false unless every value plus {@code bias} is in {@code [bias, NEARBY_LIMIT)}. */
+  private static boolean divideSmallValues(long[] values, long divisor, long bias, long[] result) {
+    long reciprocal = NEARBY_LIMIT / divisor;
+    long bits = 0;
+    for (int row = 0; row < result.length; row++) {
+      long dividend = values[row] + bias;
+      long quotient = dividend * reciprocal >>> Integer.SIZE;
+      result[row] = quotient + ((divisor - 1 - dividend + quotient * divisor) >>> 63);
+      bits |= dividend | values[row];
+    }
+    return bits >>> Integer.SIZE == 0;
+  }
 
-/** Multiplies by the reciprocal, which gives a quotient that is exact or too small by 1. */
+  /** Multiplies by the reciprocal, which gives a quotient that is exact or too small by 1. */
   private static long[] divideMagnitudes(long[] values, long divisor, long bias, int rowCount) {
     long[] result = new long[rowCount];
-if (rowCount > 0 && values[0] >>> Integer.SIZE == 0 && divideSmallValues(values, divisor, bias, result)) { return result; }
-long reciprocal = Long.divideUnsigned(-1, divisor);
+    if (rowCount > 0
+        && values[0] >>> Integer.SIZE == 0
+        && divideSmallValues(values, divisor, bias, result)) {
+      return result;
+    }
+    long reciprocal = Long.divideUnsigned(-1, divisor);
     for (int row = 0; row < rowCount; row++) {
       long sign = values[row] >> 63;
       long magnitude = (values[row] ^ sign) - sign + bias;

@@ -11,7 +11,6 @@ import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
-import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Literal;
 import io.termflow.dataflow.value.Numerics;
@@ -76,13 +75,6 @@ final class MathFunctions {
             .deriveType(_ -> DataType.ofNumeric(1, 0))
             .computeLong(row -> row.getDecimal(0).signum());
       }
-      case Expressions.ROUND_QUOTIENT ->
-          functions
-              .define(NUMERIC, NUMERIC, NUMERIC, INTEGER)
-              .computeObject(
-                  row ->
-                      DecimalMath.divideAndRound(
-                          row.getDecimal(0), row.getDecimal(1), getScale(row, 2)));
       case "div" ->
           functions
               .define(NUMERIC, NUMERIC, NUMERIC)
@@ -150,7 +142,7 @@ final class MathFunctions {
     return functions.define(DOUBLE, DOUBLE).markCheap().markInfallible();
   }
 
-  private static int getScale(Arguments row, int index) {
+  static int getScale(Arguments row, int index) {
     return Math.clamp(row.getLong(index), -2 * Numerics.MAX_DIGITS, 2 * Numerics.MAX_DIGITS);
   }
 

@@ -1,9 +1,5 @@
 package io.termflow.dataflow.function;
 
-import io.termflow.core.batch.Value;
-import io.termflow.dataflow.expression.Expressions;
-import io.termflow.dataflow.plan.Expression;
-
 import static io.termflow.core.type.TypeKind.BIGINT;
 import static io.termflow.core.type.TypeKind.BOOLEAN;
 import static io.termflow.core.type.TypeKind.DATE;
@@ -21,8 +17,11 @@ import static io.termflow.core.type.TypeKind.VARCHAR;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
+import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.value.Numerics;
 import java.util.Collections;
 import java.util.Comparator;
@@ -39,9 +38,9 @@ final class TypeRules {
   private static final List<TypeKind> TIME_KINDS = List.of(DATE, TIMESTAMP, TIMESTAMPTZ);
 
   /** Far enough below the limit of numerics that no quotient can exceed it. */
-private static final int MAX_BOUNDED_PRECISION = 64;
+  private static final int MAX_BOUNDED_PRECISION = 64;
 
-private TypeRules() {}
+  private TypeRules() {}
 
   /** Returns the kind that selects overloads, in which varchar and char are text. */
   static TypeKind getBaseKind(DataType type) {
@@ -137,15 +136,18 @@ private TypeRules() {}
         : types.stream().distinct().count() == 1 ? types.getFirst() : DataType.of(common);
   }
 
-/** Returns whether {@code call} divides a number of few digits by an integer other than 0. */
-static boolean isBoundedQuotient(Expression.Call call) {
- DataType dividend = toNumericType(removeWidening(call.arguments().getFirst()).type());
- Expression divisor = removeWidening(call.arguments().getLast());
- return call.name().equals("/") && dividend.precision() >= 0 && dividend.precision() <= MAX_BOUNDED_PRECISION && isInteger(divisor.type()) && Expressions.isCall(divisor, Expressions.NULLIF) && Expressions.getArguments(divisor).getLast() instanceof Expression.Literal(Value.LongValue(long excluded), _) && excluded == 0;
-}
-
-private static Expression removeWidening(Expression expression) {
- if (!Expressions.isCall(expression, Expressions.CAST) || expression.type().kind() != TypeKind.NUMERIC || !Casts.isInfallible((Expression.Call) expression)) { return expression; }
- return removeWidening(Expressions.getArguments(expression).getFirst());
-}
+  /** Returns whether {@code call} divides a number of few digits by an integer other than 0. */
+  static boolean isBoundedQuotient(Expression.Call call) {
+    DataType dividend =
+        toNumericType(RoundedQuotient.removeWidening(call.arguments().getFirst()).type());
+    Expression divisor = RoundedQuotient.removeWidening(call.arguments().getLast());
+    return call.name().equals("/")
+        && dividend.precision() >= 0
+        && dividend.precision() <= MAX_BOUNDED_PRECISION
+        && isInteger(divisor.type())
+        && Expressions.isCall(divisor, Expressions.NULLIF)
+        && Expressions.getArguments(divisor).getLast()
+            instanceof Expression.Literal(Value.LongValue(long excluded), _)
+        && excluded == 0;
+  }
 }
