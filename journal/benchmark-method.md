@@ -37,3 +37,21 @@ and load the recovering worker. The probe pins the epoch, and another thread rea
 **Warm-up.** In the first run with 300 views, cold frontends answered 560 of 5,000 reads per second
 and needed 24 s to work off the backlog. It outlasted a 15 s warm-up, raised the steady p99 to 3.8 s,
 and so made the extra staleness of unaffected views look like 0. Late warm-up reads are now skipped.
+
+## Reaching 5,000 stale requests in a storm
+
+A held channel carries only a few messages, so the storm gives a third of the views parallelism 5.
+That is heavier than the user's layout. Two ways to leave those views alone were tried, with temporary
+views of an empty table:
+
+| Source of requests | Channels | Refusals |
+|---|---|---|
+| 4 views of parallelism 24, and 9 freight views unchanged | 2,226 | 3,073 |
+| 8 views of parallelism 6 with 32 aggregates each, and 9 freight views unchanged | 258 | 877 |
+| 9 freight views at parallelism 5, 10,000 events/s | 180 | 384 |
+
+The first needs about twice the channels of 100 freight views at parallelism 5, so it is no lighter.
+For the second we expected one barrier per aggregate and channel, and got a tenth of that. The original
+method stays. The parallelism is now set before the first kill, because its resets had separated the
+first kill from the others, and the 10 s between the kills is now a criterion. The count of withheld
+requests is not known, so "all refused" is checked only through the answers.

@@ -31,7 +31,6 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Injects one fault of each {@link Scenario}, and waits until the cluster has recovered from it.
@@ -40,12 +39,7 @@ public final class FaultInjector implements AutoCloseable {
   private static final int OVERLAP_VIEW_COUNT = 40;
   private static final Duration CATCH_UP_BACKLOG = Duration.ofSeconds(8);
   private static final int STORM_REQUEST_COUNT = 5000;
-  private static final int MAX_STORM_PARALLELISM = 6;
-  private static final int STORM_EXCHANGE_COUNT = 32;
-
-  /** A killed worker loses the messages that it withheld. */
-  private static final int PLANNED_STORM_REQUEST_COUNT = STORM_REQUEST_COUNT * 3 / 2;
-
+  private static final int STORM_PARALLELISM = 5;
   private static final int ALTER_CONNECTION_COUNT = 16;
   private static final int SLOW_INPUT_STATEMENT_COUNT = 100;
   private static final int SLOW_INPUT_ROWS_PER_STATEMENT = 10_000;
@@ -149,20 +143,21 @@ public final class FaultInjector implements AutoCloseable {
    * until term N+2.
    */
   private void injectStorm(FaultSession session) throws IOException {
-    List<String> extraViews = createStormViews();
+    List<String> heldViews =
+        context.history().getViews().stream()
+            .map(ViewHistory::getView)
+            .limit(Math.ceilDiv(context.history().getViews().size(), 3))
+            .toList();
+    // A held channel carries only a few messages, so thousands need many channels.
+    heldViews.forEach(session::addAffectedView);
+    session.recordFailure(
+        "set the parallelism of " + heldViews.size() + " views to " + STORM_PARALLELISM);
+    alterViews(heldViews, "SET (parallelism = " + STORM_PARALLELISM + ")");
+    session.waitUntilRecovered();
     failWorker(session, Signal.KILL);
     long firstFailureNanos = session.getLastFailureNanos();
     session.waitUntilRecovered();
     session.restoreNodes();
-    List<String> workloadViews =
-        Stream.concat(
-                session.getAffectedViews().stream(),
-                context.history().getViews().stream().map(ViewHistory::getView))
-            .distinct()
-            .limit(Math.ceilDiv(context.history().getViews().size(), 3))
-            .toList();
-    workloadViews.forEach(session::addAffectedView);
-    List<String> heldViews = Stream.concat(workloadViews.stream(), extraViews.stream()).toList();
     Map<String, ViewStatus> views = tables.getViews();
     Map<String, Long> lastHeldTerms = new TreeMap<>();
     heldViews.forEach(view -> lastHeldTerms.put(view, requireNonNull(views.get(view)).term() + 1));
@@ -190,12 +185,6 @@ public final class FaultInjector implements AutoCloseable {
             "T9 time from the first failure to the third (s)",
             (session.getLastFailureNanos() - firstFailureNanos) / 1e9,
             10));
-    Waiting.waitUntil(
-        Duration.ofSeconds(30),
-        Duration.ofMillis(200),
-        () ->
-            tables.getViews().values().stream()
-                .allMatch(view -> view.isRunning() || !extraViews.contains(view.name())));
     Map<String, ViewStatus> beforeRelease = tables.getViews();
     Map<String, Long> refusalsBefore = tables.getStaleRefusals();
     lastHeldTerms.keySet().forEach(this::releaseChannels);
@@ -219,46 +208,6 @@ public final class FaultInjector implements AutoCloseable {
             tables.getViews().values().stream()
                 .filter(view -> view.term() != beforeRelease.getOrDefault(view.name(), view).term())
                 .count()));
-    tables.execute("DROP TABLE benchmark_storm_input CASCADE");
-  }
-
-  /**
-   * A held channel carries about one barrier per exchange, so thousands need many exchanges. Views
-   * of an empty table provide them without changing the workload's views.
-   */
-  private List<String> createStormViews() {
-    int parallelism =
-        Math.clamp(
-            tables.getNodeIds("role = 'worker' AND state = 'ALIVE'").size() - 1,
-            2,
-            MAX_STORM_PARALLELISM);
-    int viewCount =
-        Math.min(
-            Math.ceilDiv(context.history().getViews().size(), 3),
-            Math.ceilDiv(
-                PLANNED_STORM_REQUEST_COUNT,
-                STORM_EXCHANGE_COUNT * parallelism * (parallelism - 1)));
-    List<String> views =
-        IntStream.range(0, viewCount).mapToObj(index -> "benchmark_storm_view_" + index).toList();
-    tables.execute("CREATE TABLE benchmark_storm_input (group_key integer NOT NULL)");
-    String query =
-        IntStream.rangeClosed(1, STORM_EXCHANGE_COUNT)
-            .mapToObj(
-                divisor ->
-                    "SELECT group_key / "
-                        + divisor
-                        + " AS quotient, count(*) AS row_count FROM benchmark_storm_input GROUP BY 1")
-            .collect(Collectors.joining(" UNION ALL "));
-    for (String view : views) {
-      tables.execute(
-          "CREATE MATERIALIZED VIEW "
-              + view
-              + " WITH (parallelism = "
-              + parallelism
-              + ") AS "
-              + query);
-    }
-    return views;
   }
 
   private void alterViews(List<String> views, String action) {
