@@ -261,7 +261,8 @@ final class EpochLeases implements Proposer.Listener {
         if (view != null
             && view.committed() != null
             && !pendingCounts.containsKey(viewId)
-            && !isPenalized) {
+            // Nothing awaits a revocation without a pending change, so a penalty must not cause one.
+&& (!isPenalized || grantedIds.contains(viewId))) {
           grantedIds.add(viewId);
           grantIds.add(viewId);
         } else if (grantedIds.remove(viewId)) {
