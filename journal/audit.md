@@ -25,7 +25,7 @@ unchecked.
 
 | Fault | Options | Choice |
 |---|---|---|
-| A single node returns with an older directory | Inode and change time, as for Raft members: it also refuses a valid backup or a moved directory, and misses an empty one. A plain entry counter for the coordinator: each refused start appends entries, so it would pass eventually | Witnesses. The coordinator records the log's entry count. Nodes remember a random leadership id and an index of the coordinator. The last 200 ms are not covered |
+| A single node returns with an older directory | Inode and change time, as for Raft members: it also refuses a valid backup or a moved directory, and misses an empty one. A plain entry counter for the coordinator: each refused start appends entries, so it would pass eventually | Witnesses. The coordinator records the log's entry count. Nodes remember a random leadership id and an index of the coordinator. The last 200 ms were not covered; see [dependency-review.md](dependency-review.md) |
 | A full disk stops a Raft member | Refusing appends near the limit races with other writers, and does not cover the vote file | Close the Ratis server, and start a new one in the same process when there is space. Entries that the state machine has are skipped |
 | A leader with a hung disk stays leader | An absolute sync timeout would also depose leaders when all disks are slow | Compare the leader's synced index with its followers'. After 500 ms behind, it stops sending, and they elect another |
 | `is_leader` is false for log servers | | Heartbeats carry the term that a log server leads |

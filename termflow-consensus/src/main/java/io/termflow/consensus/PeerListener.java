@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 
 /** Serves the Raft port, with one thread per connection; each peer opens a few connections. */
 final class PeerListener {
-  private static final Logger LOG = LoggerFactory.getLogger(PeerListener.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(PeerListener.class);
   private static final long ACCEPT_RETRY_NANOS = 100_000_000;
   private static final int IDLE_TIMEOUT_MILLIS = 60_000;
   private static final int HANDSHAKE_TIMEOUT_MILLIS = 5000;
@@ -73,7 +73,7 @@ final class PeerListener {
             .name("raft-serve")
             .start(() -> serveConnection(peerSocket, handler));
       } catch (IOException failure) {
-        LOG.debug("cannot accept a Raft connection", failure);
+        LOGGER.debug("cannot accept a Raft connection", failure);
         // Without a free file descriptor, the next call would fail at once.
         LockSupport.parkNanos(ACCEPT_RETRY_NANOS);
       }
@@ -87,7 +87,7 @@ final class PeerListener {
       }
       if (!Arrays.equals(socket.readFrame(HANDSHAKE_TIMEOUT_MILLIS).body(), expectedHandshake)) {
         if (!hasLoggedMismatch.getAndSet(true)) {
-          LOG.warn(
+          LOGGER.warn(
               "refused a Raft connection from another cluster, version or member list; this is {}",
               new String(expectedHandshake, StandardCharsets.UTF_8));
         }
@@ -98,7 +98,7 @@ final class PeerListener {
         socket.writeFrame(response.kind(), response.body());
       }
     } catch (IOException failure) {
-      LOG.debug("a Raft connection closed", failure);
+      LOGGER.debug("a Raft connection closed", failure);
     } finally {
       openSockets.remove(socket);
     }

@@ -19,14 +19,13 @@ import java.util.function.ToLongFunction;
  * the list in the same order, and the address at an index may change.
  */
 public final class RatisConsensus implements ConsensusGroup.Factory, AutoCloseable {
-  private static final long DEFAULT_SNAPSHOT_INTERVAL_BYTES = 64L << 20;
 
   private final long snapshotIntervalBytes;
   private final ToLongFunction<Disk> freeBytes;
   private final List<RestartingGroup> groups = new CopyOnWriteArrayList<>();
 
   public RatisConsensus() {
-    this(DEFAULT_SNAPSHOT_INTERVAL_BYTES);
+    this(ConsensusGroup.SNAPSHOT_INTERVAL_BYTES);
   }
 
   /** A snapshot is taken after about {@code snapshotIntervalBytes} of entries. */

@@ -38,7 +38,7 @@ import org.slf4j.LoggerFactory;
 
 /** One member: its Ratis server, its leadership as the event loop sees it, and its lease. */
 final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
-  private static final Logger LOG = LoggerFactory.getLogger(RatisGroup.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(RatisGroup.class);
 
   /** Replaces the lease renewal interval while an election is imminent or in progress. */
   private static final long ELECTION_POLL_MILLIS = 10;
@@ -184,7 +184,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
     long followerIndex = transport.getFollowerQuorumIndex(layout.getMajority());
     if (diskMonitor.addSample(
         term, followerIndex, requireNonNull(division).getRaftLog().getFlushIndex())) {
-      LOG.warn(
+      LOGGER.warn(
           "Raft member {} resigns in term {}: its disk is more than {} ms behind those of its followers",
           layout.selfIndex(),
           term,
@@ -207,7 +207,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
         }
         if (guard.finishRecovery(stateMachine.getAppliedEntry()) && !isClosed) {
           marker.markRecovered();
-          LOG.info(
+          LOGGER.info(
               "Raft member {} has recovered at {}",
               layout.selfIndex(),
               stateMachine.getAppliedEntry());
@@ -239,7 +239,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
           || !selector.isSelected(own, loop.getMonotonicMillis())) {
         return;
       }
-      LOG.info(
+      LOGGER.info(
           "Raft member {} stands for election: the leader of term {} has been silent for {} ms",
           layout.selfIndex(),
           own.term(),
@@ -261,7 +261,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
                           .setIndex(own.lastEntry().index()))
                   .build());
     } catch (IOException failure) {
-      LOG.debug("cannot start an election", failure);
+      LOGGER.debug("cannot start an election", failure);
     }
   }
 
@@ -280,7 +280,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
         }
       }
     } catch (IOException failure) {
-      LOG.debug("cannot probe member {}", peerIndex, failure);
+      LOGGER.debug("cannot probe member {}", peerIndex, failure);
     }
   }
 
@@ -380,7 +380,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
     handleRoleChange();
     if (leaderTerm == 0 && isLeading(term)) {
       leaderTerm = term;
-      LOG.info("Raft member {} leads term {}", layout.selfIndex(), term);
+      LOGGER.info("Raft member {} leads term {}", layout.selfIndex(), term);
       target.handleLeadership(term);
     }
   }
@@ -390,7 +390,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
     if (leaderTerm == 0 || isLeading(leaderTerm)) {
       return;
     }
-    LOG.info("Raft member {} no longer leads term {}", layout.selfIndex(), leaderTerm);
+    LOGGER.info("Raft member {} no longer leads term {}", layout.selfIndex(), leaderTerm);
     TermflowException error = createNotLeaderError(leaderTerm);
     leaderTerm = 0;
     for (Queue<CompletableFuture<Boolean>> futures : List.of(pendingAppends, waitingReads)) {

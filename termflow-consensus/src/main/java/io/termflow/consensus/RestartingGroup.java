@@ -22,7 +22,7 @@ final class RestartingGroup implements ConsensusGroup {
   static final long MIN_FREE_BYTES = 8L << 20;
   private static final long RESUME_FREE_BYTES = 64L << 20;
   private static final long CHECK_INTERVAL_MILLIS = 250;
-  private static final Logger LOG = LoggerFactory.getLogger(RestartingGroup.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(RestartingGroup.class);
 
   /** Creates a member whose state machine already contains the entries up to {@code applied}. */
   interface MemberFactory {
@@ -99,7 +99,7 @@ final class RestartingGroup implements ConsensusGroup {
   }
 
   private void restartMember() throws IOException, InterruptedException {
-    LOG.error(
+    LOGGER.error(
         "the disk of {} is full, with {} bytes free; node {} takes no part in Raft until {} bytes are free",
         environment.getConfig().dataDirectory(),
         freeBytes.getAsLong(),
@@ -111,7 +111,7 @@ final class RestartingGroup implements ConsensusGroup {
     } while (!isClosed && freeBytes.getAsLong() < RESUME_FREE_BYTES);
     synchronized (this) {
       if (!isClosed) {
-        LOG.info(
+        LOGGER.info(
             "the disk has space again; node {} rejoins Raft after {}",
             environment.getConfig().nodeId(),
             applied);

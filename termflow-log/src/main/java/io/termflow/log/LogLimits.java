@@ -1,5 +1,7 @@
 package io.termflow.log;
 
+import io.termflow.protocol.runtime.ConsensusGroup;
+
 /**
  * The sizes and intervals of a log server.
  *
@@ -27,7 +29,7 @@ public record LogLimits(
   public static LogLimits createDefault(long memoryBytes) {
     return new LogLimits(
         32 << 20,
-        64 << 20,
+        ConsensusGroup.SNAPSHOT_INTERVAL_BYTES,
         Math.min(memoryBytes / 6, 384 << 20),
         1 << 20,
         1 << 16,

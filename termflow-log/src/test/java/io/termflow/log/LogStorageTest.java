@@ -9,6 +9,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Value;
+import io.termflow.core.codec.ByteWriter;
+import io.termflow.core.codec.Checksums;
 import io.termflow.protocol.message.CatalogMessage.Retention;
 import io.termflow.protocol.message.LogMessage.Continuation;
 import io.termflow.protocol.message.LogMessage.Mutation;
@@ -185,6 +187,23 @@ class LogStorageTest {
     assertFalse(write.isDone());
     server.getDisk().setCapacityBytes(1 << 30);
     assertEquals(10, log.await(write).endOffset());
+  }
+
+  @Test
+  void refusesANewerFormat() {
+    log.insertRows(TABLE, 0, 5);
+    server.killProcess();
+    String path = listFiles(".wal").getFirst();
+    ByteWriter header = new ByteWriter(64);
+    header.writeByte(99);
+    header.writeRaw(server.getDisk().readFile(path), 1, 29);
+    header.writeInt(Checksums.computeChecksum(header.toByteArray()));
+    server.getDisk().replaceFile(path, header.toByteArray());
+    server.expectHalt();
+    log.startServer(server);
+    log.cluster.runFor(1_000);
+    String message = requireNonNull(server.getHaltCause()).getMessage();
+    assertTrue(String.valueOf(message).contains(path + " has format version 99"), message);
   }
 
   @Test

@@ -7,8 +7,8 @@ import io.termflow.core.codec.DiskFormat;
 import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.protocol.runtime.NodeConfig.Role;
+import io.termflow.protocol.system.FileSystemDisk;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -132,9 +132,7 @@ public record ClusterLayout(
         StandardOpenOption.TRUNCATE_EXISTING,
         StandardOpenOption.SYNC);
     Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
-    try (FileChannel directory = FileChannel.open(requireNonNull(file.getParent()))) {
-      directory.force(true);
-    }
+    FileSystemDisk.syncPath(requireNonNull(file.getParent()));
   }
 
   /** Returns the same nodes with the settings that may change between two starts. */

@@ -40,7 +40,7 @@ import org.slf4j.LoggerFactory;
  * Change.DeclareDead}, after which the node can return only as a new incarnation.
  */
 public final class Membership {
-  private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(Membership.class);
   private static final long INSPECTION_TIMEOUT_MILLIS = 1000;
   private static final long PING_TIMEOUT_MILLIS = 8000;
   private static final long GRACE_MILLIS = 3000;
@@ -195,7 +195,7 @@ public final class Membership {
         new Change.RegisterNode(info, request.logServers()),
         outcome -> {
           if (outcome.error() != null) {
-            LOG.warn("refused node {}: {}", info.nodeId(), outcome.error().getMessage());
+            LOGGER.warn("refused node {}: {}", info.nodeId(), outcome.error().getMessage());
             response.completeExceptionally(outcome.error());
           } else {
             openSession(connection, request, true, response);
@@ -221,7 +221,7 @@ public final class Membership {
     if (awaitedNodeIds.remove(node.getNodeId())
         && node.isWorker()
         && awaitedNodeIds.stream().noneMatch(id -> state.getNodes().getNode(id).isWorker())) {
-      LOG.info("all workers have registered with the leader of term {}", leaderTerm);
+      LOGGER.info("all workers have registered with the leader of term {}", leaderTerm);
     }
     response.complete(new Registered(leaderTerm, node.incarnation()));
     if (node.info().role() == NodeConfig.Role.LOG) {
@@ -396,7 +396,7 @@ public final class Membership {
           if (!outcome.isApplied()) {
             return;
           }
-          LOG.info(
+          LOGGER.info(
               "node {} (incarnation {}) is dead: {}",
               member.nodeId(),
               member.incarnation(),

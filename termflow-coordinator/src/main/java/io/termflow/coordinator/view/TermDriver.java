@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
 
 /** Connects the {@link TermController} of one term to the members' sessions and to the log. */
 final class TermDriver {
-  private static final Logger LOG = LoggerFactory.getLogger(TermDriver.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(TermDriver.class);
 
   /**
    * For how long commits skip the batching delay after a term starts or a client begins to wait.
@@ -174,7 +174,7 @@ final class TermDriver {
     ResetStatus reset = unfinishedReset;
     if (reset != null) {
       unfinishedReset = null;
-      LOG.info(
+      LOGGER.info(
           "view {} finished its reset to term {}: deployed after {} ms, acknowledged after {} ms more, committed after {} ms more",
           reset.viewName(),
           reset.term(),

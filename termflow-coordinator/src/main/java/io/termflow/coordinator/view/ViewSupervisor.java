@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * waits for an old term to confirm its end.
  */
 final class ViewSupervisor {
-  private static final Logger LOG = LoggerFactory.getLogger(ViewSupervisor.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(ViewSupervisor.class);
   private static final long PROGRESS_TIMEOUT_MILLIS = 12_000;
   private static final long MAX_PROGRESS_TIMEOUT_MILLIS = 120_000;
   private static final long FIRST_BACKOFF_MILLIS = 250;
@@ -133,7 +133,7 @@ final class ViewSupervisor {
     if (view.term() != loggedTerm) {
       loggedTerm = view.term();
       ResetStatus reset = context.state().findResetInProgress(viewId);
-      LOG.info(
+      LOGGER.info(
           "view {} resets to term {} on {}: {}",
           getName(),
           view.term(),
@@ -325,7 +325,7 @@ final class ViewSupervisor {
   }
 
   private void suspendView(ViewRecord view, SqlState sqlState, String error) {
-    LOG.warn("view {} is suspended in term {}: {}", getName(), view.term(), error);
+    LOGGER.warn("view {} is suspended in term {}: {}", getName(), view.term(), error);
     proposeChange(new Change.SuspendView(viewId, view.term(), sqlState, error));
   }
 

@@ -94,8 +94,4 @@ public final class TableSpec {
     history = newHistory;
     return this;
   }
-
-  public int getKeyCount() {
-    return keyCount;
-  }
 }

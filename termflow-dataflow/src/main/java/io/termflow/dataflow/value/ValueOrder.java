@@ -53,11 +53,6 @@ public enum ValueOrder {
     return this == FLOAT ? toFloatSortKey(value) : value;
   }
 
-  /** Inverts {@link #toSortKey}, up to SQL equality. */
-  public long fromSortKey(long key) {
-    return this == FLOAT ? key ^ (key >> 63 >>> 1) : key;
-  }
-
   public static long toFloatSortKey(long bits) {
     long canonical = Double.doubleToLongBits(Double.longBitsToDouble(bits) + 0.0);
     return canonical ^ (canonical >> 63 >>> 1);

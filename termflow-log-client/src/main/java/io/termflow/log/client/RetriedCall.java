@@ -9,7 +9,7 @@ import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.EventLoop;
 import java.util.concurrent.CompletableFuture;
 
-/** One operation on the log, repeated until it succeeds, fails for good or times out. */
+/** One operation on the log, repeated until it succeeds, fails permanently or times out. */
 abstract class RetriedCall<R> {
   private static final long TIMEOUT_MILLIS = 30_000;
   private static final long PROBE_DELAY_MILLIS = 200;

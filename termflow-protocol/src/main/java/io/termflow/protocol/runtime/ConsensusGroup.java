@@ -7,6 +7,9 @@ import java.util.concurrent.CompletableFuture;
 public interface ConsensusGroup {
   int MAX_ENTRY_BYTES = 3 << 20;
 
+  /** A snapshot follows about this many bytes of entries. The property serves the test fixture. */
+  long SNAPSHOT_INTERVAL_BYTES = Long.getLong("termflow.snapshot.kib", 64 << 10) << 10;
+
   /** The replicated state. All calls are made on the loop, in log order. */
   interface StateMachine {
     /** Applies a committed entry. After a restart, the entries since the snapshot are repeated. */

@@ -187,15 +187,15 @@ final class WindowBinder {
       throw createWindowError("GROUPS mode requires an ORDER BY clause");
     }
     return new WindowFunction.Frame(
-        WindowFunction.Unit.valueOf(frame.unit().name()),
+        frame.unit(),
         bindBound(frame.start(), frame.unit(), order),
         bindBound(frame.end(), frame.unit(), order),
-        WindowFunction.Exclusion.valueOf(frame.exclusion().name()));
+        frame.exclusion());
   }
 
   private WindowFunction.Bound bindBound(
       WindowNode.Bound bound, WindowNode.Unit unit, List<OrderKey> order) {
-    WindowFunction.BoundKind kind = WindowFunction.BoundKind.valueOf(bound.kind().name());
+    BoundKind kind = bound.kind();
     if (bound.offset() == null) {
       return new WindowFunction.Bound(kind, null);
     }

@@ -15,9 +15,9 @@ public final class AggregateSignatures {
   /** The binder casts each argument to its entry of {@code argumentTypes}. */
   public record Signature(List<DataType> argumentTypes, DataType resultType) {}
 
-  private static final Set<String> VARIANCES =
+  public static final Set<String> VARIANCES =
       Set.of("variance", "var_samp", "var_pop", "stddev", "stddev_samp", "stddev_pop");
-  private static final Set<String> REGRESSIONS =
+  public static final Set<String> REGRESSIONS =
       Set.of(
           "corr",
           "covar_pop",

@@ -2,6 +2,9 @@ package io.termflow.sql.logical;
 
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Column;
+import io.termflow.sql.ast.WindowNode.BoundKind;
+import io.termflow.sql.ast.WindowNode.Exclusion;
+import io.termflow.sql.ast.WindowNode.Unit;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -33,25 +36,4 @@ public record WindowFunction(
    *     RANGE, a value that can be added to the order key
    */
   public record Bound(BoundKind kind, @Nullable Expression offset) {}
-
-  public enum Unit {
-    ROWS,
-    RANGE,
-    GROUPS
-  }
-
-  public enum BoundKind {
-    UNBOUNDED_PRECEDING,
-    PRECEDING,
-    CURRENT_ROW,
-    FOLLOWING,
-    UNBOUNDED_FOLLOWING
-  }
-
-  public enum Exclusion {
-    NO_OTHERS,
-    CURRENT_ROW,
-    GROUP,
-    TIES
-  }
 }

@@ -49,20 +49,9 @@ final class AggregateReducer {
           case "bool_or" -> sink.addCall("max", arguments, type);
           case "min", "max" -> reduceExtreme(name, arguments.getFirst(), type);
           case "avg" -> reduceAverage(arguments.getFirst(), type);
-          case "variance", "var_samp", "var_pop", "stddev", "stddev_samp", "stddev_pop" ->
+          case String _ when AggregateSignatures.VARIANCES.contains(name) ->
               reduceVariance(name, arguments.getFirst());
-          case "corr",
-              "covar_pop",
-              "covar_samp",
-              "regr_count",
-              "regr_avgx",
-              "regr_avgy",
-              "regr_sxx",
-              "regr_syy",
-              "regr_sxy",
-              "regr_slope",
-              "regr_intercept",
-              "regr_r2" ->
+          case String _ when AggregateSignatures.REGRESSIONS.contains(name) ->
               reduceRegression(name, arguments.getFirst(), arguments.getLast());
           default -> sink.addCall(name, arguments, type);
         };
@@ -104,7 +93,9 @@ final class AggregateReducer {
   private Expression reduceAverage(Expression argument, DataType type) {
     Expression sum = addSum(argument);
     // The count is 0 only if the sum is NULL, but excluding 0 proves that the division cannot fail.
-return type.kind() == TypeKind.NUMERIC ? divide(toNumeric(sum), addCount(argument)) : context.createCall("/", sum, addCount(argument));
+    return type.kind() == TypeKind.NUMERIC
+        ? divide(toNumeric(sum), addCount(argument))
+        : context.createCall("/", sum, addCount(argument));
   }
 
   private Expression reduceVariance(String name, Expression argument) {

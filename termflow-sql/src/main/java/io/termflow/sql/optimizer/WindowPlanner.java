@@ -11,12 +11,13 @@ import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.plan.SortKey;
 import io.termflow.dataflow.plan.WindowCall;
 import io.termflow.dataflow.value.ValueOrder;
+import io.termflow.sql.ast.WindowNode.BoundKind;
+import io.termflow.sql.ast.WindowNode.Unit;
 import io.termflow.sql.logical.AggregateFunction;
 import io.termflow.sql.logical.Assignment;
 import io.termflow.sql.logical.LogicalPlan;
 import io.termflow.sql.logical.OrderKey;
 import io.termflow.sql.logical.WindowFunction;
-import io.termflow.sql.logical.WindowFunction.BoundKind;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
@@ -164,7 +165,7 @@ final class WindowPlanner {
   }
 
   private WindowCall.Bound planBound(
-      Dataflow source, WindowFunction.Unit unit, WindowFunction.Bound bound, List<OrderKey> order) {
+      Dataflow source, Unit unit, WindowFunction.Bound bound, List<OrderKey> order) {
     if (bound.kind() == BoundKind.UNBOUNDED_PRECEDING
         || bound.kind() == BoundKind.UNBOUNDED_FOLLOWING) {
       return new WindowCall.Unbounded();
@@ -173,7 +174,7 @@ final class WindowPlanner {
     long distance = 0;
     if (offset != null) {
       Expression.Literal literal = evaluateOffset(offset);
-      if (unit == WindowFunction.Unit.RANGE) {
+      if (unit == Unit.RANGE) {
         return planValueBound(
             source, order.getFirst(), literal, bound.kind() == BoundKind.FOLLOWING);
       }
@@ -181,7 +182,7 @@ final class WindowPlanner {
           Math.min(literal.value().getLong(), MAX_FRAME_OFFSET)
               * (bound.kind() == BoundKind.PRECEDING ? -1 : 1);
     }
-    return unit == WindowFunction.Unit.ROWS
+    return unit == Unit.ROWS
         ? new WindowCall.RowOffset(distance)
         : new WindowCall.PeerGroupOffset(distance);
   }

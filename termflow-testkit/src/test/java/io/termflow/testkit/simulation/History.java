@@ -7,6 +7,7 @@ import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Value;
 import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.protocol.message.LogMessage.WriteResult;
+import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
@@ -112,8 +113,31 @@ final class History {
             .computeIfAbsent(viewId, _ -> new TreeMap<>())
             .putIfAbsent(epoch.epoch(), epoch);
     assertTrue(
-        known == null || known.equals(epoch),
+        known == null || removeHolders(known).equals(removeHolders(epoch)),
         () -> "P3: view " + viewId + " has two versions of one epoch: " + known + " and " + epoch);
+  }
+
+  /** The holders are the only part of a committed epoch that changes, when a copy is replaced. */
+  private static CommittedEpoch removeHolders(CommittedEpoch epoch) {
+    List<Checkpoint> checkpoints = new ArrayList<>();
+    for (Checkpoint checkpoint : epoch.checkpoints()) {
+      checkpoints.add(
+          new Checkpoint(
+              checkpoint.ranges().stream()
+                  .map(
+                      range ->
+                          new Checkpoint.ChunkRange(
+                              range.term(), range.firstSequence(), range.endSequence(), List.of()))
+                  .toList(),
+              checkpoint.stateBytes()));
+    }
+    return new CommittedEpoch(
+        epoch.term(),
+        epoch.epoch(),
+        epoch.timeMicros(),
+        epoch.offsets(),
+        checkpoints,
+        epoch.owners());
   }
 
   void addRead(View view, CommittedEpoch epoch, List<Batch> batches) {

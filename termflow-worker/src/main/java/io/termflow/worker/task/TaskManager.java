@@ -124,7 +124,7 @@ public final class TaskManager {
     removedTaskFailures.values().forEach(services.coordinatorOutput());
   }
 
-  /** Ends every task for good, after this worker was declared dead. */
+  /** Ends every task permanently, after this worker was declared dead. */
   public void fenceAllTasks() {
     for (MonitoredTask entry : List.copyOf(tasks.values())) {
       TaskId task = entry.task().getDeployment().task();

@@ -1,0 +1,75 @@
+package io.termflow.testkit.format;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.termflow.benchmark.client.SqlClient;
+import io.termflow.cli.backup.RestoreCommand;
+import io.termflow.cli.cluster.ClusterLayout;
+import io.termflow.cli.cluster.LocalCluster;
+import io.termflow.cli.cluster.Ports;
+import io.termflow.core.codec.DiskFormat;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Opens committed data directories, so that no format changes without a new version. */
+@Timeout(value = 5, unit = TimeUnit.MINUTES)
+final class DiskFormatTest {
+  @TempDir Path directory;
+
+  @BeforeEach
+  void extractFixture() throws IOException {
+    Fixture.extractArchive(directory);
+    assertEquals(
+        Fixture.listVersions(),
+        Files.readAllLines(directory.resolve("versions")),
+        "a format has a new version; run bin/termflow-write-fixture");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"single", "replicated"})
+  void storedClusterHasItsContentAndTakesWrites(String name) throws Exception {
+    String clusterId = LocalCluster.open(directory.resolve(name)).getLayout().clusterId();
+    ClusterLayout free = ClusterLayout.create(Fixture.getSize(name), Ports.findFreeRange(1), false);
+    LocalCluster cluster =
+        LocalCluster.start(
+            directory.resolve(name),
+            new ClusterLayout(clusterId, free.sqlPort(), false, free.nodes(), null));
+    try (var client = new SqlClient(free.getSqlAddresses(), 0)) {
+      checkContentAndWrite(client);
+      if (name.equals("single")) {
+        client.execute("DROP TABLE events, labels CASCADE");
+        assertEquals(
+            0, Fixture.runCommand(new RestoreCommand(), directory.resolve("backup"), cluster));
+        checkContentAndWrite(client);
+      }
+    } finally {
+      cluster.killAll();
+    }
+  }
+
+  @Test
+  void documentationListsEveryVersion() throws IOException {
+    String page =
+        Files.readString(Path.of(System.getProperty("termflow.root"), "docs/disk-formats.md"));
+    for (DiskFormat format : DiskFormat.values()) {
+      String row = "| `" + format + "` | " + format.getVersion() + " |";
+      assertTrue(page.contains(row), "docs/disk-formats.md lacks " + row);
+    }
+  }
+
+  private static void checkContentAndWrite(SqlClient client) throws Exception {
+    Fixture.checkContent(client, Fixture.STORED_ROUND_COUNT);
+    Fixture.writeRound(client, Fixture.STORED_ROUND_COUNT - 1);
+    Fixture.writeRound(client, Fixture.STORED_ROUND_COUNT);
+    Fixture.checkContent(client, Fixture.STORED_ROUND_COUNT + 1);
+  }
+}
