@@ -65,5 +65,6 @@ wrong rows.
 | Failed only in PostgreSQL, by an integer overflow; the answer equals the corpus's | 1 |
 | Wrong | 0 |
 
-Both causes of refusal remain. `CREATE VIEW` needs a third kind of relation in the catalog, and `UNIQUE`
-a second index on the log server.
+`CREATE VIEW` was [added later](plain-views.md). `bin/termflow-sqllogictest 25 view` then took 379 queries
+from the 18 files on views, and all were equal to PostgreSQL. `UNIQUE` needs a second index on the log
+server, and is still refused.
