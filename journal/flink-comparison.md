@@ -48,7 +48,7 @@ The figures are in docs/comparison.md. In the later of the two runs the worker h
 
 ## Runs on idle machines
 
-The table in docs/comparison.md replaces the runs above, which were made at a load average of 69 to
+The next table, which is the "before" of [the later work](inserted-rows-and-text.md), replaced the runs above, which were made at a load average of 69 to
 338. Under that load Flink suffered more than Termflow: five queries reached 5 times Flink there, and
 two do on an idle machine. q9, q11 and q13 still reset 8, 13 and 5 times on the idle machine, so the
 load was not the cause of those resets. With a heartbeat timeout that grows with the heap, q9 went
