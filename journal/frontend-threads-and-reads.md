@@ -18,7 +18,7 @@ the owner. Without an answer in 50 ms more it asks a holder in parallel; with on
 fixed 100 ms hedge would make a holder load the checkpoint for every read that is merely large. That
 variant was not measured.
 
-A result is complete in memory before its first row is sent. Workers return rows in different orders, so
+A view's rows are complete in memory before the first is sent. Workers return rows in different orders, so
 a read cannot continue on another worker after rows have reached the client.
 
 ## Measurements
@@ -44,5 +44,5 @@ more than doubled the median, so the delay was dropped. Other runs of the first 
 load, had a p99 of 171 and 275 ms; their cause was not found.
 
 A read costs about 330 µs of CPU, half of it in the kernel, with three context switches on the client's
-thread. The next step is to run a cached plan's epoch request and worker read in one visit to the event
-loop, or to serve such statements on the loop itself.
+thread. [Epoch leases and the result cache](epoch-leases-and-result-cache.md) later removed most of
+those requests, and made the ping timeout adaptive.

@@ -26,7 +26,7 @@ and includes their JIT compilation.
 | Lookups by key in it, the first 100 | 90 | 146 | 13,700 |
 
 The worst gap is `INSERT`: even in a transaction, where a batch is one durable write, a row costs
-about 700 times as much CPU as in `COPY`. It has not been profiled or fixed. With autocommit, each
+about 700 times as much CPU as in `COPY`. [This was fixed later](copy-and-pipelined-inserts.md). With autocommit, each
 statement of a batch also waits for its own sync. The lookups ran on cold code.
 
 ## Storefront

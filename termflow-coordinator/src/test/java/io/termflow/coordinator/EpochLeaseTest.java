@@ -1,12 +1,16 @@
 package io.termflow.coordinator;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.termflow.coordinator.state.Change;
+import io.termflow.coordinator.state.ClusterState;
 import io.termflow.protocol.client.CoordinatorClient;
 import io.termflow.protocol.client.LeaderClient;
 import io.termflow.protocol.message.CatalogMessage.ChangeCatalog;
 import io.termflow.protocol.message.CatalogMessage.DropRelations;
+import io.termflow.protocol.message.CatalogMessage.EpochLease;
 import io.termflow.protocol.message.CatalogMessage.Epochs;
 import io.termflow.protocol.message.CatalogMessage.SetRetention;
 import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
@@ -15,6 +19,7 @@ import io.termflow.protocol.message.Request;
 import io.termflow.protocol.read.EpochClient;
 import io.termflow.protocol.read.LeasedEpochs;
 import io.termflow.protocol.runtime.NodeConfig;
+import io.termflow.simulation.SimulatedCluster;
 import io.termflow.simulation.SimulatedMachine;
 import io.termflow.simulation.SimulatedNetwork;
 import io.termflow.simulation.SimulatedProcess;
@@ -149,6 +154,24 @@ class EpochLeaseTest {
       cluster.simulation.getNetwork().healPartitions();
       cluster.simulation.runFor(2000);
     }
+  }
+
+  /**
+   * A simulated election always outlasts a lease, so the fault test cannot detect a missing wait.
+   */
+  @Test
+  void newLeaderCommitsNothingWhileEarlierLeasesCanBeValid() {
+    SimulatedCluster simulation = new SimulatedCluster(1, 1, 1);
+    EpochLeases leases =
+        new EpochLeases(
+            simulation.addMachine("leader", NodeConfig.Role.COORDINATOR, "host").startProcess(),
+            new ClusterState());
+    assertTrue(leases.prepareChanges(List.of(new Change.FinishRebalance())).isDone());
+    CompletableFuture<?> prepared =
+        leases.prepareChanges(List.of(new Change.CommitEpoch(1, 1, 1, 0, List.of(), List.of())));
+    simulation.runFor(EpochLease.DURATION_MILLIS);
+    assertFalse(prepared.isDone());
+    simulation.await(prepared, EpochLease.DURATION_MILLIS);
   }
 
   @Test

@@ -30,11 +30,16 @@ final class ResultCursor implements ResultStore.Cursor {
   private final List<Integer> outputColumns;
   private final List<Integer> filterColumns;
   private final @Nullable CompiledPredicate filter;
-  private final @Nullable TopRows topRows;
+
   private final int @Nullable [] candidateRows;
   private final int candidateCount;
   private final int[] tableRows;
   private final int[] imageRows;
+  private @Nullable TopRows topRows;
+
+  /** Reads the output columns of the rows that {@link #topRows} has found. */
+  private @Nullable ResultCursor topRowsCursor;
+
   private @Nullable Runnable closeAction;
   private long remainingRowCount;
   private int nextCandidate;
@@ -74,7 +79,7 @@ final class ResultCursor implements ResultStore.Cursor {
                 : IndexLookup.findRows(result, predicate, version);
     candidateCount = candidateRows == null ? result.table().getRowLimit() : candidateRows.length;
     boolean isTopK = scan.limit() > 0 && scan.limit() < candidateCount && !scan.order().isEmpty();
-    topRows = isTopK ? new TopRows(result, scan.order(), (int) scan.limit(), outputColumns) : null;
+    topRows = isTopK ? new TopRows(result, scan.order(), (int) scan.limit()) : null;
     remainingRowCount = scan.limit() < 0 || isTopK ? Long.MAX_VALUE : scan.limit();
     tableRows = new int[Math.min(candidateCount, Batch.TARGET_ROW_COUNT)];
     imageRows = new int[tableRows.length];
@@ -84,11 +89,17 @@ final class ResultCursor implements ResultStore.Cursor {
   public @Nullable Batch readBatch() {
     Checks.checkState(closeAction != null, "the result cursor is closed");
     if (nextCandidate == candidateCount || remainingRowCount <= 0) {
-      Batch rows = topRows == null ? null : topRows.takeRows();
-      if (topRows != null && rows != null && candidateRows == null) {
-        cache.storeRows(scan, version, topRows.getRowIds());
+      if (topRows != null) {
+        int[] rows = topRows.getRowIds();
+        topRows = null;
+        if (candidateRows == null) {
+          cache.storeRows(scan, version, rows);
+        }
+        ScanSpec output = new ScanSpec(scan.columns(), null, List.of(), -1, scan.timeZone());
+        topRowsCursor =
+            new ResultCursor(result, version, output, RowSlice.ALL, rows, cache, () -> {});
       }
-      return rows;
+      return topRowsCursor == null ? null : topRowsCursor.readBatch();
     }
     UndoLog undoLog = result.table().getUndoLog();
     int tableCount = 0;

@@ -14,7 +14,10 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Collects, unsorted, the first {@code limit} distinct stored rows in an order. */
+/**
+ * Finds the ids of the first {@code limit} distinct stored rows in an order, from their sort
+ * columns alone.
+ */
 final class TopRows {
   private final RowReader reader;
   private final UndoLog undoLog;
@@ -22,19 +25,18 @@ final class TopRows {
   private final ValueOrder[] valueOrders;
   private final int limit;
 
-  /** The reader's sort columns, followed by the output columns. */
+  /** The reader's sort columns. */
   private final List<Integer> columns = new ArrayList<>();
 
   /** Each has {@code columns}, followed by the row id. */
   private final List<Batch> batches = new ArrayList<>();
 
-  private int[] rowIds = {};
   private int rowCount;
 
   /** Once {@code limit} rows are known, the last of them. */
   private @Nullable Batch threshold;
 
-  TopRows(ResultTable result, List<SortKey> order, int limit, List<Integer> outputColumns) {
+  TopRows(ResultTable result, List<SortKey> order, int limit) {
     this.order = order;
     this.limit = limit;
     reader = result.reader();
@@ -44,7 +46,6 @@ final class TopRows {
       columns.add(result.readerColumns().get(order.get(key).column()));
       valueOrders[key] = ValueOrder.of(result.types().get(order.get(key).column()));
     }
-    columns.addAll(outputColumns);
   }
 
   /** Considers {@code rows[0..count)}, starting with a small part that establishes a threshold. */
@@ -70,25 +71,17 @@ final class TopRows {
     }
   }
 
-  /** Returns the output columns of the collected rows; null if there are none, or called again. */
-  @Nullable Batch takeRows() {
+  /** Returns the ids of the first rows, unsorted. */
+  int[] getRowIds() {
     if (batches.isEmpty()) {
-      return null;
+      return new int[0];
     }
     if (rowCount > limit) {
       discardExcessRows();
     }
-    Batch batch = Batch.concatenate(batches);
-    batches.clear();
-    long[] ids = ((LongVector) batch.getColumn(columns.size())).values();
-    rowIds = new int[batch.rowCount()];
+    long[] ids = ((LongVector) Batch.concatenate(batches).getColumn(columns.size())).values();
+    int[] rowIds = new int[rowCount];
     Arrays.setAll(rowIds, index -> (int) ids[index]);
-    return new Batch(
-        batch.rowCount(), batch.columns().subList(order.size(), columns.size()), batch.weights());
-  }
-
-  /** Returns the ids of the rows that {@link #takeRows} returned. */
-  int[] getRowIds() {
     return rowIds;
   }
 

@@ -3,6 +3,7 @@ package io.termflow.dataflow.result;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.type.DataType;
+import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.dataflow.task.ResultStore;
 import io.termflow.dataflow.task.RowSlice;
@@ -15,6 +16,12 @@ import org.jspecify.annotations.Nullable;
 public final class VersionedResultStore implements ResultStore {
   private static final int MAX_EXTRA_EPOCH_COUNT = 128;
   private static final int MIN_EXTRA_IMAGE_COUNT = 1 << 16;
+
+  /** Reading a value that is not a long costs about as much as this many longs. */
+  private static final int ENCODED_VALUE_WEIGHT = 3;
+
+  /** In addition, an unbounded numeric is usually computed from a sum for each read. */
+  private static final int NUMERIC_VALUE_WEIGHT = 12;
 
   private final ResultTable result;
   private final FirstRowsCache firstRowsCache;
@@ -48,7 +55,11 @@ public final class VersionedResultStore implements ResultStore {
   public long getMaxValueCount() {
     long valueCount = 0;
     for (DataType type : result.types()) {
-      valueCount += type.isLong() ? 1 : 1 + result.table().getPool().getMaxLength() / Long.BYTES;
+      valueCount +=
+          type.isLong()
+              ? 1
+              : ENCODED_VALUE_WEIGHT + result.table().getPool().getMaxLength() / Long.BYTES;
+      valueCount += !type.isLong() && type.kind() == TypeKind.NUMERIC ? NUMERIC_VALUE_WEIGHT : 0;
     }
     return valueCount * result.table().getRowLimit();
   }

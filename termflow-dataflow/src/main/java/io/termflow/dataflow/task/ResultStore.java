@@ -37,7 +37,10 @@ public interface ResultStore {
 
   boolean hasEpoch(long epoch);
 
-  /** Returns an upper bound on the size of any epoch's rows, in values of 8 bytes. */
+  /**
+   * Returns an upper bound on the size of any epoch's rows, in values of 8 bytes; a costly value
+   * counts as several.
+   */
   long getMaxValueCount();
 
   /** Reads all columns of all rows. */

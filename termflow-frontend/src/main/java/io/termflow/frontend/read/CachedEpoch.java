@@ -26,7 +26,7 @@ public final class CachedEpoch {
   }
 
   /** Transferring this many values costs about as much CPU as one request to a worker. */
-  static final int VALUES_PER_REQUEST = 3000;
+  static final int VALUES_PER_REQUEST = 2000;
 
   /** Beyond this size, scanning a cached task costs more than a worker's indexed lookup. */
   static final int MAX_WHOLE_VALUE_COUNT = 64_000;
