@@ -26,6 +26,8 @@ final class FaultAnalysis {
   /** A view that never lagged by this much has no catch-up speed. */
   private static final double MIN_BACKLOG_SECONDS = 3;
 
+  private static final double CAUGHT_UP_SECONDS = 1;
+
   private final Fault fault;
   private final Durations unaffected = new Durations();
   private final Durations affectedNowAge = new Durations();
@@ -62,10 +64,19 @@ final class FaultAnalysis {
   }
 
   /**
-   * Returns the seconds of input that a view committed per second, from the last failure until
-   * {@code freshNanos}.
+   * Returns the seconds of input that a view committed per second, from the last failure until it
+   * has caught up.
    */
-  private double computeCatchUpSpeed(List<Staleness> series, long freshNanos) {
+  private double computeCatchUpSpeed(List<Staleness> series) {
+    long freshNanos =
+        series.stream()
+            .filter(
+                read ->
+                    read.read().responseNanos() > fault.lastFailureNanos()
+                        && read.nanos() / 1e9 <= CAUGHT_UP_SECONDS)
+            .mapToLong(read -> read.read().responseNanos())
+            .findFirst()
+            .orElse(fault.endNanos());
     ToLongFunction<Long> findCommittedNanos =
         timeNanos ->
             series.stream()
@@ -115,7 +126,7 @@ final class FaultAnalysis {
               .findFirst()
               .orElse(fault.endNanos());
       if (maxNanos / 1e9 >= MIN_BACKLOG_SECONDS) {
-        catchUpSpeeds.add(computeCatchUpSpeed(entry.getValue(), freshNanos));
+        catchUpSpeeds.add(computeCatchUpSpeed(entry.getValue()));
       }
       freshAfterSeconds =
           Math.max(freshAfterSeconds, (freshNanos - fault.lastFailureNanos()) / 1e9);
