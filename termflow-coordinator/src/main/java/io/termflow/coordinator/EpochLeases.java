@@ -261,8 +261,9 @@ final class EpochLeases implements Proposer.Listener {
         if (view != null
             && view.committed() != null
             && !pendingCounts.containsKey(viewId)
-            // Nothing awaits a revocation without a pending change, so a penalty must not cause one.
-&& (!isPenalized || grantedIds.contains(viewId))) {
+            // Nothing awaits a revocation without a pending change, so a penalty must not cause
+            // one.
+            && (!isPenalized || grantedIds.contains(viewId))) {
           grantedIds.add(viewId);
           grantIds.add(viewId);
         } else if (grantedIds.remove(viewId)) {

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketException;
 import java.nio.ByteBuffer;
@@ -57,7 +58,7 @@ class ProtocolFuzzTest {
     try (FrontendFixture frontend = new FrontendFixture(directory);
         Connection connection = frontend.connect();
         Statement statement = connection.createStatement();
-        Socket stalled = new Socket("127.0.0.1", frontend.getPort())) {
+        Socket stalled = new Socket(InetAddress.getLoopbackAddress(), frontend.getPort())) {
       statement.execute("CREATE TABLE t (a integer, b text)");
       stalled.getOutputStream().write(STARTUP);
       stalled.getOutputStream().write(MESSAGES.get(3));
@@ -88,7 +89,7 @@ class ProtocolFuzzTest {
       request.write(message);
     }
     int rowCount = 0;
-    try (Socket socket = new Socket("127.0.0.1", port)) {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
       socket.getOutputStream().write(request.toByteArray());
       socket.shutdownOutput();
       DataInputStream input = new DataInputStream(socket.getInputStream());

@@ -32,8 +32,8 @@ final class LogGroupsTest {
     Map<Integer, List<List<Value>>> expected = new HashMap<>();
     for (int index = 0; index < PARTITION_COUNT; index++) {
       expected.put(
-          log.insertRows(table, 100 * index, index + 1).partition(),
-          SimulatedLog.createRows(100 * index, index + 1));
+          log.insertRows(table, 100L * index, index + 1).partition(),
+          SimulatedLog.createRows(100L * index, index + 1));
     }
     List<Integer> order = List.of(4, 0, 5, 2, 1, 3);
     List<PartitionData> fetched =

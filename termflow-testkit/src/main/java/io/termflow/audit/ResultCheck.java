@@ -214,9 +214,9 @@ final class ResultCheck {
       return minEpoch;
     }
     long epoch = minEpoch;
-    while (candidates.get(epoch) instanceof Read candidate
-        && !candidate.rows().equals(read.rows())) {
-      epoch++;
+    for (Read candidate = candidates.get(epoch);
+        candidate != null && !candidate.rows().equals(read.rows()); ) {
+      candidate = candidates.get(++epoch);
     }
     return epoch;
   }

@@ -309,8 +309,7 @@ final class BackupTest {
   }
 
   private static void waitUntil(BooleanSupplier condition) {
-    assertTrue(
-        Waiting.waitUntil(Duration.ofMinutes(2), Duration.ofMillis(100), condition::getAsBoolean));
+    assertTrue(Waiting.waitUntil(Duration.ofMinutes(2), Duration.ofMillis(100), condition));
   }
 
   private static long queryNumber(SqlClient client, String query) {

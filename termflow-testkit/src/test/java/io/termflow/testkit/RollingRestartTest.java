@@ -132,7 +132,7 @@ final class RollingRestartTest {
               TIMEOUT,
               Duration.ofMillis(200),
               () ->
-                  node.role() == Role.COORDINATOR || node.role() == Role.LOG
+                  (node.role() == Role.COORDINATOR || node.role() == Role.LOG)
                       ? countRecoveries(cluster, node) > recoveryCounts.get(node.id())
                       : isRegistered(cluster, client, node)),
           node.id());

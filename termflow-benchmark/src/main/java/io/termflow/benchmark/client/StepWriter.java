@@ -1,7 +1,5 @@
 package io.termflow.benchmark.client;
 
-import org.jspecify.annotations.Nullable;
-
 import io.termflow.benchmark.history.History;
 import io.termflow.benchmark.history.LoadClock;
 import io.termflow.benchmark.history.Write;
@@ -15,6 +13,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
 
@@ -31,8 +30,8 @@ public final class StepWriter implements AutoCloseable {
   private final History history;
   private final CsvBuffer payload = new CsvBuffer();
 
- /** The connection on which the next step's write id is already set, which saves a round trip. */
- private @Nullable Connection preparedConnection;
+  /** The connection on which the next step's write id is already set, which saves a round trip. */
+  private @Nullable Connection preparedConnection;
 
   public StepWriter(SqlClient client, String producer, StepSource source, History history) {
     this.client = client;
@@ -47,20 +46,27 @@ public final class StepWriter implements AutoCloseable {
    */
   public void sendSteps(List<Step> steps, LoadClock clock, long deadlineNanos)
       throws IOException, SQLException {
-    preparedConnection = null; for (int index = 0; index < steps.size(); index++) { Step step = steps.get(index); Step nextStep = index + 1 < steps.size() ? steps.get(index + 1) : null;
+    preparedConnection = null;
+    for (int index = 0; index < steps.size(); index++) {
+      Step step = steps.get(index);
+      Step nextStep = index + 1 < steps.size() ? steps.get(index + 1) : null;
       if (clock.getNanos() > deadlineNanos) {
         return;
       }
       source.writePayload(step, clock.start(), payload);
-      history.addWrite(client.runWithRetry(connection -> sendStep(connection, step, nextStep, clock)));
+      history.addWrite(
+          client.runWithRetry(connection -> sendStep(connection, step, nextStep, clock)));
     }
   }
 
-  private Write sendStep(Connection connection, Step step, @Nullable Step nextStep, LoadClock clock) throws SQLException {
+  private Write sendStep(Connection connection, Step step, @Nullable Step nextStep, LoadClock clock)
+      throws SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
-      if (!connection.equals(preparedConnection)) { statement.execute(formatWriteId(step)); }
-preparedConnection = null;
+      if (!connection.equals(preparedConnection)) {
+        statement.execute(formatWriteId(step));
+      }
+      preparedConnection = null;
       clock.sleepUntil(step.scheduledNanos());
       if (step.isCopy()) {
         copyRows(connection, step.table(), payload.getBytes(), payload.getLength());
@@ -68,9 +74,11 @@ preparedConnection = null;
         statement.execute(payload.getText());
       }
       long acknowledgedNanos = clock.getNanos();
-      statement.execute("SHOW termflow.last_write" + (nextStep == null ? "" : "; " + formatWriteId(nextStep)));
-preparedConnection = nextStep == null ? null : connection;
-ResultSet result = statement.getResultSet(); result.next();
+      statement.execute(
+          "SHOW termflow.last_write" + (nextStep == null ? "" : "; " + formatWriteId(nextStep)));
+      preparedConnection = nextStep == null ? null : connection;
+      ResultSet result = statement.getResultSet();
+      result.next();
       String[] position = result.getString(1).split(":", 2);
       return new Write(
           step, Integer.parseInt(position[0]), Long.parseLong(position[1]), acknowledgedNanos);
@@ -80,9 +88,11 @@ ResultSet result = statement.getResultSet(); result.next();
     }
   }
 
-  private String formatWriteId(Step step) { return "SET termflow.write_id = '" + producer + ":" + (step.index() + 1) + "'"; }
+  private String formatWriteId(Step step) {
+    return "SET termflow.write_id = '" + producer + ":" + (step.index() + 1) + "'";
+  }
 
-/** Sends {@code length} bytes of CSV as one COPY, and returns its row count. */
+  /** Sends {@code length} bytes of CSV as one COPY, and returns its row count. */
   public static long copyRows(Connection connection, String table, byte[] csv, int length)
       throws SQLException {
     CopyIn copy =

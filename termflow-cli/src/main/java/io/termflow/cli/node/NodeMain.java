@@ -51,7 +51,10 @@ public final class NodeMain {
     }
     // Everything acknowledged is already on disk, so a signal ends the process with no shutdown
     // step.
-    Thread.currentThread().join();
-    Reference.reachabilityFence(environment);
+    try {
+      Thread.currentThread().join();
+    } finally {
+      Reference.reachabilityFence(environment);
+    }
   }
 }

@@ -34,7 +34,7 @@ final class FusedKernels {
   }
 
   static long isGreater(long left, long right) {
-    return isLess(right, left);
+    return isLess(/* left= */ right, /* right= */ left);
   }
 
   static long isUnequal(long left, long right) {
@@ -47,7 +47,7 @@ final class FusedKernels {
   }
 
   static long isGreaterDouble(double left, double right) {
-    return isLessDouble(right, left);
+    return isLessDouble(/* left= */ right, /* right= */ left);
   }
 
   static long isUnequalDouble(double left, double right) {

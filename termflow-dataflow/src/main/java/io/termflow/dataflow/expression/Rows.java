@@ -20,8 +20,10 @@ final class Rows {
     this.count = count;
     this.nowMicros = nowMicros;
     // The quick compiler does not optimize the reflection in toArray.
-this.columns = new @Nullable Vector[columns.size()];
-for (int index = 0; index < this.columns.length; index++) { this.columns[index] = columns.get(index); }
+    this.columns = new @Nullable Vector[columns.size()];
+    for (int index = 0; index < this.columns.length; index++) {
+      this.columns[index] = columns.get(index);
+    }
     parent = null;
     parentRows = null;
   }

@@ -71,7 +71,10 @@ final class ArithmeticOperators {
         .deriveType(
             operands -> deriveNumericType(operator, operands.get(0).type(), operands.get(1).type()))
         .markInfallibleIf(
-            call -> hasSafeDivisor.test(call) || TypeRules.isBoundedQuotient(call) || (operator != '%' && call.type().precision() > 0))
+            call ->
+                hasSafeDivisor.test(call)
+                    || TypeRules.isBoundedQuotient(call)
+                    || (operator != '%' && call.type().precision() > 0))
         .computeVector(arguments -> computeNumerics(operator, arguments));
   }
 

@@ -154,7 +154,7 @@ final class LongKernels {
     long bits = 0;
     for (int row = 0; row < result.length; row++) {
       long distance = values[row] - base;
-      long multiple = (distance * reciprocal >>> Integer.SIZE) * stride;
+      long multiple = ((distance * reciprocal) >>> Integer.SIZE) * stride;
       result[row] = base + multiple + (stride & ((stride - 1 - distance + multiple) >> 63));
       bits |= distance;
     }
@@ -167,7 +167,7 @@ final class LongKernels {
     long bits = 0;
     for (int row = 0; row < result.length; row++) {
       long dividend = values[row] + bias;
-      long quotient = dividend * reciprocal >>> Integer.SIZE;
+      long quotient = (dividend * reciprocal) >>> Integer.SIZE;
       result[row] = quotient + ((divisor - 1 - dividend + quotient * divisor) >>> 63);
       bits |= dividend | values[row];
     }

@@ -18,7 +18,8 @@ public abstract class PreReduction implements Operator {
   protected final int[] rows = new int[Batch.TARGET_ROW_COUNT];
   protected long timeMicros;
   private final OperatorContext context;
-  private long inputRowCount; private long outputRowCount;
+  private long inputRowCount;
+  private long outputRowCount;
   private long remainingBypassRowCount;
   private int nextEmittedRow = -1;
 
@@ -34,9 +35,11 @@ public abstract class PreReduction implements Operator {
   protected abstract Batch readReducedRows(int count);
 
   /** Empties the table after all of its rows were read, which gave {@code rowCount} rows. */
-protected void resetTable(long rowCount) { table.clear(); }
+  protected void resetTable(long rowCount) {
+    table.clear();
+  }
 
-/** Returns what the consumer receives for input rows that bypass the table. */
+  /** Returns what the consumer receives for input rows that bypass the table. */
   protected abstract Batch bypassRows(Batch batch);
 
   @Override
@@ -60,7 +63,7 @@ protected void resetTable(long rowCount) { table.clear(); }
 
   @Override
   public final void finishInputs() {
-nextEmittedRow = inputRowCount > 0 && table.getRowCount() > 0 ? 0 : -1;
+    nextEmittedRow = inputRowCount > 0 && table.getRowCount() > 0 ? 0 : -1;
   }
 
   @Override
@@ -73,12 +76,14 @@ nextEmittedRow = inputRowCount > 0 && table.getRowCount() > 0 ? 0 : -1;
     int count = table.scanRows(nextEmittedRow, rows);
     nextEmittedRow += count;
     Batch reduced = readReducedRows(count);
-outputRowCount += reduced.rowCount();
-context.emitBatch(reduced);
-if (nextEmittedRow == table.getRowCount()) {
- if (inputRowCount < MIN_REDUCTION_FACTOR * outputRowCount) { remainingBypassRowCount = BYPASS_FACTOR * inputRowCount; }
- resetTable(outputRowCount);
- inputRowCount = outputRowCount = 0;
+    outputRowCount += reduced.rowCount();
+    context.emitBatch(reduced);
+    if (nextEmittedRow == table.getRowCount()) {
+      if (inputRowCount < MIN_REDUCTION_FACTOR * outputRowCount) {
+        remainingBypassRowCount = BYPASS_FACTOR * inputRowCount;
+      }
+      resetTable(outputRowCount);
+      inputRowCount = outputRowCount = 0;
       nextEmittedRow = -1;
     }
   }

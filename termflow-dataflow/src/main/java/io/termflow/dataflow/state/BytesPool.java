@@ -206,8 +206,10 @@ public final class BytesPool {
   private void prefetchValues(int count) {
     int checksum = 0;
     for (int offset = 0; offset < count; offset++) {
-int id = windowIds[offset];
-if (id >= 0 && lengths[id] > 0) { checksum += getData(id)[starts[id]]; }
+      int id = windowIds[offset];
+      if (id >= 0 && lengths[id] > 0) {
+        checksum += getData(id)[starts[id]];
+      }
     }
     prefetchChecksum = checksum;
   }

@@ -65,10 +65,13 @@ final class DirectKeyCache {
 
   /** Stores the cached row of each key, or -1, and reduces {@code keys} to those that missed. */
   void findRows(KeyBatch keys, int[] rows) {
-long[] codes = computeCodes(keys);
-keys.selectPositions(tagBitCount == 0 ? KeyKernels.findUntaggedRows(slots, codes, keys.count, rows, keys.positions)
- : KeyKernels.findTaggedRows(slots, tagBitCount, codes, keys.count, rows, keys.positions));
-}
+    long[] codes = computeCodes(keys);
+    keys.selectPositions(
+        tagBitCount == 0
+            ? KeyKernels.findUntaggedRows(slots, codes, keys.count, rows, keys.positions)
+            : KeyKernels.findTaggedRows(
+                slots, tagBitCount, codes, keys.count, rows, keys.positions));
+  }
 
   /** Caches the row, or -1, of each key that {@link #findRows} left in {@code keys}. */
   void storeRows(KeyBatch keys, int[] rows) {
@@ -187,14 +190,21 @@ keys.selectPositions(tagBitCount == 0 ? KeyKernels.findUntaggedRows(slots, codes
   /** Returns the code of each key, or -1 if it is outside a range. */
   private long[] computeCodes(KeyBatch keys) {
     long[] codes = keys.wideScratch;
-if (ranges.isEmpty()) { Arrays.fill(codes, 0, keys.count, 0); }
-for (int index = 0; index < ranges.size(); index++) {
- Range range = ranges.get(index);
- long[] words = keys.words[range.column];
- if (index == 0) { KeyKernels.storeOffsets(words, keys.count, range.base, range.stride, range.bitCount, codes); }
- else if (range.stride.divisor() == 1) { KeyKernels.appendUnitOffsets(words, keys.count, range.base, range.bitCount, codes); }
- else { KeyKernels.appendOffsets(words, keys.count, range.base, range.stride, range.bitCount, codes); }
-}
+    if (ranges.isEmpty()) {
+      Arrays.fill(codes, 0, keys.count, 0);
+    }
+    for (int index = 0; index < ranges.size(); index++) {
+      Range range = ranges.get(index);
+      long[] words = keys.words[range.column];
+      if (index == 0) {
+        KeyKernels.storeOffsets(words, keys.count, range.base, range.stride, range.bitCount, codes);
+      } else if (range.stride.divisor() == 1) {
+        KeyKernels.appendUnitOffsets(words, keys.count, range.base, range.bitCount, codes);
+      } else {
+        KeyKernels.appendOffsets(
+            words, keys.count, range.base, range.stride, range.bitCount, codes);
+      }
+    }
     return codes;
   }
 }

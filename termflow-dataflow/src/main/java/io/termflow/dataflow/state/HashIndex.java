@@ -183,7 +183,7 @@ final class HashIndex {
     if (segments.length == 1) {
       return length <= 1 << 14 ? length / 4 : length / 8 * 5;
     }
-    return length / 2 + (int) ((long) length * segment >> (SEGMENT_BITS + 2));
+    return length / 2 + (int) (((long) length * segment) >> (SEGMENT_BITS + 2));
   }
 
   private int findLength(int expectedCount, int segment) {

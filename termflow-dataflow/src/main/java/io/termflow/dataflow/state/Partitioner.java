@@ -29,12 +29,14 @@ public final class Partitioner {
           vector instanceof LongVector longs
               ? longs.values()
               : hashValues((BytesVector) vector, rowCount);
-boolean[] nulls = vector.nulls();
-if (nulls != null) {
- words = Arrays.copyOf(words, rowCount);
- for (int row = 0; row < rowCount; row++) { words[row] = nulls[row] ? RowStore.NULL_WORD : words[row]; }
-}
-combineHashes(hashes, words);
+      boolean[] nulls = vector.nulls();
+      if (nulls != null) {
+        words = Arrays.copyOf(words, rowCount);
+        for (int row = 0; row < rowCount; row++) {
+          words[row] = nulls[row] ? RowStore.NULL_WORD : words[row];
+        }
+      }
+      combineHashes(hashes, words);
     }
     for (int row = 0; row < rowCount; row++) {
       tasks[row] = (int) (((hashes[row] >>> Integer.SIZE) * taskCount) >>> Integer.SIZE);
@@ -53,10 +55,12 @@ combineHashes(hashes, words);
   }
 
   private static void combineHashes(long[] hashes, long[] words) {
- for (int row = 0; row < hashes.length; row++) { hashes[row] = Hashing.combineHash(hashes[row] + SEED, words[row]); }
-}
+    for (int row = 0; row < hashes.length; row++) {
+      hashes[row] = Hashing.combineHash(hashes[row] + SEED, words[row]);
+    }
+  }
 
-private static long[] hashValues(BytesVector vector, int rowCount) {
+  private static long[] hashValues(BytesVector vector, int rowCount) {
     BytesDictionary dictionary = vector.dictionary();
     long[] hashes = new long[rowCount];
     long[] entryHashes = new long[dictionary.entryCount() < rowCount ? dictionary.entryCount() : 0];

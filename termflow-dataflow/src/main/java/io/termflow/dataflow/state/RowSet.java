@@ -108,6 +108,6 @@ final class RowSet {
 
   /** The quick compiler turns {@link Long#numberOfTrailingZeros} into unpredictable branches. */
   private static int findLowestBit(long word) {
-    return BIT_INDEXES[(int) ((word & -word) * DE_BRUIJN_SEQUENCE >>> 58)];
+    return BIT_INDEXES[(int) (((word & -word) * DE_BRUIJN_SEQUENCE) >>> 58)];
   }
 }

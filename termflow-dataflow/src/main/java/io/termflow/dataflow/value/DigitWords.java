@@ -17,7 +17,8 @@ final class DigitWords {
   private static final int SCALE_BITS = 4;
   private static final long ONES = 0x0101010101010101L;
   private static final long HIGH_BITS = 0x8080808080808080L;
-  private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private DigitWords() {}
 
@@ -35,7 +36,9 @@ final class DigitWords {
     return (high | low) < 0 ? NO_VALUE : high * 100_000_000 + low;
   }
 
-  /** Parses 1 to 7 digits, a point and more digits; see {@link #getUnscaled} and {@link #getScale}. */
+  /**
+   * Parses 1 to 7 digits, a point and more digits; see {@link #getUnscaled} and {@link #getScale}.
+   */
   static long parseDecimal(byte[] source, int start, int end) {
     if (start > source.length - Long.BYTES || end - start > MAX_DECIMAL_DIGITS + 1) {
       return NO_VALUE;
@@ -48,7 +51,9 @@ final class DigitWords {
     }
     long whole = parseWord(source, start, wholeLength);
     long fraction = parseInteger(source, end - scale, end);
-    return (whole | fraction) < 0 ? NO_VALUE : (whole * Numerics.getPowerOfTen(scale) + fraction) << SCALE_BITS | scale;
+    return (whole | fraction) < 0
+        ? NO_VALUE
+        : (whole * Numerics.getPowerOfTen(scale) + fraction) << SCALE_BITS | scale;
   }
 
   static long getUnscaled(long decimal) {
@@ -61,12 +66,13 @@ final class DigitWords {
 
   /** Parses 1 to 8 digits, by combining adjacent digits, then pairs, then groups of four. */
   private static long parseWord(byte[] source, int start, int length) {
-    long digits = ((long) LONGS.get(source, start) ^ ('0' * ONES)) << (Long.SIZE - Byte.SIZE * length);
+    long digits =
+        ((long) LONGS.get(source, start) ^ ('0' * ONES)) << (Long.SIZE - Byte.SIZE * length);
     if (((digits | (digits + (0x7F - 9) * ONES)) & HIGH_BITS) != 0) {
       return NO_VALUE;
     }
-    long pairs = (digits * (1 + (10 << 8)) >>> 8) & 0x00FF00FF00FF00FFL;
-    long quads = (pairs * (1 + (100 << 16)) >>> 16) & 0x0000FFFF0000FFFFL;
-    return quads * (1 + (10_000L << 32)) >>> 32;
+    long pairs = ((digits * (1 + (10 << 8))) >>> 8) & 0x00FF00FF00FF00FFL;
+    long quads = ((pairs * (1 + (100 << 16))) >>> 16) & 0x0000FFFF0000FFFFL;
+    return (quads * (1 + (10_000L << 32))) >>> 32;
   }
 }

@@ -33,12 +33,15 @@ final class FloatFormat extends ValueFormat {
     boolean isNegative = start < end && source[start] == '-';
     int firstDigit = isNegative ? start + 1 : start;
     long decimal = isReal ? DigitWords.NO_VALUE : DigitWords.parseDecimal(source, firstDigit, end);
-if (decimal != DigitWords.NO_VALUE) {
-  double magnitude = (double) DigitWords.getUnscaled(decimal) / Numerics.getPowerOfTen(DigitWords.getScale(decimal));
-  ((LongVectorBuilder) builder).appendLong(Double.doubleToRawLongBits(isNegative ? -magnitude : magnitude));
-  return;
-}
-int position = firstDigit;
+    if (decimal != DigitWords.NO_VALUE) {
+      double magnitude =
+          (double) DigitWords.getUnscaled(decimal)
+              / Numerics.getPowerOfTen(DigitWords.getScale(decimal));
+      ((LongVectorBuilder) builder)
+          .appendLong(Double.doubleToRawLongBits(isNegative ? -magnitude : magnitude));
+      return;
+    }
+    int position = firstDigit;
     int point = -1;
     long digits = 0;
     for (; position < end; position++) {

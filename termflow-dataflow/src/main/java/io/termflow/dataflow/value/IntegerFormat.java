@@ -19,25 +19,35 @@ final class IntegerFormat extends ValueFormat {
   }
 
   @Override
-  public void parseText(byte[] source, int start, int end, VectorBuilder builder) { ((LongVectorBuilder) builder).appendLong(parseInteger(source, start, end)); }
-
-/** The same loop as the inherited one, but with {@link #parseInteger} compiled into it. */
-@Override
-public int parseTexts(byte[] source, int[] starts, int[] ends, int count, VectorBuilder builder) {
-  LongVectorBuilder longs = (LongVectorBuilder) builder;
-  int nullCount = 0;
-  for (int index = 0; index < count; index++) {
-    if (starts[index] < 0) { longs.appendNull(); nullCount++; } else { longs.appendLong(parseInteger(source, starts[index], ends[index])); }
+  public void parseText(byte[] source, int start, int end, VectorBuilder builder) {
+    ((LongVectorBuilder) builder).appendLong(parseInteger(source, start, end));
   }
-  return nullCount;
-}
 
-private long parseInteger(byte[] source, int start, int end) {
-  long value = DigitWords.parseInteger(source, start, end);
-  return value != DigitWords.NO_VALUE && value <= maxValue ? value : parseSigned(source, start, end);
-}
+  /** The same loop as the inherited one, but with {@link #parseInteger} compiled into it. */
+  @Override
+  public int parseTexts(byte[] source, int[] starts, int[] ends, int count, VectorBuilder builder) {
+    LongVectorBuilder longs = (LongVectorBuilder) builder;
+    int nullCount = 0;
+    for (int index = 0; index < count; index++) {
+      if (starts[index] < 0) {
+        longs.appendNull();
+        nullCount++;
+      } else {
+        longs.appendLong(parseInteger(source, starts[index], ends[index]));
+      }
+    }
+    return nullCount;
+  }
 
-private long parseSigned(byte[] source, int start, int end) { boolean isNegative = start < end && source[start] == '-';
+  private long parseInteger(byte[] source, int start, int end) {
+    long value = DigitWords.parseInteger(source, start, end);
+    return value != DigitWords.NO_VALUE && value <= maxValue
+        ? value
+        : parseSigned(source, start, end);
+  }
+
+  private long parseSigned(byte[] source, int start, int end) {
+    boolean isNegative = start < end && source[start] == '-';
     int firstDigit = isNegative ? start + 1 : start;
     int position = firstDigit;
     long magnitude = 0;

@@ -47,13 +47,18 @@ public abstract class ValueFormat {
   public abstract void parseText(byte[] source, int start, int end, VectorBuilder builder);
 
   /**
-   * Appends the values of {@code count} texts, and NULL for each negative start. Returns the number of
-   * NULLs. After a failure, the builder can have some of the values.
+   * Appends the values of {@code count} texts, and NULL for each negative start. Returns the number
+   * of NULLs. After a failure, the builder can have some of the values.
    */
   public int parseTexts(byte[] source, int[] starts, int[] ends, int count, VectorBuilder builder) {
     int nullCount = 0;
     for (int index = 0; index < count; index++) {
-      if (starts[index] < 0) { builder.appendNull(); nullCount++; } else { parseText(source, starts[index], ends[index], builder); }
+      if (starts[index] < 0) {
+        builder.appendNull();
+        nullCount++;
+      } else {
+        parseText(source, starts[index], ends[index], builder);
+      }
     }
     return nullCount;
   }

@@ -57,7 +57,7 @@ final class FusionBenchmark {
     for (int total = 1, done = 0; total <= 1 << 12; done = total, total *= 16) {
       runBatches(task, batches, total - done);
       long elapsedNanos = getCpuNanos() - startNanos;
-      line.append(' ').append(elapsedNanos / 100_000 / 10.0);
+      line.append(' ').append(Math.round(elapsedNanos / 1e5) / 10.0);
     }
     runBatches(task, batches, 1 << 12);
     startNanos = getCpuNanos();

@@ -163,7 +163,7 @@ final class RandomPlans {
     boolean canSumNumerics = random.nextBoolean();
     for (int column : pickColumns(random.nextInt(5), _ -> true)) {
       DataType type = types.get(column);
-      AggregateCall.Kind kind = AggregateCall.Kind.values()[random.nextInt(4)];
+      AggregateCall.Kind kind = List.of(AggregateCall.Kind.values()).get(random.nextInt(4));
       DataType sumType =
           switch (type.kind()) {
             case INTEGER -> DataType.BIGINT;

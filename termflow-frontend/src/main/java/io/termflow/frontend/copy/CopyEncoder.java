@@ -134,7 +134,7 @@ public final class CopyEncoder {
     try {
       ByteBuffer encoded = encoding.newEncoder().encode(CharBuffer.wrap(line));
       output.truncate(start);
-      output.writeRaw(encoded.array(), 0, encoded.limit());
+      output.writeRaw(encoded.array(), encoded.arrayOffset(), encoded.limit());
     } catch (CharacterCodingException failure) {
       throw new TermflowException(
           SqlState.CHARACTER_NOT_IN_REPERTOIRE,

@@ -3,16 +3,15 @@ package io.termflow.frontend.copy;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.VectorBuilder;
-import io.termflow.dataflow.value.ValueFormat;
-import org.jspecify.annotations.Nullable;
-
 import io.termflow.core.codec.ByteWriter;
+import io.termflow.dataflow.value.ValueFormat;
 import io.termflow.sql.binder.CopyOptions;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Splits the text and csv formats. A line without escapes or embedded line breaks is scanned eight
@@ -22,7 +21,7 @@ final class DelimitedSplitter extends RowSplitter {
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long ONES = 0x0101010101010101L;
-  
+
   private static final byte[] UTF8_BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
   private static final byte[] END_MARKER = {'\\', '.'};
   private static final int END_OF_INPUT = -1;
@@ -38,6 +37,7 @@ final class DelimitedSplitter extends RowSplitter {
   private final byte[] nullText;
   private final boolean[] forceNotNull;
   private final boolean[] forceNull;
+
   /** Null if a line without quotes could be the end marker. */
   private final @Nullable PlainLines plainLines;
 
@@ -65,8 +65,11 @@ final class DelimitedSplitter extends RowSplitter {
     escape = options.escape();
     canSplitQuoted = isCsv && escape == quote && options.forceNullColumns().isEmpty();
     nullText = options.nullText().getBytes(StandardCharsets.UTF_8);
-    plainLines = isCsv && (columnCount == 1 || delimiter == '.' || delimiter == '\\') ? null : new PlainLines(columnCount, delimiter, isCsv ? quote : (byte) '\\', nullText);
-forceNotNull = new boolean[columnCount + 2];
+    plainLines =
+        isCsv && (columnCount == 1 || delimiter == '.' || delimiter == '\\')
+            ? null
+            : new PlainLines(columnCount, delimiter, isCsv ? quote : (byte) '\\', nullText);
+    forceNotNull = new boolean[columnCount + 2];
     forceNull = new boolean[columnCount + 2];
     for (int column = 0; column < columnCount; column++) {
       forceNotNull[column] = options.forceNotNullColumns().contains(column);
@@ -94,7 +97,8 @@ forceNotNull = new boolean[columnCount + 2];
   }
 
   @Override
-  int parseRows(ValueFormat[] formats, boolean[] isNotNull, VectorBuilder[] builders, int maxRowCount) {
+  int parseRows(
+      ValueFormat[] formats, boolean[] isNotNull, VectorBuilder[] builders, int maxRowCount) {
     if (plainLines == null || lineEnding != '\n' || lineNumber < nextAttemptLineNumber) {
       return 0;
     }
@@ -107,7 +111,14 @@ forceNotNull = new boolean[columnCount + 2];
     try {
       for (int column = 0; column < columnCount; column++) {
         plainLines.selectColumn(buffer.data, column, !forceNotNull[column]);
-        int nullCount = formats[column].parseTexts(buffer.data, plainLines.fieldStarts, plainLines.fieldEnds, rowCount, builders[column]); if (nullCount > 0 && isNotNull[column]) {
+        int nullCount =
+            formats[column].parseTexts(
+                buffer.data,
+                plainLines.fieldStarts,
+                plainLines.fieldEnds,
+                rowCount,
+                builders[column]);
+        if (nullCount > 0 && isNotNull[column]) {
           return INVALID_ROWS;
         }
       }

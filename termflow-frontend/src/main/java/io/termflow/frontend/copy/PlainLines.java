@@ -15,14 +15,17 @@ final class PlainLines {
   private static final int MAX_STEP_BYTES = 16 << 10;
 
   private static final int BLOCK_BYTES = Long.SIZE;
-  private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long ONES = 0x0101010101010101L;
   private static final long LOW_BITS = 0x7F7F7F7F7F7F7F7FL;
 
   /** Moves the high bit of each byte to one bit of the highest byte. */
   private static final long BIT_GATHERER = 0x0002040810204081L;
 
-  /** After {@link #selectColumn}, the range of its field in each line, as in {@link RowSplitter}. */
+  /**
+   * After {@link #selectColumn}, the range of its field in each line, as in {@link RowSplitter}.
+   */
   int[] fieldStarts = {};
 
   int[] fieldEnds = {};
@@ -44,7 +47,10 @@ final class PlainLines {
     this.nullText = nullText;
   }
 
-  /** Returns how many plain lines, up to {@code maxLineCount}, were found at the start of {@code data[start..end)}. */
+  /**
+   * Returns how many plain lines, up to {@code maxLineCount}, were found at the start of {@code
+   * data[start..end)}.
+   */
   int findLines(byte[] data, int start, int end, int maxLineCount) {
     separators[0] = start - 1;
     int separatorCount = 0;
@@ -58,7 +64,8 @@ final class PlainLines {
         long word = (long) LONGS.get(data, block + offset);
         long wordLineFeeds = findZeroBytes(word ^ ('\n' * ONES));
         lineFeeds = lineFeeds >>> 1 | wordLineFeeds;
-        separatorBits |= ((wordLineFeeds | findZeroBytes(word ^ delimiters)) * BIT_GATHERER >>> 56) << offset;
+        separatorBits |=
+            (((wordLineFeeds | findZeroBytes(word ^ delimiters)) * BIT_GATHERER) >>> 56) << offset;
         unsupported |= markZeroBytes(word ^ specials) | markZeroBytes(word ^ ('\r' * ONES));
       }
       if ((unsupported & ~LOW_BITS) != 0) {
@@ -85,13 +92,17 @@ final class PlainLines {
     for (int line = 0, field = column; line < lineCount; line++, field += columnCount) {
       int start = separators[field] + 1;
       int end = separators[field + 1];
-      boolean isNull = end - start == nullLength && (nullLength == 0 || Arrays.equals(data, start, end, nullText, 0, nullLength));
+      boolean isNull =
+          end - start == nullLength
+              && (nullLength == 0 || Arrays.equals(data, start, end, nullText, 0, nullLength));
       fieldStarts[line] = isNull ? RowSplitter.NULL_FIELD : start;
       fieldEnds[line] = end;
     }
   }
 
-  /** Stores twelve positions at a time, beyond the last one too, which avoids most mispredictions. */
+  /**
+   * Stores twelve positions at a time, beyond the last one too, which avoids most mispredictions.
+   */
   private int addSeparators(int separatorCount, int block, long separatorBits) {
     if (separatorCount + 2 * BLOCK_BYTES > separators.length) {
       separators = Arrays.copyOf(separators, 4 * separators.length);
@@ -120,7 +131,9 @@ final class PlainLines {
   }
 
   /** Sets the high bit of some byte exactly if {@code word} has a zero byte. */
-  private static long markZeroBytes(long word) { return (word - ONES) & ~word; }
+  private static long markZeroBytes(long word) {
+    return (word - ONES) & ~word;
+  }
 
   /** Returns the high bit of each byte of {@code word} that is zero. */
   static long findZeroBytes(long word) {

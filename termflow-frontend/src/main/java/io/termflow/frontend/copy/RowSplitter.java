@@ -1,16 +1,17 @@
 package io.termflow.frontend.copy;
 
-import io.termflow.core.batch.VectorBuilder;
-import io.termflow.dataflow.value.ValueFormat;
-
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.core.batch.VectorBuilder;
+import io.termflow.dataflow.value.ValueFormat;
 
 /** Splits COPY data into rows, and each row into the byte ranges of its fields. */
 abstract class RowSplitter {
   static final int NULL_FIELD = -1;
 
-  /** One of the next rows has an invalid value. Nothing was consumed, but the builders are unusable. */
+  /**
+   * One of the next rows has an invalid value. Nothing was consumed, but the builders are unusable.
+   */
   static final int INVALID_ROWS = -1;
 
   final InputBuffer buffer;
@@ -42,10 +43,13 @@ abstract class RowSplitter {
   abstract boolean readRow();
 
   /**
-   * Appends the values of up to {@code maxRowCount} rows that are already received, if that is faster
-   * than {@link #readRow}. Returns their number, or {@link #INVALID_ROWS}.
+   * Appends the values of up to {@code maxRowCount} rows that are already received, if that is
+   * faster than {@link #readRow}. Returns their number, or {@link #INVALID_ROWS}.
    */
-  int parseRows(ValueFormat[] formats, boolean[] isNotNull, VectorBuilder[] builders, int maxRowCount) { return 0; }
+  int parseRows(
+      ValueFormat[] formats, boolean[] isNotNull, VectorBuilder[] builders, int maxRowCount) {
+    return 0;
+  }
 
   final void addField(int start, int end) {
     if (fieldCount <= columnCount) {

@@ -1,10 +1,5 @@
 package io.termflow.frontend.copy;
 
-import java.io.ByteArrayInputStream;
-import io.termflow.core.type.TypeKind;
-import java.math.BigDecimal;
-import java.util.StringJoiner;
-
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -17,9 +12,12 @@ import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Value;
 import io.termflow.core.codec.ByteWriter;
 import io.termflow.core.type.DataType;
+import io.termflow.core.type.TypeKind;
 import io.termflow.frontend.Limits;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.binder.CopyOptions;
+import java.io.ByteArrayInputStream;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneOffset;
@@ -29,6 +27,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
+import java.util.StringJoiner;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -211,9 +210,23 @@ class CopyCodecTest {
   /** Data that arrives at once is parsed by column, and data that arrives byte by byte by row. */
   @Test
   void parsingByColumnAgreesWithParsingByRow() {
-    List<DataType> types = List.of(DataType.BIGINT, DataType.of(TypeKind.SMALLINT), DataType.DOUBLE, new DataType(TypeKind.NUMERIC, 12, 3), DataType.TEXT);
-    List<Relation.ColumnDefinition> columns = IntStream.range(0, types.size()).mapToObj(index -> new Relation.ColumnDefinition("c" + index, types.get(index), index == 0, null)).toList();
-    List<String> insertions = List.of(",", "\t", "\n", "\r", "\r\n", "\"", "\"\"", "\\", "\\.\n", "\n\\.\n", "\\N", "-", ".", " ", "x", "é", "99999", ":", "/");
+    List<DataType> types =
+        List.of(
+            DataType.BIGINT,
+            DataType.of(TypeKind.SMALLINT),
+            DataType.DOUBLE,
+            new DataType(TypeKind.NUMERIC, 12, 3),
+            DataType.TEXT);
+    List<Relation.ColumnDefinition> columns =
+        IntStream.range(0, types.size())
+            .mapToObj(
+                index ->
+                    new Relation.ColumnDefinition("c" + index, types.get(index), index == 0, null))
+            .toList();
+    List<String> insertions =
+        List.of(
+            ",", "\t", "\n", "\r", "\r\n", "\"", "\"\"", "\\", "\\.\n", "\n\\.\n", "\\N", "-", ".",
+            " ", "x", "é", "99999", ":", "/");
     int errorCount = 0;
     for (int seed = 0; seed < 600; seed++) {
       Random random = new Random(seed);
@@ -221,27 +234,48 @@ class CopyCodecTest {
       String nullText = List.of("", "NULL", "0").get(random.nextInt(3));
       StringBuilder data = new StringBuilder();
       for (int row = random.nextInt(seed % 50 == 0 ? 20_000 : 400); row > 0; row--) {
-        StringJoiner line = new StringJoiner(isCsv ? "," : "\t", "", "\n").add(String.valueOf(1 | random.nextLong() >> random.nextInt(64)));
-        for (Object value : List.of(random.nextInt(32_768) >> random.nextInt(15), BigDecimal.valueOf(random.nextLong() >> random.nextInt(64), random.nextInt(12)).toPlainString(), BigDecimal.valueOf(random.nextInt() >> random.nextInt(2, 32), random.nextInt(1, 5)).toPlainString(), "é".repeat(random.nextInt(4)))) {
+        StringJoiner line =
+            new StringJoiner(isCsv ? "," : "\t", "", "\n")
+                .add(String.valueOf(1 | random.nextLong() >> random.nextInt(64)));
+        for (Object value :
+            List.of(
+                random.nextInt(32_768) >> random.nextInt(15),
+                BigDecimal.valueOf(random.nextLong() >> random.nextInt(64), random.nextInt(12))
+                    .toPlainString(),
+                BigDecimal.valueOf(random.nextInt() >> random.nextInt(2, 32), random.nextInt(1, 5))
+                    .toPlainString(),
+                "é".repeat(random.nextInt(4)))) {
           line.add(random.nextInt(8) == 0 ? nullText : value.toString());
         }
         data.append(line);
       }
       for (int count = random.nextInt(3); count > 0; count--) {
-        data.insert(random.nextInt(data.length() + 1), insertions.get(random.nextInt(insertions.size())));
+        data.insert(
+            random.nextInt(data.length() + 1), insertions.get(random.nextInt(insertions.size())));
       }
       CopyOptions options = createFormat("format", isCsv ? "csv" : "text", "null", nullText);
       byte[] bytes = data.toString().getBytes(StandardCharsets.UTF_8);
       Object expected = decodeOrDescribeError(columns, options, bytes, 1);
-      assertEquals(expected, decodeOrDescribeError(columns, options, bytes, random.nextInt(500, 100_000)), "seed " + seed);
+      assertEquals(
+          expected,
+          decodeOrDescribeError(columns, options, bytes, random.nextInt(500, 100_000)),
+          "seed " + seed);
       errorCount += expected instanceof String ? 1 : 0;
     }
     assertTrue(errorCount > 100 && errorCount < 450, errorCount + " inputs were invalid");
   }
 
-  private static Object decodeOrDescribeError(List<Relation.ColumnDefinition> columns, CopyOptions options, byte[] data, int pieceLength) {
+  private static Object decodeOrDescribeError(
+      List<Relation.ColumnDefinition> columns, CopyOptions options, byte[] data, int pieceLength) {
     ByteArrayInputStream input = new ByteArrayInputStream(data);
-    CopyDecoder decoder = new CopyDecoder("t", columns, options, ZoneOffset.UTC, (target, offset, maxLength) -> input.read(target, offset, Math.min(maxLength, pieceLength)));
+    CopyDecoder decoder =
+        new CopyDecoder(
+            "t",
+            columns,
+            options,
+            ZoneOffset.UTC,
+            (target, offset, maxLength) ->
+                input.read(target, offset, Math.min(maxLength, pieceLength)));
     decoder.setExpectedRowCount(pieceLength % 300);
     List<List<Value>> rows = new ArrayList<>();
     try {

@@ -245,9 +245,8 @@ final class SelectBinder {
   /** Returns the zero-based position that a constant stands for, or -1 for any other node. */
   private static int findPosition(ExpressionNode node, int targetCount, String construct) {
     if (node instanceof ExpressionNode.NumberConstant(String text)
-        && Expressions.createNumber(text) instanceof Expression.Literal number
-        && number.type().equals(DataType.INTEGER)) {
-      long position = number.value().getLong();
+        && Expressions.createNumber(text).type().equals(DataType.INTEGER)) {
+      long position = Expressions.createNumber(text).value().getLong();
       if (position < 1 || position > targetCount) {
         throw createError(
             SqlState.INVALID_COLUMN_REFERENCE,

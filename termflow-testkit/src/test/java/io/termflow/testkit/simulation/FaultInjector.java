@@ -81,7 +81,10 @@ final class FaultInjector {
   void injectContainedFault() {
     SimulatedMachine machine = chooseMachine();
     if (isReplicated(machine)) {
-      injectFault(Fault.values()[random.nextInt(Fault.OLD_DISK.ordinal() + 1)], machine);
+      injectFault(
+          List.of(Fault.values())
+              .get(random.nextInt(List.of(Fault.values()).indexOf(Fault.OLD_DISK) + 1)),
+          machine);
     }
   }
 
@@ -168,7 +171,7 @@ final class FaultInjector {
       }
       case CLOCK_SKEW -> machine.setClockOffsetMicros(random.nextLong(-3_000_000, 3_000_000));
       case HELD_CHANNELS -> {
-        long maxTerm = 1 + random.nextInt(4);
+        long maxTerm = 1L + random.nextInt(4);
         administrator.runOperation(
             () -> administrator.callCoordinator(new HoldChannels(viewId, maxTerm)),
             _ ->

@@ -73,7 +73,7 @@ final class Simulation {
     scenario =
         isLarge || isContained || layout.nextInt(10) >= 3
             ? FaultScenarios.Kind.NONE
-            : FaultScenarios.Kind.values()[1 + layout.nextInt(3)];
+            : List.of(FaultScenarios.Kind.values()).get(1 + layout.nextInt(3));
     int minHostCount = scenario == FaultScenarios.Kind.LOST_DISKS ? 5 : 3;
     int workerCount = isLarge ? 400 : layout.nextInt(minHostCount, 9);
     int hostCount = isLarge ? 25 : Math.min(workerCount, layout.nextInt(minHostCount, 9));

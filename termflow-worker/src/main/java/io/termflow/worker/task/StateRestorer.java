@@ -85,7 +85,7 @@ final class StateRestorer {
     state.startTerm(deployment);
     TaskProgram program = state.getProgram();
     isFinished =
-        restored == null || restored.checkpoints().isEmpty()
+        (restored == null || restored.checkpoints().isEmpty())
             ? program.finishRestore(0, 0)
             : program.finishRestore(restored.epoch(), restored.timeMicros());
     if (isFinished && continuesChain) {

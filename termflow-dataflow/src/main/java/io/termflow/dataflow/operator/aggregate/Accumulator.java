@@ -11,9 +11,9 @@ import java.util.List;
 /** Maintains one aggregate call in some consecutive columns of a table with one row per group. */
 abstract class Accumulator {
   /** The most rows that {@link #bufferRows} receives between two flushes. */
-static final int MAX_BUFFERED_ROW_COUNT = 1 << 20;
+  static final int MAX_BUFFERED_ROW_COUNT = 1 << 20;
 
-/** The first of the state columns. */
+  /** The first of the state columns. */
   final int column;
 
   /** The argument's column in the batches that {@link #addRows} receives. */
@@ -30,15 +30,17 @@ static final int MAX_BUFFERED_ROW_COUNT = 1 << 20;
   abstract void addRows(StateTable table, int[] rows, Batch batch);
 
   /**
- * Like {@link #addRows} for rows of weight 1, but adds them to one word per group, which is
- * initially 0. Returns false, without any effect, if a word cannot represent the state.
- */
-boolean bufferRows(long[] buffer, int[] rows, Batch batch) { return false; }
+   * Like {@link #addRows} for rows of weight 1, but adds them to one word per group, which is
+   * initially 0. Returns false, without any effect, if a word cannot represent the state.
+   */
+  boolean bufferRows(long[] buffer, int[] rows, Batch batch) {
+    return false;
+  }
 
-/** Adds the words of {@link #bufferRows} to the groups {@code [0, groupCount)}. */
-void flushBuffer(StateTable table, long[] buffer, int groupCount) {}
+  /** Adds the words of {@link #bufferRows} to the groups {@code [0, groupCount)}. */
+  void flushBuffer(StateTable table, long[] buffer, int groupCount) {}
 
-/** Adds partial states, which have the table's columns. */
+  /** Adds partial states, which have the table's columns. */
   abstract void mergeStates(StateTable table, int[] rows, Batch states);
 
   abstract Vector readOutput(RowStore store, int[] rows, int count);

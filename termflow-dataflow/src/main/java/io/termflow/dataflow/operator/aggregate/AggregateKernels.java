@@ -4,9 +4,13 @@ package io.termflow.dataflow.operator.aggregate;
 final class AggregateKernels {
   private AggregateKernels() {}
 
-  static void markGroups(int[] groups, int count, boolean[] marks) { for (int index = 0; index < count; index++) { marks[groups[index]] = true; } }
+  static void markGroups(int[] groups, int count, boolean[] marks) {
+    for (int index = 0; index < count; index++) {
+      marks[groups[index]] = true;
+    }
+  }
 
-static void countRows(int[] groups, int count, long[] counts) {
+  static void countRows(int[] groups, int count, long[] counts) {
     for (int index = 0; index < count; index++) {
       counts[groups[index]]++;
     }
@@ -26,7 +30,8 @@ static void countRows(int[] groups, int count, long[] counts) {
     }
   }
 
-  static void sumNullableValues(int[] groups, int count, long[] values, boolean[] nulls, long[] sums) {
+  static void sumNullableValues(
+      int[] groups, int count, long[] values, boolean[] nulls, long[] sums) {
     for (int index = 0; index < count; index++) {
       int group = groups[index];
       long presence = nulls[index] ? 0 : 1;
@@ -35,7 +40,8 @@ static void countRows(int[] groups, int count, long[] counts) {
   }
 
   /** Keeps the greatest {@code (value ^ mask) + bias} of each group. */
-  static void maximizeValues(int[] groups, int count, long[] values, long mask, long bias, long[] maxima) {
+  static void maximizeValues(
+      int[] groups, int count, long[] values, long mask, long bias, long[] maxima) {
     for (int index = 0; index < count; index++) {
       int group = groups[index];
       long rank = (values[index] ^ mask) + bias;

@@ -9,16 +9,17 @@ import java.util.Arrays;
 
 /**
  * Aggregates rows before an exchange. Accumulators that can do so collect their input in a buffer
- * with one word per group, which fits the first-level cache where the table's rows do not. Emitted groups
- * keep their keys, so that the next epoch need not insert them again.
+ * with one word per group, which fits the first-level cache where the table's rows do not. Emitted
+ * groups keep their keys, so that the next epoch need not insert them again.
  */
 final class AggregatePreReduction extends PreReduction {
   /** The keys are dropped when the table has this many times the groups that it emitted. */
-private static final int MAX_GROUPS_PER_EMITTED_GROUP = 8;
+  private static final int MAX_GROUPS_PER_EMITTED_GROUP = 8;
 
-private final AggregateLayout layout;
+  private final AggregateLayout layout;
   private final long[][] buffers;
-  private boolean[] hasInput = {}; private int bufferedRowCount;
+  private boolean[] hasInput = {};
+  private int bufferedRowCount;
 
   AggregatePreReduction(OperatorContext context, AggregateLayout layout) {
     super(context, new TableSpec(layout.types).setKeyCount(layout.keyCount));
@@ -30,9 +31,11 @@ private final AggregateLayout layout;
   protected void reduceRows(Batch batch) {
     Batch input = batch.selectColumns(layout.inputColumns);
     table.findOrInsertRows(Batches.selectFirstColumns(input, layout.keyCount), rows);
-    if (hasInput.length < table.getRowCount()) { hasInput = Arrays.copyOf(hasInput, table.getRowCount() * 3 / 2); }
-AggregateKernels.markGroups(rows, input.rowCount(), hasInput);
-if (input.weights() != null) {
+    if (hasInput.length < table.getRowCount()) {
+      hasInput = Arrays.copyOf(hasInput, table.getRowCount() * 3 / 2);
+    }
+    AggregateKernels.markGroups(rows, input.rowCount(), hasInput);
+    if (input.weights() != null) {
       layout.accumulateRows(table, rows, input, false);
       return;
     }
@@ -55,15 +58,24 @@ if (input.weights() != null) {
   protected Batch readReducedRows(int count) {
     flushBuffers();
     int usedCount = 0;
-for (int index = 0; index < count; index++) { int row = rows[index]; rows[usedCount] = row; usedCount += hasInput[row] ? 1 : 0; hasInput[row] = false; }
-Batch states = layout.readStates(table, rows, usedCount);
-table.resetColumns(layout.keyCount, rows, usedCount);
-return states; }
+    for (int index = 0; index < count; index++) {
+      int row = rows[index];
+      rows[usedCount] = row;
+      usedCount += hasInput[row] ? 1 : 0;
+      hasInput[row] = false;
+    }
+    Batch states = layout.readStates(table, rows, usedCount);
+    table.resetColumns(layout.keyCount, rows, usedCount);
+    return states;
+  }
 
-@Override
-protected void resetTable(long rowCount) {
- if (table.getRowCount() > Math.min(MAX_ROW_COUNT / 2, MAX_GROUPS_PER_EMITTED_GROUP * rowCount)) { table.clear(); }
-}
+  @Override
+  protected void resetTable(long rowCount) {
+    if (table.getRowCount()
+        > Math.min(MAX_ROW_COUNT / 2, MAX_GROUPS_PER_EMITTED_GROUP * rowCount)) {
+      table.clear();
+    }
+  }
 
   @Override
   protected Batch bypassRows(Batch batch) {

@@ -31,18 +31,27 @@ final class CountAccumulator extends Accumulator {
   }
 
   @Override
-boolean bufferRows(long[] buffer, int[] rows, Batch batch) {
- boolean[] nulls = argument < 0 ? null : batch.getColumn(argument).nulls();
- if (nulls == null) { AggregateKernels.countRows(rows, batch.rowCount(), buffer); } else { AggregateKernels.countValues(rows, batch.rowCount(), nulls, buffer); }
- return true;
-}
+  boolean bufferRows(long[] buffer, int[] rows, Batch batch) {
+    boolean[] nulls = argument < 0 ? null : batch.getColumn(argument).nulls();
+    if (nulls == null) {
+      AggregateKernels.countRows(rows, batch.rowCount(), buffer);
+    } else {
+      AggregateKernels.countValues(rows, batch.rowCount(), nulls, buffer);
+    }
+    return true;
+  }
 
-@Override
-void flushBuffer(StateTable table, long[] buffer, int groupCount) {
- for (int row = 0; row < groupCount; row++) { if (buffer[row] != 0) { table.getPage(row)[table.getOffset(row) + column] += buffer[row]; } }
-}
+  @Override
+  void flushBuffer(StateTable table, long[] buffer, int groupCount) {
+    for (int row = 0; row < groupCount; row++) {
+      if (buffer[row] != 0) {
+        table.getPage(row)[table.getOffset(row) + column] += buffer[row];
+      }
+    }
+  }
 
-@Override void mergeStates(StateTable table, int[] rows, Batch states) {
+  @Override
+  void mergeStates(StateTable table, int[] rows, Batch states) {
     addCounts(table, rows, states.rowCount(), getWords(states, column), null);
   }
 

@@ -1,14 +1,13 @@
 package io.termflow.dataflow.operator.aggregate;
 
-import io.termflow.core.batch.LongVector;
-import io.termflow.core.batch.Vector;
-
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.BytesDictionary;
 import io.termflow.core.batch.BytesVector;
 import io.termflow.core.batch.BytesVectorBuilder;
+import io.termflow.core.batch.LongVector;
 import io.termflow.core.batch.LongVectorBuilder;
 import io.termflow.core.batch.Value;
+import io.termflow.core.batch.Vector;
 import io.termflow.core.batch.VectorBuilder;
 import io.termflow.core.codec.ByteWriter;
 import io.termflow.core.type.DataType;
@@ -24,9 +23,10 @@ final class FixedPointSum extends SumAccumulator {
   private static final int MAX_PRECISION = 38;
 
   /** Leaves room in a buffer's word for the most rows, the sign and the presence bit. */
-private static final int MAX_BUFFERED_VALUE_BITS = Long.numberOfLeadingZeros(MAX_BUFFERED_ROW_COUNT) - 2;
+  private static final int MAX_BUFFERED_VALUE_BITS =
+      Long.numberOfLeadingZeros(MAX_BUFFERED_ROW_COUNT) - 2;
 
-private final int scale;
+  private final int scale;
 
   /** The largest unscaled sum that certainly fits the result type without conversion; else -1. */
   private final long maxDirectSum;
@@ -84,38 +84,51 @@ private final int scale;
   }
 
   @Override
-boolean bufferRows(long[] buffer, int[] rows, Batch batch) {
- if (!isInputAppendOnly || !(batch.getColumn(argument) instanceof LongVector(long[] values, boolean[] nulls)) || !AggregateKernels.fitsBits(values, batch.rowCount(), MAX_BUFFERED_VALUE_BITS)) { return false; }
- if (nulls == null) { AggregateKernels.sumValues(rows, batch.rowCount(), values, buffer); } else { AggregateKernels.sumNullableValues(rows, batch.rowCount(), values, nulls, buffer); }
- return true;
-}
-
-@Override
-void flushBuffer(StateTable table, long[] buffer, int groupCount) {
- for (int row = 0; row < groupCount; row++) {
-  if (buffer[row] != 0) {
-   long[] page = table.getPage(row);
-   int offset = table.getOffset(row) + column;
-   addCount(page, offset, 1);
-   addDigit(page, offset + 1, offset + 2, buffer[row] >> 1);
+  boolean bufferRows(long[] buffer, int[] rows, Batch batch) {
+    if (!isInputAppendOnly
+        || !(batch.getColumn(argument) instanceof LongVector(long[] values, boolean[] nulls))
+        || !AggregateKernels.fitsBits(values, batch.rowCount(), MAX_BUFFERED_VALUE_BITS)) {
+      return false;
+    }
+    if (nulls == null) {
+      AggregateKernels.sumValues(rows, batch.rowCount(), values, buffer);
+    } else {
+      AggregateKernels.sumNullableValues(rows, batch.rowCount(), values, nulls, buffer);
+    }
+    return true;
   }
- }
-}
 
-@Override
-Vector readOutput(RowStore store, int[] rows, int count) {
- if (!resultType.isLong()) { return super.readOutput(store, rows, count); }
- long[] sums = new long[count];
- for (int index = 0; index < count; index++) {
-  long[] page = store.getPage(rows[index]);
-  int offset = store.getOffset(rows[index]) + column;
-  if (page[offset] == 0 || !isDirect(page, offset + 1)) { return super.readOutput(store, rows, count); }
-  sums[index] = page[offset + 1];
- }
- return new LongVector(sums, null);
-}
+  @Override
+  void flushBuffer(StateTable table, long[] buffer, int groupCount) {
+    for (int row = 0; row < groupCount; row++) {
+      if (buffer[row] != 0) {
+        long[] page = table.getPage(row);
+        int offset = table.getOffset(row) + column;
+        addCount(page, offset, 1);
+        addDigit(page, offset + 1, offset + 2, buffer[row] >> 1);
+      }
+    }
+  }
 
-@Override void appendSum(long[] page, int offset, VectorBuilder output) {
+  @Override
+  Vector readOutput(RowStore store, int[] rows, int count) {
+    if (!resultType.isLong()) {
+      return super.readOutput(store, rows, count);
+    }
+    long[] sums = new long[count];
+    for (int index = 0; index < count; index++) {
+      long[] page = store.getPage(rows[index]);
+      int offset = store.getOffset(rows[index]) + column;
+      if (page[offset] == 0 || !isDirect(page, offset + 1)) {
+        return super.readOutput(store, rows, count);
+      }
+      sums[index] = page[offset + 1];
+    }
+    return new LongVector(sums, null);
+  }
+
+  @Override
+  void appendSum(long[] page, int offset, VectorBuilder output) {
     if (!isDirect(page, offset)) {
       output.appendValue(convertSum(readInteger(page, offset, wordCount)));
     } else if (output instanceof LongVectorBuilder longs) {

@@ -48,7 +48,10 @@ final class GroupWriter {
             rows,
             OperatorContext.getEpochSecond(timeMicros))) {
       // Without calls, nothing reads the rows again.
-input = layout.accumulators.isEmpty() && layout.heapAccumulators.isEmpty() ? input.slice(0, 0) : dropDeletedGroups(input, rows);
+      input =
+          layout.accumulators.isEmpty() && layout.heapAccumulators.isEmpty()
+              ? input.slice(0, 0)
+              : dropDeletedGroups(input, rows);
     }
     layout.accumulateRows(table, rows, input, true);
     return input;
