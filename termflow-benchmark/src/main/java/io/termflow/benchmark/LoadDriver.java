@@ -115,7 +115,7 @@ final class LoadDriver implements AutoCloseable {
         schema.views().stream()
             .map(view -> view.name().toLowerCase(Locale.ROOT))
             .collect(Collectors.toSet());
-    try (var creators = new TaskGroup("create", 8)) {
+    try (var creators = new TaskGroup("create", 48)) {
       for (Schema.View view : schema.views()) {
         String query = view.query().toLowerCase(Locale.ROOT);
         if (names.stream().anyMatch(query::contains)) {
