@@ -138,10 +138,13 @@ final class LoadDriver implements AutoCloseable {
                     });
               }
             });
-        dropStatements.add("DROP MATERIALIZED VIEW " + SqlText.quoteIdentifier(view.name()));
       }
       creators.awaitAll();
     }
+    dropStatements.add(
+        schema.views().stream()
+            .map(view -> SqlText.quoteIdentifier(view.name()))
+            .collect(Collectors.joining(", ", "DROP MATERIALIZED VIEW ", "")));
   }
 
   /** Drops what {@link #createSchema} created. */

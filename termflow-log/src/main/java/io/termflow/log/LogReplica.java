@@ -13,7 +13,6 @@ import io.termflow.log.state.PartitionBounds;
 import io.termflow.log.storage.LocalJournal;
 import io.termflow.log.storage.SegmentStores;
 import io.termflow.protocol.client.CoordinatorClient;
-import io.termflow.protocol.message.LogMessage;
 import io.termflow.protocol.message.LogMessage.GetLogProgress;
 import io.termflow.protocol.message.LogMessage.LogProgress;
 import io.termflow.protocol.message.MembershipMessage.LogStatus;
@@ -36,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class LogReplica implements ConsensusGroup.StateMachine {
   private static final long PROGRESS_TIMEOUT_MILLIS = 2_000;
+
+  /** A leader's network also carries every write to the followers, and fetches delay those. */
+  private static final long LEADER_READ_PENALTY_MILLIS = 8;
 
   /** What remembers how many entries a single server has had. Called on the main loop. */
   interface Witness {
@@ -134,10 +136,8 @@ final class LogReplica implements ConsensusGroup.StateMachine {
   }
 
   /** May be called from any thread. */
-  LogMessage.ReplicaState getReplicaState() {
-    return leaderTerm > 0
-        ? LogMessage.ReplicaState.LEADING
-        : lease.isRenewalLate() ? LogMessage.ReplicaState.LAGGING : LogMessage.ReplicaState.CURRENT;
+  long getReadPenaltyMillis() {
+    return leaderTerm > 0 ? LEADER_READ_PENALTY_MILLIS : lease.getLagMillis();
   }
 
   /**

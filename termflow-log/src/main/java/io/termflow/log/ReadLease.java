@@ -18,9 +18,8 @@ final class ReadLease {
   private static final long RENEW_INTERVAL_MILLIS = 150;
   private static final long EARLY_RENEW_INTERVAL_MILLIS = 20;
   private static final long DURATION_MILLIS = 800;
-  private static final long TOLERATED_LAG_MILLIS = 100;
 
-  private record Grant(long entryCount, long expiryMillis) {}
+  private record Grant(long entryCount, long expiryMillis, long receivedMillis) {}
 
   private final EventLoop loop;
   private final LogState state;
@@ -28,6 +27,9 @@ final class ReadLease {
   private Supplier<List<CompletableFuture<LogProgress>>> askLeader = List::of;
   private long nextEarlyRenewalMillis = Long.MIN_VALUE;
   private volatile long expiryMillis = Long.MIN_VALUE;
+
+  /** When this replica learned of the oldest entry that it lacks. */
+  private volatile long laggingSinceMillis = Long.MAX_VALUE;
 
   ReadLease(EventLoop loop, LogState state) {
     this.loop = loop;
@@ -40,12 +42,9 @@ final class ReadLease {
   }
 
   /** May be called from any thread. */
-  boolean isRenewalLate() {
-    return loop.getMonotonicMillis()
-            + DURATION_MILLIS
-            - RENEW_INTERVAL_MILLIS
-            - TOLERATED_LAG_MILLIS
-        > expiryMillis;
+  long getLagMillis() {
+    long sinceMillis = laggingSinceMillis;
+    return sinceMillis == Long.MAX_VALUE ? 0 : loop.getMonotonicMillis() - sinceMillis;
   }
 
   /** For a single server, which cannot fall behind. */
@@ -77,7 +76,11 @@ final class ReadLease {
       var _ =
           response.thenAccept(
               progress -> {
-                pendingGrants.add(new Grant(progress.appliedEntryCount(), grantExpiryMillis));
+                pendingGrants.add(
+                    new Grant(
+                        progress.appliedEntryCount(),
+                        grantExpiryMillis,
+                        loop.getMonotonicMillis()));
                 activateGrants();
               });
     }
@@ -89,9 +92,11 @@ final class ReadLease {
       if (grant.entryCount() <= state.getEntryCount()) {
         expiryMillis = Math.max(expiryMillis, grant.expiryMillis());
       } else if (grant.expiryMillis() > loop.getMonotonicMillis()) {
+        laggingSinceMillis = grant.receivedMillis();
         return;
       }
       pendingGrants.removeFirst();
     }
+    laggingSinceMillis = Long.MAX_VALUE;
   }
 }

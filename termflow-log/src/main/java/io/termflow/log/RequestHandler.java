@@ -52,7 +52,7 @@ final class RequestHandler implements Connection.Handler {
           fetchPartitions(fetch.reads())
               .thenApply(
                   fetched ->
-                      new FetchedPartitions(fetched.partitions(), replica.getReplicaState()));
+                      new FetchedPartitions(fetched.partitions(), replica.getReadPenaltyMillis()));
       case WriteStatement write -> writeStatement(connection, write);
       case UploadPiece piece -> {
         uploads.addPiece(connection, piece);

@@ -1,12 +1,15 @@
 package io.termflow.log;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.batch.Value;
+import io.termflow.log.client.LogClient;
 import io.termflow.log.client.RemoteLogClient;
 import io.termflow.protocol.message.LogMessage.Continuation;
 import io.termflow.protocol.message.LogMessage.PartitionData;
+import io.termflow.protocol.message.LogMessage.PartitionRead;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.message.LogMessage.WriteResult;
 import io.termflow.protocol.model.Relation;
@@ -18,6 +21,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Nine log servers, which form three groups. */
@@ -73,6 +77,24 @@ final class LogGroupsTest {
         List.of(true, false, true), writes.stream().map(CompletableFuture::isDone).toList());
     log.servers.subList(3, 6).forEach(log::startServer);
     writes.forEach(write -> assertEquals(1, log.await(write).endOffset()));
+  }
+
+  @Test
+  void readersLeaveTheLeader() {
+    var single = new SimulatedLog(2, 3);
+    single.insertRows(table, 0, 1);
+    List<PartitionRead> reads = List.of(SimulatedLog.createRead(table, 0, -1, -1));
+    List<LogClient> readers = Stream.generate(single::createClient).limit(9).toList();
+    for (int second = 0; second < 30; second++) {
+      readers.forEach(reader -> single.await(reader.fetch(reads)));
+      single.cluster.runFor(1_000);
+    }
+    // No reader is left on the leader, so freezing it delays none before the read leases expire.
+    single.findLeader().setPaused(true);
+    List<CompletableFuture<List<PartitionData>>> fetches =
+        readers.stream().map(reader -> reader.fetch(reads)).toList();
+    single.cluster.runFor(100);
+    assertTrue(fetches.stream().allMatch(CompletableFuture::isDone));
   }
 
   @Test

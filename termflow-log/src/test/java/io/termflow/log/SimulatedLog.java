@@ -15,6 +15,7 @@ import io.termflow.protocol.client.CoordinatorClient;
 import io.termflow.protocol.message.CatalogMessage.GetRetention;
 import io.termflow.protocol.message.CatalogMessage.Retention;
 import io.termflow.protocol.message.CatalogMessage.TableRetention;
+import io.termflow.protocol.message.LogMessage.GetLogProgress;
 import io.termflow.protocol.message.LogMessage.InsertRows;
 import io.termflow.protocol.message.LogMessage.PartitionData;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
@@ -24,6 +25,8 @@ import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Request;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.runtime.Connection;
+import io.termflow.protocol.runtime.ConnectionPool;
 import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.simulation.SimulatedCluster;
 import io.termflow.simulation.SimulatedMachine;
@@ -135,6 +138,25 @@ final class SimulatedLog implements CoordinatorClient {
   void startServer(SimulatedMachine machine) {
     SimulatedProcess process = machine.startProcess();
     LogNode.startServer(process, process, cluster.getConsensus(), this, limits);
+  }
+
+  /** Returns the server that answers as a leader. */
+  SimulatedMachine findLeader() {
+    String name = "probe-" + cluster.getMachines().size();
+    var connections =
+        new ConnectionPool(
+            cluster.addMachine(name, NodeConfig.Role.FRONTEND, name).startProcess(),
+            Connection.Handler.NONE);
+    return servers.stream()
+        .filter(
+            server ->
+                await(
+                    connections
+                        .getConnection(server.getConfig().listenAddress())
+                        .call(new GetLogProgress(), TIMEOUT_MILLIS)
+                        .handle((_, failure) -> failure == null)))
+        .findFirst()
+        .orElseThrow();
   }
 
   void restartAfterPowerLoss() {

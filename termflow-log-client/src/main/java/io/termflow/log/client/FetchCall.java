@@ -39,7 +39,7 @@ final class FetchCall extends RetriedCall<FetchedPartitions> {
               return callServer(servers.connectToReplica(address), request)
                   .thenApply(
                       fetched -> {
-                        servers.handleReplicaState(address, fetched.state());
+                        servers.handleFetched(fetched.penaltyMillis());
                         return fetched;
                       });
             });

@@ -32,7 +32,10 @@ public interface LogClient {
    */
   CompletableFuture<List<PartitionData>> fetch(List<PartitionRead> reads);
 
-  /** Returns every partition's retained range, which includes all writes acknowledged before. */
+  /**
+   * Returns every partition's retained range, which includes all writes acknowledged before.
+   * Without tables, it waits for the leader of every log group.
+   */
   CompletableFuture<List<PartitionRange>> getOffsets(List<Relation.Table> tables);
 
   /** Returns the same ranges, and the named producers as of the ends of those ranges. */

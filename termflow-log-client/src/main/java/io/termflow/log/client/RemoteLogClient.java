@@ -172,7 +172,10 @@ public final class RemoteLogClient implements LogClient {
         .findGroupCount()
         .thenCompose(
             count ->
-                router.queryLeaders(request, count, group -> hasPartition(tables, group, count)));
+                router.queryLeaders(
+                    request,
+                    count,
+                    group -> tables.isEmpty() || hasPartition(tables, group, count)));
   }
 
   @Override

@@ -3,7 +3,6 @@ package io.termflow.log.client;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.protocol.client.CoordinatorClient;
-import io.termflow.protocol.message.LogMessage;
 import io.termflow.protocol.message.LogMessage.FetchPartitions;
 import io.termflow.protocol.message.LogMessage.GetLogProgress;
 import io.termflow.protocol.message.MembershipMessage.GetLogServers;
@@ -29,7 +28,10 @@ final class ServerDirectory {
   private static final long DISCOVERY_INTERVAL_MILLIS = 50;
   private static final long LATE_RESPONSE_MILLIS = 300;
   private static final int DISCOVERY_ROUND_COUNT = 10;
-  private static final long RETURN_INTERVAL_MILLIS = 10_000;
+  private static final long COMPARISON_INTERVAL_MILLIS = 4_000;
+  private static final long URGENT_COMPARISON_INTERVAL_MILLIS = 300;
+  private static final long URGENT_PENALTY_MILLIS = 100;
+  private static final long MIN_IMPROVEMENT_MILLIS = 2;
 
   private final EventLoop loop;
   private final CoordinatorClient coordinator;
@@ -47,9 +49,10 @@ final class ServerDirectory {
   private List<Address> addresses = List.of();
   private long nextRefreshMillis = Long.MIN_VALUE;
   private @Nullable CompletableFuture<Connection> leader;
-  private int preferredIndex;
+
   private int replicaIndex;
-  private long nextReturnMillis;
+  private long nextComparisonMillis = Long.MIN_VALUE;
+  private long nextUrgentComparisonMillis = Long.MIN_VALUE;
   private long nextSuccessorCheckMillis = Long.MIN_VALUE;
 
   ServerDirectory(
@@ -60,8 +63,7 @@ final class ServerDirectory {
     this.coordinator = coordinator;
     readConnections = new ConnectionPool(loop, Connection.Handler.NONE);
     leaderConnections = new ConnectionPool(loop, Connection.Handler.NONE);
-    preferredIndex = loop.getRandom().nextInt(1 << 16);
-    replicaIndex = preferredIndex;
+    replicaIndex = loop.getRandom().nextInt(1 << 16);
     direction = loop.getRandom().nextBoolean() ? 1 : -1;
   }
 
@@ -69,26 +71,9 @@ final class ServerDirectory {
     return addresses.size();
   }
 
-  /** Returns the replica to read from: a random follower, unless that has failed or lags. */
+  /** Returns the replica to read from: at first a random one. */
   CompletableFuture<Address> findReplica() {
-    return findAddresses()
-        .thenApply(
-            _ -> {
-              if (!getAddress(replicaIndex).equals(getAddress(preferredIndex))
-                  && loop.getMonotonicMillis() >= nextReturnMillis) {
-                nextReturnMillis = loop.getMonotonicMillis() + RETURN_INTERVAL_MILLIS;
-                var _ =
-                    connectToReplica(getAddress(preferredIndex))
-                        .call(new FetchPartitions(List.of()), LOOKUP_TIMEOUT_MILLIS)
-                        .thenAccept(
-                            fetched -> {
-                              if (fetched.state() != LogMessage.ReplicaState.LAGGING) {
-                                replicaIndex = preferredIndex;
-                              }
-                            });
-              }
-              return getAddress(replicaIndex);
-            });
+    return findAddresses().thenApply(_ -> getAddress(replicaIndex));
   }
 
   Connection connectToReplica(Address address) {
@@ -102,30 +87,53 @@ final class ServerDirectory {
     if (isSilent && addresses.size() > 1 && silentReplicas.add(address)) {
       pingSilentReplica(address);
     }
-    leaveReplica(address);
-    refreshAddresses();
-  }
-
-  /** Prefers a neighbor of the leader, and reads elsewhere while a replica lags. */
-  void handleReplicaState(Address address, LogMessage.ReplicaState state) {
-    if (state == LogMessage.ReplicaState.LAGGING) {
-      leaveReplica(address);
-    } else if (state == LogMessage.ReplicaState.LEADING
-        && addresses.size() > 1
-        && address.equals(getAddress(preferredIndex))) {
-      preferredIndex += direction;
-      nextReturnMillis = loop.getMonotonicMillis();
-    }
-  }
-
-  private void leaveReplica(Address address) {
     if (address.equals(getAddress(replicaIndex))) {
       do {
         replicaIndex += direction;
       } while (silentReplicas.contains(getAddress(replicaIndex))
           && !silentReplicas.containsAll(addresses));
-      nextReturnMillis = loop.getMonotonicMillis() + RETURN_INTERVAL_MILLIS;
     }
+    refreshAddresses();
+  }
+
+  /** Every few seconds, or soon if the replica lags, moves to a neighbor that is clearly faster. */
+  void handleFetched(long penaltyMillis) {
+    long nowMillis = loop.getMonotonicMillis();
+    if (addresses.size() == 1
+        || nowMillis
+            < (penaltyMillis >= URGENT_PENALTY_MILLIS
+                ? nextUrgentComparisonMillis
+                : nextComparisonMillis)) {
+      return;
+    }
+    // The jitter keeps the readers of a busy replica from all moving at once.
+    nextComparisonMillis =
+        nowMillis
+            + COMPARISON_INTERVAL_MILLIS / 2
+            + loop.getRandom().nextLong(COMPARISON_INTERVAL_MILLIS);
+    nextUrgentComparisonMillis = nowMillis + URGENT_COMPARISON_INTERVAL_MILLIS;
+    int currentIndex = replicaIndex;
+    int otherIndex = currentIndex + (loop.getRandom().nextBoolean() ? 1 : -1);
+    if (!silentReplicas.contains(getAddress(otherIndex))) {
+      var _ =
+          measureDelayMillis(currentIndex)
+              .thenAcceptBoth(
+                  measureDelayMillis(otherIndex),
+                  (currentMillis, otherMillis) -> {
+                    if (replicaIndex == currentIndex
+                        && otherMillis * 3 / 2 + MIN_IMPROVEMENT_MILLIS < currentMillis) {
+                      replicaIndex = otherIndex;
+                    }
+                  });
+    }
+  }
+
+  /** An empty fetch waits in the same network and loop queues as a real one. */
+  private CompletableFuture<Long> measureDelayMillis(int index) {
+    long startMillis = loop.getMonotonicMillis();
+    return connectToReplica(getAddress(index))
+        .call(new FetchPartitions(List.of()), LOOKUP_TIMEOUT_MILLIS)
+        .thenApply(fetched -> loop.getMonotonicMillis() - startMillis + fetched.penaltyMillis());
   }
 
   private void pingSilentReplica(Address address) {

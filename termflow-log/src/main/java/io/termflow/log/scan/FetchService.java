@@ -5,7 +5,6 @@ import io.termflow.log.state.BacklogCache;
 import io.termflow.log.state.LogState;
 import io.termflow.log.state.ReadPlan;
 import io.termflow.log.storage.PartitionId;
-import io.termflow.protocol.message.LogMessage;
 import io.termflow.protocol.message.LogMessage.EncodedPartitionData;
 import io.termflow.protocol.message.LogMessage.FetchedPartitions;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
@@ -117,6 +116,6 @@ public final class FetchService {
               Math.max(Batch.TARGET_ROW_COUNT, (long) (share * MAX_SCANNED_ROW_COUNT)),
               maxBytes));
     }
-    return new FetchedPartitions(partitions, LogMessage.ReplicaState.CURRENT);
+    return new FetchedPartitions(partitions, 0);
   }
 }

@@ -139,17 +139,11 @@ public sealed interface LogMessage extends Message {
   record FetchPartitions(List<PartitionRead> reads)
       implements LogMessage, Request<FetchedPartitions> {}
 
-  record FetchedPartitions(List<EncodedPartitionData> partitions, ReplicaState state)
+  /**
+   * {@code penaltyMillis} is added to this replica's round trip when a client compares replicas.
+   */
+  record FetchedPartitions(List<EncodedPartitionData> partitions, long penaltyMillis)
       implements LogMessage {}
-
-  /** How well a replica suits further fetches. */
-  enum ReplicaState {
-    CURRENT,
-    /** Its network also carries every write to the followers, and fetches delay those. */
-    LEADING,
-    /** It applies entries late, so its readers see old ends. */
-    LAGGING
-  }
 
   /** The wire form of {@link PartitionData}. */
   record EncodedPartitionData(
