@@ -25,7 +25,7 @@ id, so a topic that is created again is a new stream and does not continue at th
 
 ## Where to store errors
 
-They go to one more partition of the table's log, with their own columns. They are then replicated,
+They go to one more partition of the table's log (one per log group; see log-groups.md), with their own columns. They are then replicated,
 expired and dropped with the table, and the log needs no new storage.
 
 One statement writes one partition, so a batch's rows and errors cannot commit together.

@@ -1,0 +1,51 @@
+# Distributing the log to the workers
+
+## Problem
+
+300 views scan 290 million rows/s of a log that grows by 57 MB/s. On separate machines, the bytes that
+reach the workers are the largest flow.
+
+## Bytes
+
+`bin/termflow-workload fan-out` fetches real freight rows from a running log with the scans that each
+design would use, and counts the encoded bytes. It assumes 25 hosts and two tasks per view. The first
+row agrees with the 218 bytes that the log servers sent on separate machines. The per-host designs were
+measured only this way; no relay was built, so their last column is reasoned.
+
+| Design | Bytes per event | Effect of losing one of 25 hosts |
+|---|---|---|
+| Each task fetches its columns, filtered at the log (chosen) | 217 | Its own views reset: 30 to 32 of 300, measured |
+| Each task fetches its columns, unfiltered | 1,648 | The same |
+| Each host fetches the columns of all its tasks, or gets them from a relay | 552 | The same, and the views of all hosts that it relays to stall until they reconnect |
+| The same, with the union of their filters | 317 | The same; such a stream suits one host, so it cannot be relayed |
+| Each host fetches half of the partitions, with tasks placed to match | 330 | As for relays |
+| The same, with the union of the filters | 276 | Its own views reset |
+
+Sharing a fetch was expected to save bytes, and does not. Most views need a twelfth of the rows and a
+few columns. A union has the rows of one view with the columns of another, and must include the filters'
+columns too. Relays would move the sending off the log, but more log groups do that with fewer bytes.
+
+The balance changes with density. A host never needs more than the log's 28 bytes per event, and a task
+needs 0.36 on average, so a copy per host is smaller from about 80 tasks per host. The 3,000-view run had
+95, and its hosts received 35 bytes per event.
+
+## Sources placed by partition
+
+Here every view has a task at every partition, and only partial results cross the network. It was run
+by giving all views parallelism 12, on 12 machines with 12 partitions at 2 million events/s. The tasks
+still fetched remotely, so the bytes of a local fetch are subtracted.
+
+| | Parallelism 2 | Parallelism 12 |
+|---|---|---|
+| Bytes per event from workers | 77 | 122 |
+| All bytes per event | 347 | 417, or about 200 with local fetches |
+| Worker cores | 11.6 | 27.7, with a fifth of the reads |
+| Steady staleness, p99 | 0.58 s | 1.25 s |
+| Views with a task on one machine | 50 | All 300 |
+
+It would save 40% of the bytes, but every failure would reset every view, which gives up the purpose
+of the engine.
+
+## Choice
+
+Filtering at the log stays, and log groups (log-groups.md) spread its cost.
