@@ -37,7 +37,12 @@ the replica killed 11 s earlier was still starting, so there was no quorum: a re
 listed as `ALIVE` before it can vote. The 2.11 and 4.83 s had a new leader within 0.7 s, and coincided
 with other jobs' load; their cause was not established.
 
-The election took 43 to 580 ms, and the workers' registration 17 to 1,096 ms. Both were shortest on a
+One more run had quiet cores (load average 10), with a steady p99 of 0.33 s. The worst staleness was
+1.14 and 0.95 s for a killed coordinator, 1.11 and 1.09 s for a frozen one, 0.78 and 0.72 s for a killed
+log leader, and 1.01 s twice for a frozen one: at most 0.82 s extra. There is no quiet run of the old
+code, and none with 400 workers.
+
+In the loaded runs, the election took 43 to 580 ms, and the workers' registration 17 to 1,096 ms. Both were shortest on a
 member that had led before, whose classes were loaded and linked. That cost of a first leadership is the
 largest part that remains. A rehearsal on the followers was not built.
 
