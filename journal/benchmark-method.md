@@ -40,7 +40,7 @@ and so made the extra staleness of unaffected views look like 0. Late warm-up re
 
 ## Reaching 5,000 stale requests in a storm
 
-A held channel carries only a few messages, so the storm gives a third of the views parallelism 5.
+A held channel carries only a few messages, so the first storm gave a third of the views parallelism 5.
 That is heavier than the user's layout. Two ways to leave those views alone were tried, with temporary
 views of an empty table:
 
@@ -55,3 +55,14 @@ For the second we expected one barrier per aggregate and channel, and got a tent
 method stays. The parallelism is now set before the first kill, because its resets had separated the
 first kill from the others, and the 10 s between the kills is now a criterion. The count of withheld
 requests is not known, so "all refused" is checked only through the answers.
+
+That was a wrong conclusion: it counted channels, and the cost is in rows and cold tasks. With 400
+workers at 2 million events/s the first storm had 8,605 refusals and no further reset, but the views
+were fresh only 76.5 s after the last kill, unaffected views were up to 15 s staler, and memory reached
+112 GB. The full load leaves that machine little idle time, and the scenario added 300 tasks to it and
+stalled 100 views. So it measured another load than the one that T9 names.
+
+The storm now leaves the parallelism of the freight views alone, and holds those of one host. Four
+temporary views of parallelism 28 supply the other requests. Unlike in the attempt above, their table
+gets rows while term N is held, so every channel carries a batch that would be counted twice if it were
+accepted, and their exact result is a criterion. Three such views gave 4,570 refusals on 30 workers.

@@ -7,9 +7,6 @@ import io.termflow.benchmark.client.StepWriter;
 import io.termflow.benchmark.client.SystemTables;
 import io.termflow.benchmark.client.SystemTables.TaskPlacement;
 import io.termflow.benchmark.client.SystemTables.ViewStatus;
-import io.termflow.benchmark.client.TaskGroup;
-import io.termflow.benchmark.history.ViewHistory;
-import io.termflow.benchmark.workload.SqlText;
 import io.termflow.cli.CommandException;
 import io.termflow.cli.cluster.ClusterLayout;
 import io.termflow.cli.cluster.NodeProcess.Signal;
@@ -21,14 +18,11 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -38,19 +32,19 @@ import java.util.stream.IntStream;
 public final class FaultInjector implements AutoCloseable {
   private static final int OVERLAP_VIEW_COUNT = 40;
   private static final Duration CATCH_UP_BACKLOG = Duration.ofSeconds(8);
-  private static final int STORM_REQUEST_COUNT = 5000;
-  private static final int STORM_PARALLELISM = 5;
-  private static final int ALTER_CONNECTION_COUNT = 16;
   private static final int SLOW_INPUT_STATEMENT_COUNT = 100;
   private static final int SLOW_INPUT_ROWS_PER_STATEMENT = 10_000;
 
   private final FaultContext context;
   private final SystemTables tables;
-  private int workerFaultCount;
+  private final TargetSelector targets;
+  private final ViewControl viewControl;
 
   public FaultInjector(FaultContext context) {
     this.context = context;
     tables = new SystemTables(context.frontends());
+    targets = new TargetSelector(context, tables);
+    viewControl = new ViewControl(context.frontends(), tables);
   }
 
   public Fault injectFault(Scenario scenario) throws IOException, SQLException {
@@ -61,9 +55,9 @@ public final class FaultInjector implements AutoCloseable {
         () -> tables.getNodeIds("state = 'DEAD'").isEmpty());
     try (var session = new FaultSession(context, tables)) {
       switch (scenario) {
-        case KILL -> failWorker(session, Signal.KILL);
+        case KILL -> targets.failWorker(session, Signal.KILL);
         case FREEZE -> freezeWorker(session);
-        case STORM -> injectStorm(session);
+        case STORM -> new ResetStorm(context, tables, targets, viewControl).inject(session);
         case OVERLAP -> injectOverlap(session);
         case STALL -> stallView(session);
         case CATCH_UP -> resetLaggingViews(session);
@@ -90,149 +84,12 @@ public final class FaultInjector implements AutoCloseable {
     }
   }
 
-  /**
-   * Fails the busiest worker the first time, the one with most state the second time, then random
-   * ones.
-   */
-  private void failWorker(FaultSession session, Signal signal) {
-    List<TaskPlacement> tasks = session.getLiveTasks();
-    List<String> workers = tasks.stream().map(TaskPlacement::nodeId).distinct().sorted().toList();
-    switch (workerFaultCount++) {
-      case 0 ->
-          session.failNodes(
-              List.of(
-                  Collections.max(
-                      workers, Comparator.comparingDouble(context.resources()::getRecentCores))),
-              signal,
-              "busiest");
-      case 1 -> {
-        Map<String, ViewStatus> views = tables.getViews();
-        Map<String, Long> taskCounts =
-            tasks.stream()
-                .collect(Collectors.groupingBy(TaskPlacement::view, Collectors.counting()));
-        Map<String, Long> stateBytes =
-            tasks.stream()
-                .collect(
-                    Collectors.groupingBy(
-                        TaskPlacement::nodeId,
-                        Collectors.summingLong(
-                            task ->
-                                requireNonNull(views.get(task.view())).stateBytes()
-                                    / taskCounts.getOrDefault(task.view(), 1L))));
-        Map.Entry<String, Long> largest =
-            Collections.max(stateBytes.entrySet(), Map.Entry.comparingByValue());
-        session.failNodes(
-            List.of(largest.getKey()),
-            signal,
-            "most state, about " + (largest.getValue() >> 20) + " MiB");
-      }
-      default -> session.failNodes(List.of(selectRandom(workers)), signal, "random");
-    }
-  }
-
   /** The worker resumes after it was replaced, and while its former views are still probed. */
   private void freezeWorker(FaultSession session) throws IOException {
-    failWorker(session, Signal.STOP);
+    targets.failWorker(session, Signal.STOP);
     session.waitUntilRecovered();
     Waiting.sleepFor(Duration.ofSeconds(1));
     session.restoreNodes();
-  }
-
-  /**
-   * Three workers fail and restart, while a third of the views have their terms N and N+1 held
-   * until term N+2.
-   */
-  private void injectStorm(FaultSession session) throws IOException {
-    List<String> heldViews =
-        context.history().getViews().stream()
-            .map(ViewHistory::getView)
-            .limit(Math.ceilDiv(context.history().getViews().size(), 3))
-            .toList();
-    // A held channel carries only a few messages, so thousands need many channels.
-    heldViews.forEach(session::addAffectedView);
-    session.recordFailure(
-        "set the parallelism of " + heldViews.size() + " views to " + STORM_PARALLELISM);
-    alterViews(heldViews, "SET (parallelism = " + STORM_PARALLELISM + ")");
-    session.waitUntilRecovered();
-    failWorker(session, Signal.KILL);
-    long firstFailureNanos = session.getLastFailureNanos();
-    session.waitUntilRecovered();
-    session.restoreNodes();
-    Map<String, ViewStatus> views = tables.getViews();
-    Map<String, Long> lastHeldTerms = new TreeMap<>();
-    heldViews.forEach(view -> lastHeldTerms.put(view, requireNonNull(views.get(view)).term() + 1));
-    lastHeldTerms.forEach(this::holdChannels);
-    for (int termIncrement = 0; termIncrement < 2; termIncrement++) {
-      Waiting.sleepFor(Duration.ofSeconds(2));
-      failMember(session, lastHeldTerms.keySet());
-      Map<String, ViewStatus> current = tables.getViews();
-      int increment = termIncrement;
-      alterViews(
-          heldViews.stream()
-              .filter(
-                  view ->
-                      requireNonNull(current.get(view)).term()
-                          < requireNonNull(lastHeldTerms.get(view)) + increment)
-              .toList(),
-          "RESET");
-      if (termIncrement == 1) {
-        session.waitUntilRecovered();
-      }
-      session.restoreNodes();
-    }
-    session.addCriterion(
-        Criterion.createMaximum(
-            "T9 time from the first failure to the third (s)",
-            (session.getLastFailureNanos() - firstFailureNanos) / 1e9,
-            10));
-    Map<String, ViewStatus> beforeRelease = tables.getViews();
-    Map<String, Long> refusalsBefore = tables.getStaleRefusals();
-    lastHeldTerms.keySet().forEach(this::releaseChannels);
-    Waiting.sleepFor(Duration.ofSeconds(3));
-    Waiting.waitUntil(
-        Duration.ofSeconds(30),
-        Duration.ofMillis(200),
-        () -> countNewRefusals(refusalsBefore, "") > 0);
-    long refusalCount = countNewRefusals(refusalsBefore, "");
-    session.addCriterion(
-        Criterion.createMinimum(
-            "T9 stale requests refused", (double) refusalCount, STORM_REQUEST_COUNT));
-    session.addCriterion(
-        Criterion.createInvariant("T9 releases without any refusal", refusalCount > 0 ? 0 : 1));
-    session.addCriterion(
-        Criterion.createInvariant(
-            "T9 refusals by a coordinator", countNewRefusals(refusalsBefore, "coordinator")));
-    session.addCriterion(
-        Criterion.createInvariant(
-            "T9 views reset after the release",
-            tables.getViews().values().stream()
-                .filter(view -> view.term() != beforeRelease.getOrDefault(view.name(), view).term())
-                .count()));
-  }
-
-  private void alterViews(List<String> views, String action) {
-    try (var tasks = new TaskGroup("alter", ALTER_CONNECTION_COUNT)) {
-      Queue<String> remaining = new ConcurrentLinkedQueue<>(views);
-      for (int index = 0; index < ALTER_CONNECTION_COUNT; index++) {
-        tasks.submit(
-            () -> {
-              try (var client = new SqlClient(context.frontends(), 0)) {
-                for (String view = remaining.poll(); view != null; view = remaining.poll()) {
-                  client.execute(
-                      "ALTER MATERIALIZED VIEW " + SqlText.quoteIdentifier(view) + " " + action);
-                }
-              }
-            });
-      }
-      tasks.awaitAll();
-    }
-  }
-
-  private long countNewRefusals(Map<String, Long> before, String nodePrefix) {
-    return tables.getStaleRefusals().entrySet().stream()
-        .filter(node -> node.getKey().startsWith(nodePrefix))
-        .mapToLong(node -> Math.max(0, node.getValue() - before.getOrDefault(node.getKey(), 0L)))
-        .sum();
   }
 
   /**
@@ -267,23 +124,13 @@ public final class FaultInjector implements AutoCloseable {
     }
     session.failNodes(workers, Signal.KILL, "whole hosts");
     Waiting.sleepFor(Duration.ofMillis(100));
-    failMember(session, Set.copyOf(session.getAffectedViews()));
-  }
-
-  private void failMember(FaultSession session, Set<String> views) {
-    List<TaskPlacement> tasks = session.getLiveTasks();
-    List<TaskPlacement> members =
-        tasks.stream().filter(task -> views.contains(task.view())).toList();
-    session.failNodes(
-        List.of(selectRandom(members.isEmpty() ? tasks : members).nodeId()),
-        Signal.KILL,
-        "member of an affected view");
+    targets.failMember(session, Set.copyOf(session.getAffectedViews()));
   }
 
   /** Stalls the views of one worker, and then resets them, so that they recover over a backlog. */
   private void resetLaggingViews(FaultSession session) {
     List<TaskPlacement> tasks = session.getLiveTasks();
-    String worker = selectRandom(tasks).nodeId();
+    String worker = targets.selectRandom(tasks).nodeId();
     List<String> views =
         tasks.stream()
             .filter(task -> task.nodeId().equals(worker))
@@ -293,23 +140,23 @@ public final class FaultInjector implements AutoCloseable {
     views.forEach(
         view -> {
           session.addAffectedView(view);
-          holdChannels(view, requireNonNull(statuses.get(view)).term());
+          viewControl.holdChannels(view, requireNonNull(statuses.get(view)).term());
         });
     session.recordFailure("hold the channels of the " + views.size() + " views on " + worker);
     Waiting.sleepFor(CATCH_UP_BACKLOG);
     session.recordFailure("reset them");
-    alterViews(views, "RESET");
-    views.forEach(this::releaseChannels);
+    viewControl.resetViews(views);
+    views.forEach(viewControl::releaseChannels);
   }
 
   private void stallView(FaultSession session) {
-    String view = selectRandom(session.getLiveTasks()).view();
+    String view = targets.selectRandom(session.getLiveTasks()).view();
     session.addAffectedView(view);
-    holdChannels(view, 1_000_000);
+    viewControl.holdChannels(view, 1_000_000);
     session.recordFailure("hold the channels of " + view);
     measureMemoryGrowth(session);
     session.recordFailure("release the channels of " + view);
-    releaseChannels(view);
+    viewControl.releaseChannels(view);
   }
 
   /**
@@ -360,26 +207,11 @@ public final class FaultInjector implements AutoCloseable {
     String condition = "role = '" + role + "' AND state = 'ALIVE'";
     List<String> leaders = tables.getNodeIds(condition + " AND is_leader");
     session.failNodes(
-        List.of(selectRandom(leaders.isEmpty() ? tables.getNodeIds(condition) : leaders)),
+        List.of(targets.selectRandom(leaders.isEmpty() ? tables.getNodeIds(condition) : leaders)),
         signal,
         leaders.isEmpty() ? "random" : "leader");
     Waiting.sleepFor(Duration.ofSeconds(4));
     session.restoreNodes();
-  }
-
-  private void holdChannels(String view, long lastTerm) {
-    tables.execute(
-        "CALL termflow.hold_channels(" + SqlText.quoteLiteral(view) + ", " + lastTerm + ")");
-  }
-
-  private void releaseChannels(String view) {
-    tables.execute("CALL termflow.release_channels(" + SqlText.quoteLiteral(view) + ")");
-  }
-
-  private <T> T selectRandom(List<T> values) {
-    CommandException.check(
-        !values.isEmpty(), "no live node is left for the fault; use more --workers");
-    return values.get(context.random().nextInt(values.size()));
   }
 
   @Override
