@@ -61,14 +61,14 @@ class RatisConsensusTest {
       Replica deposed = group.appendValues(1, 4);
       long term = deposed.leaderTerm;
       // The frozen loop learns nothing, so the calls below reach a member that believes it leads.
-      CompletableFuture<Boolean> thaw = new CompletableFuture<>();
-      deposed.loop.execute(thaw::join);
+      CompletableFuture<Boolean> resumption = new CompletableFuture<>();
+      deposed.loop.execute(resumption::join);
       CompletableFuture<?> append = deposed.appendValue(term, -1, 4);
       CompletableFuture<?> confirmation = deposed.confirmLeadership(term);
       group.setIsolated(deposed.index, true);
       TestGroup.waitUntil(() -> group.findLeader() != deposed);
       group.appendValues(5, 4);
-      thaw.complete(true);
+      resumption.complete(true);
 
       assertThrows(ExecutionException.class, append::get);
       assertThrows(ExecutionException.class, confirmation::get);

@@ -23,7 +23,7 @@ class VoteGuardTest {
   }
 
   @Test
-  void recoveringMemberRespectsWhatItMayHaveForgotten() {
+  void recoveringMemberRespectsVotesThatItMayHaveLost() {
     VoteGuard guard = createGuard(3, true);
     assertFalse(guard.admitLeader(5));
     assertFalse(guard.admitVote(6, LATEST_ENTRY, false));

@@ -109,7 +109,7 @@ final class ScriptedWorker implements NodeSession.Listener {
       }
       case FenceView(long viewId, long term) -> fenceView(viewId, term);
       case UpdateHolders update -> getTask(update.task()).holders = update.holders();
-      case TaskMessage.DropStandby _, TaskMessage.RehearseView _ -> {}
+      case TaskMessage.DropStandby _, TaskMessage.WarmUpView _ -> {}
       case Barrier barrier -> handleBarrier(getTask(barrier.task()), barrier);
       default -> throw new AssertionError(message);
     }

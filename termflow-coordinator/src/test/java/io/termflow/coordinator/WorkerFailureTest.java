@@ -88,7 +88,7 @@ class WorkerFailureTest {
   }
 
   @Test
-  void epochDoesNotCommitWhenTheLastAwaitedWorkerDies() {
+  void epochDoesNotCommitWhenTheLastAwaitedWorkerFails() {
     cluster.script.isStalled =
         task -> task.viewId() == viewId && (task.taskIndex() == 1 || task.term() > 1);
     simulation.runFor(1000);
@@ -183,7 +183,7 @@ class WorkerFailureTest {
   }
 
   @Test
-  void viewThatFailsForeverBacksOffAndDisturbsNoOther() {
+  void viewThatFailsForeverBacksOffAndDelaysNoOther() {
     cluster.script.findFailure =
         deploy ->
             deploy.task().viewId() == viewId

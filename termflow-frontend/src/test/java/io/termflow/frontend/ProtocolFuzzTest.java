@@ -54,7 +54,7 @@ class ProtocolFuzzTest {
   }
 
   @Test
-  void malformedAndStalledClientsHarmNoOtherClient(@TempDir Path directory) throws Exception {
+  void malformedAndStalledClientsAffectNoOtherClient(@TempDir Path directory) throws Exception {
     try (FrontendFixture frontend = new FrontendFixture(directory);
         Connection connection = frontend.connect();
         Statement statement = connection.createStatement();

@@ -114,7 +114,7 @@ final class Model {
           case BALANCES ->
               accounts.values().stream()
                   .map(row -> row.accountId() + "," + row.region() + "," + row.balance());
-          case RICHEST ->
+          case TOP_BALANCES ->
               accounts.values().stream()
                   .sorted(
                       Comparator.comparingLong(AccountRow::balance)

@@ -11,7 +11,8 @@ enum ViewShape {
   REGIONS(
       "SELECT region, count(*) AS row_count, sum(amount) AS total FROM $events JOIN $accounts USING (account_id) WHERE amount < 2000 GROUP BY 1"),
   BALANCES("SELECT account_id, region, balance FROM $accounts"),
-  RICHEST("SELECT account_id, balance FROM $accounts ORDER BY balance DESC, account_id LIMIT 5");
+  TOP_BALANCES(
+      "SELECT account_id, balance FROM $accounts ORDER BY balance DESC, account_id LIMIT 5");
 
   private final String template;
 

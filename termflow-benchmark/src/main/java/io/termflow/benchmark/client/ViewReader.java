@@ -20,23 +20,23 @@ import java.util.random.RandomGenerator;
 /** The two kinds of read of one view: a lookup by its leading key, and a scan. Thread-safe. */
 final class ViewReader {
   private static final int MAX_WHOLE_ROW_COUNT = 2_000;
-  private static final long SURVEY_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final long KEY_SAMPLE_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
   private static final double LOOKUP_SHARE = 0.8;
 
   /**
    * What a recent whole read showed: keys to look up, and the statements that suit the view's size.
    */
-  private record Survey(List<List<String>> keys, String lookupSql, String scanSql) {}
+  private record KeySample(List<List<String>> keys, String lookupSql, String scanSql) {}
 
   private final ViewHistory view;
   private final String wholeSql;
-  private final AtomicLong nextSurveyNanos = new AtomicLong();
-  private volatile Survey survey;
+  private final AtomicLong nextKeySampleNanos = new AtomicLong();
+  private volatile KeySample keySample;
 
   ViewReader(ViewHistory view) {
     this.view = view;
     wholeSql = formatRead("LIMIT " + (MAX_WHOLE_ROW_COUNT + 1));
-    survey = new Survey(List.of(), wholeSql, wholeSql);
+    keySample = new KeySample(List.of(), wholeSql, wholeSql);
   }
 
   ViewHistory getHistory() {
@@ -45,18 +45,20 @@ final class ViewReader {
 
   /** Reads the view and its epoch in one round trip. */
   Epoch readView(SqlClient client, long nowNanos, RandomGenerator random) throws SQLException {
-    Survey current = survey;
-    long dueNanos = nextSurveyNanos.get();
-    boolean isSurvey =
+    KeySample current = keySample;
+    long dueNanos = nextKeySampleNanos.get();
+    boolean isSampling =
         current.keys().isEmpty()
             || (nowNanos >= dueNanos
-                && nextSurveyNanos.compareAndSet(
+                && nextKeySampleNanos.compareAndSet(
                     dueNanos,
-                    nowNanos + SURVEY_INTERVAL_NANOS / 2 + random.nextLong(SURVEY_INTERVAL_NANOS)));
-    boolean isLookup = !isSurvey && random.nextDouble() < LOOKUP_SHARE;
+                    nowNanos
+                        + KEY_SAMPLE_INTERVAL_NANOS / 2
+                        + random.nextLong(KEY_SAMPLE_INTERVAL_NANOS)));
+    boolean isLookup = !isSampling && random.nextDouble() < LOOKUP_SHARE;
     PreparedStatement statement =
         client.prepareStatement(
-            isSurvey ? wholeSql : isLookup ? current.lookupSql() : current.scanSql());
+            isSampling ? wholeSql : isLookup ? current.lookupSql() : current.scanSql());
     if (isLookup) {
       List<String> key = current.keys().get(random.nextInt(current.keys().size()));
       for (int index = 0; index < key.size(); index++) {
@@ -66,14 +68,14 @@ final class ViewReader {
     Epoch epoch = ViewQueries.executePin(statement, view);
     statement.getMoreResults();
     try (ResultSet rows = statement.getResultSet()) {
-      if (isSurvey) {
-        survey = createSurvey(rows);
+      if (isSampling) {
+        keySample = createKeySample(rows);
       }
     }
     return epoch;
   }
 
-  private Survey createSurvey(ResultSet rows) throws SQLException {
+  private KeySample createKeySample(ResultSet rows) throws SQLException {
     ResultSetMetaData columns = rows.getMetaData();
     int leadingCount = Math.min(2, columns.getColumnCount());
     List<List<String>> leadingValues = new ArrayList<>();
@@ -96,7 +98,7 @@ final class ViewReader {
             .map(values -> values.subList(0, keyLength))
             .filter(key -> !key.contains(null))
             .toList();
-    return new Survey(
+    return new KeySample(
         keys,
         formatRead(condition.toString()),
         isLarge

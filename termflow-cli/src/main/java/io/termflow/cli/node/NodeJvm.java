@@ -147,7 +147,9 @@ public final class NodeJvm {
       // overlap, because state is uneven and an untouched heap costs only address space.
       youngMib =
           Math.clamp(
-              memoryMib / 8 / workerCount, 16, isCrowded(workerCount, processorCount) ? 64 : 384);
+              memoryMib / 8 / workerCount,
+              16,
+              isOversubscribed(workerCount, processorCount) ? 64 : 384);
       maximumMib = Math.clamp(memoryMib / 2 / workerCount, Math.min(6144, memoryMib / 2), 30720);
       options.addAll(
           List.of(
@@ -190,7 +192,7 @@ public final class NodeJvm {
   private static List<String> getWorkerDensityOptions(int workerCount, int processorCount) {
     // The optimizing compiler makes operators 1.6 times faster, but takes each JVM over 10 s of CPU
     // time. With many workers per core, that starves the views for many minutes.
-    return isCrowded(workerCount, processorCount)
+    return isOversubscribed(workerCount, processorCount)
         // Touching the heaps at the start keeps hundreds of JVMs from faulting them in under the
         // first load.
         ? List.of(
@@ -202,7 +204,7 @@ public final class NodeJvm {
         : List.of("-XX:MaxInlineLevel=4", "-XX:FreqInlineSize=60", "-XX:InlineSmallCode=600");
   }
 
-  private static boolean isCrowded(int workerCount, int processorCount) {
+  private static boolean isOversubscribed(int workerCount, int processorCount) {
     return workerCount > MAX_OPTIMIZED_WORKERS_PER_CORE * processorCount;
   }
 

@@ -2,7 +2,7 @@ package io.termflow.coordinator.membership;
 
 /**
  * The time for which the leader has been running, without its own pauses. Every deadline uses it,
- * so that a pause of the coordinator is never blamed on another node.
+ * so that a pause of the coordinator is never attributed to another node.
  */
 public final class ActiveClock {
   private static final long MAX_STEP_MILLIS = 100;

@@ -14,7 +14,7 @@ import java.util.Map;
 /**
  * Decides when a silent node is dead. Silence alone cannot tell a stopped or cut-off process from
  * one that is starved or collects garbage, so another node on its machine inspects the process.
- * Without such a witness, the timeout is estimated from signs of overload. All times are of the
+ * Without such an inspector, the timeout is estimated from signs of overload. All times are of the
  * {@link ActiveClock}.
  */
 final class FailureDetector {
@@ -23,8 +23,8 @@ final class FailureDetector {
   private static final long MAX_TIMEOUT_MILLIS = 8000;
   private static final long MAX_OVERLOAD_TIMEOUT_MILLIS = 3000;
   private static final long MAX_MACHINE_TIMEOUT_MILLIS = 1500;
-  private static final long CALM_GAP_MILLIS = 450;
-  private static final long CALM_LATENCY_MILLIS = 150;
+  private static final long BASELINE_GAP_MILLIS = 450;
+  private static final long BASELINE_LATENCY_MILLIS = 150;
   private static final long QUIET_MILLIS = 350;
   private static final long LATE_MILLIS = 550;
   private static final long INSPECTION_INTERVAL_MILLIS = 100;
@@ -51,8 +51,8 @@ final class FailureDetector {
   /** A recorded gap shrinks by 1 ms in this many. */
   private static final long GAP_DECAY_DIVISOR = 20;
 
-  /** Node {@code witnessId} is to inspect the process of {@code suspect}. */
-  record Inspection(NodeInfo suspect, String witnessId, long requestMillis) {}
+  /** Node {@code inspectorId} is to inspect the process of {@code suspect}. */
+  record Inspection(NodeInfo suspect, String inspectorId, long requestMillis) {}
 
   private static final class History {
     final NodeInfo node;
@@ -65,7 +65,7 @@ final class FailureDetector {
     int inspectionCount;
     long nextInspectionMillis;
 
-    // What witnesses have reported since the last contact.
+    // What inspectors have reported since the last contact.
     ProcessState processState = ProcessState.UNKNOWN;
     boolean hasBeenBusy;
     int idleCount;
@@ -138,7 +138,7 @@ final class FailureDetector {
   }
 
   /** Returns the nodes that need a ping. */
-  List<String> listQuietNodeIds(long nowMillis) {
+  List<String> listSilentNodeIds(long nowMillis) {
     return histories.values().stream()
         .filter(history -> nowMillis - history.lastContactMillis >= QUIET_MILLIS)
         .map(history -> history.node.nodeId())
@@ -146,34 +146,34 @@ final class FailureDetector {
   }
 
   /**
-   * Returns one inspection per late node, each time by another witness, so that a slow witness
+   * Returns one inspection per late node, each time by another inspector, so that a slow inspector
    * delays nothing.
    */
   List<Inspection> planInspections(long nowMillis) {
     List<History> lateNodes = listLateNodes(nowMillis);
     List<Inspection> inspections = new ArrayList<>();
     for (History suspect : isSilenceWidespread(lateNodes) ? List.<History>of() : lateNodes) {
-      List<History> witnesses =
-          nowMillis < suspect.nextInspectionMillis ? List.of() : listWitnesses(suspect, nowMillis);
-      if (!witnesses.isEmpty()) {
-        int witnessIndex =
+      List<History> inspectors =
+          nowMillis < suspect.nextInspectionMillis ? List.of() : listInspectors(suspect, nowMillis);
+      if (!inspectors.isEmpty()) {
+        int inspectorIndex =
             Math.floorMod(
-                suspect.node.nodeId().hashCode() + suspect.inspectionCount++, witnesses.size());
+                suspect.node.nodeId().hashCode() + suspect.inspectionCount++, inspectors.size());
         suspect.nextInspectionMillis = nowMillis + INSPECTION_INTERVAL_MILLIS;
         inspections.add(
-            new Inspection(suspect.node, witnesses.get(witnessIndex).node.nodeId(), nowMillis));
+            new Inspection(suspect.node, inspectors.get(inspectorIndex).node.nodeId(), nowMillis));
       }
     }
     return inspections;
   }
 
   /** Prefers the nodes with the suspect's address to those that only share its failure domain. */
-  private List<History> listWitnesses(History suspect, long nowMillis) {
-    List<History> punctualNodes =
+  private List<History> listInspectors(History suspect, long nowMillis) {
+    List<History> responsiveNodes =
         histories.values().stream().filter(history -> !history.isLate(nowMillis)).toList();
-    List<History> neighbors = punctualNodes.stream().filter(suspect::sharesAddressWith).toList();
+    List<History> neighbors = responsiveNodes.stream().filter(suspect::sharesAddressWith).toList();
     return neighbors.isEmpty()
-        ? punctualNodes.stream()
+        ? responsiveNodes.stream()
             .filter(history -> history.node.hostId().equals(suspect.node.hostId()))
             .toList()
         : neighbors;
@@ -281,8 +281,8 @@ final class FailureDetector {
     // Slow commits show overload before any gap does: a starved collector pauses a JVM abruptly.
     long extraMillis =
         Math.max(
-            8 * (typicalGapMillis - CALM_GAP_MILLIS),
-            16 * (commitLatencyMillis - CALM_LATENCY_MILLIS));
+            8 * (typicalGapMillis - BASELINE_GAP_MILLIS),
+            16 * (commitLatencyMillis - BASELINE_LATENCY_MILLIS));
     return Math.clamp(
         MIN_TIMEOUT_MILLIS + extraMillis, MIN_TIMEOUT_MILLIS, MAX_OVERLOAD_TIMEOUT_MILLIS);
   }

@@ -304,7 +304,7 @@ public final class Membership {
   /** Called about twenty times a second. */
   public void checkDeadlines(long commitLatencyMillis) {
     detector.setCommitLatency(commitLatencyMillis);
-    detector.listQuietNodeIds(clock.getMillis()).forEach(this::pingNode);
+    detector.listSilentNodeIds(clock.getMillis()).forEach(this::pingNode);
     detector.planInspections(clock.getMillis()).forEach(this::startInspection);
     boolean isGraceOver = isInGracePeriod && hasGraceExpired();
     if (isConfirmingFailures
@@ -350,7 +350,7 @@ public final class Membership {
   private void startInspection(FailureDetector.Inspection inspection) {
     NodeInfo suspect = inspection.suspect();
     loop.observe(
-        requireNonNull(findConnection(inspection.witnessId()))
+        requireNonNull(findConnection(inspection.inspectorId()))
             .call(new InspectProcess(suspect.nodeId(), suspect.pid()), INSPECTION_TIMEOUT_MILLIS),
         report -> detector.recordInspection(inspection, report.state(), clock.getMillis()),
         _ -> {});

@@ -21,21 +21,21 @@ public final class HolderSelector {
   private static final int SUBSTITUTE_COUNT = 2;
 
   private final Map<String, NodeRecord> liveWorkers = new LinkedHashMap<>();
-  private final Set<String> undesirableIds = new HashSet<>();
+  private final Set<String> deprioritizedIds = new HashSet<>();
   private final boolean hasOneHost;
   private final int copyCount;
   private final int candidateCount;
 
-  /** An undesirable worker is a candidate only if there is no other. */
-  public HolderSelector(List<NodeRecord> workers, Predicate<NodeRecord> isUndesirable) {
+  /** A deprioritized worker is a candidate only if there is no other. */
+  public HolderSelector(List<NodeRecord> workers, Predicate<NodeRecord> isDeprioritized) {
     List<NodeRecord> knownWorkers =
         workers.stream().filter(worker -> worker.isAlive() || !worker.isDraining()).toList();
     hasOneHost = knownWorkers.stream().map(NodeRecord::getHostId).distinct().count() == 1;
     for (NodeRecord worker : workers) {
       if (worker.isAlive()) {
         liveWorkers.put(worker.getNodeId(), worker);
-        if (isUndesirable.test(worker)) {
-          undesirableIds.add(worker.getNodeId());
+        if (isDeprioritized.test(worker)) {
+          deprioritizedIds.add(worker.getNodeId());
         }
       }
     }
@@ -58,7 +58,7 @@ public final class HolderSelector {
       NodeRecord worker = liveWorkers.get(candidate.nodeId());
       if (worker == null
           || worker.incarnation() != candidate.incarnation()
-          || undesirableIds.contains(candidate.nodeId())) {
+          || deprioritizedIds.contains(candidate.nodeId())) {
         return false;
       }
     }
@@ -76,19 +76,19 @@ public final class HolderSelector {
   public HolderPolicy createPolicy(
       TaskId task, NodeRecord owner, List<String> preferredIds, List<String> memberIds) {
     long key = task.viewId() * ClusterState.MAX_PARALLELISM + task.taskIndex() / 2;
-    int partnerIndex = task.taskIndex() ^ 1;
-    String partnerId = partnerIndex < memberIds.size() ? memberIds.get(partnerIndex) : "";
+    int pairedTaskIndex = task.taskIndex() ^ 1;
+    String pairedTaskId = pairedTaskIndex < memberIds.size() ? memberIds.get(pairedTaskIndex) : "";
     Map<String, RankedWorker> bestByDomain = new HashMap<>();
     for (NodeRecord worker : liveWorkers.values()) {
       String nodeId = worker.getNodeId();
 
       double rank =
-          nodeId.equals(partnerId)
+          nodeId.equals(pairedTaskId)
               ? -2
               : Rendezvous.computeRank(key, nodeId)
                   + (memberIds.contains(nodeId) ? 1 : preferredIds.contains(nodeId) ? -1 : 0);
       RankedWorker ranked =
-          new RankedWorker(worker, undesirableIds.contains(nodeId) ? rank + 1e6 : rank);
+          new RankedWorker(worker, deprioritizedIds.contains(nodeId) ? rank + 1e6 : rank);
       bestByDomain.merge(
           getDomain(worker),
           ranked,
@@ -117,7 +117,7 @@ public final class HolderSelector {
         : liveWorkers.values().stream()
             .filter(
                 worker ->
-                    !undesirableIds.contains(worker.getNodeId())
+                    !deprioritizedIds.contains(worker.getNodeId())
                         && !domains.contains(getDomain(worker)))
             .min(
                 Comparator.comparingDouble(

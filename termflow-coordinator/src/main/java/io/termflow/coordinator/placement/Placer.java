@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * they act as priorities.
  */
 public final class Placer {
-  private static final double UNDESIRABLE_PENALTY = 1e8;
+  private static final double DEPRIORITIZED_PENALTY = 1e8;
   private static final double FULL_PENALTY = 1e6;
   private static final double SAME_HOST_PENALTY = 1e4;
   private static final double STANDBY_BONUS = 1000;
@@ -35,14 +35,14 @@ public final class Placer {
 
   private static final class Candidate {
     final NodeRecord node;
-    final boolean isUndesirable;
+    final boolean isDeprioritized;
     int taskCount;
     double busyFraction;
     long stateBytes;
 
-    Candidate(NodeRecord node, boolean isUndesirable) {
+    Candidate(NodeRecord node, boolean isDeprioritized) {
       this.node = node;
-      this.isUndesirable = isUndesirable;
+      this.isDeprioritized = isDeprioritized;
     }
   }
 
@@ -58,9 +58,9 @@ public final class Placer {
     this.brokenLinks = brokenLinks;
   }
 
-  /** An undesirable worker gets a task only if there is no other. */
-  public void addWorker(NodeRecord worker, boolean isUndesirable) {
-    candidates.put(worker.getNodeId(), new Candidate(worker, isUndesirable));
+  /** A deprioritized worker gets a task only if there is no other. */
+  public void addWorker(NodeRecord worker, boolean isDeprioritized) {
+    candidates.put(worker.getNodeId(), new Candidate(worker, isDeprioritized));
   }
 
   public void addTask(String nodeId, TaskLoad load) {
@@ -83,12 +83,12 @@ public final class Placer {
     }
   }
 
-  /** Returns the task count of each worker that is not undesirable. */
+  /** Returns the task count of each worker that is not deprioritized. */
   public Map<String, Integer> getTaskCounts() {
     Map<String, Integer> counts = new LinkedHashMap<>();
     candidates.forEach(
         (nodeId, candidate) -> {
-          if (!candidate.isUndesirable) {
+          if (!candidate.isDeprioritized) {
             counts.put(nodeId, candidate.taskCount);
           }
         });
@@ -105,7 +105,7 @@ public final class Placer {
       for (String nodeId : request.tasks().get(taskIndex).previousIds()) {
         Candidate previous = candidates.get(nodeId);
         if (previous != null
-            && !isUndesirable(previous, request)
+            && !isDeprioritized(previous, request)
             && isCompatible(previous, chosen.values())) {
           chosen.put(taskIndex, previous);
           break;
@@ -140,8 +140,8 @@ public final class Placer {
     return best;
   }
 
-  private static boolean isUndesirable(Candidate candidate, PlacementRequest request) {
-    return candidate.isUndesirable || request.avoidedIds().contains(candidate.node.getNodeId());
+  private static boolean isDeprioritized(Candidate candidate, PlacementRequest request) {
+    return candidate.isDeprioritized || request.avoidedIds().contains(candidate.node.getNodeId());
   }
 
   private boolean isCompatible(Candidate candidate, Collection<Candidate> chosen) {
@@ -187,6 +187,6 @@ public final class Placer {
             > candidate.node.info().memoryBytes() / 2) {
       cost += FULL_PENALTY;
     }
-    return isUndesirable(candidate, request) ? cost + UNDESIRABLE_PENALTY : cost;
+    return isDeprioritized(candidate, request) ? cost + DEPRIORITIZED_PENALTY : cost;
   }
 }

@@ -13,12 +13,12 @@ import java.util.stream.Stream;
 public final class LeaderHistory {
   private static final int MAX_LEADERSHIP_COUNT = 256;
 
-  record Image(List<CoordinatorPosition> endPositions, long forgottenIndex) {}
+  record Image(List<CoordinatorPosition> endPositions, long truncatedIndex) {}
 
   private final Deque<CoordinatorPosition> endPositions = new ArrayDeque<>();
   private long leadershipId;
   private long lastIndex;
-  private long forgottenIndex;
+  private long truncatedIndex;
 
   /**
    * Returns {@link CoordinatorPosition#NONE} in a replicated group, which records no leadership.
@@ -30,7 +30,7 @@ public final class LeaderHistory {
   }
 
   public boolean containsPosition(CoordinatorPosition position) {
-    return position.index() <= forgottenIndex
+    return position.index() <= truncatedIndex
         || Stream.concat(endPositions.stream(), Stream.of(getPosition()))
             .anyMatch(
                 end ->
@@ -41,7 +41,7 @@ public final class LeaderHistory {
   void startLeadership(long newLeadershipId) {
     endPositions.add(getPosition());
     if (endPositions.size() > MAX_LEADERSHIP_COUNT) {
-      forgottenIndex = endPositions.remove().index();
+      truncatedIndex = endPositions.remove().index();
     }
     leadershipId = newLeadershipId;
   }
@@ -52,7 +52,7 @@ public final class LeaderHistory {
 
   Image createImage() {
     return new Image(
-        Stream.concat(endPositions.stream(), Stream.of(getPosition())).toList(), forgottenIndex);
+        Stream.concat(endPositions.stream(), Stream.of(getPosition())).toList(), truncatedIndex);
   }
 
   void loadImage(Image image) {
@@ -60,6 +60,6 @@ public final class LeaderHistory {
     CoordinatorPosition last = endPositions.removeLast();
     leadershipId = last.leadershipId();
     lastIndex = last.index();
-    forgottenIndex = image.forgottenIndex();
+    truncatedIndex = image.truncatedIndex();
   }
 }

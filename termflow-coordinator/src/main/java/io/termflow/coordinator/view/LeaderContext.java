@@ -20,7 +20,7 @@ public record LeaderContext(
     long standbyThresholdBytes,
     PlacementSettings placementSettings) {
   /** Returns whether the worker should get neither tasks nor checkpoint copies. */
-  boolean isUndesirable(NodeRecord worker) {
+  boolean isDeprioritized(NodeRecord worker) {
     return worker.isDraining() || membership.isQuarantined(worker);
   }
 }

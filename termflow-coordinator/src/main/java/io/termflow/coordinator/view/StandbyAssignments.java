@@ -10,8 +10,8 @@ import io.termflow.protocol.message.TaskMessage.AdvanceStandby;
 import io.termflow.protocol.message.TaskMessage.Deploy;
 import io.termflow.protocol.message.TaskMessage.DropStandby;
 import io.termflow.protocol.message.TaskMessage.HolderPolicy;
-import io.termflow.protocol.message.TaskMessage.RehearseView;
 import io.termflow.protocol.message.TaskMessage.TaskId;
+import io.termflow.protocol.message.TaskMessage.WarmUpView;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
@@ -67,7 +67,7 @@ final class StandbyAssignments {
       } else if (policy != null) {
         Member standby = chooseStandby(view, epoch, taskIndex, policy);
         if (standby != null && !standbys.containsValue(standby)) {
-          requestRehearsal(viewId, epoch, standby);
+          requestWarmUp(viewId, epoch, standby);
         }
         assignStandby(viewId, taskIndex, standby);
       }
@@ -95,7 +95,7 @@ final class StandbyAssignments {
             candidateIds.contains(nodeId)
                 && !epoch.owners().contains(nodeId)
                 && context.membership().hasSession(nodeId)
-                && !context.isUndesirable(nodes.getNode(nodeId))
+                && !context.isDeprioritized(nodes.getNode(nodeId))
                 && (nodeId.equals(currentId)
                     || context.clock().getMillis()
                         >= refusalEndMillis.getOrDefault(nodeId, Long.MIN_VALUE));
@@ -123,8 +123,10 @@ final class StandbyAssignments {
     }
   }
 
-  /** The rehearsal is like the rebuild of a view whose input starts at the end of {@code epoch}. */
-  private void requestRehearsal(long viewId, CommittedEpoch epoch, Member standby) {
+  /**
+   * The warm-up run is like the rebuild of a view whose input starts at the end of {@code epoch}.
+   */
+  private void requestWarmUp(long viewId, CommittedEpoch epoch, Member standby) {
     RelationCatalog catalog = context.state().getCatalog();
     Relation.View view = catalog.getView(viewId);
     List<PartitionRange> offsets =
@@ -148,7 +150,7 @@ final class StandbyAssignments {
                 epoch.term(), epoch.epoch(), epoch.timeMicros(), offsets, List.of(), List.of()),
             List.of(),
             new HolderPolicy(List.of(), 1));
-    context.membership().sendMessage(standby, new RehearseView(input, epoch.checkpoints().size()));
+    context.membership().sendMessage(standby, new WarmUpView(input, epoch.checkpoints().size()));
   }
 
   private void announceEpoch(AdvanceStandby request) {

@@ -36,7 +36,7 @@ final class TermDriver {
   /**
    * For how long commits skip the batching delay after a term starts or a client begins to wait.
    */
-  private static final long URGENCY_MILLIS = 500;
+  private static final long URGENT_COMMIT_PERIOD_MILLIS = 500;
 
   private final LeaderContext context;
   private final ViewRecord initialView;
@@ -52,7 +52,7 @@ final class TermDriver {
   private final Map<Integer, HolderPolicy> sentPolicies = new HashMap<>();
   private @Nullable ResetStatus unfinishedReset;
   private boolean isStopped;
-  private long urgencyEndMillis;
+  private long urgentCommitEndMillis;
   private long commitMicros;
 
   TermDriver(
@@ -75,7 +75,7 @@ final class TermDriver {
             && CheckpointLocations.isLost(context.state().getNodes(), view)
             && context.state().listInputViews(view.viewId()).isEmpty();
     unfinishedReset = context.state().findResetInProgress(view.viewId());
-    urgencyEndMillis = context.clock().getMillis() + URGENCY_MILLIS;
+    urgentCommitEndMillis = context.clock().getMillis() + URGENT_COMMIT_PERIOD_MILLIS;
     controller = new TermController(view, progressTimeoutMillis);
   }
 
@@ -109,7 +109,7 @@ final class TermDriver {
 
   /** Starts an epoch for a waiting client. */
   void requestEpoch() {
-    urgencyEndMillis = context.clock().getMillis() + URGENCY_MILLIS;
+    urgentCommitEndMillis = context.clock().getMillis() + URGENT_COMMIT_PERIOD_MILLIS;
     handleEvent(new TermEvent.EpochDue());
   }
 
@@ -154,7 +154,7 @@ final class TermDriver {
               .proposer()
               .proposeChange(
                   proposal.commit(),
-                  context.clock().getMillis() < urgencyEndMillis,
+                  context.clock().getMillis() < urgentCommitEndMillis,
                   outcome -> {
                     if (outcome.isApplied()) {
                       meter.recordEpoch(

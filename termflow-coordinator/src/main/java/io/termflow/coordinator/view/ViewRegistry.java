@@ -95,7 +95,7 @@ public final class ViewRegistry implements Membership.Listener {
 
   /** Takes over the views from the previous leader, whose workers still run their terms. */
   public void adoptViews() {
-    context.state().getViews().forEach(view -> addSupervisor(view).synchronize(false));
+    context.state().getViews().forEach(view -> addSupervisor(view).synchronizeWithRecord(false));
   }
 
   /** Ends the use of the replicated state, which another leader changes from now on. */
@@ -116,16 +116,17 @@ public final class ViewRegistry implements Membership.Listener {
       case CreateRelation _ -> {
         ViewRecord view = context.state().findView(createdId);
         if (view != null) {
-          addSupervisor(view).synchronize(true);
+          addSupervisor(view).synchronizeWithRecord(true);
         }
       }
       case DropRelations _ ->
           List.copyOf(supervisors.keySet()).stream()
               .filter(id -> context.state().findView(id) == null)
               .forEach(this::removeSupervisor);
-      case ResetView(long viewId) -> requireNonNull(supervisors.get(viewId)).synchronize(true);
+      case ResetView(long viewId) ->
+          requireNonNull(supervisors.get(viewId)).synchronizeWithRecord(true);
       case SetParallelism(long viewId, _) ->
-          requireNonNull(supervisors.get(viewId)).synchronize(true);
+          requireNonNull(supervisors.get(viewId)).synchronizeWithRecord(true);
       case SetDraining _ -> invalidateHolders();
       case SetRetention _,
           AttachKafkaSource _,
@@ -324,7 +325,7 @@ public final class ViewRegistry implements Membership.Listener {
       if (context.membership().hasSession(worker.getNodeId())) {
         placer.addWorker(
             worker,
-            context.isUndesirable(worker) || context.membership().isLate(worker.getNodeId()));
+            context.isDeprioritized(worker) || context.membership().isLate(worker.getNodeId()));
       }
     }
     supervisors.values().forEach(supervisor -> supervisor.forEachPlannedTask(placer::addTask));
@@ -336,7 +337,7 @@ public final class ViewRegistry implements Membership.Listener {
     public HolderSelector getHolderSelector() {
       if (holderSelector == null) {
         holderSelector =
-            new HolderSelector(context.state().getNodes().listWorkers(), context::isUndesirable);
+            new HolderSelector(context.state().getNodes().listWorkers(), context::isDeprioritized);
       }
       return holderSelector;
     }

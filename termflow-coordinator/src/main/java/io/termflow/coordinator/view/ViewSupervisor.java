@@ -128,7 +128,7 @@ final class ViewSupervisor {
    *
    * @param isNewTerm whether this leader started the term, so that no worker runs it yet
    */
-  void synchronize(boolean isNewTerm) {
+  void synchronizeWithRecord(boolean isNewTerm) {
     ViewRecord view = getView();
     if (view.term() != loggedTerm) {
       loggedTerm = view.term();
@@ -414,7 +414,7 @@ final class ViewSupervisor {
             _ -> {
               isProposing = false;
               if (context.state().findView(viewId) != null) {
-                synchronize(true);
+                synchronizeWithRecord(true);
                 services.handleViewChange(viewId);
                 services.schedulePlacement();
               }

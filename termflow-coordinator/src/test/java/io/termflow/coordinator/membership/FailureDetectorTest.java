@@ -58,7 +58,7 @@ class FailureDetectorTest {
   }
 
   @Test
-  void timeoutIsOneSecondInACalmCluster() {
+  void timeoutIsOneSecondWithoutOverload() {
     addNodes(false);
     assertEquals(1100, measureDetectionMillis(0));
   }
@@ -95,7 +95,7 @@ class FailureDetectorTest {
   }
 
   @Test
-  void silentMachineIsNotExcusedByItsHeaps() {
+  void heapSizesDoNotExtendTheTimeoutOfASilentMachine() {
     addNodes(false, nodeId -> NODE_IDS.indexOf(nodeId) < 3 ? "lost" : "intact");
     NODE_IDS.forEach(nodeId -> detector.setHeapSize(nodeId, 2000L << 20));
     detector.setCommitLatency(600);

@@ -1,7 +1,6 @@
 package io.termflow.dataflow.result;
 
 import io.termflow.core.batch.Batch;
-import io.termflow.dataflow.task.ResultStore;
 import org.jspecify.annotations.Nullable;
 
 /** Yields the rows of {@code before} as retractions, and then the rows of {@code after}. */

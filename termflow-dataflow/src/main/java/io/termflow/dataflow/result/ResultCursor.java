@@ -10,8 +10,6 @@ import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.dataflow.state.RowStore;
 import io.termflow.dataflow.state.UndoLog;
-import io.termflow.dataflow.task.ResultStore;
-import io.termflow.dataflow.task.RowSlice;
 import java.time.ZoneId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -5,8 +5,6 @@ import io.termflow.core.TermflowException;
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.plan.ScanSpec;
-import io.termflow.dataflow.task.ResultStore;
-import io.termflow.dataflow.task.RowSlice;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.IntStream;

@@ -6,7 +6,6 @@ import io.termflow.core.batch.Batch;
 import io.termflow.core.codec.ByteReader;
 import io.termflow.core.codec.ByteWriter;
 import io.termflow.core.codec.DiskFormat;
-import io.termflow.dataflow.task.StateDelta;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

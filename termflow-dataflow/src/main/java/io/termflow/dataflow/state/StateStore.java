@@ -2,7 +2,6 @@ package io.termflow.dataflow.state;
 
 import io.termflow.core.Checks;
 import io.termflow.core.batch.Batch;
-import io.termflow.dataflow.task.StateDelta;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

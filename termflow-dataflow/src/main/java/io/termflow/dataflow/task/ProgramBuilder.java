@@ -5,7 +5,6 @@ import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.join.JoinOperator;
 import io.termflow.dataflow.join.TableFunctionOperator;
 import io.termflow.dataflow.operator.ColumnLists;
-import io.termflow.dataflow.operator.ExchangeSender;
 import io.termflow.dataflow.operator.Operator;
 import io.termflow.dataflow.operator.OperatorContext;
 import io.termflow.dataflow.operator.RowMerger;

@@ -2,6 +2,8 @@ package io.termflow.dataflow.task;
 
 import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.plan.DataflowPlan;
+import io.termflow.dataflow.result.ResultStore;
+import io.termflow.dataflow.state.StateDelta;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -2,6 +2,7 @@ package io.termflow.dataflow.task;
 
 import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.plan.DataflowPlan;
+import io.termflow.dataflow.result.ResultStore;
 
 /** Creates the programs that execute plans, and the readers of their checkpointed results. */
 public final class TaskPrograms implements TaskProgram.Factory {

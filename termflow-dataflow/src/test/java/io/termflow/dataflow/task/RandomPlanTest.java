@@ -14,6 +14,8 @@ import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.dataflow.plan.SortKey;
 import io.termflow.dataflow.result.NetChanges;
+import io.termflow.dataflow.result.ResultStore;
+import io.termflow.dataflow.result.RowSlice;
 import io.termflow.dataflow.value.ValueOrder;
 import java.util.ArrayList;
 import java.util.Collections;

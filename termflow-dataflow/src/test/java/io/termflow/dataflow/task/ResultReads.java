@@ -10,6 +10,7 @@ import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.dataflow.plan.SortKey;
+import io.termflow.dataflow.result.ResultStore;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

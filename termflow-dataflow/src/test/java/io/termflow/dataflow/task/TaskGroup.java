@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.codec.RecordCodec;
 import io.termflow.dataflow.plan.DataflowPlan;
+import io.termflow.dataflow.result.ResultStore;
+import io.termflow.dataflow.state.StateDelta;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 
 class DigitWordsTest {
   @Test
-  void agreesWithBigDecimalWhateverSurroundsTheText() {
+  void agreesWithBigDecimalRegardlessOfAdjacentBytes() {
     Random random = new Random(1);
     String alphabet = "01234567890123456789012345678901234567899..-/: é";
     for (int trial = 0; trial < 200_000; trial++) {

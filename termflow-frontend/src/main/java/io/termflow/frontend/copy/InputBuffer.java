@@ -2,7 +2,7 @@ package io.termflow.frontend.copy;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
-import io.termflow.frontend.Limits;
+import io.termflow.frontend.limits.Limits;
 import java.util.Arrays;
 
 /** A window {@code data[position..end)} on the COPY data, which grows to hold one whole row. */

@@ -4,7 +4,7 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.cluster.ClusterGateway;
-import io.termflow.frontend.monitoring.MetricSet;
+import io.termflow.frontend.metrics.MetricSet;
 import io.termflow.protocol.message.KafkaMessage.GetKafkaReaders;
 import io.termflow.protocol.message.KafkaMessage.GetKafkaTables;
 import io.termflow.protocol.message.KafkaMessage.KafkaReaders;

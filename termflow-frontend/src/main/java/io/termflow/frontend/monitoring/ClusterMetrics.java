@@ -1,6 +1,7 @@
 package io.termflow.frontend.monitoring;
 
 import io.termflow.core.TermflowException;
+import io.termflow.frontend.metrics.MetricSet;
 import io.termflow.protocol.message.MembershipMessage.ClusterStatus;
 import io.termflow.protocol.message.MembershipMessage.NodeInfo;
 import io.termflow.protocol.message.MembershipMessage.NodeState;

@@ -10,6 +10,7 @@ import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.frontend.metrics.MetricSet;
 import io.termflow.frontend.security.ClientSecurity;
 import io.termflow.frontend.session.Services;
 import io.termflow.protocol.message.StatusMessage.ClusterProgress;

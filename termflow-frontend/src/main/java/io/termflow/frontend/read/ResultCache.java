@@ -1,6 +1,6 @@
 package io.termflow.frontend.read;
 
-import io.termflow.frontend.monitoring.MetricSet;
+import io.termflow.frontend.metrics.MetricSet;
 import io.termflow.protocol.model.CommittedEpoch;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;

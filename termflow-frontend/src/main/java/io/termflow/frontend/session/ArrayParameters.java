@@ -5,7 +5,7 @@ import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.value.ValueFormat;
-import io.termflow.frontend.Limits;
+import io.termflow.frontend.limits.Limits;
 import io.termflow.frontend.system.PostgresTypes;
 import io.termflow.sql.binder.ArrayText;
 import java.nio.BufferUnderflowException;

@@ -2,7 +2,7 @@ package io.termflow.frontend.session;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
-import io.termflow.frontend.Limits;
+import io.termflow.frontend.limits.Limits;
 import java.util.HashMap;
 import java.util.Map;
 

@@ -3,7 +3,7 @@ package io.termflow.frontend.session;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.dataflow.value.TimeZones;
-import io.termflow.frontend.Limits;
+import io.termflow.frontend.limits.Limits;
 import io.termflow.protocol.message.LogMessage.WriteResult;
 import io.termflow.protocol.model.AccessLevel;
 import io.termflow.protocol.model.SqlRole;

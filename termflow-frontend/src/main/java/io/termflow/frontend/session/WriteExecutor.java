@@ -7,9 +7,9 @@ import io.termflow.core.batch.Vector;
 import io.termflow.dataflow.expression.ExpressionCompiler;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
-import io.termflow.frontend.Limits;
 import io.termflow.frontend.copy.CopyDecoder;
 import io.termflow.frontend.copy.CopyInput;
+import io.termflow.frontend.limits.Limits;
 import io.termflow.frontend.query.BatchSource;
 import io.termflow.protocol.message.LogMessage.CheckedMutation;
 import io.termflow.protocol.message.LogMessage.ConflictAction;
@@ -167,7 +167,7 @@ final class WriteExecutor {
   /** Writes the rows, or buffers them until COMMIT, and returns their number. */
   private long appendRows(Relation.Table table) {
     if (session.transaction == null) {
-      return write(table, new InsertRows(rows, null, timeZone));
+      return writeMutation(table, new InsertRows(rows, null, timeZone));
     }
     session.transaction.appendRows(table, rows, writeId);
     return countRows();
@@ -181,7 +181,7 @@ final class WriteExecutor {
   private long writeOrDefer(String command, Relation.Table table, Mutation mutation) {
     Transaction transaction = session.transaction;
     if (transaction == null) {
-      return write(table, mutation);
+      return writeMutation(table, mutation);
     }
     transaction.checkDeferrable(command, session.getSettings());
     long rowCount =
@@ -190,11 +190,11 @@ final class WriteExecutor {
             .write(table, new CheckedMutation(mutation, CheckedMutation.DRY_RUN), null)
             .rowCount();
     transaction.deferStatement(
-        command, rowBytes, () -> write(table, new CheckedMutation(mutation, rowCount)));
+        command, rowBytes, () -> writeMutation(table, new CheckedMutation(mutation, rowCount)));
     return rowCount;
   }
 
-  private long write(Relation.Table table, Mutation mutation) {
+  private long writeMutation(Relation.Table table, Mutation mutation) {
     execution.cancellation.throwIfCanceled();
     WriteResult result = execution.cluster.write(table, mutation, writeId);
     session.getSettings().setLastWrite(result);

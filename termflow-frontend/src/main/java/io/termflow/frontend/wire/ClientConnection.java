@@ -2,8 +2,8 @@ package io.termflow.frontend.wire;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
-import io.termflow.frontend.Limits;
 import io.termflow.frontend.cluster.Cancellation;
+import io.termflow.frontend.limits.Limits;
 import io.termflow.frontend.security.AccessControl;
 import io.termflow.frontend.security.ClientSecurity;
 import io.termflow.frontend.security.ScramExchange;

@@ -2,7 +2,7 @@ package io.termflow.frontend.wire;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
-import io.termflow.frontend.Limits;
+import io.termflow.frontend.limits.Limits;
 import io.termflow.frontend.session.Services;
 import io.termflow.protocol.runtime.Address;
 import java.io.IOException;

@@ -13,7 +13,7 @@ import io.termflow.core.batch.Value;
 import io.termflow.core.codec.ByteWriter;
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
-import io.termflow.frontend.Limits;
+import io.termflow.frontend.limits.Limits;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.binder.CopyOptions;
 import java.io.ByteArrayInputStream;

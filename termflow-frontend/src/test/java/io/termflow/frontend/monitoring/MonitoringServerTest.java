@@ -44,7 +44,7 @@ final class MonitoringServerTest {
   }
 
   @Test
-  void browserShowsStormAndHostileTextWithoutMarkup() throws Exception {
+  void browserShowsStormAndUntrustedTextWithoutMarkup() throws Exception {
     startServer(null);
     String page = renderPage("/#view=" + StormProbe.STALLED_VIEW_ID);
     for (String expected :

@@ -36,8 +36,8 @@ import java.util.stream.IntStream;
 /** A cluster of 3,000 views and 400 workers, ten seconds after one of its 40 hosts failed. */
 final class StormProbe implements ClusterProbe {
   static final int VIEW_COUNT = 3000;
-  static final String HOSTILE_NAME = "<img src=x onerror=alert(1)>\"\n\\{}";
-  static final String HOSTILE_ERROR =
+  static final String UNTRUSTED_NAME = "<img src=x onerror=alert(1)>\"\n\\{}";
+  static final String UNTRUSTED_ERROR =
       "invalid input \"</td><script>document.title='injected'</script>\"";
   static final long STALLED_VIEW_ID = 2;
   private static final int WORKER_COUNT = 400;
@@ -90,7 +90,7 @@ final class StormProbe implements ClusterProbe {
       int worker = id % WORKER_COUNT;
       boolean isReset = worker % 40 == 7;
       boolean isResetting = isReset && id % 3 == 0;
-      String name = id == 1 ? HOSTILE_NAME : "view_" + id;
+      String name = id == 1 ? UNTRUSTED_NAME : "view_" + id;
       ViewState state =
           id == 1 ? ViewState.SUSPENDED : isResetting ? ViewState.RESETTING : ViewState.RUNNING;
       views.add(
@@ -102,7 +102,7 @@ final class StormProbe implements ClusterProbe {
               500,
               id == 1 ? 60_000 : id == STALLED_VIEW_ID ? 20_000 : isResetting ? 10_000 : 400,
               id * 4096L,
-              id == 1 ? HOSTILE_ERROR : null,
+              id == 1 ? UNTRUSTED_ERROR : null,
               id == 1
                   ? List.of()
                   : List.of("worker-" + worker, "worker-" + (worker + 2) % WORKER_COUNT)));

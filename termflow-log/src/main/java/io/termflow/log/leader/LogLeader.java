@@ -135,7 +135,7 @@ public final class LogLeader {
                   for (LogCommand command : commands) {
                     applied = appender.submitCommand(command);
                     if (command instanceof LogCommand.DropTable drop) {
-                      applied = applied.whenComplete((_, _) -> writer.forgetTable(drop.tableId()));
+                      applied = applied.whenComplete((_, _) -> writer.removeTable(drop.tableId()));
                     }
                   }
                   return applied;

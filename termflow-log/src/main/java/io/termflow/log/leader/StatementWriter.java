@@ -84,7 +84,7 @@ final class StatementWriter {
             });
   }
 
-  void forgetTable(long tableId) {
+  void removeTable(long tableId) {
     tableQueues.remove(tableId);
   }
 

@@ -31,7 +31,7 @@ import org.apache.flink.runtime.taskexecutor.TaskManagerRunner;
  * processes.
  */
 public final class FlinkCluster implements AutoCloseable {
-  private static final Duration TIMEOUT = Duration.ofSeconds(120);
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final List<String> OPENED_PACKAGES =
       List.of(
           "java.lang",

@@ -78,7 +78,10 @@ public final class NodeSession {
     this.listener = listener;
     finder =
         new LeaderFinder(
-            loop, environment.getConfig().coordinators(), new SessionHandler(), this::register);
+            loop,
+            environment.getConfig().coordinators(),
+            new SessionHandler(),
+            this::registerWithLeader);
     witness = new PositionWitness(environment, loop);
     heartbeats =
         new HeartbeatSender(
@@ -125,7 +128,7 @@ public final class NodeSession {
     }
   }
 
-  private void register(LeaderFinder.Leader leader) {
+  private void registerWithLeader(LeaderFinder.Leader leader) {
     Connection target = leader.connection();
     if (target == connection && leader.term() == leaderTerm) {
       if (!isRegistered) {

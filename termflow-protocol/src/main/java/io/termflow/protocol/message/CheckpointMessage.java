@@ -1,6 +1,6 @@
 package io.termflow.protocol.message;
 
-import io.termflow.dataflow.task.StateDelta;
+import io.termflow.dataflow.state.StateDelta;
 import io.termflow.protocol.message.Message.Done;
 import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.WorkerEndpoint;

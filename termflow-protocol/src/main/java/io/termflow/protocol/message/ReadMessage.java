@@ -2,7 +2,7 @@ package io.termflow.protocol.message;
 
 import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.plan.ScanSpec;
-import io.termflow.dataflow.task.RowSlice;
+import io.termflow.dataflow.result.RowSlice;
 import io.termflow.protocol.model.Checkpoint;
 import java.util.List;
 

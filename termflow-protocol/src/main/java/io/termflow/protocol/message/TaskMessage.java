@@ -69,7 +69,7 @@ public sealed interface TaskMessage extends Message {
    *
    * @param input describes one task that reads all partitions; it is not deployed
    */
-  record RehearseView(Deploy input, int taskCount) implements TaskMessage {}
+  record WarmUpView(Deploy input, int taskCount) implements TaskMessage {}
 
   record DropStandby(long viewId, int taskIndex) implements TaskMessage {}
 

@@ -4,7 +4,7 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.plan.ScanSpec;
-import io.termflow.dataflow.task.RowSlice;
+import io.termflow.dataflow.result.RowSlice;
 import io.termflow.protocol.message.ReadMessage.CloseCursor;
 import io.termflow.protocol.message.ReadMessage.ReadChanges;
 import io.termflow.protocol.message.ReadMessage.ReadNextPage;

@@ -2,7 +2,7 @@ package io.termflow.protocol.read;
 
 import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.plan.ScanSpec;
-import io.termflow.dataflow.task.RowSlice;
+import io.termflow.dataflow.result.RowSlice;
 import io.termflow.protocol.message.ReadMessage.ReadResult;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.WorkerEndpoint;

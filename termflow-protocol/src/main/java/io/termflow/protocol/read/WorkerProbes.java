@@ -23,8 +23,8 @@ final class WorkerProbes {
 
   private final EventLoop loop;
 
-  /** By node id, the verdicts of the pings in flight. */
-  private final Map<String, CompletableFuture<Boolean>> verdicts = new HashMap<>();
+  /** By node id, the results of the pings in flight. */
+  private final Map<String, CompletableFuture<Boolean>> pingResults = new HashMap<>();
 
   private double peakAnswerMillis;
   private long peakTimeMillis;
@@ -35,23 +35,23 @@ final class WorkerProbes {
 
   /** Returns whether a ping to the worker is overdue. */
   boolean isSilent(String nodeId) {
-    CompletableFuture<Boolean> verdict = verdicts.get(nodeId);
-    return verdict != null && !verdict.getNow(true);
+    CompletableFuture<Boolean> pingResult = pingResults.get(nodeId);
+    return pingResult != null && !pingResult.getNow(true);
   }
 
   /** Completes with whether the worker answers a ping in time. */
   CompletableFuture<Boolean> probeWorker(String nodeId, Connection connection) {
-    CompletableFuture<Boolean> pending = verdicts.get(nodeId);
+    CompletableFuture<Boolean> pending = pingResults.get(nodeId);
     if (pending != null) {
       return pending;
     }
-    CompletableFuture<Boolean> verdict = new CompletableFuture<>();
-    verdicts.put(nodeId, verdict);
+    CompletableFuture<Boolean> pingResult = new CompletableFuture<>();
+    pingResults.put(nodeId, pingResult);
     long startMillis = loop.getMonotonicMillis();
     EventLoop.Timer timer =
         loop.schedule(
             Math.clamp(2 * (long) getPeakAnswerMillis(), MIN_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS),
-            () -> verdict.complete(false));
+            () -> pingResult.complete(false));
     loop.observe(
         connection
             .call(new Message.Ping(), MAX_PING_MILLIS)
@@ -63,11 +63,11 @@ final class WorkerProbes {
             peakTimeMillis = nowMillis;
           }
           timer.cancel();
-          verdicts.remove(nodeId);
-          verdict.complete(isAnswered);
+          pingResults.remove(nodeId);
+          pingResult.complete(isAnswered);
         },
         _ -> {});
-    return verdict;
+    return pingResult;
   }
 
   private double getPeakAnswerMillis() {

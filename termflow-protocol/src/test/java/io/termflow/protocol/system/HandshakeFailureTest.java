@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 final class HandshakeFailureTest {
   @Test
-  void onlyRefusedCertificatesBlameTheCredentials() {
+  void onlyRefusedCertificatesAreReportedAsCredentialErrors() {
     Map.of(
             new SSLException("(certificate_unknown) Received fatal alert: certificate_unknown"),
                 "same --credentials",

@@ -94,7 +94,7 @@ final class AggregateReducer {
     Expression sum = addSum(argument);
     // The count is 0 only if the sum is NULL, but excluding 0 proves that the division cannot fail.
     return type.kind() == TypeKind.NUMERIC
-        ? divide(toNumeric(sum), addCount(argument))
+        ? createQuotient(toNumeric(sum), addCount(argument))
         : context.createCall("/", sum, addCount(argument));
   }
 
@@ -102,7 +102,8 @@ final class AggregateReducer {
     Expression value = toExactValue(argument);
     Expression count = toNumeric(addCount(argument));
     Expression variance =
-        divide(addCoMoment(count, value, value), getPairCount(count, name.endsWith("_pop")));
+        createQuotient(
+            addCoMoment(count, value, value), getPairCount(count, name.endsWith("_pop")));
     if (argument.type().kind() == TypeKind.DOUBLE) {
       variance = propagateNonFinite(variance, List.of(argument));
     }
@@ -126,20 +127,22 @@ final class AggregateReducer {
     Expression xy = addCoMoment(count, exactX, exactY);
     Expression result =
         switch (name) {
-          case "regr_sxx" -> divide(xx, count);
-          case "regr_syy" -> divide(yy, count);
-          case "regr_sxy" -> divide(xy, count);
-          case "regr_slope" -> divide(xy, xx);
+          case "regr_sxx" -> createQuotient(xx, count);
+          case "regr_syy" -> createQuotient(yy, count);
+          case "regr_sxy" -> createQuotient(xy, count);
+          case "regr_slope" -> createQuotient(xy, xx);
           case "regr_intercept" ->
-              divide(
+              createQuotient(
                   context.createCall(
-                      "-", multiply(addSum(exactY), xx), multiply(addSum(exactX), xy)),
-                  multiply(count, xx));
-          case "corr" -> divide(xy, context.createCall("sqrt", multiply(xx, yy)));
+                      "-", createProduct(addSum(exactY), xx), createProduct(addSum(exactX), xy)),
+                  createProduct(count, xx));
+          case "corr" -> createQuotient(xy, context.createCall("sqrt", createProduct(xx, yy)));
           case "regr_r2" ->
               context.createCall(
-                  Expressions.COALESCE, divide(multiply(xy, xy), multiply(xx, yy)), divide(xx, xx));
-          default -> divide(xy, getPairCount(count, name.equals("covar_pop")));
+                  Expressions.COALESCE,
+                  createQuotient(createProduct(xy, xy), createProduct(xx, yy)),
+                  createQuotient(xx, xx));
+          default -> createQuotient(xy, getPairCount(count, name.equals("covar_pop")));
         };
     return propagateNonFinite(
         result,
@@ -150,13 +153,15 @@ final class AggregateReducer {
 
   /** Returns n * sum(x * y) - sum(x) * sum(y), which numeric arithmetic computes exactly. */
   private Expression addCoMoment(Expression count, Expression x, Expression y) {
-    Expression products = addSum(multiply(toNumeric(x), toNumeric(y)));
+    Expression products = addSum(createProduct(toNumeric(x), toNumeric(y)));
     return context.createCall(
-        "-", multiply(count, products), multiply(toNumeric(addSum(x)), toNumeric(addSum(y))));
+        "-",
+        createProduct(count, products),
+        createProduct(toNumeric(addSum(x)), toNumeric(addSum(y))));
   }
 
   private Expression getPairCount(Expression count, boolean isPopulation) {
-    return multiply(
+    return createProduct(
         count, isPopulation ? count : context.createCall("-", count, Expressions.createBigint(1)));
   }
 
@@ -184,12 +189,12 @@ final class AggregateReducer {
         "<", context.createCall("abs", value), createDouble(Double.POSITIVE_INFINITY));
   }
 
-  private Expression multiply(Expression left, Expression right) {
+  private Expression createProduct(Expression left, Expression right) {
     return context.createCall("*", left, right);
   }
 
   /** Returns NULL for a divisor of 0. */
-  private Expression divide(Expression dividend, Expression divisor) {
+  private Expression createQuotient(Expression dividend, Expression divisor) {
     return context.createCall(
         "/",
         dividend,

@@ -61,18 +61,20 @@ class FuzzTest {
     List<String> tokens = new ArrayList<>(pickElement(corpus, random));
     for (int count = 1 + random.nextInt(2); count > 0 && !tokens.isEmpty(); count--) {
       int index = random.nextInt(tokens.size());
-      List<String> donor = random.nextBoolean() ? List.copyOf(tokens) : pickElement(corpus, random);
-      int donorStart = random.nextInt(donor.size());
+      List<String> spliceSource =
+          random.nextBoolean() ? List.copyOf(tokens) : pickElement(corpus, random);
+      int spliceSourceStart = random.nextInt(spliceSource.size());
       switch (random.nextInt(6)) {
         case 0 ->
             tokens.subList(index, Math.min(tokens.size(), index + 1 + random.nextInt(4))).clear();
-        case 1 -> tokens.set(index, donor.get(donorStart));
+        case 1 -> tokens.set(index, spliceSource.get(spliceSourceStart));
         case 2 ->
             tokens.addAll(
                 index,
-                donor.subList(
-                    donorStart, Math.min(donor.size(), donorStart + 1 + random.nextInt(8))));
-        case 3 -> tokens.set(index, "(" + String.join(" ", donor) + ")");
+                spliceSource.subList(
+                    spliceSourceStart,
+                    Math.min(spliceSource.size(), spliceSourceStart + 1 + random.nextInt(8))));
+        case 3 -> tokens.set(index, "(" + String.join(" ", spliceSource) + ")");
         case 4 ->
             tokens.set(
                 index,

@@ -8,7 +8,7 @@ import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.plan.ScanSpec;
-import io.termflow.dataflow.task.ResultStore;
+import io.termflow.dataflow.result.ResultStore;
 import io.termflow.dataflow.task.TaskProgram;
 import io.termflow.dataflow.task.TaskPrograms;
 import io.termflow.protocol.model.Relation;

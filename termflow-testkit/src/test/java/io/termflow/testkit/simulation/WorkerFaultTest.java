@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.termflow.coordinator.CoordinatorNode;
 import io.termflow.core.SqlState;
 import io.termflow.dataflow.plan.DataflowPlan;
-import io.termflow.dataflow.task.ResultStore;
+import io.termflow.dataflow.result.ResultStore;
 import io.termflow.dataflow.task.TaskProgram;
 import io.termflow.dataflow.task.TaskPrograms;
 import io.termflow.log.LogNode;
@@ -145,7 +145,7 @@ class WorkerFaultTest {
           @Override
           public TaskProgram createProgram(
               DataflowPlan plan, int taskIndex, int taskCount, TaskProgram.ExchangeOutput output) {
-            // Standbys and rehearsals have no channels.
+            // Standbys and warm-up runs have no channels.
             loadCount.addAndGet(output instanceof TaskChannels ? 1 : 0);
             return new TaskPrograms().createProgram(plan, taskIndex, taskCount, output);
           }
@@ -230,7 +230,7 @@ class WorkerFaultTest {
   }
 
   @Test
-  void viewIsSuspendedIfItsCheckpointAndItsInputAreGone() {
+  void viewIsSuspendedIfItsCheckpointAndItsInputAreLost() {
     startCluster(3, Workload.PADDED_SHAPE, 2);
     cluster.await(
         administrator.changeCatalog(new SetRetention(Workload.EVENTS.id(), 1000)), TIMEOUT_MILLIS);

@@ -84,14 +84,14 @@ public final class ChannelGate {
     ParkedRequest parked = new ParkedRequest(connection, request, new CompletableFuture<>());
     if (!tryAnswer(fence, parked)) {
       if (fence.parkedRequests.size() >= MAX_PARKED_PER_VIEW) {
-        return CompletableFuture.completedFuture(refuse(fence, request.channel()));
+        return CompletableFuture.completedFuture(createRefusal(fence, request.channel()));
       }
       fence.parkedRequests.add(parked);
       loop.schedule(
           PARKING_MILLIS,
           () -> {
             if (fence.parkedRequests.remove(parked)) {
-              parked.response().complete(refuse(fence, request.channel()));
+              parked.response().complete(createRefusal(fence, request.channel()));
             }
           });
     }
@@ -105,9 +105,9 @@ public final class ChannelGate {
     if (channels != null && channel.term() == fence.term) {
       channels.handleMessage(message);
     } else if (message instanceof ChannelData) {
-      connection.send(refuse(fence, channel));
+      connection.send(createRefusal(fence, channel));
     } else if (message instanceof ChannelCredit) {
-      refuse(fence, channel);
+      createRefusal(fence, channel);
     }
   }
 
@@ -123,7 +123,7 @@ public final class ChannelGate {
   private boolean tryAnswer(ViewFence fence, ParkedRequest parked) {
     ChannelId channel = parked.request().channel();
     if (channel.term() < fence.term) {
-      parked.response().complete(refuse(fence, channel));
+      parked.response().complete(createRefusal(fence, channel));
     } else if (channel.term() == fence.term && fence.channels != null) {
       parked.response().complete(fence.channels.acceptChannel(parked.connection(), channel));
     }
@@ -138,7 +138,7 @@ public final class ChannelGate {
     }
   }
 
-  private static ChannelRefused refuse(ViewFence fence, ChannelId channel) {
+  private static ChannelRefused createRefusal(ViewFence fence, ChannelId channel) {
     RefusalReason reason =
         channel.term() < fence.term ? RefusalReason.STALE_TERM : RefusalReason.TERM_NOT_READY;
     fence.refusalCounts.merge(reason, 1L, Long::sum);

@@ -1,7 +1,7 @@
 package io.termflow.worker.checkpoint;
 
 import io.termflow.core.TermflowException;
-import io.termflow.dataflow.task.StateDelta;
+import io.termflow.dataflow.state.StateDelta;
 import io.termflow.protocol.message.CheckpointMessage.FetchChunks;
 import io.termflow.protocol.message.CheckpointMessage.Selection;
 import io.termflow.protocol.message.TaskMessage.TaskId;

@@ -3,7 +3,7 @@ package io.termflow.worker.checkpoint;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.TermflowException;
-import io.termflow.dataflow.task.StateDelta;
+import io.termflow.dataflow.state.StateDelta;
 import io.termflow.protocol.message.CheckpointMessage.StoreChunks;
 import io.termflow.protocol.message.TaskMessage.Deploy;
 import io.termflow.protocol.message.TaskMessage.HolderPolicy;

@@ -2,7 +2,7 @@ package io.termflow.worker.checkpoint;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
-import io.termflow.dataflow.task.StateDelta;
+import io.termflow.dataflow.state.StateDelta;
 import io.termflow.protocol.message.CheckpointMessage.StoreChunks;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.model.WorkerEndpoint;

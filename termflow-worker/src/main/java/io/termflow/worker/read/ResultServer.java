@@ -3,7 +3,7 @@ package io.termflow.worker.read;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
-import io.termflow.dataflow.task.ResultStore;
+import io.termflow.dataflow.result.ResultStore;
 import io.termflow.protocol.client.CoordinatorClient;
 import io.termflow.protocol.message.ReadMessage.ReadChanges;
 import io.termflow.protocol.message.ReadMessage.ReadResult;

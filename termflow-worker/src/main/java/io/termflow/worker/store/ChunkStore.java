@@ -3,7 +3,7 @@ package io.termflow.worker.store;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.codec.ByteWriter;
-import io.termflow.dataflow.task.StateDelta;
+import io.termflow.dataflow.state.StateDelta;
 import io.termflow.protocol.message.CheckpointMessage.FetchChunks;
 import io.termflow.protocol.message.CheckpointMessage.FetchedChunks;
 import io.termflow.protocol.message.CheckpointMessage.Selection;
@@ -43,7 +43,7 @@ public final class ChunkStore {
   private static final long MAX_BATCH_BYTES = 4 << 20;
   private static final int MAX_SPARE_SEGMENTS = 32;
 
-  /** The longest wait for the deltas that {@link WriterPartners} predicts. */
+  /** The longest wait for the deltas that {@link DeltaPredictor} predicts. */
   private static final long LINGER_MILLIS = 25;
 
   /** From this size on, writing costs more than the sync. */
@@ -63,7 +63,7 @@ public final class ChunkStore {
   private final Queue<SegmentFile> spareSegments = new ArrayDeque<>();
   private final Queue<PendingWrite> pendingWrites = new ArrayDeque<>();
   private final ByteWriter writeBuffer = new ByteWriter(4096);
-  private final WriterPartners partners = new WriterPartners();
+  private final DeltaPredictor deltaPredictor = new DeltaPredictor();
   private EventLoop.@Nullable Timer lingerTimer;
   private @Nullable SegmentFile activeSegment;
   private long nextSegmentNumber;
@@ -95,7 +95,7 @@ public final class ChunkStore {
     }
     return enqueueWrite(
         chunks,
-        partners.recordWrite(request.writer(), loop.getMonotonicMillis())
+        deltaPredictor.recordWrite(request.writer(), loop.getMonotonicMillis())
             && byteCount < MAX_LINGERING_BYTES);
   }
 

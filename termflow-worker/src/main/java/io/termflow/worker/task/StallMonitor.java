@@ -13,7 +13,7 @@ import java.util.Map;
 /**
  * Watches one task while its view does not commit: reports progress to the coordinator, and finds a
  * member that this worker cannot reach. It counts ticks and not time, so a pause of this worker is
- * never blamed on a peer.
+ * never attributed to a peer.
  */
 final class StallMonitor {
   static final long TICK_MILLIS = 500;
@@ -69,7 +69,7 @@ final class StallMonitor {
       lastActivityCount = activityCount;
       checkpointTickCount = 0;
     } else if (++checkpointTickCount >= CHECKPOINT_TIMEOUT_TICK_COUNT) {
-      task.fail(
+      task.failTask(
           FailureKind.WORKER,
           new TermflowException(
               SqlState.IO_ERROR,
@@ -89,7 +89,7 @@ final class StallMonitor {
     Connection connection = services.peers().getConnection(member);
     if (silentTickCounts.merge(member.nodeId(), 1, Integer::sum) > UNREACHABLE_TICK_COUNT) {
       connection.close();
-      task.fail(
+      task.failTask(
           FailureKind.PEER_UNREACHABLE,
           new TermflowException(
               SqlState.CONNECTION_FAILURE,

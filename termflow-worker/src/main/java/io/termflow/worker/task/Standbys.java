@@ -58,7 +58,7 @@ final class Standbys {
       try {
         return state != null && advanceState(state);
       } catch (RuntimeException | OutOfMemoryError failure) {
-        drop(failure.toString());
+        discardState(failure.toString());
         return false;
       }
     }
@@ -68,7 +68,7 @@ final class Standbys {
       onSliceEnd.run();
     }
 
-    void wake() {
+    void wakeJob() {
       services.scheduler().wakeJob(this);
     }
 
@@ -80,7 +80,7 @@ final class Standbys {
       return released;
     }
 
-    void drop(String cause) {
+    void discardState(String cause) {
       if (standbys.get(key) == this) {
         release();
         LOGGER.info(
@@ -106,7 +106,7 @@ final class Standbys {
         return false;
       }
       if (!current.canLoad(latestEpoch)) {
-        drop("the chain of epoch " + latestEpoch.epoch() + " does not continue it");
+        discardState("the chain of epoch " + latestEpoch.epoch() + " does not continue it");
         return false;
       }
       requestedEpoch = latestEpoch.epoch();
@@ -118,8 +118,8 @@ final class Standbys {
               services.coordinator(),
               key.viewId,
               latestEpoch.checkpoints().get(key.taskIndex)),
-          _ -> wake(),
-          failure -> drop(failure.getMessage()));
+          _ -> wakeJob(),
+          failure -> discardState(failure.getMessage()));
       return true;
     }
   }
@@ -149,7 +149,7 @@ final class Standbys {
       standby.latestEpoch = request.epoch();
     }
     standby.leaseEndMillis = services.loop().getMonotonicMillis() + LEASE_MILLIS;
-    standby.wake();
+    standby.wakeJob();
     return true;
   }
 
@@ -190,12 +190,15 @@ final class Standbys {
   /** Drops the newest standbys until the others fit {@code limitBytes}. */
   void limitBytes(long limitBytes) {
     while (!standbys.isEmpty() && countBytes() > limitBytes) {
-      standbys.lastEntry().getValue().drop("the worker needs the memory");
+      standbys.lastEntry().getValue().discardState("the worker needs the memory");
     }
   }
 
   private void dropStandbys(Predicate<Standby> condition, String cause) {
-    standbys.values().stream().filter(condition).toList().forEach(standby -> standby.drop(cause));
+    standbys.values().stream()
+        .filter(condition)
+        .toList()
+        .forEach(standby -> standby.discardState(cause));
   }
 
   private void createState(Standby standby) {
@@ -220,9 +223,9 @@ final class Standbys {
             state -> {
               if (standbys.get(key) == standby) {
                 standby.state = state;
-                standby.wake();
+                standby.wakeJob();
               }
             },
-            failure -> standby.drop(failure.getMessage()));
+            failure -> standby.discardState(failure.getMessage()));
   }
 }

@@ -2,7 +2,7 @@ package io.termflow.worker.task;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
-import io.termflow.dataflow.task.StateDelta;
+import io.termflow.dataflow.state.StateDelta;
 import io.termflow.dataflow.task.TaskProgram;
 import io.termflow.protocol.message.StatusMessage.AwaitedExchange;
 import io.termflow.protocol.message.StatusMessage.TaskActivity;
@@ -96,17 +96,17 @@ final class Task implements Scheduler.Job {
             services.log(),
             deployment,
             wake,
-            error -> fail(FailureKind.QUERY, error, null));
+            error -> failTask(FailureKind.QUERY, error, null));
     viewSources =
         new ViewSourceReader(
-            services, deployment, wake, error -> fail(FailureKind.QUERY, error, null));
+            services, deployment, wake, error -> failTask(FailureKind.QUERY, error, null));
     checkpoints =
         new CheckpointWriter(
             services.loop(),
             services.peers(),
             deployment,
             error ->
-                fail(
+                failTask(
                     FailureKind.WORKER,
                     new TermflowException(
                         error.getSqlState(), "cannot write a checkpoint: " + error.getMessage()),
@@ -118,7 +118,7 @@ final class Task implements Scheduler.Job {
             state,
             checkpoints.getFetcher(),
             wake,
-            error -> fail(FailureKind.CHECKPOINT_UNAVAILABLE, error, null));
+            error -> failTask(FailureKind.CHECKPOINT_UNAVAILABLE, error, null));
     channels.open(
         services.loop(), services.peers(), deployment.members(), program.getExchangeCount());
     wake.run();
@@ -252,7 +252,7 @@ final class Task implements Scheduler.Job {
             deployment.task().term(),
             thrown);
       }
-      fail(FailureKind.QUERY, error, null);
+      failTask(FailureKind.QUERY, error, null);
       return false;
     }
   }
@@ -263,7 +263,7 @@ final class Task implements Scheduler.Job {
     onSliceEnd.run();
   }
 
-  void fail(FailureKind kind, TermflowException error, @Nullable String peerNodeId) {
+  void failTask(FailureKind kind, TermflowException error, @Nullable String peerNodeId) {
     if (!isStopped) {
       stop();
       LOGGER.warn(

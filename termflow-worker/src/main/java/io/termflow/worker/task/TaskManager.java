@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
-import io.termflow.dataflow.task.ResultStore;
+import io.termflow.dataflow.result.ResultStore;
 import io.termflow.protocol.message.ReadMessage.ReadResult;
 import io.termflow.protocol.message.StatusMessage.TaskActivity;
 import io.termflow.protocol.message.StatusMessage.TaskPhase;
@@ -15,12 +15,12 @@ import io.termflow.protocol.message.TaskMessage.Deploy;
 import io.termflow.protocol.message.TaskMessage.DropStandby;
 import io.termflow.protocol.message.TaskMessage.FailureKind;
 import io.termflow.protocol.message.TaskMessage.FenceView;
-import io.termflow.protocol.message.TaskMessage.RehearseView;
 import io.termflow.protocol.message.TaskMessage.RunningTask;
 import io.termflow.protocol.message.TaskMessage.StandbyStatus;
 import io.termflow.protocol.message.TaskMessage.TaskFailed;
 import io.termflow.protocol.message.TaskMessage.TaskId;
 import io.termflow.protocol.message.TaskMessage.UpdateHolders;
+import io.termflow.protocol.message.TaskMessage.WarmUpView;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.worker.channel.ChannelGate;
 import java.util.ArrayList;
@@ -51,8 +51,8 @@ public final class TaskManager {
 
   private static final double MAX_HEAP_SHARE_WITH_RESULTS = 0.75;
 
-  private static final double REHEARSAL_HEAP_SHARE = 0.01;
-  private static final int MAX_REHEARSAL_COUNT = 4;
+  private static final double WARM_UP_HEAP_SHARE = 0.01;
+  private static final int MAX_WARM_UP_COUNT = 4;
 
   private record MonitoredTask(Task task, StallMonitor monitor) {}
 
@@ -66,7 +66,7 @@ public final class TaskManager {
   private final Map<Long, TaskFailed> removedTaskFailures = new TreeMap<>();
 
   private final Standbys standbys;
-  private final Map<Long, Rehearsal> rehearsals = new TreeMap<>();
+  private final Map<Long, WarmUpRun> warmUpRuns = new TreeMap<>();
   private long nextMemoryCheckMillis = Long.MIN_VALUE;
 
   public TaskManager(WorkerServices services, ChannelGate gate, long heapBytes) {
@@ -91,7 +91,7 @@ public final class TaskManager {
     switch (message) {
       case Deploy deployment -> deployTask(deployment);
       case FenceView(long viewId, long term) -> fenceView(viewId, term);
-      case RehearseView request -> startRehearsal(request);
+      case WarmUpView request -> startWarmUp(request);
       case DropStandby(long viewId, int taskIndex) -> standbys.dropStandby(viewId, taskIndex);
       case Barrier barrier -> withTask(barrier.task(), task -> task.handleBarrier(barrier));
       case UpdateHolders update ->
@@ -170,19 +170,19 @@ public final class TaskManager {
     return Math.max(0, (long) (MAX_HEAP_SHARE_WITH_RESULTS * heapBytes) - usedBytes);
   }
 
-  private void startRehearsal(RehearseView request) {
+  private void startWarmUp(WarmUpView request) {
     long viewId = request.input().task().viewId();
-    if (!rehearsals.containsKey(viewId) && rehearsals.size() < MAX_REHEARSAL_COUNT) {
+    if (!warmUpRuns.containsKey(viewId) && warmUpRuns.size() < MAX_WARM_UP_COUNT) {
       try {
-        rehearsals.put(
+        warmUpRuns.put(
             viewId,
-            new Rehearsal(
+            new WarmUpRun(
                 services,
                 request,
-                (long) (REHEARSAL_HEAP_SHARE * heapBytes),
-                () -> rehearsals.remove(viewId)));
+                (long) (WARM_UP_HEAP_SHARE * heapBytes),
+                () -> warmUpRuns.remove(viewId)));
       } catch (RuntimeException | StackOverflowError failure) {
-        LOGGER.warn("view {}: cannot rehearse the plan", request.input().viewName(), failure);
+        LOGGER.warn("view {}: cannot start the warm-up run", request.input().viewName(), failure);
       }
     }
   }
@@ -316,7 +316,7 @@ public final class TaskManager {
 
   /** Releases the task's memory without waiting for the coordinator, which may have no quorum. */
   private void evictTask(Task task, FailureKind kind, String message) {
-    task.fail(kind, new TermflowException(SqlState.OUT_OF_MEMORY, message), null);
+    task.failTask(kind, new TermflowException(SqlState.OUT_OF_MEMORY, message), null);
     TaskId id = task.getDeployment().task();
     fenceView(id.viewId(), id.term() + 1);
     retiredTasks.remove(task);

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.TermflowException;
 import io.termflow.dataflow.plan.DataflowPlan;
-import io.termflow.dataflow.task.ResultStore;
+import io.termflow.dataflow.result.ResultStore;
 import io.termflow.dataflow.task.TaskProgram;
 import io.termflow.protocol.message.CheckpointMessage.Selection;
 import io.termflow.protocol.message.ReadMessage.ReadResult;

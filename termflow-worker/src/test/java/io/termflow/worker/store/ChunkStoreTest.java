@@ -7,7 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
-import io.termflow.dataflow.task.StateDelta;
+import io.termflow.dataflow.state.StateDelta;
 import io.termflow.protocol.message.CheckpointMessage.FetchChunks;
 import io.termflow.protocol.message.CheckpointMessage.FetchedChunks;
 import io.termflow.protocol.message.CheckpointMessage.Selection;

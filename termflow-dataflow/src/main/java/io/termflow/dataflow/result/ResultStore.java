@@ -1,4 +1,4 @@
-package io.termflow.dataflow.task;
+package io.termflow.dataflow.result;
 
 import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.plan.ScanSpec;

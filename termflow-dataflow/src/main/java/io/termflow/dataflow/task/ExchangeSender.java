@@ -1,13 +1,13 @@
-package io.termflow.dataflow.operator;
+package io.termflow.dataflow.task;
 
 import io.termflow.core.batch.Batch;
+import io.termflow.dataflow.operator.Operator;
 import io.termflow.dataflow.state.Partitioner;
-import io.termflow.dataflow.task.TaskProgram;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Partitions rows among tasks, and coalesces them into full batches where an epoch has enough. */
-public final class ExchangeSender implements Operator {
+final class ExchangeSender implements Operator {
   private static final int MIN_SENT_ROW_COUNT = Batch.TARGET_ROW_COUNT * 3 / 8;
 
   private final TaskProgram.ExchangeOutput output;
@@ -17,7 +17,7 @@ public final class ExchangeSender implements Operator {
   private final int[] pendingRowCounts;
   private final int[] positions = new int[Batch.TARGET_ROW_COUNT + 1];
 
-  public ExchangeSender(
+  ExchangeSender(
       TaskProgram.ExchangeOutput output, int exchangeIndex, List<Integer> keys, int taskCount) {
     this.output = output;
     this.exchangeIndex = exchangeIndex;

@@ -8,7 +8,7 @@ import java.util.Map;
  * Predicts whether more deltas of a view's epoch are about to arrive. An epoch commits only when
  * all of its deltas are synced, so waiting for them delays nothing and lets them share one sync.
  */
-final class WriterPartners {
+final class DeltaPredictor {
   /** A more recent write belongs to the current epoch. */
   private static final long MIN_EPOCH_MILLIS = 100;
 

@@ -3,14 +3,14 @@ package io.termflow.worker.task;
 import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.task.TaskProgram;
 import io.termflow.protocol.message.TaskMessage.Deploy;
-import io.termflow.protocol.message.TaskMessage.RehearseView;
+import io.termflow.protocol.message.TaskMessage.WarmUpView;
 import io.termflow.worker.runtime.Scheduler;
 
 /**
  * Runs a view's plan for a few seconds on new input and an empty state, and discards all results.
  * The JVM thereby compiles the view's code before this worker has to replace one of its tasks.
  */
-final class Rehearsal implements Scheduler.Job, TaskProgram.ExchangeOutput {
+final class WarmUpRun implements Scheduler.Job, TaskProgram.ExchangeOutput {
   private static final int EPOCH_COUNT = 30;
   private static final long INTERVAL_MILLIS = 200;
   private static final long MAX_BUSY_MICROS = 3_000_000;
@@ -27,15 +27,16 @@ final class Rehearsal implements Scheduler.Job, TaskProgram.ExchangeOutput {
   private boolean isEpochDue = true;
   private boolean isEnded;
 
-  Rehearsal(WorkerServices services, RehearseView request, long maxStateBytes, Runnable onEnd) {
+  WarmUpRun(WorkerServices services, WarmUpView request, long maxStateBytes, Runnable onEnd) {
     this.services = services;
     this.maxStateBytes = maxStateBytes;
     this.onEnd = onEnd;
     Deploy input = request.input();
     sourceCount = input.plan().sources().size();
     program = services.programs().createProgram(input.plan(), 0, request.taskCount(), this);
-    sources = new SourceReader(services.loop(), services.log(), input, this::wake, _ -> end());
-    wake();
+    sources =
+        new SourceReader(services.loop(), services.log(), input, this::wakeJob, _ -> endRun());
+    wakeJob();
   }
 
   @Override
@@ -49,7 +50,7 @@ final class Rehearsal implements Scheduler.Job, TaskProgram.ExchangeOutput {
       return !isEnded && advanceEpoch();
     } catch (RuntimeException | StackOverflowError | OutOfMemoryError _) {
       // The query can fail on a part of its input, and only the view's own tasks report errors.
-      end();
+      endRun();
       return false;
     }
   }
@@ -58,7 +59,7 @@ final class Rehearsal implements Scheduler.Job, TaskProgram.ExchangeOutput {
   public void finishSlice(long sliceMicros) {
     busyMicros += sliceMicros;
     if (busyMicros > MAX_BUSY_MICROS || program.getStateBytes() > maxStateBytes) {
-      end();
+      endRun();
     }
   }
 
@@ -90,7 +91,7 @@ final class Rehearsal implements Scheduler.Job, TaskProgram.ExchangeOutput {
     program.createSavepoint(epoch);
     program.getResult().releaseEpochsBefore(epoch);
     if (epoch == EPOCH_COUNT) {
-      end();
+      endRun();
     } else {
       services
           .loop()
@@ -98,7 +99,7 @@ final class Rehearsal implements Scheduler.Job, TaskProgram.ExchangeOutput {
               INTERVAL_MILLIS,
               () -> {
                 isEpochDue = true;
-                wake();
+                wakeJob();
               });
     }
     return false;
@@ -115,11 +116,11 @@ final class Rehearsal implements Scheduler.Job, TaskProgram.ExchangeOutput {
     return true;
   }
 
-  private void wake() {
+  private void wakeJob() {
     services.scheduler().wakeJob(this);
   }
 
-  private void end() {
+  private void endRun() {
     if (!isEnded) {
       isEnded = true;
       sources.close();

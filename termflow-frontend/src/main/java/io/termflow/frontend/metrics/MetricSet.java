@@ -1,4 +1,4 @@
-package io.termflow.frontend.monitoring;
+package io.termflow.frontend.metrics;
 
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
@@ -16,7 +16,7 @@ import java.util.Map;
  * values.
  */
 public final class MetricSet {
-  static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
+  public static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
 
   private final Map<String, GaugeSnapshot.Builder> gauges = new HashMap<>();
   private final Map<String, CounterSnapshot.Builder> counters = new HashMap<>();
@@ -42,7 +42,7 @@ public final class MetricSet {
                 .build());
   }
 
-  byte[] encodeText() {
+  public byte[] encodeText() {
     MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
     gauges.values().forEach(gauge -> snapshots.metricSnapshot(gauge.build()));
     counters.values().forEach(counter -> snapshots.metricSnapshot(counter.build()));

@@ -1,4 +1,4 @@
-package io.termflow.frontend;
+package io.termflow.frontend.limits;
 
 /** The limits on what one client can send or hold. docs/clients.md lists them. */
 public final class Limits {

@@ -1,4 +1,4 @@
-package io.termflow.dataflow.task;
+package io.termflow.dataflow.state;
 
 import java.util.List;
 
@@ -15,7 +15,7 @@ public record StateDelta(List<Chunk> chunks, long chainLength) {
   /**
    * Encoded state changes, usually of at most 256 KiB.
    *
-   * @param isResult whether a {@link ResultStore.Loader} needs this chunk
+   * @param isResult whether this chunk is needed to load only the result
    */
   public record Chunk(boolean isResult, byte[] bytes) {}
 

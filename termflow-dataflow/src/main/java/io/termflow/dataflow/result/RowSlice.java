@@ -1,4 +1,4 @@
-package io.termflow.dataflow.task;
+package io.termflow.dataflow.result;
 
 /**
  * One of {@code count} disjoint parts of a task's result, chosen by row id. Checkpoints preserve
