@@ -13,13 +13,11 @@ import io.termflow.protocol.message.MembershipMessage.CoordinatorPosition;
 import io.termflow.protocol.message.MembershipMessage.Heartbeat;
 import io.termflow.protocol.message.MembershipMessage.HeartbeatResult;
 import io.termflow.protocol.message.MembershipMessage.InspectProcess;
-import io.termflow.protocol.message.MembershipMessage.LogStatus;
 import io.termflow.protocol.message.MembershipMessage.NodeInfo;
 import io.termflow.protocol.message.MembershipMessage.Register;
 import io.termflow.protocol.message.MembershipMessage.Registered;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.TaskMessage.RunningTask;
-import io.termflow.protocol.model.LogGroups;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeConfig;
@@ -43,9 +41,6 @@ public final class Membership {
   private static final Logger LOGGER = LoggerFactory.getLogger(Membership.class);
   private static final long INSPECTION_TIMEOUT_MILLIS = 1000;
   private static final long PING_TIMEOUT_MILLIS = 8000;
-  private static final long GRACE_MILLIS = 3000;
-  private static final long RESTART_GRACE_MILLIS = 15_000;
-  private static final long MAX_GRACE_MILLIS = 90_000;
 
   /** Learns of changes of the workers, after they are applied. */
   public interface Listener {
@@ -71,17 +66,9 @@ public final class Membership {
   private final Map<String, Connection> heartbeatConnections = new HashMap<>();
   private final Set<Connection> pingedConnections = new HashSet<>();
 
-  /** Nodes that were alive under the previous leader, and have not registered with this one. */
-  private final Set<String> awaitedNodeIds = new LinkedHashSet<>();
-
-  /** The Raft term that each log server with a session claims to lead. */
-  private final Map<String, Long> logTerms = new LinkedHashMap<>();
-
-  private final int initialWorkerCount;
+  private final LogStatusTracker logStatuses;
+  private final GracePeriod gracePeriod;
   private @Nullable Listener listener;
-  private long graceEndMillis = GRACE_MILLIS;
-  private boolean isInGracePeriod = true;
-  private boolean hasSurvivingWorker;
   private boolean isConfirmingFailures;
 
   public Membership(
@@ -91,10 +78,8 @@ public final class Membership {
     this.proposer = proposer;
     this.clock = clock;
     this.leaderTerm = leaderTerm;
-    state.getNodes().getNodes().stream()
-        .filter(NodeRecord::isAlive)
-        .forEach(node -> awaitedNodeIds.add(node.getNodeId()));
-    initialWorkerCount = state.getNodes().listWorkers().size();
+    logStatuses = new LogStatusTracker(state, proposer);
+    gracePeriod = new GracePeriod(state, leaderTerm);
   }
 
   public void setListener(Listener newListener) {
@@ -121,9 +106,7 @@ public final class Membership {
 
   /** Returns whether a worker without a session is likely to register soon with this new leader. */
   public boolean isExpected(String nodeId) {
-    return isInGracePeriod
-        && !hasSession(nodeId)
-        && (awaitedNodeIds.contains(nodeId) || !hasSurvivingWorker);
+    return !hasSession(nodeId) && gracePeriod.isExpected(nodeId);
   }
 
   public boolean isQuarantined(NodeRecord worker) {
@@ -218,20 +201,13 @@ public final class Membership {
     sessions.put(node.getNodeId(), session);
     sessionsByConnection.put(connection, session);
     detector.addNode(node.info(), isNewProcess, clock.getMillis());
-    if (awaitedNodeIds.remove(node.getNodeId())
-        && node.isWorker()
-        && awaitedNodeIds.stream().noneMatch(id -> state.getNodes().getNode(id).isWorker())) {
-      LOGGER.info("all workers have registered with the leader of term {}", leaderTerm);
-    }
+    gracePeriod.stopAwaiting(node);
     response.complete(new Registered(leaderTerm, node.incarnation()));
     if (node.info().role() == NodeConfig.Role.LOG) {
       logSessions.add(session);
     }
     if (node.isWorker()) {
-      hasSurvivingWorker |= !isNewProcess;
-      if (!hasSurvivingWorker || !isNewIncarnation) {
-        graceEndMillis = Math.min(MAX_GRACE_MILLIS, clock.getMillis() + GRACE_MILLIS);
-      }
+      gracePeriod.recordWorker(isNewProcess, isNewIncarnation, clock.getMillis());
       requireNonNull(listener).handleWorkerRegistered(node, isNewIncarnation, request.tasks());
     }
     if (!connection.isOpen()) {
@@ -247,7 +223,7 @@ public final class Membership {
       detector.recordHeartbeat(heartbeat.nodeId(), heartbeat.stallMillis(), clock.getMillis());
       heartbeatConnections.put(heartbeat.nodeId(), connection);
       detector.setHeapSize(heartbeat.nodeId(), heartbeat.heapBytes());
-      recordLogStatus(heartbeat.nodeId(), heartbeat.log());
+      logStatuses.recordLogStatus(heartbeat.nodeId(), heartbeat.log());
     }
     // Without a log server to confirm it, this may be an empty or older replacement of the real
     // coordinator, which a node that remembered its position would stop.
@@ -256,33 +232,11 @@ public final class Membership {
         logSessions.isEmpty() ? CoordinatorPosition.NONE : state.getLeaders().getPosition());
   }
 
-  private void recordLogStatus(String nodeId, LogStatus status) {
-    if (status.leaderTerm() == 0) {
-      logTerms.remove(nodeId);
-      return;
-    }
-    logTerms.put(nodeId, status.leaderTerm());
-    if (state.getNodes().getLogServers().size() == 1
-        && status.entryCount() > state.getNodes().getLogEntryCount()) {
-      proposer.proposeChange(new Change.RecordLogProgress(status.entryCount()), false, _ -> {});
-    }
-  }
-
   /**
    * Returns whether the node reports leading its log group, in a higher term than any other member.
    */
   public boolean isLogLeader(String nodeId) {
-    Long term = logTerms.get(nodeId);
-    return term != null
-        && logTerms.entrySet().stream()
-            .noneMatch(
-                other ->
-                    other.getValue() > term && getLogGroup(other.getKey()) == getLogGroup(nodeId));
-  }
-
-  private int getLogGroup(String nodeId) {
-    return LogGroups.getServerGroup(
-        state.getNodes().getLogServers(), state.getNodes().getNode(nodeId).info().address());
+    return logStatuses.isLogLeader(nodeId);
   }
 
   public void handleClose(Connection connection) {
@@ -306,7 +260,7 @@ public final class Membership {
     detector.setCommitLatency(commitLatencyMillis);
     detector.listSilentNodeIds(clock.getMillis()).forEach(this::pingNode);
     detector.planInspections(clock.getMillis()).forEach(this::startInspection);
-    boolean isGraceOver = isInGracePeriod && hasGraceExpired();
+    boolean isGraceOver = gracePeriod.hasExpired(sessions.keySet(), clock.getMillis());
     if (isConfirmingFailures
         || (!isGraceOver && detector.findFailedNodes(clock.getMillis()).isEmpty())) {
       return;
@@ -356,18 +310,6 @@ public final class Membership {
         _ -> {});
   }
 
-  private boolean hasGraceExpired() {
-    boolean isRestartIncomplete =
-        !hasSurvivingWorker
-            && sessions.keySet().stream()
-                        .filter(id -> state.getNodes().getNode(id).isWorker())
-                        .count()
-                    * 2
-                < initialWorkerCount;
-    return clock.getMillis()
-        >= Math.max(graceEndMillis, isRestartIncomplete ? RESTART_GRACE_MILLIS : 0);
-  }
-
   private void declareFailures() {
     isConfirmingFailures = false;
     detector
@@ -378,14 +320,14 @@ public final class Membership {
               session.connection().close();
               declareDead(session.member(), reason);
             });
-    if (isInGracePeriod && hasGraceExpired()) {
-      isInGracePeriod = false;
-      awaitedNodeIds.forEach(
-          nodeId ->
-              declareDead(
-                  state.getNodes().getNode(nodeId).toMember(),
-                  "it did not register with the new leader"));
-      awaitedNodeIds.clear();
+    if (gracePeriod.hasExpired(sessions.keySet(), clock.getMillis())) {
+      gracePeriod
+          .finishPeriod()
+          .forEach(
+              nodeId ->
+                  declareDead(
+                      state.getNodes().getNode(nodeId).toMember(),
+                      "it did not register with the new leader"));
     }
   }
 
@@ -421,7 +363,7 @@ public final class Membership {
       logSessions.remove(session);
       detector.removeNode(nodeId);
       heartbeatConnections.remove(nodeId);
-      logTerms.remove(nodeId);
+      logStatuses.removeNode(nodeId);
     }
     return session;
   }

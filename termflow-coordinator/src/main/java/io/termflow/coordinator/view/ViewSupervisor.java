@@ -33,18 +33,10 @@ import org.slf4j.LoggerFactory;
  */
 final class ViewSupervisor {
   private static final Logger LOGGER = LoggerFactory.getLogger(ViewSupervisor.class);
-  private static final long PROGRESS_TIMEOUT_MILLIS = 12_000;
-  private static final long MAX_PROGRESS_TIMEOUT_MILLIS = 120_000;
-  private static final long FIRST_BACKOFF_MILLIS = 250;
-  private static final long MAX_BACKOFF_MILLIS = 10_000;
 
   /** A term that commits for this long clears the record of the failures before it. */
   private static final long STABLE_MILLIS = 10_000;
 
-  /** This many memory failures, each within the window of the previous one, suspend the view. */
-  private static final int MAX_MEMORY_FAILURE_COUNT = 3;
-
-  private static final long MEMORY_FAILURE_WINDOW_MILLIS = 600_000;
   private static final int MAX_ERROR_LENGTH = 1000;
 
   private final LeaderContext context;
@@ -52,6 +44,7 @@ final class ViewSupervisor {
   private final long viewId;
   private final EpochTimer timer;
   private final StandbyAssignments standbys;
+  private final FailureHistory failures = new FailureHistory();
   private final Set<String> avoidedIds = new HashSet<>();
   private @Nullable TermDriver driver;
   private LoadMeter meter;
@@ -67,10 +60,6 @@ final class ViewSupervisor {
   private int nextParallelism;
   private boolean isMoving;
   private boolean isProposing;
-  private int failureCount;
-  private int memoryFailureCount;
-  private long lastMemoryFailureMillis;
-  private long backoffEndMillis;
 
   ViewSupervisor(LeaderContext context, ViewRegistry.Services services, ViewRecord view) {
     this.context = context;
@@ -148,8 +137,8 @@ final class ViewSupervisor {
     }
     if (view.state() == ViewState.SUSPENDED) {
       fenceOldMembers(view.term() + 1, List.of());
-      failureCount = 0;
-      backoffEndMillis = 0;
+      failures.resetFailureCount();
+      failures.cancelBackoff();
     } else if (view.members().isEmpty()) {
       services.schedulePlacement();
     } else if (driver == null) {
@@ -173,14 +162,12 @@ final class ViewSupervisor {
     nextParallelism = 0;
     isMoving = false;
     meter = meter.startTerm(view.members().size(), context.clock().getMillis());
-    long progressTimeoutMillis =
-        Math.min(MAX_PROGRESS_TIMEOUT_MILLIS, PROGRESS_TIMEOUT_MILLIS << Math.min(failureCount, 8));
     TermDriver started =
         new TermDriver(
             context,
             view,
             isNewTerm,
-            progressTimeoutMillis,
+            failures.getProgressTimeoutMillis(),
             meter,
             standbys,
             services,
@@ -214,7 +201,7 @@ final class ViewSupervisor {
         && committed.checkpoints().stream()
             .flatMap(checkpoint -> checkpoint.ranges().stream())
             .anyMatch(range -> range.holders().contains(worker.getNodeId()))) {
-      backoffEndMillis = 0;
+      failures.cancelBackoff();
     }
   }
 
@@ -237,18 +224,12 @@ final class ViewSupervisor {
     resetCause = truncateText(end.cause());
     if (view.state() == ViewState.RUNNING
         && meter.getAgeMillis(nowMillis) - meter.getIdleMillis(nowMillis) >= STABLE_MILLIS) {
-      failureCount = 0;
+      failures.resetFailureCount();
       avoidedIds.clear();
     }
     if (end.mayRepeat()) {
       resetError = resetCause;
-      backoffEndMillis =
-          failureCount < 2
-              ? 0
-              : nowMillis
-                  + Math.min(
-                      MAX_BACKOFF_MILLIS, FIRST_BACKOFF_MILLIS << Math.min(failureCount - 2, 8));
-      failureCount++;
+      failures.recordFailure(nowMillis);
     }
     if (end.failure() != null) {
       handleTaskFailure(view, end.failure());
@@ -304,20 +285,13 @@ final class ViewSupervisor {
 
   /** The worker is not at fault, so this does not count towards its quarantine. */
   private void handleMemoryFailure(ViewRecord view, String reporterId, TaskFailed failure) {
-    long nowMillis = context.clock().getMillis();
-    memoryFailureCount =
-        nowMillis - lastMemoryFailureMillis < MEMORY_FAILURE_WINDOW_MILLIS
-            ? memoryFailureCount + 1
-            : 1;
-    lastMemoryFailureMillis = nowMillis;
     avoidedIds.add(reporterId);
-    if (memoryFailureCount >= MAX_MEMORY_FAILURE_COUNT) {
-      memoryFailureCount = 0;
+    if (failures.recordMemoryFailure(context.clock().getMillis())) {
       suspendView(
           view,
           failure.sqlState(),
           "the view found no worker with enough memory in "
-              + MAX_MEMORY_FAILURE_COUNT
+              + FailureHistory.MAX_MEMORY_FAILURE_COUNT
               + " placements: "
               + failure.error()
               + "; add workers or raise the heap size");
@@ -340,7 +314,7 @@ final class ViewSupervisor {
       suspendView(view, SqlState.DATA_CORRUPTED, loss.message());
     } else if (loss != null && !loss.isPermanent()) {
       deferPlacement(view, loss.message());
-    } else if (context.clock().getMillis() < backoffEndMillis
+    } else if (failures.isBackingOff(context.clock().getMillis())
         || ownerIds.stream().anyMatch(context.membership()::isExpected)) {
       deferPlacement(view, resetError);
     } else {

@@ -53,7 +53,7 @@ public final class ChunkCollector {
 
   private void startVerification() {
     if (unverifiedChunks.isEmpty()) {
-      unverifiedChunks.addAll(store.listLocations());
+      unverifiedChunks.addAll(store.getIndex().listLocations());
     }
   }
 
@@ -65,10 +65,11 @@ public final class ChunkCollector {
           .obsoleteSpans()
           .forEach(
               (writer, spans) ->
-                  spans.forEach(span -> store.deleteChunks(writer, span.first(), span.end())));
+                  spans.forEach(
+                      span -> store.getIndex().deleteChunks(writer, span.first(), span.end())));
     }
     store.verifyChunks(unverifiedChunks);
-    List<TaskId> writers = store.getWriters();
+    List<TaskId> writers = store.getIndex().getWriters();
     if (writers.isEmpty()) {
       store.reclaimSpace((_, _) -> false);
       return;

@@ -1,7 +1,5 @@
 package io.termflow.worker.store;
 
-import static java.util.Objects.requireNonNull;
-
 import io.termflow.core.codec.ByteWriter;
 import io.termflow.dataflow.state.StateDelta;
 import io.termflow.protocol.message.CheckpointMessage.FetchChunks;
@@ -17,15 +15,10 @@ import io.termflow.worker.store.SegmentFile.Location;
 import io.termflow.worker.store.SegmentFile.NamedChunk;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
@@ -49,17 +42,11 @@ public final class ChunkStore {
   /** From this size on, writing costs more than the sync. */
   private static final long MAX_LINGERING_BYTES = 256 << 10;
 
-  private static final Comparator<TaskId> WRITER_ORDER =
-      Comparator.comparingLong(TaskId::viewId)
-          .thenComparingLong(TaskId::term)
-          .thenComparingInt(TaskId::taskIndex);
-
   private record PendingWrite(List<NamedChunk> chunks, CompletableFuture<Message.Done> future) {}
 
   private final EventLoop loop;
   private final Disk disk;
-  private final Map<TaskId, NavigableMap<Long, Location>> chains = new TreeMap<>(WRITER_ORDER);
-  private final Map<SegmentFile, Long> liveBytes = new LinkedHashMap<>();
+  private final ChunkIndex index = new ChunkIndex();
   private final Queue<SegmentFile> spareSegments = new ArrayDeque<>();
   private final Queue<PendingWrite> pendingWrites = new ArrayDeque<>();
   private final ByteWriter writeBuffer = new ByteWriter(4096);
@@ -80,10 +67,14 @@ public final class ChunkStore {
             .toList();
     for (String name : names) {
       SegmentFile segment = SegmentFile.open(disk, Long.parseLong(name));
-      liveBytes.put(segment, 0L);
-      segment.recoverChunks(name.equals(names.getLast())).forEach(this::addLocation);
+      index.addSegment(segment);
+      segment.recoverChunks(name.equals(names.getLast())).forEach(index::addLocation);
       nextSegmentNumber = segment.getNumber() + 1;
     }
+  }
+
+  ChunkIndex getIndex() {
+    return index;
   }
 
   public CompletableFuture<Message.Done> storeChunks(StoreChunks request) {
@@ -109,7 +100,7 @@ public final class ChunkStore {
     for (long byteCount = 0;
         sequence < request.endSequence() && byteCount < MAX_BATCH_BYTES;
         sequence++) {
-      Location location = findLocation(request.writer(), sequence);
+      Location location = index.findLocation(request.writer(), sequence);
       if (location == null) {
         break;
       }
@@ -133,19 +124,6 @@ public final class ChunkStore {
                     : fetchChunks(request));
   }
 
-  /** Returns the writers of the stored chunks. */
-  List<TaskId> getWriters() {
-    return List.copyOf(chains.keySet());
-  }
-
-  /** Deletes the writer's chunks {@code [firstSequence, endSequence)}. */
-  void deleteChunks(TaskId writer, long firstSequence, long endSequence) {
-    NavigableMap<Long, Location> chain = chains.get(writer);
-    if (chain != null) {
-      List.copyOf(chain.subMap(firstSequence, endSequence).values()).forEach(this::removeLocation);
-    }
-  }
-
   /**
    * Releases empty segments, and moves the chunks out of a sparse one.
    *
@@ -155,10 +133,10 @@ public final class ChunkStore {
     List<SegmentFile> deleted = new ArrayList<>(spareSegments);
     spareSegments.clear();
     Set<SegmentFile> sparse = new HashSet<>();
-    for (SegmentFile segment : List.copyOf(liveBytes.keySet())) {
-      long byteCount = liveBytes.getOrDefault(segment, 0L);
+    for (SegmentFile segment : index.listSegments()) {
+      long byteCount = index.getLiveBytes(segment);
       if (segment != activeSegment && byteCount == 0) {
-        liveBytes.remove(segment);
+        index.removeSegment(segment);
         deleted.addFirst(segment);
       } else if (segment != activeSegment && byteCount < segment.getEndPosition() / 4) {
         sparse.add(segment);
@@ -166,7 +144,7 @@ public final class ChunkStore {
     }
     // Spares in proportion to the used segments cover the writes until the next call.
     while (!deleted.isEmpty()
-        && spareSegments.size() < Math.min(MAX_SPARE_SEGMENTS, 1 + liveBytes.size() / 3)) {
+        && spareSegments.size() < Math.min(MAX_SPARE_SEGMENTS, 1 + index.getSegmentCount() / 3)) {
       spareSegments.add(deleted.removeFirst());
     }
     for (SegmentFile segment : deleted) {
@@ -181,8 +159,7 @@ public final class ChunkStore {
     }
     if (!isCompacting && !sparse.isEmpty()) {
       moveChunks(
-          chains.values().stream()
-              .flatMap(chain -> chain.values().stream())
+          index.listLocations().stream()
               .filter(
                   location ->
                       sparse.contains(location.segment())
@@ -191,16 +168,9 @@ public final class ChunkStore {
     }
   }
 
-  /** Returns where the stored chunks are. */
-  Queue<Location> listLocations() {
-    return chains.values().stream()
-        .flatMap(chain -> chain.values().stream())
-        .collect(Collectors.toCollection(ArrayDeque::new));
-  }
-
   /**
-   * Reads a few MiB of {@code remaining}, and forgets the corrupt chunks, which their tasks then
-   * store again.
+   * Reads a few MiB of {@code remaining}, and removes the corrupt chunks from the index, which
+   * their tasks then store again.
    */
   void verifyChunks(Queue<Location> remaining) {
     loop.observe(readChunks(removeBatch(remaining)), _ -> {}, _ -> {});
@@ -211,7 +181,7 @@ public final class ChunkStore {
     List<Location> batch = new ArrayList<>();
     for (long byteCount = 0; byteCount < MAX_BATCH_BYTES && !remaining.isEmpty(); ) {
       Location location = remaining.remove();
-      if (location == findLocation(location.writer(), location.sequence())) {
+      if (index.isCurrent(location)) {
         batch.add(location);
         byteCount += location.length();
       }
@@ -230,7 +200,10 @@ public final class ChunkStore {
     }
   }
 
-  /** Omits, and forgets, each chunk that is corrupt or whose segment was reused meanwhile. */
+  /**
+   * Omits, and removes from the index, each chunk that is corrupt or whose segment was reused
+   * meanwhile.
+   */
   private CompletableFuture<List<NamedChunk>> readChunks(List<Location> locations) {
     if (locations.isEmpty()) {
       return CompletableFuture.completedFuture(List.of());
@@ -252,13 +225,13 @@ public final class ChunkStore {
         .thenApply(
             chunks -> {
               for (Location location : unreadable) {
-                if (location == findLocation(location.writer(), location.sequence())) {
+                if (index.isCurrent(location)) {
                   LOGGER.error(
                       "checkpoint chunk {} of {} in file {} is corrupt; another copy is used",
                       location.sequence(),
                       location.writer(),
                       SegmentFile.getPath(location.segment().getNumber()));
-                  removeLocation(location);
+                  index.removeLocation(location);
                 }
               }
               return chunks;
@@ -299,7 +272,7 @@ public final class ChunkStore {
             .thenCompose(
                 segment -> loop.runBlocking(() -> segment.appendChunks(chunks, writeBuffer))),
         locations -> {
-          locations.forEach(this::addLocation);
+          locations.forEach(index::addLocation);
           finishWrite();
           writes.forEach(write -> write.future().complete(Message.DONE));
         },
@@ -326,35 +299,8 @@ public final class ChunkStore {
         .thenApply(
             segment -> {
               activeSegment = segment;
-              liveBytes.put(segment, 0L);
+              index.addSegment(segment);
               return segment;
             });
-  }
-
-  private @Nullable Location findLocation(TaskId writer, long sequence) {
-    NavigableMap<Long, Location> chain = chains.get(writer);
-    return chain == null ? null : chain.get(sequence);
-  }
-
-  private void addLocation(Location location) {
-    Location previous = findLocation(location.writer(), location.sequence());
-    if (previous != null) {
-      removeLocation(previous);
-    }
-    chains
-        .computeIfAbsent(location.writer(), _ -> new TreeMap<>())
-        .put(location.sequence(), location);
-    liveBytes.merge(
-        location.segment(), (long) SegmentFile.RECORD_HEADER_BYTES + location.length(), Long::sum);
-  }
-
-  private void removeLocation(Location location) {
-    NavigableMap<Long, Location> chain = requireNonNull(chains.get(location.writer()));
-    chain.remove(location.sequence());
-    if (chain.isEmpty()) {
-      chains.remove(location.writer());
-    }
-    liveBytes.merge(
-        location.segment(), (long) -SegmentFile.RECORD_HEADER_BYTES - location.length(), Long::sum);
   }
 }

@@ -51,9 +51,6 @@ public final class TaskManager {
 
   private static final double MAX_HEAP_SHARE_WITH_RESULTS = 0.75;
 
-  private static final double WARM_UP_HEAP_SHARE = 0.01;
-  private static final int MAX_WARM_UP_COUNT = 4;
-
   private record MonitoredTask(Task task, StallMonitor monitor) {}
 
   private final WorkerServices services;
@@ -66,7 +63,7 @@ public final class TaskManager {
   private final Map<Long, TaskFailed> removedTaskFailures = new TreeMap<>();
 
   private final Standbys standbys;
-  private final Map<Long, WarmUpRun> warmUpRuns = new TreeMap<>();
+  private final WarmUpRuns warmUpRuns;
   private long nextMemoryCheckMillis = Long.MIN_VALUE;
 
   public TaskManager(WorkerServices services, ChannelGate gate, long heapBytes) {
@@ -74,6 +71,7 @@ public final class TaskManager {
     this.gate = gate;
     this.heapBytes = heapBytes;
     standbys = new Standbys(services, this::enforceMemoryLimits);
+    warmUpRuns = new WarmUpRuns(services, heapBytes);
   }
 
   public void startMonitoring() {
@@ -91,7 +89,7 @@ public final class TaskManager {
     switch (message) {
       case Deploy deployment -> deployTask(deployment);
       case FenceView(long viewId, long term) -> fenceView(viewId, term);
-      case WarmUpView request -> startWarmUp(request);
+      case WarmUpView request -> warmUpRuns.startWarmUp(request);
       case DropStandby(long viewId, int taskIndex) -> standbys.dropStandby(viewId, taskIndex);
       case Barrier barrier -> withTask(barrier.task(), task -> task.handleBarrier(barrier));
       case UpdateHolders update ->
@@ -113,10 +111,8 @@ public final class TaskManager {
   }
 
   public TaskActivity describeActivity(TaskId id) {
-    MonitoredTask entry = tasks.get(id.viewId());
-    return entry != null && entry.task().getDeployment().task().equals(id)
-        ? entry.task().describeActivity()
-        : new TaskActivity(TaskPhase.ABSENT, null);
+    Task task = findTask(id);
+    return task == null ? new TaskActivity(TaskPhase.ABSENT, null) : task.describeActivity();
   }
 
   public void resendReports() {
@@ -163,28 +159,12 @@ public final class TaskManager {
    * Returns the memory that tasks and standbys leave for results that are loaded from checkpoints.
    */
   public long getFreeBytes() {
-    long usedBytes =
-        countTaskBytes()
-            + standbys.countBytes()
-            + retiredTasks.stream().mapToLong(Task::getStateBytes).sum();
+    long usedBytes = countTaskBytes() + standbys.countBytes() + countRetiredBytes();
     return Math.max(0, (long) (MAX_HEAP_SHARE_WITH_RESULTS * heapBytes) - usedBytes);
   }
 
-  private void startWarmUp(WarmUpView request) {
-    long viewId = request.input().task().viewId();
-    if (!warmUpRuns.containsKey(viewId) && warmUpRuns.size() < MAX_WARM_UP_COUNT) {
-      try {
-        warmUpRuns.put(
-            viewId,
-            new WarmUpRun(
-                services,
-                request,
-                (long) (WARM_UP_HEAP_SHARE * heapBytes),
-                () -> warmUpRuns.remove(viewId)));
-      } catch (RuntimeException | StackOverflowError failure) {
-        LOGGER.warn("view {}: cannot start the warm-up run", request.input().viewName(), failure);
-      }
-    }
+  private long countRetiredBytes() {
+    return retiredTasks.stream().mapToLong(Task::getStateBytes).sum();
   }
 
   private long countTaskBytes() {
@@ -262,10 +242,15 @@ public final class TaskManager {
   }
 
   private void withTask(TaskId id, Consumer<Task> action) {
-    MonitoredTask entry = tasks.get(id.viewId());
-    if (entry != null && entry.task().getDeployment().task().equals(id)) {
-      action.accept(entry.task());
+    Task task = findTask(id);
+    if (task != null) {
+      action.accept(task);
     }
+  }
+
+  private @Nullable Task findTask(TaskId id) {
+    MonitoredTask entry = tasks.get(id.viewId());
+    return entry != null && entry.task().getDeployment().task().equals(id) ? entry.task() : null;
   }
 
   private void enforceMemoryLimits() {
@@ -287,9 +272,7 @@ public final class TaskManager {
     }
     standbys.limitBytes((long) (MAX_TOTAL_HEAP_SHARE * heapBytes) - totalBytes);
     if (!retiredTasks.isEmpty()
-        && totalBytes
-                + standbys.countBytes()
-                + retiredTasks.stream().mapToLong(Task::getStateBytes).sum()
+        && totalBytes + standbys.countBytes() + countRetiredBytes()
             > MAX_TASK_HEAP_SHARE * heapBytes) {
       retiredTasks.clear();
     }

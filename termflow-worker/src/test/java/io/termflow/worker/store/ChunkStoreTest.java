@@ -73,7 +73,7 @@ class ChunkStoreTest {
         cluster.runFor(cluster.getRandom().nextInt(3));
         if (sequence % 50 == 49) {
           confirmed.headSet(sequence - 100).clear();
-          store.deleteChunks(WRITER, 0, Math.max(0, sequence - 100));
+          store.getIndex().deleteChunks(WRITER, 0, Math.max(0, sequence - 100));
           store.reclaimSpace((_, _) -> true);
         }
         if (cluster.getRandom().nextInt(150) == 0) {

@@ -1,0 +1,87 @@
+package io.termflow.coordinator.membership;
+
+import io.termflow.coordinator.state.ClusterState;
+import io.termflow.coordinator.state.NodeRecord;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The time that a new leader gives the nodes of the previous one to register. All times are of the
+ * {@link ActiveClock}.
+ */
+final class GracePeriod {
+  private static final Logger LOGGER = LoggerFactory.getLogger(GracePeriod.class);
+  private static final long GRACE_MILLIS = 3000;
+  private static final long RESTART_GRACE_MILLIS = 15_000;
+  private static final long MAX_GRACE_MILLIS = 90_000;
+
+  private final ClusterState state;
+  private final long leaderTerm;
+  private final int initialWorkerCount;
+
+  /** Nodes that were alive under the previous leader, and have not registered with this one. */
+  private final Set<String> awaitedNodeIds = new LinkedHashSet<>();
+
+  private long endMillis = GRACE_MILLIS;
+  private boolean isActive = true;
+  private boolean hasSurvivingWorker;
+
+  GracePeriod(ClusterState state, long leaderTerm) {
+    this.state = state;
+    this.leaderTerm = leaderTerm;
+    state.getNodes().getNodes().stream()
+        .filter(NodeRecord::isAlive)
+        .forEach(node -> awaitedNodeIds.add(node.getNodeId()));
+    initialWorkerCount = state.getNodes().listWorkers().size();
+  }
+
+  /** Returns whether a worker without a session is likely to register soon. */
+  boolean isExpected(String nodeId) {
+    return isActive && (awaitedNodeIds.contains(nodeId) || !hasSurvivingWorker);
+  }
+
+  void stopAwaiting(NodeRecord node) {
+    if (awaitedNodeIds.remove(node.getNodeId())
+        && node.isWorker()
+        && awaitedNodeIds.stream().noneMatch(this::isWorker)) {
+      LOGGER.info("all workers have registered with the leader of term {}", leaderTerm);
+    }
+  }
+
+  /** Extends the period while workers keep their incarnations, or the whole cluster restarts. */
+  void recordWorker(boolean isNewProcess, boolean isNewIncarnation, long nowMillis) {
+    hasSurvivingWorker |= !isNewProcess;
+    if (!hasSurvivingWorker || !isNewIncarnation) {
+      endMillis = Math.min(MAX_GRACE_MILLIS, nowMillis + GRACE_MILLIS);
+    }
+  }
+
+  /**
+   * Returns whether {@link #finishPeriod} is due. {@code registeredIds} are the nodes with a
+   * session.
+   */
+  boolean hasExpired(Set<String> registeredIds, long nowMillis) {
+    if (!isActive) {
+      return false;
+    }
+    boolean isRestartIncomplete =
+        !hasSurvivingWorker
+            && registeredIds.stream().filter(this::isWorker).count() * 2 < initialWorkerCount;
+    return nowMillis >= Math.max(endMillis, isRestartIncomplete ? RESTART_GRACE_MILLIS : 0);
+  }
+
+  /** Returns the ids of the nodes that have not registered. */
+  List<String> finishPeriod() {
+    isActive = false;
+    List<String> missingIds = List.copyOf(awaitedNodeIds);
+    awaitedNodeIds.clear();
+    return missingIds;
+  }
+
+  private boolean isWorker(String nodeId) {
+    return state.getNodes().getNode(nodeId).isWorker();
+  }
+}

@@ -1,0 +1,56 @@
+package io.termflow.coordinator.membership;
+
+import io.termflow.coordinator.state.Change;
+import io.termflow.coordinator.state.ClusterState;
+import io.termflow.coordinator.state.Proposer;
+import io.termflow.protocol.message.MembershipMessage.LogStatus;
+import io.termflow.protocol.model.LogGroups;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** What the log servers report in their heartbeats: which of them lead, and how far the log is. */
+final class LogStatusTracker {
+  private final ClusterState state;
+  private final Proposer proposer;
+
+  /** The Raft term that each log server with a session claims to lead. */
+  private final Map<String, Long> logTerms = new LinkedHashMap<>();
+
+  LogStatusTracker(ClusterState state, Proposer proposer) {
+    this.state = state;
+    this.proposer = proposer;
+  }
+
+  void removeNode(String nodeId) {
+    logTerms.remove(nodeId);
+  }
+
+  void recordLogStatus(String nodeId, LogStatus status) {
+    if (status.leaderTerm() == 0) {
+      logTerms.remove(nodeId);
+      return;
+    }
+    logTerms.put(nodeId, status.leaderTerm());
+    if (state.getNodes().getLogServers().size() == 1
+        && status.entryCount() > state.getNodes().getLogEntryCount()) {
+      proposer.proposeChange(new Change.RecordLogProgress(status.entryCount()), false, _ -> {});
+    }
+  }
+
+  /**
+   * Returns whether the node reports leading its log group, in a higher term than any other member.
+   */
+  boolean isLogLeader(String nodeId) {
+    Long term = logTerms.get(nodeId);
+    return term != null
+        && logTerms.entrySet().stream()
+            .noneMatch(
+                other ->
+                    other.getValue() > term && getLogGroup(other.getKey()) == getLogGroup(nodeId));
+  }
+
+  private int getLogGroup(String nodeId) {
+    return LogGroups.getServerGroup(
+        state.getNodes().getLogServers(), state.getNodes().getNode(nodeId).info().address());
+  }
+}
