@@ -61,7 +61,7 @@ public final class CoordinatorNode {
   public static CoordinatorNode start(
       NodeEnvironment environment, ConsensusGroup.Factory consensus) {
     // An invalid setting stops the node now, and not when it becomes the leader.
-    var _ = environment.getPlacementSettings();
+    var _ = environment.getSchedulingSettings();
     CoordinatorNode node = new CoordinatorNode(environment);
     Address address =
         environment.listen(

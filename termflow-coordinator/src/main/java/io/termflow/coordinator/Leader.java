@@ -105,7 +105,7 @@ final class Leader {
                 clock,
                 new BrokenLinks(),
                 environment.getStandbyThresholdBytes(),
-                environment.getPlacementSettings()),
+                environment.getSchedulingSettings()),
             this::handleViewChange);
     queries = new StateQueries(state, membership, views);
     membership.setListener(views);

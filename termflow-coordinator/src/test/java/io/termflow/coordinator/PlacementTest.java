@@ -11,7 +11,7 @@ import io.termflow.protocol.message.MembershipMessage.ResetStatus;
 import io.termflow.protocol.message.MembershipMessage.ViewStatus;
 import io.termflow.protocol.message.TaskMessage.FailureKind;
 import io.termflow.protocol.message.TaskMessage.TaskFailed;
-import io.termflow.protocol.runtime.PlacementSettings;
+import io.termflow.protocol.runtime.SchedulingSettings;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -45,7 +45,7 @@ class PlacementTest {
 
   @Test
   void packedViewsOfTheDefaultParallelismUseOneHostEach() {
-    TestCluster cluster = new TestCluster(1, 1, 16, 4, 8, new PlacementSettings(4, true));
+    TestCluster cluster = new TestCluster(1, 1, 16, 4, 8, new SchedulingSettings(4, true, 0));
     for (ViewStatus view : cluster.getStatus().views()) {
       assertEquals(4, view.taskNodeIds().size());
       assertEquals(
@@ -59,6 +59,16 @@ class PlacementTest {
     List.of(0, 4, 8, 12).forEach(index -> cluster.getMachine("worker-" + index).killProcess());
     cluster.waitUntilRunning();
     assertEquals(2, cluster.getTerms().values().stream().filter(term -> term > 1).count());
+  }
+
+  @Test
+  void fixedIntervalSetsTheEpochRate() {
+    TestCluster cluster = new TestCluster(1, 1, 4, 4, 1, new SchedulingSettings(2, false, 1000));
+    long viewId = cluster.viewIds.getFirst();
+    long firstEpoch = cluster.readEpochs().get(viewId).epoch();
+    cluster.simulation.runFor(30_000);
+    assertEquals(30, (double) (cluster.readEpochs().get(viewId).epoch() - firstEpoch), 1);
+    assertEquals(List.of(), cluster.getStatus().resets());
   }
 
   @Test

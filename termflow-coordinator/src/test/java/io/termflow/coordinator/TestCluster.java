@@ -17,7 +17,7 @@ import io.termflow.protocol.message.Request;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.runtime.NodeConfig;
-import io.termflow.protocol.runtime.PlacementSettings;
+import io.termflow.protocol.runtime.SchedulingSettings;
 import io.termflow.simulation.SimulatedCluster;
 import io.termflow.simulation.SimulatedMachine;
 import io.termflow.simulation.SimulatedProcess;
@@ -49,7 +49,7 @@ final class TestCluster {
   private long nextRequestId;
 
   TestCluster(long seed, int coordinatorCount, int workerCount, int hostCount, int viewCount) {
-    this(seed, coordinatorCount, workerCount, hostCount, viewCount, PlacementSettings.DEFAULT);
+    this(seed, coordinatorCount, workerCount, hostCount, viewCount, SchedulingSettings.DEFAULT);
   }
 
   TestCluster(
@@ -58,9 +58,9 @@ final class TestCluster {
       int workerCount,
       int hostCount,
       int viewCount,
-      PlacementSettings settings) {
+      SchedulingSettings settings) {
     simulation = new SimulatedCluster(seed, coordinatorCount, 1);
-    simulation.setPlacementSettings(settings);
+    simulation.setSchedulingSettings(settings);
     for (int index = 0; index < coordinatorCount; index++) {
       simulation.addMachine(
           "coordinator-" + index, NodeConfig.Role.COORDINATOR, "coordinator-host-" + index);

@@ -8,7 +8,7 @@ import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.protocol.runtime.NodeConfig.Role;
-import io.termflow.protocol.runtime.PlacementSettings;
+import io.termflow.protocol.runtime.SchedulingSettings;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -79,7 +79,7 @@ public final class SimulatedCluster {
   private long standbyThresholdBytes = 32 << 20;
   private long eventCount;
   private long entrySyncMicros;
-  private PlacementSettings placementSettings = PlacementSettings.DEFAULT;
+  private SchedulingSettings schedulingSettings = SchedulingSettings.DEFAULT;
 
   public SimulatedCluster(long seed, int coordinatorCount, int logServerCount) {
     random = new SplittableRandom(seed);
@@ -169,12 +169,12 @@ public final class SimulatedCluster {
   }
 
   /** Applies to coordinators that become the leader later. */
-  public void setPlacementSettings(PlacementSettings settings) {
-    placementSettings = settings;
+  public void setSchedulingSettings(SchedulingSettings settings) {
+    schedulingSettings = settings;
   }
 
-  PlacementSettings getPlacementSettings() {
-    return placementSettings;
+  SchedulingSettings getSchedulingSettings() {
+    return schedulingSettings;
   }
 
   long getEntrySyncMicros() {

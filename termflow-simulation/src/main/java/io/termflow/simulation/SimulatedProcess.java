@@ -7,8 +7,8 @@ import io.termflow.protocol.runtime.Disk;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.protocol.runtime.NodeEnvironment;
-import io.termflow.protocol.runtime.PlacementSettings;
 import io.termflow.protocol.runtime.ProcessState;
+import io.termflow.protocol.runtime.SchedulingSettings;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -74,8 +74,8 @@ public final class SimulatedProcess implements NodeEnvironment, EventLoop {
   }
 
   @Override
-  public PlacementSettings getPlacementSettings() {
-    return cluster.getPlacementSettings();
+  public SchedulingSettings getSchedulingSettings() {
+    return cluster.getSchedulingSettings();
   }
 
   @Override

@@ -11,11 +11,16 @@ final class EpochTimer {
   static final long MIN_INTERVAL_MILLIS = 300;
   static final long MAX_INTERVAL_MILLIS = 600;
 
+  private final int fixedIntervalMillis;
   private long dueMillis;
 
-  /** The random phase spreads the epochs of all views over the interval. */
-  EpochTimer(long nowMillis, RandomGenerator random) {
-    dueMillis = nowMillis + random.nextLong(MIN_INTERVAL_MILLIS);
+  /**
+   * The random phase spreads the epochs of all views over the interval. A {@code
+   * fixedIntervalMillis} of 0 lets the interval vary.
+   */
+  EpochTimer(long nowMillis, RandomGenerator random, int fixedIntervalMillis) {
+    this.fixedIntervalMillis = fixedIntervalMillis;
+    dueMillis = nowMillis + random.nextLong(Math.max(MIN_INTERVAL_MILLIS, fixedIntervalMillis));
   }
 
   /** Returns whether an epoch is due, and if so schedules the next. */
@@ -23,7 +28,10 @@ final class EpochTimer {
     if (nowMillis < dueMillis) {
       return false;
     }
-    dueMillis += Math.clamp(2 * latencyMillis, MIN_INTERVAL_MILLIS, MAX_INTERVAL_MILLIS);
+    dueMillis +=
+        fixedIntervalMillis > 0
+            ? fixedIntervalMillis
+            : Math.clamp(2 * latencyMillis, MIN_INTERVAL_MILLIS, MAX_INTERVAL_MILLIS);
     return true;
   }
 }

@@ -7,7 +7,7 @@ import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.Proposer;
 import io.termflow.protocol.runtime.EventLoop;
-import io.termflow.protocol.runtime.PlacementSettings;
+import io.termflow.protocol.runtime.SchedulingSettings;
 
 /** What the views of one leader term share. */
 public record LeaderContext(
@@ -18,7 +18,7 @@ public record LeaderContext(
     ActiveClock clock,
     BrokenLinks brokenLinks,
     long standbyThresholdBytes,
-    PlacementSettings placementSettings) {
+    SchedulingSettings schedulingSettings) {
   /** Returns whether the worker should get neither tasks nor checkpoint copies. */
   boolean isDeprioritized(NodeRecord worker) {
     return worker.isDraining() || membership.isQuarantined(worker);

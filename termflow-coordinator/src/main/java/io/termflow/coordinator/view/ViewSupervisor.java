@@ -65,7 +65,11 @@ final class ViewSupervisor {
     this.context = context;
     this.services = services;
     viewId = view.viewId();
-    timer = new EpochTimer(context.clock().getMillis(), context.loop().getRandom());
+    timer =
+        new EpochTimer(
+            context.clock().getMillis(),
+            context.loop().getRandom(),
+            context.schedulingSettings().fixedEpochMillis());
     standbys = new StandbyAssignments(context);
     loggedTerm = view.term();
     CommittedEpoch committed = view.committed();

@@ -38,8 +38,8 @@ public interface NodeEnvironment {
     return thresholdMib < 0 ? Long.MAX_VALUE : thresholdMib << 20;
   }
 
-  default PlacementSettings getPlacementSettings() {
-    return PlacementSettings.readProperties();
+  default SchedulingSettings getSchedulingSettings() {
+    return SchedulingSettings.readProperties();
   }
 
   /** Returns a thread-safe generator for identifiers and seeds. */
