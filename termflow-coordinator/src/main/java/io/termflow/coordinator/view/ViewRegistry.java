@@ -320,7 +320,7 @@ public final class ViewRegistry implements Membership.Listener {
   }
 
   private Placer createPlacer() {
-    Placer placer = new Placer(context.brokenLinks(), context.placementSettings().isPacked());
+    Placer placer = new Placer(context.brokenLinks(), context.schedulingSettings().isPacked());
     for (NodeRecord worker : context.state().getNodes().listWorkers()) {
       if (context.membership().hasSession(worker.getNodeId())) {
         placer.addWorker(

@@ -344,7 +344,7 @@ final class ViewSupervisor {
     }
     return view.parallelism() > 0
         ? view.parallelism()
-        : context.placementSettings().defaultParallelism();
+        : context.schedulingSettings().defaultParallelism();
   }
 
   private PlacementRequest createRequest(ViewRecord view, List<String> ownerIds, int parallelism) {
