@@ -34,6 +34,12 @@ final class ParallelismPolicy {
    */
   private static final int MAX_PARALLELISM_FOR_LOAD = 8;
 
+  /**
+   * About three minutes. A raise can make a view seconds stale, so after that time, when readers
+   * rely on it, a view that keeps up is left alone.
+   */
+  private static final long NEW_VIEW_EPOCH_COUNT = 600;
+
   private static final long LAGGING_MILLIS = 2000;
   private static final long PERSISTENCE_MILLIS = 15_000;
   private static final long MIN_TERM_AGE_MILLIS = 30_000;
@@ -47,6 +53,7 @@ final class ParallelismPolicy {
       long viewId,
       int taskCount,
       boolean isAdjustable,
+      long epoch,
       long termAgeMillis,
       long lagMillis,
       double maxBusyFraction,
@@ -63,6 +70,7 @@ final class ParallelismPolicy {
           view.viewId(),
           view.members().size(),
           !view.isParallelismFixed(),
+          requireNonNull(view.committed()).epoch(),
           meter.getAgeMillis(nowMillis),
           (wallMicros - meter.getFreshMicros()) / 1000,
           meter.getSustainedBusyFraction(),
@@ -151,7 +159,9 @@ final class ParallelismPolicy {
     boolean isLagging = sample.lagMillis() > LAGGING_MILLIS;
     boolean isSaturated = isLagging && sample.maxBusyFraction() > SATURATED_BUSY_FRACTION;
     boolean isOutlier =
-        sample.maxBusyFraction() > busyLimit && 2 * sample.taskCount() <= MAX_PARALLELISM_FOR_LOAD;
+        sample.epoch() < NEW_VIEW_EPOCH_COUNT
+            && sample.maxBusyFraction() > busyLimit
+            && 2 * sample.taskCount() <= MAX_PARALLELISM_FOR_LOAD;
     return (isSaturated || isOutlier)
         && sample.maxBusyFraction() * sample.taskCount() <= MAX_SKEW * sample.totalBusyFraction();
   }

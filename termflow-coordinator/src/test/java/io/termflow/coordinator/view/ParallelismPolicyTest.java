@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 class ParallelismPolicyTest {
   private static Sample createLaggingView(long viewId, double totalBusyFraction) {
-    return new Sample(viewId, 2, true, 100_000, 5000, 0.95, totalBusyFraction, 1000, 2000);
+    return new Sample(viewId, 2, true, 5000, 100_000, 5000, 0.95, totalBusyFraction, 1000, 2000);
   }
 
   /** Returns the first decision in a minute, during which a recovery occurs every period. */
@@ -38,10 +38,17 @@ class ParallelismPolicyTest {
   void busyViewIsDividedOnlyIfOtherWorkersAreIdle() {
     List<Sample> busyViews =
         LongStream.range(0, 8)
-            .mapToObj(id -> new Sample(id, 2, true, 100_000, 100, 0.2, 0.4, 1000, 2000))
+            .mapToObj(id -> new Sample(id, 2, true, 100, 100_000, 100, 0.2, 0.4, 1000, 2000))
             .toList();
     assertEquals(8, findDecision(busyViews.subList(0, 1), 100).parallelism());
     assertNull(findDecision(busyViews, 100));
+  }
+
+  @Test
+  void establishedViewThatKeepsUpIsNotDivided() {
+    assertNull(
+        findDecision(
+            List.of(new Sample(1, 2, true, 5000, 100_000, 100, 0.4, 0.8, 1000, 2000)), 100));
   }
 
   @Test
