@@ -14,7 +14,7 @@ to share a query between materialized views without paying for its state.
 - PostgreSQL reads a `timestamptz` literal at `CREATE`, but evaluates casts in the reader's time zone.
   Binding the text in either one zone gives wrong answers, so the resolver has both.
 - Tables have no `ALTER` that changes columns, so `*` expands as it did at `CREATE`.
-- A materialized view records the plain views that it used. Its plan does not need them, but a restore
-  plans its text again.
+- A materialized view records every relation that its text names. Its plan may not scan them all, but a
+  restore plans the text again.
 - Cascading drops and backups rely on ids that rise along dependencies. `OR REPLACE` therefore assigns a
   new id, and is refused while another view uses the old one.

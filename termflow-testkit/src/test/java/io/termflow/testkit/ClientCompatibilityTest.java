@@ -146,6 +146,26 @@ final class ClientCompatibilityTest {
     }
   }
 
+  /** A restore binds the text again, so it needs a table that the plan does not scan. */
+  @Test
+  void materializedViewDependsOnEveryTableThatItNames() throws SQLException {
+    try (Connection connection = openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute("CREATE TABLE unscanned (id integer)");
+      statement.execute(
+          "CREATE MATERIALIZED VIEW constant_row AS WITH unused AS (TABLE unscanned) SELECT 1 AS id");
+      assertEquals(
+          "2BP01",
+          assertThrows(SQLException.class, () -> statement.execute("DROP TABLE unscanned"))
+              .getSQLState());
+      statement.execute("DROP TABLE unscanned CASCADE");
+      assertEquals(
+          "42P01",
+          assertThrows(SQLException.class, () -> statement.execute("TABLE constant_row"))
+              .getSQLState());
+    }
+  }
+
   @Test
   void copyWarnsOfAHeaderInAnotherOrder() throws SQLException, IOException {
     try (Connection connection = openConnection();

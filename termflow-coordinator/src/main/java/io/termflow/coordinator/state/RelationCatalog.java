@@ -76,7 +76,7 @@ public final class RelationCatalog {
       case Relation.Table _ -> List.of();
       case Relation.PlainView view -> view.inputIds();
       case Relation.View view ->
-          Stream.concat(listInputIds(view).stream(), view.plainViewIds().stream()).toList();
+          Stream.concat(listInputIds(view).stream(), view.dependencyIds().stream()).toList();
     };
   }
 

@@ -38,7 +38,7 @@ public final class CatalogCache {
         if (getCached().getVersion() < version) {
           CatalogSnapshot snapshot = cluster.callCoordinator(new GetCatalog(), cancellation);
           cached.accumulateAndGet(
-              new CatalogVersion(snapshot.version(), snapshot.relations(), snapshot.roles()),
+              getCached().createSuccessor(snapshot),
               (current, next) -> next.getVersion() > current.getVersion() ? next : current);
         }
       }

@@ -2,8 +2,10 @@ package io.termflow.frontend.cluster;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.protocol.message.CatalogMessage.CatalogSnapshot;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.SqlRole;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,7 +22,7 @@ public final class CatalogVersion {
 
   private final Map<String, SqlRole> rolesByName = new LinkedHashMap<>();
 
-  CatalogVersion(long version, List<Relation> relations, List<SqlRole> roles) {
+  public CatalogVersion(long version, List<Relation> relations, List<SqlRole> roles) {
     roles.forEach(role -> rolesByName.put(role.name(), role));
     this.version = version;
     this.relations = relations;
@@ -28,6 +30,28 @@ public final class CatalogVersion {
       relationsByName.put(relation.name(), relation);
       relationsById.put(relation.id(), relation);
     }
+  }
+
+  /**
+   * Shares the plans of materialized views with this version, which a prepared statement can
+   * retain. The plan of a view id never changes.
+   */
+  CatalogVersion createSuccessor(CatalogSnapshot snapshot) {
+    List<Relation> shared = new ArrayList<>(snapshot.relations().size());
+    for (Relation relation : snapshot.relations()) {
+      shared.add(
+          relation instanceof Relation.View view
+                  && relationsById.get(view.id()) instanceof Relation.View previous
+              ? new Relation.View(
+                  view.id(),
+                  view.name(),
+                  view.columns(),
+                  view.query(),
+                  previous.plan(),
+                  view.dependencyIds())
+              : relation);
+    }
+    return new CatalogVersion(snapshot.version(), List.copyOf(shared), snapshot.roles());
   }
 
   public long getVersion() {

@@ -129,7 +129,11 @@ final class QueryExecutor {
     }
     PreparedQuery prepared = query.prepared();
     ResultKey key =
-        new ResultKey(prepared, execution.parameters, prepared.usesNow() ? execution.nowMicros : 0);
+        new ResultKey(
+            prepared,
+            execution.parameters,
+            prepared.usesNow() ? execution.nowMicros : 0,
+            execution.plan.binding().expandedLength());
     CachedEpoch cached = getCachedEpoch(view);
     ResultRows rows = cached.findResult(key);
     if (rows != null) {

@@ -337,7 +337,7 @@ public final class Session implements AutoCloseable {
       plan =
           StatementPlan.create(
               requireNonNull(statement.parsed.node), statement.declaredTypes, catalog, settings);
-      statement.parsed.latestPlan = plan;
+      services.statementCache().storePlan(statement.parsed, plan);
     }
     statement.plan = plan;
     return plan;

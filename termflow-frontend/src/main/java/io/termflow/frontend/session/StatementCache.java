@@ -14,6 +14,9 @@ final class StatementCache {
   private static final int MAX_SQL_LENGTH = 2048;
   private static final int MAX_ENTRY_COUNT = 8192;
 
+  /** Bounds the sum of {@link Binding#expandedLength} over the cached plans. */
+  private static final long MAX_EXPANDED_LENGTH = 2 << 20;
+
   /** One statement of a query string. */
   static final class ParsedStatement {
     /** Null for an empty query string. */
@@ -30,6 +33,30 @@ final class StatementCache {
   }
 
   private final Map<String, List<ParsedStatement>> entries = new ConcurrentHashMap<>();
+  private long latestCatalogVersion = Long.MIN_VALUE;
+  private long expandedLength;
+
+  /**
+   * Makes {@code plan} the latest one of {@code statement}. A plan keeps its whole catalog
+   * reachable, so the first plan for a newer catalog discards all others.
+   */
+  synchronized void storePlan(ParsedStatement statement, StatementPlan plan) {
+    long catalogVersion = plan.catalog().getVersion();
+    long planLength = plan.binding().expandedLength();
+    if (catalogVersion < latestCatalogVersion || !statement.isShort) {
+      return;
+    }
+    if (catalogVersion > latestCatalogVersion
+        || expandedLength + planLength > MAX_EXPANDED_LENGTH) {
+      entries
+          .values()
+          .forEach(statements -> statements.forEach(cached -> cached.latestPlan = null));
+      latestCatalogVersion = catalogVersion;
+      expandedLength = 0;
+    }
+    expandedLength += planLength;
+    statement.latestPlan = plan;
+  }
 
   /** Returns at least one statement. */
   List<ParsedStatement> parseStatements(String sql) {

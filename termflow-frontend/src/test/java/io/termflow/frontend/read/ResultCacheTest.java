@@ -52,7 +52,7 @@ class ResultCacheTest {
   }
 
   private static ResultKey createKey(long parameter) {
-    return new ResultKey(QUERY, List.of(Value.of(parameter)), 0);
+    return new ResultKey(QUERY, List.of(Value.of(parameter)), 0, 0);
   }
 
   private static List<Batch> createRows(int rowCount) {
@@ -88,6 +88,12 @@ class ResultCacheTest {
     assertNull(getEpoch(1, 2, 5).findResult(createKey(1)));
     assertNull(getEpoch(1, 1, 4).findResult(createKey(1)));
     assertNull(getEpoch(1, 1, 6).findResult(createKey(1)));
+  }
+
+  @Test
+  void planOfPlainViewsCountsTowardsTheCapacity() {
+    ResultKey key = new ResultKey(QUERY, List.of(), 0, CAPACITY_BYTES);
+    assertFalse(getEpoch(1, 1, 1).addResult(key, createRows(1), 100).isCached());
   }
 
   @Test

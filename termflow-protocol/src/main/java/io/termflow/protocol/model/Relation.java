@@ -64,7 +64,8 @@ public sealed interface Relation {
    * A materialized view.
    *
    * @param query the text of its SELECT
-   * @param plainViewIds the plain views that {@code query} uses; {@code plan} has them expanded
+   * @param dependencyIds the relations that {@code query} names, also through plain views. A
+   *     restore needs them even if {@code plan} does not scan them.
    */
   record View(
       long id,
@@ -72,16 +73,16 @@ public sealed interface Relation {
       List<ColumnDefinition> columns,
       String query,
       DataflowPlan plan,
-      List<Long> plainViewIds)
+      List<Long> dependencyIds)
       implements Relation {
-    /** A materialized view that uses no plain view. */
+    /** A materialized view that depends only on the sources of {@code plan}. */
     public View(
         long id, String name, List<ColumnDefinition> columns, String query, DataflowPlan plan) {
       this(id, name, columns, query, plan, List.of());
     }
 
     public View withId(long newId) {
-      return new View(newId, name, columns, query, plan, plainViewIds);
+      return new View(newId, name, columns, query, plan, dependencyIds);
     }
   }
 

@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The state of binding one statement: its columns, parameters, relations and complexity. */
@@ -65,6 +66,7 @@ final class BindContext {
   private boolean hasUntypedParameter;
   private boolean hasParameter;
   private @Nullable String sessionFunction;
+  private long expandedLength;
   private int nodeCount;
   private int joinCount;
   private int depth;
@@ -147,6 +149,7 @@ final class BindContext {
   /** Binds the query of {@code view} again, as a subquery that sees no name of the statement. */
   LogicalPlan expandView(Relation.PlainView view) {
     countJoin();
+    expandedLength += view.query().length();
     QueryNode query =
         viewQueries.computeIfAbsent(
             view.id(),
@@ -166,9 +169,16 @@ final class BindContext {
     return plan;
   }
 
-  /** Returns the plain views that the statement uses, also through other plain views. */
-  List<Long> getPlainViewIds() {
-    return viewQueries.keySet().stream().sorted().toList();
+  long getExpandedLength() {
+    return expandedLength;
+  }
+
+  /** Returns the user relations that the statement names, also through plain views. */
+  List<Long> getDependencyIds() {
+    return Stream.concat(relations.keySet().stream(), viewQueries.keySet().stream())
+        .filter(id -> id > 0)
+        .sorted()
+        .toList();
   }
 
   void checkDatabase(QualifiedName name) {

@@ -63,7 +63,8 @@ public final class Binder {
         bound,
         context.getParameterTypes(),
         context.getArrayIndexes(),
-        context.getSessionFunction() != null);
+        context.getSessionFunction() != null,
+        context.getExpandedLength());
   }
 
   private BoundStatement bindNode(StatementNode statement) {

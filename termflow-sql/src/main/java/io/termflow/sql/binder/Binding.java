@@ -11,9 +11,12 @@ import java.util.List;
  *     only after it is bound again with their values
  * @param usesSessionFunctions whether the statement contains a result of {@link
  *     Catalog#findFunction}, which a later execution must compute again
+ * @param expandedLength the characters of all uses of plain views, which the statement's own length
+ *     does not bound
  */
 public record Binding(
     BoundStatement statement,
     List<DataType> parameterTypes,
     List<Integer> arrayIndexes,
-    boolean usesSessionFunctions) {}
+    boolean usesSessionFunctions,
+    long expandedLength) {}

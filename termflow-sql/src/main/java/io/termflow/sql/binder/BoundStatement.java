@@ -1,5 +1,6 @@
 package io.termflow.sql.binder;
 
+
 import io.termflow.core.batch.Batch;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.plan.DataflowPlan;
@@ -51,11 +52,11 @@ public sealed interface BoundStatement {
       String queryText,
       int parallelism,
       boolean isIfNotExists,
-      List<Long> plainViewIds)
+      List<Long> dependencyIds)
       implements BoundStatement {
     /** Returns the catalog's entry, with id 0. */
     public Relation.View createRelation(DataflowPlan plan) {
-      return new Relation.View(0, name, getColumns(), queryText, plan, plainViewIds);
+      return new Relation.View(0, name, getColumns(), queryText, plan, dependencyIds);
     }
 
     public List<Relation.ColumnDefinition> getColumns() {

@@ -27,7 +27,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds CREATE, ALTER and DROP of tables and views. */
@@ -107,7 +106,7 @@ final class DefinitionBinder {
         create.queryText(),
         parallelism,
         create.isIfNotExists(),
-        context.getPlainViewIds());
+        context.getDependencyIds());
   }
 
   BoundStatement bindCreatePlainView(StatementNode.CreatePlainView create) {
@@ -116,14 +115,15 @@ final class DefinitionBinder {
     if (context.hasParameter()) {
       throw TermflowException.createUnsupported("a parameter in a view");
     }
-    List<Long> inputIds =
-        Stream.concat(
-                query.relations().stream().map(Relation::id).filter(id -> id > 0),
-                context.getPlainViewIds().stream())
-            .toList();
+
     var view =
         new Relation.PlainView(
-            0, name, query.getColumns(), create.queryText(), context.getZone().getId(), inputIds);
+            0,
+            name,
+            query.getColumns(),
+            create.queryText(),
+            context.getZone().getId(),
+            context.getDependencyIds());
     Relation existing =
         create.isReplace() ? context.getCatalog().findRelation(Catalog.USER_SCHEMA, name) : null;
     if (existing == null) {

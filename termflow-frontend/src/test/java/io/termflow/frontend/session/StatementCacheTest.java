@@ -1,0 +1,59 @@
+package io.termflow.frontend.session;
+
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.termflow.frontend.cluster.CatalogVersion;
+import io.termflow.sql.binder.Binding;
+import io.termflow.sql.binder.BoundStatement;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class StatementCacheTest {
+  private final StatementCache cache = new StatementCache();
+
+  private StatementCache.ParsedStatement storePlan(
+      int number, long catalogVersion, long expandedLength) {
+    StatementCache.ParsedStatement statement = cache.parseStatements("SELECT " + number).getFirst();
+    cache.storePlan(
+        statement,
+        new StatementPlan(
+            new CatalogVersion(catalogVersion, List.of(), List.of()),
+            List.of(),
+            ZoneOffset.UTC,
+            new Binding(
+                new BoundStatement.Skipped("SELECT", ""),
+                List.of(),
+                List.of(),
+                false,
+                expandedLength),
+            null,
+            Map.of()));
+    return statement;
+  }
+
+  @Test
+  void plansRetainOnlyTheLatestCatalog() {
+    StatementCache.ParsedStatement first = storePlan(1, 1, 0);
+    storePlan(2, 1, 0);
+    assertNotNull(first.latestPlan);
+    StatementCache.ParsedStatement newer = storePlan(3, 2, 0);
+    assertNull(first.latestPlan);
+    assertNull(storePlan(4, 1, 0).latestPlan);
+    assertNotNull(newer.latestPlan);
+  }
+
+  @Test
+  void plansOfLongPlainViewsAreBounded() {
+    List<StatementCache.ParsedStatement> statements = new ArrayList<>();
+    for (int number = 0; number < 1000; number++) {
+      statements.add(storePlan(number, 1, 100_000));
+    }
+    assertNotNull(statements.getLast().latestPlan);
+    assertTrue(statements.stream().filter(statement -> statement.latestPlan != null).count() <= 20);
+  }
+}
