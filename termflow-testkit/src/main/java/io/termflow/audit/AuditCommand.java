@@ -54,12 +54,19 @@ public final class AuditCommand {
         description = "The seed of the writes and faults (default: ${DEFAULT-VALUE}).")
     long seed = 1;
 
+    @Option(
+        names = "--skip-changes",
+        description =
+            "Omits the subscriber and the view on a view, which do not survive the loss of every checkpoint copy.")
+    boolean skipsChanges;
+
     Workload.Options toOptions() throws IOException {
       if (IntStream.of(seconds, rowsPerSecond, copyCount, readIntervalMillis)
           .anyMatch(value -> value <= 0)) {
         throw new IOException("--seconds, --rate, --copies and --read-interval must be positive");
       }
-      return new Workload.Options(seed, seconds, rowsPerSecond, copyCount, readIntervalMillis);
+      return new Workload.Options(
+          seed, seconds, rowsPerSecond, copyCount, readIntervalMillis, !skipsChanges);
     }
   }
 
@@ -154,7 +161,7 @@ public final class AuditCommand {
 
   static void recordLocalHistory(
       Path directory, int port, Path historyFile, Workload.Options options) throws Exception {
-    try (var cluster = new LocalFaults(directory, port);
+    try (var cluster = new LocalFaults(directory, port, options.seed());
         var history = new HistoryFile(historyFile)) {
       Runtime.getRuntime()
           .addShutdownHook(
@@ -169,8 +176,7 @@ public final class AuditCommand {
       Client.Target target = cluster.startCluster();
       var workload = new Workload(target, history, options);
       workload.createSchema();
-      workload.runClients(
-          () -> cluster.injectFaults(target, history, options.seed(), options.seconds()));
+      workload.runClients(() -> cluster.injectFaults(target, history, options.seconds()));
     }
   }
 }

@@ -61,6 +61,25 @@ sealed interface Event {
 
   record View(String name, ViewShape shape) implements Event {}
 
+  /** A materialized view that selects all rows of the view {@code input}. */
+  record DependentView(String name, String input) implements Event {}
+
+  /** The rows that a subscriber has after it applied the changes up to {@code epoch}. */
+  record SubscribedEpoch(String view, long endMicros, long epoch, String rows) implements Event {}
+
+  /** A batch of INSERTs. The statement at index {@code validCount}, if there is one, must fail. */
+  record Pipeline(
+      long sequence, int statementCount, int validCount, long endMicros, String sqlState)
+      implements Event {}
+
+  /**
+   * The statements of a pipeline that the table has at the end of the run. Row counts are per
+   * statement.
+   */
+  record StoredPipeline(
+      long sequence, int statementCount, int maxStatementIndex, int minRowCount, int maxRowCount)
+      implements Event {}
+
   record Write(int writer, long sequence, WriteKind kind, long seed, int rowCount, long startMicros)
       implements Event {}
 

@@ -12,6 +12,7 @@ record History(List<Event> events) {
   Report checkPromises() {
     var report = new Report();
     var writes = new WriteCheck(this, report);
+    PipelineCheck.checkPipelines(this, report);
     new ResultCheck(this, writes, report).checkResults();
     new AvailabilityCheck(this, report).checkAvailability();
     return report;

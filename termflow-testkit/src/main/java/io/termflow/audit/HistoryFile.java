@@ -24,7 +24,7 @@ import java.util.zip.GZIPOutputStream;
 
 /** A gzip file with one event per line: its type and its fields, separated by tabs. Thread-safe. */
 final class HistoryFile implements AutoCloseable {
-  private static final String HEADER = "termflow-audit history, format 1";
+  private static final String HEADER = "termflow-audit history, format 2";
 
   @SuppressWarnings("TimeInStaticInitializer")
   private static final long START_MICROS = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());

@@ -31,14 +31,16 @@ final class LocalFaults implements AutoCloseable {
 
   private record Plan(String role, Kind kind) {}
 
-  private static final Map<String, Integer> NODE_COUNTS =
-      new TreeMap<>(Map.of("coordinator", 3, "log", 3, "frontend", 2, "worker", 4));
+  private static final List<String> ROLES = List.of("coordinator", "frontend", "log", "worker");
   private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
 
   private final Path directory;
   private final int port;
+  private final long seed;
 
-  LocalFaults(Path directory, int port) throws IOException {
+  /** Bit 0 of {@code seed} gives every task a standby, and bit 1 selects two log groups. */
+  LocalFaults(Path directory, int port, long seed) throws IOException {
+    this.seed = seed;
     this.directory = directory.toAbsolutePath();
     this.port = port;
     if (Files.exists(directory)) {
@@ -57,7 +59,7 @@ final class LocalFaults implements AutoCloseable {
         "--coordinators",
         "3",
         "--log-servers",
-        "3",
+        (seed & 2) == 0 ? "3" : "6",
         "--frontends",
         "2");
     return new Client.Target(List.of("127.0.0.1:" + port, "127.0.0.1:" + (port + 1)), Map.of());
@@ -68,7 +70,7 @@ final class LocalFaults implements AutoCloseable {
    * each of one to four roles, and ends when they are back. Every role gets every kind before any
    * repeats.
    */
-  void injectFaults(Client.Target target, HistoryFile history, long seed, int seconds) {
+  void injectFaults(Client.Target target, HistoryFile history, int seconds) {
     var random = new Random(seed);
     long endMicros = HistoryFile.getMicros() + seconds * 1_000_000L;
     Deque<Plan> plans = new ArrayDeque<>();
@@ -76,12 +78,9 @@ final class LocalFaults implements AutoCloseable {
       do {
         if (plans.isEmpty()) {
           List<Plan> allPlans = new ArrayList<>();
-          NODE_COUNTS
-              .keySet()
-              .forEach(
-                  role ->
-                      Arrays.stream(Kind.values())
-                          .forEach(kind -> allPlans.add(new Plan(role, kind))));
+          ROLES.forEach(
+              role ->
+                  Arrays.stream(Kind.values()).forEach(kind -> allPlans.add(new Plan(role, kind))));
           Collections.shuffle(allPlans, random);
           plans.addAll(allPlans);
         }
@@ -213,12 +212,18 @@ final class LocalFaults implements AutoCloseable {
     runProgram(command);
   }
 
-  private static void runProgram(List<String> command) throws IOException {
-    Process process =
-        new ProcessBuilder(command)
-            .redirectInput(new File("/dev/null"))
-            .redirectErrorStream(true)
-            .start();
+  private void runProgram(List<String> command) throws IOException {
+    var builder =
+        new ProcessBuilder(command).redirectInput(new File("/dev/null")).redirectErrorStream(true);
+    if ((seed & 1) != 0) {
+      builder
+          .environment()
+          .merge(
+              "TERMFLOW_JAVA_OPTIONS",
+              "-Dtermflow.standby.mib=0",
+              (inherited, added) -> added + " " + inherited);
+    }
+    Process process = builder.start();
     String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     if (process.onExit().join().exitValue() != 0) {
       throw new IOException(String.join(" ", command) + " failed: " + output.strip());

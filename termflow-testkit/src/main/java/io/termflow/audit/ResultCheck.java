@@ -6,6 +6,7 @@ import io.termflow.audit.Event.TableScan;
 import io.termflow.audit.Event.View;
 import io.termflow.audit.Report.Rule;
 import io.termflow.audit.WriteCheck.LoggedWrite;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -17,6 +18,9 @@ import java.util.stream.Collectors;
 
 /** Checks every result against the model (P1, P2, P6), and the epochs against real time (P3). */
 final class ResultCheck {
+  /** An epoch of a view, as a subscriber or a dependent view received it. */
+  private record IndirectRead(String reader, long endMicros, long epoch, String rows) {}
+
   private final History history;
   private final Map<String, List<LoggedWrite>> partitions;
   private final Report report;
@@ -40,9 +44,28 @@ final class ResultCheck {
   void checkResults() {
     Map<String, List<Read>> reads =
         history.listEvents(Read.class).stream().collect(Collectors.groupingBy(Read::view));
+    Map<String, List<IndirectRead>> indirectReads = listSubscribedEpochs();
+    for (Event.DependentView view : history.listEvents(Event.DependentView.class)) {
+      List<Read> viewReads = reads.getOrDefault(view.name(), List.of());
+      NavigableMap<Long, Read> epochs = indexEpochs(viewReads);
+      checkOrder(viewReads, epochs, List.of());
+      for (Read read : epochs.values()) {
+        long inputEpoch = parseOffsets(read).getOrDefault(view.input() + ":0", -1L);
+        indirectReads
+            .computeIfAbsent(view.input(), _ -> new ArrayList<>())
+            .add(new IndirectRead("dependent view", read.endMicros(), inputEpoch, read.rows()));
+      }
+    }
     for (View view : history.listEvents(View.class)) {
       List<Read> viewReads = reads.getOrDefault(view.name(), List.of());
-      checkOrder(viewReads, checkEpochs(view, viewReads));
+      List<IndirectRead> viewIndirectReads = indirectReads.getOrDefault(view.name(), List.of());
+      NavigableMap<Long, Read> epochs = indexEpochs(viewReads);
+      compareWithModel(view, epochs);
+      compareIndirectReads(viewIndirectReads, epochs);
+      checkOrder(viewReads, epochs, viewIndirectReads);
+      viewReads.stream()
+          .filter(read -> read.kind() == ReadKind.FRESH)
+          .forEach(read -> checkFreshness(view, read));
     }
     for (TableScan scan : history.listEvents(TableScan.class)) {
       var model = new Model(scan.shape());
@@ -57,8 +80,36 @@ final class ResultCheck {
     }
   }
 
-  /** Returns the first read of each observed epoch. */
-  private NavigableMap<Long, Read> checkEpochs(View view, List<Read> reads) {
+  /** Returns the subscriber's epochs by view, and checks that they rise. */
+  private Map<String, List<IndirectRead>> listSubscribedEpochs() {
+    Map<String, List<IndirectRead>> readsByView = new HashMap<>();
+    for (Event.SubscribedEpoch event : history.listEvents(Event.SubscribedEpoch.class)) {
+      List<IndirectRead> reads = readsByView.computeIfAbsent(event.view(), _ -> new ArrayList<>());
+      if (!reads.isEmpty() && event.epoch() <= reads.getLast().epoch()) {
+        report.addViolation(
+            Rule.P3_EPOCH_DECREASED, event.endMicros(), event + " follows " + reads.getLast());
+      }
+      reads.add(new IndirectRead("subscriber", event.endMicros(), event.epoch(), event.rows()));
+    }
+    return readsByView;
+  }
+
+  private void compareIndirectReads(List<IndirectRead> reads, NavigableMap<Long, Read> epochs) {
+    for (IndirectRead read : reads) {
+      Read expected = epochs.get(read.epoch());
+      report.addCount(
+          read.reader()
+              + (expected == null ? " epochs not observed otherwise" : " epochs compared"),
+          1);
+      if (expected != null && !expected.rows().equals(read.rows())) {
+        report.addViolation(
+            Rule.P1_WRONG_RESULT, read.endMicros(), read + " differs from " + expected);
+      }
+    }
+  }
+
+  /** Returns the first read of each observed epoch, and checks that the others equal it. */
+  private NavigableMap<Long, Read> indexEpochs(List<Read> reads) {
     NavigableMap<Long, Read> epochs = new TreeMap<>();
     for (Read read :
         reads.stream()
@@ -76,18 +127,22 @@ final class ResultCheck {
       if (!read.repeatedRows().equals(ReadClient.SAME_ROWS)) {
         report.addViolation(Rule.P3_PIN_CHANGED, read.endMicros(), read.toString());
       }
-      if (read.kind() == ReadKind.FRESH) {
-        checkFreshness(view, read);
-      }
     }
-    var model = new Model(view.shape());
-    Map<String, Integer> appliedCounts = new HashMap<>();
     Read previous = null;
     for (Read read : epochs.values()) {
       if (previous != null && isBehind(read, previous)) {
         report.addViolation(
             Rule.P3_EPOCH_DECREASED, read.endMicros(), read + " is behind " + previous);
       }
+      previous = read;
+    }
+    return epochs;
+  }
+
+  private void compareWithModel(View view, NavigableMap<Long, Read> epochs) {
+    var model = new Model(view.shape());
+    Map<String, Integer> appliedCounts = new HashMap<>();
+    for (Read read : epochs.values()) {
       parseOffsets(read)
           .forEach(
               (partition, endOffset) ->
@@ -105,9 +160,7 @@ final class ResultCheck {
         report.addViolation(
             Rule.P1_WRONG_RESULT, read.endMicros(), read + " differs from " + expectedRows);
       }
-      previous = read;
     }
-    return epochs;
   }
 
   private static boolean isBehind(Read read, Read previous) {
@@ -166,8 +219,10 @@ final class ResultCheck {
    * must equal an epoch between those of the reads before and after it, and counts as the first
    * such.
    */
-  private void checkOrder(List<Read> reads, NavigableMap<Long, Read> epochs) {
+  private void checkOrder(
+      List<Read> reads, NavigableMap<Long, Read> epochs, List<IndirectRead> indirectReads) {
     NavigableMap<Long, Long> lowerBounds = new TreeMap<>();
+    indirectReads.forEach(read -> raiseBound(lowerBounds, read.endMicros(), read.epoch()));
     // Times and epochs are negated, which turns the minimum of later reads into a maximum of
     // earlier ones.
     NavigableMap<Long, Long> upperBounds = new TreeMap<>();

@@ -7,11 +7,16 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 
-/** The two tables of the workload, and the rows that a write stands for. */
+/** The tables of the workload, and the rows that a write stands for. */
 final class Rows {
   static final String PREFIX = "termflow_audit_";
   static final String EVENTS = PREFIX + "events";
   static final String ACCOUNTS = PREFIX + "accounts";
+  static final String PIPELINED = PREFIX + "pipelined";
+
+  /** A plain view of the events that {@link ViewShape#REGIONS} joins. */
+  static final String SMALL_EVENTS = EVENTS + "_small";
+
   static final int ACCOUNT_COUNT = 32;
 
   /** Writer {@code i} of these changes the accounts whose id is {@code i} modulo this count. */
@@ -25,7 +30,11 @@ final class Rows {
               + " amount bigint NOT NULL, event_time timestamptz NOT NULL) WITH (partitions = 4)",
           "CREATE TABLE "
               + ACCOUNTS
-              + " (account_id integer PRIMARY KEY, region integer NOT NULL, balance bigint NOT NULL)");
+              + " (account_id integer PRIMARY KEY, region integer NOT NULL, balance bigint NOT NULL)",
+          "CREATE TABLE "
+              + PIPELINED
+              + " (sequence_number bigint NOT NULL, statement_index integer NOT NULL)",
+          "CREATE VIEW " + SMALL_EVENTS + " AS SELECT * FROM " + EVENTS + " WHERE amount < 2000");
 
   record EventRow(int accountId, long amount, long eventSecond) {}
 

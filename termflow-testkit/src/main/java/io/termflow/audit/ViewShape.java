@@ -9,7 +9,7 @@ enum ViewShape {
   RECENT(
       "SELECT account_id % 8 AS bucket, count(*) AS row_count, sum(amount) AS total, min(amount) AS minimum FROM $events WHERE event_time > now() - INTERVAL '10 seconds' GROUP BY 1"),
   REGIONS(
-      "SELECT region, count(*) AS row_count, sum(amount) AS total FROM $events JOIN $accounts USING (account_id) WHERE amount < 2000 GROUP BY 1"),
+      "SELECT region, count(*) AS row_count, sum(amount) AS total FROM $small_events JOIN $accounts USING (account_id) GROUP BY 1"),
   BALANCES("SELECT account_id, region, balance FROM $accounts"),
   TOP_BALANCES(
       "SELECT account_id, balance FROM $accounts ORDER BY balance DESC, account_id LIMIT 5");
@@ -21,9 +21,13 @@ enum ViewShape {
   }
 
   String getQuery() {
-    return template.replace("$events", Rows.EVENTS).replace("$accounts", Rows.ACCOUNTS);
+    return template
+        .replace("$small_events", Rows.SMALL_EVENTS)
+        .replace("$events", Rows.EVENTS)
+        .replace("$accounts", Rows.ACCOUNTS);
   }
 
+  /** The name of a plain view starts with that of its table. */
   boolean readsTable(String table) {
     return getQuery().contains(table);
   }

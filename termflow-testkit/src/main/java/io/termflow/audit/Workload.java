@@ -20,10 +20,16 @@ import java.util.random.RandomGenerator;
 /** Creates the tables and views, runs all clients for a while, and records the final state. */
 final class Workload {
   /**
-   * @param copyCount views per shape; copy {@code i} has parallelism {@code 1 + i % 3}
+   * @param copyCount views per shape; the copies differ in their parallelism
+   * @param readsChanges whether there are a subscriber and a view on a view
    */
   record Options(
-      long seed, int seconds, int rowsPerSecond, int copyCount, int readIntervalMillis) {}
+      long seed,
+      int seconds,
+      int rowsPerSecond,
+      int copyCount,
+      int readIntervalMillis,
+      boolean readsChanges) {}
 
   private interface Step {
     void run() throws SQLException;
@@ -35,6 +41,8 @@ final class Workload {
   private static final int EVENT_WRITER_COUNT = 6;
   private static final int WRITE_INTERVAL_MILLIS = 50;
   private static final int MAX_PIN_MILLIS = 20_000;
+  private static final int MAX_SUBSCRIPTION_MILLIS = 5000;
+  private static final String CHANGE_SOURCE_VIEW = Rows.PREFIX + "totals_0";
 
   private final Client.Target target;
   private final HistoryFile history;
@@ -61,7 +69,13 @@ final class Workload {
           FINAL_TIMEOUT,
           () -> {
             client.executeStatement(
-                "DROP TABLE IF EXISTS " + Rows.EVENTS + ", " + Rows.ACCOUNTS + " CASCADE");
+                "DROP TABLE IF EXISTS "
+                    + Rows.EVENTS
+                    + ", "
+                    + Rows.ACCOUNTS
+                    + ", "
+                    + Rows.PIPELINED
+                    + " CASCADE");
             for (String statement : Rows.CREATE_STATEMENTS) {
               client.executeStatement(statement);
             }
@@ -70,19 +84,14 @@ final class Workload {
         for (int copy = 0; copy < options.copyCount(); copy++) {
           String name = Rows.PREFIX + shape.name().toLowerCase(Locale.ROOT) + "_" + copy;
           int parallelism = 1 + (copy + shape.name().length()) % 3;
-          client.retryOperation(
-              FINAL_TIMEOUT,
-              () ->
-                  client.executeStatement(
-                      "CREATE MATERIALIZED VIEW IF NOT EXISTS "
-                          + name
-                          + " WITH (parallelism = "
-                          + parallelism
-                          + ") AS "
-                          + shape.getQuery()));
+          createView(client, name, parallelism, shape.getQuery());
           history.addEvent(new View(name, shape));
-          views.add(name);
         }
+      }
+      if (options.readsChanges()) {
+        String name = Rows.PREFIX + "dependent";
+        createView(client, name, 2, "SELECT * FROM " + CHANGE_SOURCE_VIEW);
+        history.addEvent(new Event.DependentView(name, CHANGE_SOURCE_VIEW));
       }
       for (List<String> row :
           client.queryRows("SELECT node_id, role, host_id FROM termflow.nodes")) {
@@ -97,6 +106,21 @@ final class Workload {
     }
   }
 
+  private void createView(Client client, String name, int parallelism, String query)
+      throws SQLException {
+    client.retryOperation(
+        FINAL_TIMEOUT,
+        () ->
+            client.executeStatement(
+                "CREATE MATERIALIZED VIEW IF NOT EXISTS "
+                    + name
+                    + " WITH (parallelism = "
+                    + parallelism
+                    + ") AS "
+                    + query));
+    views.add(name);
+  }
+
   /** Runs the clients until {@code faults} returns, which it does with every node running. */
   void runClients(Runnable faults) throws InterruptedException, ExecutionException {
     var monitorClient = new Client(target, 0);
@@ -105,6 +129,9 @@ final class Workload {
     startWriters();
     startReaders();
     startAdministrator();
+    if (options.readsChanges()) {
+      startSubscriber();
+    }
     try {
       faults.run();
     } finally {
@@ -141,6 +168,19 @@ final class Workload {
                   () -> HistoryFile.getMicros() > expiryMicros)
               ::sendNextWrite);
     }
+    var client = new Client(target, 0);
+    startLoop(
+        client,
+        WRITE_INTERVAL_MILLIS,
+        new PipelineClient(client, history, seedSource.split())::sendNextPipeline);
+  }
+
+  private void startSubscriber() {
+    var client = new Client(target, 0);
+    var subscriber = new SubscriptionClient(client, history, CHANGE_SOURCE_VIEW);
+    SplittableRandom random = seedSource.split();
+    startLoop(
+        client, 200, () -> subscriber.receiveChanges(random.nextLong(MAX_SUBSCRIPTION_MILLIS)));
   }
 
   /** Each frontend gets one reader per view, and two that hold their pins for long. */
@@ -260,6 +300,7 @@ final class Workload {
             new ReadClient(client, history).readPinned(view, ReadKind.FRESH, startMicros, 0);
           }
         });
+    client.retryOperation(FINAL_TIMEOUT, () -> PipelineClient.recordStoredRows(client, history));
     for (int count = 0; count < target.addresses().size(); count++) {
       client.switchFrontend();
       for (ViewShape shape : List.of(ViewShape.TOTALS, ViewShape.WRITERS, ViewShape.BALANCES)) {

@@ -39,7 +39,7 @@ final class AuditTest {
         directory.resolve("cluster"),
         Ports.findFreeRange(2),
         historyFile,
-        new Workload.Options(1, 20, 500, 1, 200));
+        new Workload.Options(1, 20, 500, 1, 200, true));
     history = new History(HistoryFile.readEvents(historyFile));
     List<Read> reads =
         history.listEvents(Read.class).stream()
@@ -69,6 +69,9 @@ final class AuditTest {
             "writes acknowledged",
             "epochs compared with the model",
             "table scans compared",
+            "pipelines compared",
+            "subscriber epochs compared",
+            "dependent view epochs compared",
             "term changes")) {
       assertTrue(report.getMeasurement(name) > 0, name);
     }
@@ -182,6 +185,48 @@ final class AuditTest {
         createAttempt(attempt, Long.MAX_VALUE, Event.Purpose.FIRST, attempt.position()));
     assertFound(
         Rule.P6_LOST_OR_REPEATED, new Event.TableScan(ViewShape.TOTALS, 0, firstRead.rows()));
+  }
+
+  @Test
+  void wrongChangeIsFound() {
+    long nextEpoch = lastRead.epoch() + 1000;
+    assertFound(
+        Rule.P1_WRONG_RESULT,
+        new Event.SubscribedEpoch(VIEW, laterMicros, lastRead.epoch(), firstRead.rows()));
+    assertFound(
+        Rule.P3_EPOCH_DECREASED,
+        new Event.SubscribedEpoch(VIEW, laterMicros, firstRead.epoch(), firstRead.rows()));
+    assertFound(
+        Rule.P3_EPOCH_DECREASED,
+        new Event.SubscribedEpoch(VIEW, laterMicros, nextEpoch, lastRead.rows()),
+        repeatLastEpoch());
+    assertFound(
+        Rule.P1_WRONG_RESULT,
+        new Read(
+            Rows.PREFIX + "dependent",
+            ReadKind.PINNED,
+            0,
+            laterMicros,
+            laterMicros,
+            nextEpoch,
+            lastRead.epochSecond(),
+            VIEW + ":0:" + lastRead.epoch(),
+            firstRead.rows(),
+            ReadClient.SAME_ROWS));
+  }
+
+  @Test
+  void wrongPipelineIsFound() {
+    long sequence = Long.MAX_VALUE;
+    assertFound(Rule.P6_LOST_OR_REPEATED, new Event.Pipeline(sequence, 3, 3, laterMicros, ""));
+    assertFound(Rule.P6_WRONG_OUTCOME, new Event.Pipeline(sequence, 3, 0, laterMicros, ""));
+    assertFound(
+        Rule.P6_LOST_OR_REPEATED,
+        new Event.Pipeline(sequence, 3, 1, laterMicros, "08006"),
+        new Event.StoredPipeline(sequence, 3, 2, 2, 2));
+    assertFound(Rule.P6_LOST_OR_REPEATED, new Event.StoredPipeline(sequence, 2, 2, 2, 2));
+    assertFound(Rule.P6_LOST_OR_REPEATED, new Event.StoredPipeline(sequence, 3, 2, 2, 4));
+    assertFound(Rule.P6_TORN_WRITE, new Event.StoredPipeline(sequence, 3, 2, 1, 2));
   }
 
   private static void assertFound(Rule rule, Event... addedEvents) {

@@ -10,7 +10,7 @@ import io.termflow.protocol.runtime.NodeEnvironment;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Applies the coordinators' log to a state of its own, and records every committed epoch. */
+/** Applies the coordinators' log to a state of its own, and records commits and holder changes. */
 final class CommitObserver implements ConsensusGroup.Factory {
   private final ConsensusGroup.Factory consensus;
   private final History history;
@@ -66,9 +66,25 @@ final class CommitObserver implements ConsensusGroup.Factory {
 
   private void observeEntry(long index, LogEntry entry) {
     for (Change change : entry.changes()) {
-      if (state.applyChange(change, index, entry.wallMicros()).isApplied()
-          && change instanceof Change.CommitEpoch commit) {
-        history.addCommit(commit.viewId(), state.findView(commit.viewId()).committed());
+      if (!state.applyChange(change, index, entry.wallMicros()).isApplied()) {
+        continue;
+      }
+      switch (change) {
+        case Change.CommitEpoch commit ->
+            history.addCommit(commit.viewId(), state.findView(commit.viewId()).committed());
+        case Change.AddHolder addition ->
+            history
+                .getHolderChanges()
+                .addCopy(
+                    addition.epoch(),
+                    addition.writer(),
+                    addition.firstSequence(),
+                    addition.holder().nodeId());
+        case Change.RegisterNode registration ->
+            history
+                .getHolderChanges()
+                .addRegistration(registration.node().nodeId(), registration.node().storageId());
+        default -> {}
       }
     }
   }

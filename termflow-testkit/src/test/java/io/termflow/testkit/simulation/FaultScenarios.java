@@ -29,7 +29,8 @@ final class FaultScenarios {
     NONE,
     STALE_TERMS,
     UNRELIABLE_LINKS,
-    LOST_DISKS
+    LOST_DISKS,
+    LOST_CHECKPOINTS
   }
 
   private static final long TIMEOUT_MILLIS = 10_000;
@@ -41,6 +42,7 @@ final class FaultScenarios {
   private final RandomGenerator random;
   private final Consumer<SimulatedMachine> starter;
   private final SimulatedClient administrator;
+  private final History history;
   private final List<History.View> views;
   private final Consumer<String> trace;
   private final List<SimulatedMachine> workers;
@@ -49,8 +51,10 @@ final class FaultScenarios {
       SimulatedCluster cluster,
       Consumer<SimulatedMachine> starter,
       SimulatedClient administrator,
+      History history,
       List<History.View> views,
       Consumer<String> trace) {
+    this.history = history;
     this.views = views;
     this.cluster = cluster;
     this.starter = starter;
@@ -79,6 +83,11 @@ final class FaultScenarios {
       case LOST_DISKS -> {
         for (int round = 0; round < 2; round++) {
           loseTwoDisks();
+        }
+      }
+      case LOST_CHECKPOINTS -> {
+        for (int round = 0; round < 2; round++) {
+          loseAllDisks();
         }
       }
     }
@@ -213,6 +222,37 @@ final class FaultScenarios {
     cluster.runFor(random.nextLong(3000));
     victims.forEach(starter);
     cluster.runFor(REPAIR_MILLIS);
+  }
+
+  /** Every view is rebuilt from the log, while resets and kills interrupt that. */
+  private void loseAllDisks() {
+    trace.accept("lost disks of all workers");
+    for (SimulatedMachine worker : workers) {
+      worker.losePower();
+      worker.replaceDisk(new SimulatedDisk());
+    }
+    // Acknowledgements in transit can still commit an epoch.
+    cluster.runFor(1000);
+    listViews().forEach(view -> history.addCheckpointLoss(view.viewId(), view.committedEpoch()));
+    List<SimulatedMachine> victims = new ArrayList<>(workers);
+    Collections.shuffle(victims, random);
+    for (SimulatedMachine victim : victims) {
+      cluster.runFor(random.nextLong(300));
+      starter.accept(victim);
+    }
+    for (int count = random.nextInt(4); count > 0; count--) {
+      cluster.runFor(random.nextLong(300));
+      if (random.nextBoolean()) {
+        List<ViewStatus> statuses = listViews();
+        resetView(statuses.get(random.nextInt(statuses.size())));
+      } else {
+        SimulatedMachine victim = victims.get(count - 1);
+        trace.accept("kill " + victim.getName());
+        victim.killProcess();
+        starter.accept(victim);
+      }
+    }
+    cluster.runFor(random.nextLong(4000));
   }
 
   private void resetView(ViewStatus view) {

@@ -7,7 +7,6 @@ import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Value;
 import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.protocol.message.LogMessage.WriteResult;
-import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
@@ -46,6 +45,8 @@ final class History {
 
   private final List<Write> writes = new ArrayList<>();
   private final List<Read> reads = new ArrayList<>();
+  private final HolderChanges holderChanges = new HolderChanges();
+  private final Map<Long, Long> lostEpochs = new HashMap<>();
   private final Set<Long> droppedViewIds = new HashSet<>();
   private final Map<Long, NavigableMap<Long, CommittedEpoch>> epochsByView = new HashMap<>();
 
@@ -113,31 +114,21 @@ final class History {
             .computeIfAbsent(viewId, _ -> new TreeMap<>())
             .putIfAbsent(epoch.epoch(), epoch);
     assertTrue(
-        known == null || removeHolders(known).equals(removeHolders(epoch)),
+        known == null || holderChanges.isSameEpoch(viewId, known, epoch),
         () -> "P3: view " + viewId + " has two versions of one epoch: " + known + " and " + epoch);
   }
 
-  /** The holders are the only part of a committed epoch that changes, when a copy is replaced. */
-  private static CommittedEpoch removeHolders(CommittedEpoch epoch) {
-    List<Checkpoint> checkpoints = new ArrayList<>();
-    for (Checkpoint checkpoint : epoch.checkpoints()) {
-      checkpoints.add(
-          new Checkpoint(
-              checkpoint.ranges().stream()
-                  .map(
-                      range ->
-                          new Checkpoint.ChunkRange(
-                              range.term(), range.firstSequence(), range.endSequence(), List.of()))
-                  .toList(),
-              checkpoint.stateBytes()));
-    }
-    return new CommittedEpoch(
-        epoch.term(),
-        epoch.epoch(),
-        epoch.timeMicros(),
-        epoch.offsets(),
-        checkpoints,
-        epoch.owners());
+  HolderChanges getHolderChanges() {
+    return holderChanges;
+  }
+
+  /** Records that every copy of the view's epochs up to {@code epoch} is lost. */
+  void addCheckpointLoss(long viewId, long epoch) {
+    lostEpochs.put(viewId, epoch);
+  }
+
+  boolean isLost(long viewId, long epoch) {
+    return epoch <= lostEpochs.getOrDefault(viewId, -1L);
   }
 
   void addRead(View view, CommittedEpoch epoch, List<Batch> batches) {

@@ -259,7 +259,9 @@ final class SimulatedClient {
                         pendingCount--;
                       },
                       failure -> {
-                        if (!history.isDropped(view.id())) {
+                        if (!history.isDropped(view.id())
+                            && !(history.isLost(view.id(), epoch.epoch())
+                                && failure.getSqlState().isRetryable())) {
                           throw new AssertionError("P3: a read failed", failure);
                         }
                         pendingCount--;

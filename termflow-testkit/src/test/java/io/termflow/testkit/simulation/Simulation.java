@@ -36,10 +36,11 @@ import java.util.stream.IntStream;
 /**
  * One seeded run of the production coordinator, log server, worker and operators, under faults.
  *
- * <p>A third of the seeds fail one node at a time and check isolation (P4), a fifth run one of the
- * {@link FaultScenarios}, and the others overlap all kinds of faults. Every run checks its {@link
- * History}, and that every view commits all writes once the faults end (P5). Every thousandth seed
- * has 400 workers and 300 views. Up to two seeds in five have views on views and a subscriber.
+ * <p>A third of the seeds fail one node at a time and check isolation (P4), a quarter run one of
+ * the {@link FaultScenarios}, and the others overlap all kinds of faults. Every run checks its
+ * {@link History}, and that every view commits all writes once the faults end (P5). Every
+ * thousandth seed has 400 workers and 300 views. Up to two seeds in five have views on views and a
+ * subscriber.
  */
 final class Simulation {
   private static final long MAX_COMMIT_GAP_MILLIS = 250 + 2000;
@@ -71,15 +72,18 @@ final class Simulation {
     hasLargeStatements = !isLarge && layout.nextInt(25) == 0;
     checksRetention = !isLarge && layout.nextInt(12) == 0;
     scenario =
-        isLarge || isContained || layout.nextInt(10) >= 3
+        isLarge || isContained || layout.nextInt(10) >= 4
             ? FaultScenarios.Kind.NONE
-            : List.of(FaultScenarios.Kind.values()).get(1 + layout.nextInt(3));
+            : List.of(FaultScenarios.Kind.values()).get(1 + layout.nextInt(4));
     int minHostCount = scenario == FaultScenarios.Kind.LOST_DISKS ? 5 : 3;
     int workerCount = isLarge ? 400 : layout.nextInt(minHostCount, 9);
     int hostCount = isLarge ? 25 : Math.min(workerCount, layout.nextInt(minHostCount, 9));
     SimulatedCluster world = new SimulatedCluster(seed, coordinatorCount, logServerCount);
     cluster = world;
-    hasDependentViews = seed % 5 >= 3 && scenario != FaultScenarios.Kind.LOST_DISKS;
+    hasDependentViews =
+        seed % 5 >= 3
+            && scenario != FaultScenarios.Kind.LOST_DISKS
+            && scenario != FaultScenarios.Kind.LOST_CHECKPOINTS;
     commitObserver = new CommitObserver(world.getConsensus(), history);
     random = cluster.getRandom();
     trace = line -> output.accept(world.getTimeMicros() / 1000 + " ms: " + line);
@@ -206,7 +210,7 @@ final class Simulation {
       checkIsolation(faults);
     } else if (scenario != FaultScenarios.Kind.NONE) {
       trace.accept(scenario.name());
-      new FaultScenarios(cluster, this::startNode, administrator, views, trace)
+      new FaultScenarios(cluster, this::startNode, administrator, history, views, trace)
           .runScenario(scenario);
     } else {
       if (hasDependentViews && random.nextInt(6) == 0) {

@@ -70,7 +70,7 @@ class WorkerFaultTest {
   private void startEmptyCluster(int workerCount) {
     CoordinatorNode.start(
         cluster.addMachine("coordinator-0", Role.COORDINATOR, "services").startProcess(),
-        cluster.getConsensus());
+        new CommitObserver(cluster.getConsensus(), history));
     LogNode.start(
         cluster.addMachine("log-0", Role.LOG, "services").startProcess(), cluster.getConsensus());
     for (int index = 0; index < workerCount; index++) {

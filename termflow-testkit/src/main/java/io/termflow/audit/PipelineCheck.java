@@ -1,0 +1,53 @@
+package io.termflow.audit;
+
+import io.termflow.audit.Event.Pipeline;
+import io.termflow.audit.Event.StoredPipeline;
+import io.termflow.audit.Report.Rule;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Checks that each statement of a pipeline behaves as if it committed by itself (P6). */
+final class PipelineCheck {
+  private static final String NOT_NULL_VIOLATION = "23502";
+
+  private PipelineCheck() {}
+
+  /**
+   * The table must contain a prefix of each pipeline, whose length is exact if the outcome is
+   * known.
+   */
+  static void checkPipelines(History history, Report report) {
+    Map<Long, Integer> storedCounts = new HashMap<>();
+    for (StoredPipeline stored : history.listEvents(StoredPipeline.class)) {
+      storedCounts.put(stored.sequence(), stored.statementCount());
+      if (stored.minRowCount() < PipelineClient.ROWS_PER_STATEMENT) {
+        report.addViolation(Rule.P6_TORN_WRITE, 0, stored.toString());
+      } else if (stored.maxRowCount() > PipelineClient.ROWS_PER_STATEMENT
+          || stored.maxStatementIndex() != stored.statementCount() - 1) {
+        report.addViolation(Rule.P6_LOST_OR_REPEATED, 0, stored.toString());
+      }
+    }
+    for (Pipeline pipeline : history.listEvents(Pipeline.class)) {
+      int storedCount = storedCounts.getOrDefault(pipeline.sequence(), 0);
+      boolean isInterrupted =
+          Client.isRetryable(pipeline.sqlState())
+              || pipeline.sqlState().equals(WriteClient.DISK_FULL);
+      String expectedSqlState =
+          pipeline.validCount() < pipeline.statementCount() ? NOT_NULL_VIOLATION : "";
+      report.addCount(isInterrupted ? "pipelines interrupted" : "pipelines compared", 1);
+      if (!isInterrupted && !pipeline.sqlState().equals(expectedSqlState)) {
+        report.addViolation(
+            Rule.P6_WRONG_OUTCOME,
+            pipeline.endMicros(),
+            pipeline + " must end with SQLSTATE \"" + expectedSqlState + "\"");
+      } else if (isInterrupted
+          ? storedCount > pipeline.validCount()
+          : storedCount != pipeline.validCount()) {
+        report.addViolation(
+            Rule.P6_LOST_OR_REPEATED,
+            pipeline.endMicros(),
+            "the table has " + storedCount + " statements of " + pipeline);
+      }
+    }
+  }
+}
