@@ -75,7 +75,8 @@ final class ClusterCommand {
     @Option(
         names = "--log-servers",
         paramLabel = "N",
-        description = "The number of log servers. With 3 or more, the log is replicated.")
+        description =
+            "The number of log servers. With 3 or more, the log is replicated. More than 5 form groups of 3, so the number must then be a multiple of 3.")
     int logServerCount = 1;
 
     @Option(names = "--frontends", paramLabel = "N", description = "The number of frontends.")

@@ -63,7 +63,7 @@ final class NodeCommand implements Callable<Integer> {
       paramLabel = "HOST:PORT",
       showDefaultValue = Visibility.NEVER,
       description =
-          "The advertised addresses of all log servers. Required on a log server. More than 5 form a replication group from each 3.")
+          "The advertised addresses of all log servers. Required on a log server. If there are more than 5, each 3 consecutive ones form a replication group.")
   List<Address> logServers = new ArrayList<>();
 
   @Option(

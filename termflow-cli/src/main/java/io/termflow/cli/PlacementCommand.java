@@ -21,17 +21,20 @@ abstract class PlacementCommand implements Callable<Integer> {
 
   @Mixin FrontendOption frontend = new FrontendOption();
 
-  @Command(
-      name = "drain",
-      description =
-          "Move all tasks and checkpoint copies off a worker or host, and wait until it is empty.")
-  static final class Drain extends PlacementCommand {
+  /** A command whose argument is a worker or a host. */
+  abstract static class TargetCommand extends PlacementCommand {
     @Parameters(
         paramLabel = "TARGET",
         description = "A worker's node id, or a host id.",
         showDefaultValue = picocli.CommandLine.Help.Visibility.NEVER)
     String target = "";
+  }
 
+  @Command(
+      name = "drain",
+      description =
+          "Move all tasks and checkpoint copies off a worker or host, and wait until it is empty.")
+  static final class Drain extends TargetCommand {
     @Override
     public Integer call() throws SQLException {
       return callProcedure(
@@ -40,13 +43,7 @@ abstract class PlacementCommand implements Callable<Integer> {
   }
 
   @Command(name = "undrain", description = "Let a drained worker or host receive tasks again.")
-  static final class Undrain extends PlacementCommand {
-    @Parameters(
-        paramLabel = "TARGET",
-        description = "A worker's node id, or a host id.",
-        showDefaultValue = picocli.CommandLine.Help.Visibility.NEVER)
-    String target = "";
-
+  static final class Undrain extends TargetCommand {
     @Override
     public Integer call() throws SQLException {
       return callProcedure(

@@ -3,6 +3,7 @@ package io.termflow.log;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.log.client.RemoteLogClient;
+import io.termflow.log.limits.LogLimits;
 import io.termflow.log.scan.FetchService;
 import io.termflow.log.scan.FilterRegistry;
 import io.termflow.log.state.BacklogCache;

@@ -7,6 +7,7 @@ import io.termflow.core.TermflowException;
 import io.termflow.core.codec.DiskFormat;
 import io.termflow.log.leader.DiskSpace;
 import io.termflow.log.leader.LogLeader;
+import io.termflow.log.limits.LogLimits;
 import io.termflow.log.state.LogCommand;
 import io.termflow.log.state.LogState;
 import io.termflow.log.state.PartitionBounds;

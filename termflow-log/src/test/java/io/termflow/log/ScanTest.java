@@ -9,6 +9,7 @@ import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
+import io.termflow.log.limits.LogLimits;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
 import io.termflow.protocol.model.Relation;
 import java.util.ArrayList;

@@ -11,6 +11,7 @@ import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.log.client.LogClient;
 import io.termflow.log.client.RemoteLogClient;
+import io.termflow.log.limits.LogLimits;
 import io.termflow.protocol.client.CoordinatorClient;
 import io.termflow.protocol.message.CatalogMessage.GetRetention;
 import io.termflow.protocol.message.CatalogMessage.Retention;

@@ -19,7 +19,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterAll;
@@ -252,18 +251,6 @@ final class DependentViewTest {
 
   /** Returns the rows as sorted lines of comma-separated values. */
   private static List<String> queryLines(String sql) {
-    return client
-        .queryRows(
-            sql,
-            row -> {
-              var line = new StringJoiner(",");
-              for (int column = 1; column <= row.getMetaData().getColumnCount(); column++) {
-                line.add(row.getString(column));
-              }
-              return line.toString();
-            })
-        .stream()
-        .sorted()
-        .toList();
+    return QueryLines.queryLines(client, sql, ",");
   }
 }

@@ -68,8 +68,8 @@ public final class SqlClient implements AutoCloseable {
   }
 
   /**
-   * Repeats {@code operation}, on a new connection, after each error that the contract calls
-   * retryable.
+   * Repeats {@code operation}, on a new connection, after each error of SQLSTATE class 08, 40 or
+   * 57P.
    */
   public <T> T runWithRetry(Operation<T> operation) throws SQLException {
     long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();

@@ -20,7 +20,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "backup",
     description =
-        "Save the tables, views and roles of a running cluster, as of one instant, in a directory.")
+        "Save the tables, views and roles of a running cluster in a directory, while writes continue.")
 public final class BackupCommand implements Callable<Integer> {
   @Parameters(
       paramLabel = "DIRECTORY",

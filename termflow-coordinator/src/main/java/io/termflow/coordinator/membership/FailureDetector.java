@@ -25,7 +25,7 @@ final class FailureDetector {
   private static final long MAX_MACHINE_TIMEOUT_MILLIS = 1500;
   private static final long BASELINE_GAP_MILLIS = 450;
   private static final long BASELINE_LATENCY_MILLIS = 150;
-  private static final long QUIET_MILLIS = 350;
+  private static final long PING_DELAY_MILLIS = 350;
   private static final long LATE_MILLIS = 550;
   private static final long INSPECTION_INTERVAL_MILLIS = 100;
 
@@ -138,9 +138,9 @@ final class FailureDetector {
   }
 
   /** Returns the nodes that need a ping. */
-  List<String> listSilentNodeIds(long nowMillis) {
+  List<String> listNodeIdsToPing(long nowMillis) {
     return histories.values().stream()
-        .filter(history -> nowMillis - history.lastContactMillis >= QUIET_MILLIS)
+        .filter(history -> nowMillis - history.lastContactMillis >= PING_DELAY_MILLIS)
         .map(history -> history.node.nodeId())
         .toList();
   }

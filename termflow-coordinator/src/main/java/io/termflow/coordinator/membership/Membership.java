@@ -258,7 +258,7 @@ public final class Membership {
   /** Called about twenty times a second. */
   public void checkDeadlines(long commitLatencyMillis) {
     detector.setCommitLatency(commitLatencyMillis);
-    detector.listSilentNodeIds(clock.getMillis()).forEach(this::pingNode);
+    detector.listNodeIdsToPing(clock.getMillis()).forEach(this::pingNode);
     detector.planInspections(clock.getMillis()).forEach(this::startInspection);
     boolean isGraceOver = gracePeriod.hasExpired(sessions.keySet(), clock.getMillis());
     if (isConfirmingFailures

@@ -1,9 +1,9 @@
 package io.termflow.coordinator.placement;
 
-import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.protocol.message.TaskMessage.HolderPolicy;
 import io.termflow.protocol.message.TaskMessage.TaskId;
+import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.WorkerEndpoint;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -75,7 +75,7 @@ public final class HolderSelector {
    */
   public HolderPolicy createPolicy(
       TaskId task, NodeRecord owner, List<String> preferredIds, List<String> memberIds) {
-    long key = task.viewId() * ClusterState.MAX_PARALLELISM + task.taskIndex() / 2;
+    long key = task.viewId() * Relation.View.MAX_PARALLELISM + task.taskIndex() / 2;
     int pairedTaskIndex = task.taskIndex() ^ 1;
     String pairedTaskId = pairedTaskIndex < memberIds.size() ? memberIds.get(pairedTaskIndex) : "";
     Map<String, RankedWorker> bestByDomain = new HashMap<>();

@@ -46,7 +46,6 @@ import org.jspecify.annotations.Nullable;
  * superseded term is rejected, and starting a term fixes the epoch that it restores.
  */
 public final class ClusterState {
-  public static final int MAX_PARALLELISM = 1024;
   private static final int MAX_RECENT_COUNT = 1024;
 
   /** The result of a change: {@code error} is set if a client has to learn why it was rejected. */
@@ -347,10 +346,10 @@ public final class ClusterState {
   }
 
   private static void checkParallelism(int parallelism) {
-    if (parallelism < 0 || parallelism > MAX_PARALLELISM) {
+    if (parallelism < 0 || parallelism > Relation.View.MAX_PARALLELISM) {
       throw new TermflowException(
           SqlState.INVALID_PARAMETER_VALUE,
-          "parallelism " + parallelism + " is not between 1 and " + MAX_PARALLELISM);
+          "parallelism " + parallelism + " is not between 1 and " + Relation.View.MAX_PARALLELISM);
     }
   }
 

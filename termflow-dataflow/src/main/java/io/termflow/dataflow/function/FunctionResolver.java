@@ -1,11 +1,6 @@
 package io.termflow.dataflow.function;
 
-import static io.termflow.core.type.TypeKind.DOUBLE;
-import static io.termflow.core.type.TypeKind.NUMERIC;
-import static io.termflow.core.type.TypeKind.REAL;
-import static io.termflow.core.type.TypeKind.TIMESTAMPTZ;
 import static io.termflow.core.type.TypeKind.UNKNOWN;
-import static io.termflow.core.type.TypeKind.VARCHAR;
 import static io.termflow.dataflow.function.Overload.ANY;
 
 import io.termflow.core.SqlState;
@@ -55,10 +50,9 @@ public final class FunctionResolver {
   private static final Set<String> PADDING_FUNCTIONS =
       Set.of("~~", "~~*", "!~~", "!~~*", "~", "~*", "!~", "!~*", "octet_length");
 
-  private static final DataType CHAR = DataType.of(TypeKind.CHAR);
-
   private final ZoneId literalZone;
   private final ZoneId zone;
+  private final ComparisonResolver comparisons = new ComparisonResolver(this);
 
   /** Creates a resolver that reads timestamptz literals in {@code zone}. */
   public FunctionResolver(ZoneId zone) {
@@ -94,7 +88,7 @@ public final class FunctionResolver {
     }
     if (arguments.size() == 2
         && (Expressions.isComparison(name) || name.equals(Expressions.IS_NOT_DISTINCT))) {
-      return new Call(name, alignOperands(name, arguments), DataType.BOOLEAN);
+      return new Call(name, comparisons.alignOperands(name, arguments), DataType.BOOLEAN);
     }
     return switch (name) {
       case "!=" -> resolveCall(Expressions.NOT_EQUAL, arguments);
@@ -108,8 +102,8 @@ public final class FunctionResolver {
             ? unified.getFirst()
             : new Call(name, unified, unified.getFirst().type());
       }
-      case Expressions.NULLIF -> resolveNullIf(arguments);
-      case Expressions.IN -> resolveIn(arguments);
+      case Expressions.NULLIF -> comparisons.resolveNullIf(arguments);
+      case Expressions.IN -> comparisons.resolveIn(arguments);
       default -> resolveOverload(name, arguments);
     };
   }
@@ -210,23 +204,17 @@ public final class FunctionResolver {
     return overload.createCall(name, coerced);
   }
 
-  private Expression coerceKind(Expression operand, TypeKind kind) {
+  Expression coerceKind(Expression operand, TypeKind kind) {
     return TypeRules.getBaseKind(operand.type()) == kind && !isChar(operand)
         ? operand
         : resolveCast(operand, DataType.of(kind));
   }
 
-  private static boolean isChar(Expression operand) {
+  static boolean isChar(Expression operand) {
     return operand.type().kind() == TypeKind.CHAR;
   }
 
-  /** Returns whether a comparison ignores the trailing spaces of all its operands. */
-  private static boolean isCharComparison(List<Expression> operands) {
-    return operands.stream().anyMatch(FunctionResolver::isChar)
-        && operands.stream().noneMatch(operand -> operand.type().kind() == TypeKind.TEXT);
-  }
-
-  private List<Expression> coerceAll(List<Expression> operands, DataType type) {
+  List<Expression> coerceAll(List<Expression> operands, DataType type) {
     return operands.stream().map(operand -> coerceTo(operand, type, CastContext.IMPLICIT)).toList();
   }
 
@@ -266,116 +254,5 @@ public final class FunctionResolver {
     }
     resolved.add(unified.getFirst());
     return new Call(Expressions.CASE, resolved, unified.getFirst().type());
-  }
-
-  private Expression resolveNullIf(List<Expression> arguments) {
-    if (arguments.size() != 2) {
-      throw OverloadSelector.createError(
-          SqlState.UNDEFINED_FUNCTION, Expressions.NULLIF, arguments);
-    }
-    if (isCharComparison(arguments)) {
-      return Expressions.createIf(
-          resolveCall(Expressions.EQUAL, arguments),
-          Expressions.createNull(CHAR),
-          coerceTo(arguments.getFirst(), CHAR, CastContext.IMPLICIT));
-    }
-    DataType original = arguments.getFirst().type();
-    List<Expression> aligned = alignOperands(Expressions.EQUAL, arguments);
-    DataType type = aligned.getFirst().type();
-    if (type.kind() == NUMERIC && type.scale() != TypeRules.toNumericType(original).scale()) {
-      // The result keeps the display scale of the first argument.
-      return new Call(Expressions.NULLIF, coerceAll(arguments, DataType.NUMERIC), DataType.NUMERIC);
-    }
-    Call call =
-        new Call(Expressions.NULLIF, aligned, type.kind() == VARCHAR ? DataType.TEXT : type);
-    return TypeRules.getPreferredKind(original.kind()) == TIMESTAMPTZ
-        ? Expressions.createCast(call, original)
-        : call;
-  }
-
-  /** Items without columns share one type with the value; any other item is a separate equality. */
-  private Expression resolveIn(List<Expression> arguments) {
-    Expression value = arguments.getFirst();
-    List<Expression> listed = new ArrayList<>(List.of(value));
-    List<Expression> separate = new ArrayList<>();
-    for (Expression item : arguments.subList(1, arguments.size())) {
-      (Expressions.collectColumns(item).isEmpty() ? listed : separate).add(item);
-    }
-    List<Expression> disjuncts = new ArrayList<>();
-    if (listed.size() > 2) {
-      TypeKind kind = findComparedKind(Expressions.EQUAL, listed);
-      boolean areItemsChars =
-          findCommonType(Expressions.IN, listed.stream().map(Expression::type).toList()).kind()
-              == TypeKind.CHAR;
-      for (int index = 1; index < listed.size(); index++) {
-        listed.set(
-            index,
-            areItemsChars
-                ? coerceTo(listed.get(index), CHAR, CastContext.IMPLICIT)
-                : coerceKind(listed.get(index), kind));
-      }
-      disjuncts.add(
-          new Call(Expressions.IN, alignOperands(Expressions.EQUAL, listed), DataType.BOOLEAN));
-    } else {
-      separate.addAll(0, listed.subList(1, listed.size()));
-    }
-    separate.forEach(item -> disjuncts.add(resolveCall(Expressions.EQUAL, value, item)));
-    return Expressions.joinDisjuncts(disjuncts);
-  }
-
-  private static TypeKind findComparedKind(String name, List<Expression> operands) {
-    List<DataType> types = operands.stream().map(Expression::type).toList();
-    if (types.stream()
-            .filter(type -> type.kind() != UNKNOWN)
-            .map(type -> TypeRules.getPreferredKind(type.kind()))
-            .distinct()
-            .count()
-        > 1) {
-      throw OverloadSelector.createError(
-          SqlState.UNDEFINED_FUNCTION,
-          name.equals(Expressions.IS_NOT_DISTINCT) ? Expressions.EQUAL : name,
-          operands);
-    }
-    return TypeRules.getBaseKind(findCommonType(name, types));
-  }
-
-  /**
-   * Gives the operands of a comparison one physical representation, with as few casts as possible.
-   */
-  private List<Expression> alignOperands(String name, List<Expression> operands) {
-    TypeKind kind = findComparedKind(name, operands);
-    List<Expression> aligned = new ArrayList<>();
-    for (Expression operand : isCharComparison(operands) ? coerceAll(operands, CHAR) : operands) {
-      TypeKind source = operand.type().kind();
-      if (TypeRules.INTEGER_KINDS.contains(kind) ? source != UNKNOWN : source == REAL) {
-        aligned.add(operand);
-      } else {
-        aligned.add(coerceKind(operand, kind == REAL && source != UNKNOWN ? DOUBLE : kind));
-      }
-    }
-    return kind == NUMERIC ? alignNumerics(aligned) : aligned;
-  }
-
-  private List<Expression> alignNumerics(List<Expression> operands) {
-    int integerDigits = 0;
-    int scale = 0;
-    for (Expression operand : operands) {
-      if (!operand.type().isLong()) {
-        return coerceAll(operands, DataType.NUMERIC);
-      }
-      integerDigits = Math.max(integerDigits, TypeRules.getIntegerDigits(operand.type()));
-      scale = Math.max(scale, operand.type().scale());
-    }
-    DataType common = TypeRules.createNumericType(integerDigits, scale);
-    if (!common.isLong()) {
-      return coerceAll(operands, DataType.NUMERIC);
-    }
-    return operands.stream()
-        .map(
-            operand ->
-                operand.type().scale() == common.scale()
-                    ? operand
-                    : coerceTo(operand, common, CastContext.IMPLICIT))
-        .toList();
   }
 }

@@ -31,12 +31,12 @@ final class PatternFunctions {
           defineMatch(functions, LikePattern::new)
               .computeBoolean(
                   row -> {
-                    byte[] text = Utf8.encode(StringFunctions.toLowerCase(row.getString(0)));
+                    byte[] text = Utf8.encode(TextOperations.toLowerCase(row.getString(0)));
                     return isNegated
                         != row.parseString(
                                 1,
                                 LikePattern.class,
-                                pattern -> new LikePattern(StringFunctions.toLowerCase(pattern)))
+                                pattern -> new LikePattern(TextOperations.toLowerCase(pattern)))
                             .matchesText(text, 0, text.length);
                   });
       case "~", "!~", "~*", "!~*" ->

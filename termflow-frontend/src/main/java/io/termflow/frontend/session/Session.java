@@ -5,26 +5,16 @@ import static java.util.Objects.requireNonNull;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.frontend.cluster.Cancellation;
-import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.memory.MemoryPool;
 import io.termflow.frontend.security.Privileges;
-import io.termflow.protocol.message.CatalogMessage.ResetView;
-import io.termflow.protocol.message.CatalogMessage.SetParallelism;
-import io.termflow.protocol.message.CatalogMessage.SetRetention;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.sql.ast.StatementNode;
 import io.termflow.sql.ast.UtilityStatement;
-import io.termflow.sql.binder.BoundStatement;
 import java.time.ZoneId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The state of one SQL connection, and the entry points for its statements. One thread uses it.
- *
- * <p>A statement is bound against the cached catalog. The request that learns the epochs of its
- * views also returns the catalog version, and the statement is bound again if that is newer.
- */
+/** The state of one SQL connection, and the entry points for its statements. One thread uses it. */
 public final class Session implements AutoCloseable {
   final Services services;
   final ClientChannel client;
@@ -40,6 +30,7 @@ public final class Session implements AutoCloseable {
 
   private final Settings settings;
   private final Cancellation cancellation;
+  private final StatementBinder binder;
   private final PreparedStatements preparedStatements = new PreparedStatements();
 
   public Session(
@@ -48,6 +39,7 @@ public final class Session implements AutoCloseable {
     this.settings = settings;
     this.client = client;
     this.cancellation = cancellation;
+    binder = new StatementBinder(this, services.catalogCache());
   }
 
   public Settings getSettings() {
@@ -111,7 +103,7 @@ public final class Session implements AutoCloseable {
     PreparedStatement statement = new PreparedStatement(parsed.getFirst(), parameterOids);
     beginStatement(statement);
     if (requiresCatalog(statement)) {
-      bindWithCachedCatalog(statement);
+      binder.bindWithCachedCatalog(statement);
     }
     preparedStatements.addStatement(name, statement, sql.length());
   }
@@ -125,8 +117,7 @@ public final class Session implements AutoCloseable {
     if (!requiresCatalog(statement)) {
       return null;
     }
-    StatementPlan plan =
-        bindWithCatalog(statement, services.catalogCache().getCurrent(cancellation));
+    StatementPlan plan = binder.bindWithCurrentCatalog(statement);
     statement.declaredTypes = plan.binding().parameterTypes();
     if (statement.returnsRows()) {
       statement.describedColumns =
@@ -158,9 +149,9 @@ public final class Session implements AutoCloseable {
     }
     MemoryPool.Reservation memory = services.memoryPool().createReservation();
     try {
-      Execution execution = createExecution(statement, parameters, memory);
+      Execution execution = binder.createExecution(statement, parameters, memory);
       authorizeStatement(statement.parsed.node, false);
-      Result result = dispatchOrDefer(execution);
+      Result result = StatementDispatcher.dispatchOrDefer(execution);
       if (transaction != null && transaction.hasDeferredStatement()) {
         transaction.deferredNode = statement.parsed.node;
       }
@@ -234,113 +225,6 @@ public final class Session implements AutoCloseable {
       }
       throw refusal;
     }
-  }
-
-  private Result dispatchOrDefer(Execution execution) {
-    String command = transaction == null ? null : DeferredDefinitions.findCommand(execution.plan);
-    if (transaction == null || command == null) {
-      return dispatchStatement(execution);
-    }
-    checkWritable(command);
-    transaction.checkDeferrable(command, settings);
-    transaction.deferStatement(command, 0, () -> dispatchStatement(execution));
-    return Result.fromTag(command);
-  }
-
-  private Result dispatchStatement(Execution execution) {
-    return switch (execution.plan.binding().statement()) {
-      case BoundStatement.Query _ -> new QueryExecutor(execution).executeSelect();
-      case BoundStatement.CopyTo copy -> new QueryExecutor(execution).executeCopyTo(copy.options());
-      case BoundStatement.Subscribe subscribe ->
-          new SubscribeExecutor(execution, subscribe).streamChanges();
-      case BoundStatement.Insert insert -> new WriteExecutor(execution).executeInsert(insert);
-      case BoundStatement.Update update -> new WriteExecutor(execution).executeUpdate(update);
-      case BoundStatement.Delete delete -> new WriteExecutor(execution).executeDelete(delete);
-      case BoundStatement.CopyFrom copy -> new WriteExecutor(execution).executeCopyFrom(copy);
-      case BoundStatement.CreateTable create -> new CatalogExecutor(execution).createTable(create);
-      case BoundStatement.CreateView create -> new CatalogExecutor(execution).createView(create);
-      case BoundStatement.CreatePlainView create ->
-          new CatalogExecutor(execution).createPlainView(create);
-      case BoundStatement.DropRelations drop -> new CatalogExecutor(execution).dropRelations(drop);
-      case BoundStatement.SetRetention alter ->
-          new CatalogExecutor(execution)
-              .applyChange(
-                  "ALTER TABLE", new SetRetention(alter.table().id(), alter.retentionMillis()));
-      case BoundStatement.SetParallelism alter ->
-          new CatalogExecutor(execution)
-              .applyChange(
-                  "ALTER MATERIALIZED VIEW",
-                  new SetParallelism(alter.view().id(), alter.parallelism()));
-      case BoundStatement.ResetView reset ->
-          new CatalogExecutor(execution)
-              .applyChange("ALTER MATERIALIZED VIEW", new ResetView(reset.view().id()));
-      case BoundStatement.CallProcedure call -> new CatalogExecutor(execution).callProcedure(call);
-      case BoundStatement.Explain explain -> new CatalogExecutor(execution).explainQuery(explain);
-      case BoundStatement.ExplainView explain ->
-          new CatalogExecutor(execution).explainView(explain.view().plan());
-      case BoundStatement.Utility utility ->
-          new UtilityExecutor(this).executeStatement(utility.statement());
-      case BoundStatement.Skipped skipped -> {
-        client.sendNotice(skipped.notice());
-        yield Result.fromTag(skipped.commandTag());
-      }
-    };
-  }
-
-  private Execution createExecution(
-      PreparedStatement statement, List<RawParameter> parameters, MemoryPool.Reservation memory) {
-    long nowMicros =
-        transaction != null ? transaction.startMicros : services.cluster().getWallMicros();
-    StatementPlan plan = bindWithCachedCatalog(statement);
-    Execution execution;
-    try {
-      execution = new Execution(this, statement, plan, parameters, nowMicros, memory);
-      if (execution.readsOnlyPinnedViews()
-          || execution.loadEpochs() <= plan.catalog().getVersion()) {
-        return execution;
-      }
-    } catch (TermflowException failure) {
-      checkCatalogIsStale(plan.catalog(), failure);
-    }
-    plan = bindWithCatalog(statement, services.catalogCache().getCurrent(cancellation));
-    execution = new Execution(this, statement, plan, parameters, nowMicros, memory);
-    execution.loadEpochs();
-    return execution;
-  }
-
-  private StatementPlan bindWithCachedCatalog(PreparedStatement statement) {
-    CatalogVersion catalog = services.catalogCache().getCached();
-    try {
-      return bindWithCatalog(statement, catalog);
-    } catch (TermflowException failure) {
-      checkCatalogIsStale(catalog, failure);
-      return bindWithCatalog(statement, services.catalogCache().getCached());
-    }
-  }
-
-  /** Throws {@code failure} unless a newer catalog than {@code catalog} could prevent it. */
-  private void checkCatalogIsStale(CatalogVersion catalog, TermflowException failure) {
-    if (failure.getSqlState().isRetryable()
-        || failure.getSqlState() == SqlState.QUERY_CANCELED
-        || services.catalogCache().getCurrent(cancellation).getVersion() == catalog.getVersion()) {
-      throw failure;
-    }
-  }
-
-  private StatementPlan bindWithCatalog(PreparedStatement statement, CatalogVersion catalog) {
-    Privileges.getCurrentRole(settings.getLoginRole(), catalog);
-    StatementPlan plan = statement.plan;
-    if (plan == null || !plan.isValidFor(statement.declaredTypes, catalog, getZone())) {
-      plan = statement.parsed.latestPlan;
-    }
-    if (plan == null || !plan.isValidFor(statement.declaredTypes, catalog, getZone())) {
-      plan =
-          StatementPlan.create(
-              requireNonNull(statement.parsed.node), statement.declaredTypes, catalog, settings);
-      services.statementCache().storePlan(statement.parsed, plan);
-    }
-    statement.plan = plan;
-    return plan;
   }
 
   private void beginStatement(PreparedStatement statement) {

@@ -66,7 +66,8 @@ final class SessionCatalog implements Catalog {
       case "version/0" ->
           Expressions.createText(
               "PostgreSQL " + settings.getValue("server_version") + " (Termflow)");
-      case "current_database/0", "current_catalog/0" -> Expressions.createText(Settings.DATABASE);
+      case "current_database/0", "current_catalog/0" ->
+          Expressions.createText(Catalog.DATABASE_NAME);
       case "current_schema/0" -> Expressions.createText(USER_SCHEMA);
       case "current_user/0", "current_role/0", "session_user/0", "user/0" ->
           Expressions.createText(settings.getLoginRole().name());

@@ -8,6 +8,7 @@ import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.protocol.model.Relation;
+import io.termflow.sql.binder.Catalog;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -23,7 +24,6 @@ final class CatalogTables {
   private static final String PG_CATALOG = "pg_catalog";
   private static final String INFORMATION_SCHEMA = "information_schema";
   private static final String PUBLIC = "public";
-  private static final String DATABASE = "termflow";
   private static final List<String> SCHEMAS =
       List.of(PG_CATALOG, INFORMATION_SCHEMA, ClusterTables.SCHEMA, PUBLIC);
   private static final long FIRST_SCHEMA_OID = 11;
@@ -84,7 +84,10 @@ final class CatalogTables {
               PG_CATALOG,
               "pg_database",
               "oid bigint, datname, datdba bigint, datcollate, datctype, datallowconn boolean, datistemplate boolean",
-              _ -> Stream.of(createRow(1, DATABASE, OWNER_OID, "C.UTF-8", "C.UTF-8", true, false))),
+              _ ->
+                  Stream.of(
+                      createRow(
+                          1, Catalog.DATABASE_NAME, OWNER_OID, "C.UTF-8", "C.UTF-8", true, false))),
           define(
               PG_CATALOG,
               "pg_settings",
@@ -99,7 +102,9 @@ final class CatalogTables {
               snapshot ->
                   listRelations(snapshot)
                       .filter(Relation.Table.class::isInstance)
-                      .map(table -> createRow(getSchema(table), table.name(), DATABASE))),
+                      .map(
+                          table ->
+                              createRow(getSchema(table), table.name(), Catalog.DATABASE_NAME))),
           define(
               PG_CATALOG,
               "pg_matviews",
@@ -110,7 +115,10 @@ final class CatalogTables {
                       .map(
                           view ->
                               createRow(
-                                  PUBLIC, view.name(), DATABASE, ((Relation.View) view).query()))),
+                                  PUBLIC,
+                                  view.name(),
+                                  Catalog.DATABASE_NAME,
+                                  ((Relation.View) view).query()))),
           define(
               PG_CATALOG,
               "pg_views",
@@ -123,7 +131,7 @@ final class CatalogTables {
                               createRow(
                                   PUBLIC,
                                   view.name(),
-                                  DATABASE,
+                                  Catalog.DATABASE_NAME,
                                   ((Relation.PlainView) view).query()))),
           define(PG_CATALOG, "pg_am", "oid bigint, amname", _ -> Stream.of()),
           define(
@@ -136,7 +144,11 @@ final class CatalogTables {
               INFORMATION_SCHEMA,
               "schemata",
               "catalog_name, schema_name, schema_owner",
-              _ -> SCHEMAS.stream().map(schema -> createRow(DATABASE, schema, DATABASE))),
+              _ ->
+                  SCHEMAS.stream()
+                      .map(
+                          schema ->
+                              createRow(Catalog.DATABASE_NAME, schema, Catalog.DATABASE_NAME))),
           define(
               INFORMATION_SCHEMA,
               "tables",
@@ -146,7 +158,7 @@ final class CatalogTables {
                       .map(
                           relation ->
                               createRow(
-                                  DATABASE,
+                                  Catalog.DATABASE_NAME,
                                   getSchema(relation),
                                   relation.name(),
                                   relation instanceof Relation.Table ? "BASE TABLE" : "VIEW"))),
@@ -247,7 +259,7 @@ final class CatalogTables {
     boolean hasModifier = PostgresTypes.getModifier(type) >= 0;
     boolean isNumeric = hasModifier && type.kind() == TypeKind.NUMERIC;
     return createRow(
-        DATABASE,
+        Catalog.DATABASE_NAME,
         getSchema(column.relation()),
         column.relation().name(),
         column.definition().name(),

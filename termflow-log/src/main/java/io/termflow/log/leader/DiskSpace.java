@@ -2,7 +2,7 @@ package io.termflow.log.leader;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
-import io.termflow.log.LogLimits;
+import io.termflow.log.limits.LogLimits;
 import io.termflow.protocol.runtime.Disk;
 import io.termflow.protocol.runtime.EventLoop;
 

@@ -75,6 +75,8 @@ public sealed interface Relation {
       DataflowPlan plan,
       List<Long> dependencyIds)
       implements Relation {
+    public static final int MAX_PARALLELISM = 1024;
+
     /** A materialized view that depends only on the sources of {@code plan}. */
     public View(
         long id, String name, List<ColumnDefinition> columns, String query, DataflowPlan plan) {

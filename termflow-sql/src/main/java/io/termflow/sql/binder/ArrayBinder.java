@@ -34,7 +34,7 @@ final class ArrayBinder {
       case Cast(_, TypeName name) ->
           TypeBinder.bindType(new TypeName(name.name(), name.modifiers(), false));
       case ExpressionNode.ParameterReference(int number) ->
-          context.getParameterTypes().get(number - 1);
+          context.getParameters().getParameterTypes().get(number - 1);
       default -> DataType.TEXT;
     };
   }
@@ -60,7 +60,8 @@ final class ArrayBinder {
                   ArrayText.parseElements(text).stream()
                       .<ExpressionNode>map(StringConstant::new)
                       .toList());
-      case ExpressionNode.ParameterReference(int number) -> context.createArrayElements(number);
+      case ExpressionNode.ParameterReference(int number) ->
+          context.getParameters().createArrayElements(number);
       case Cast(ExpressionNode operand, TypeName name) when name.isArray() -> {
         DataType type = TypeBinder.bindType(new TypeName(name.name(), name.modifiers(), false));
         List<Expression> elements =

@@ -6,7 +6,6 @@ import static io.termflow.sql.binder.Errors.quoteName;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
-import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.expression.Expressions;
@@ -14,7 +13,6 @@ import io.termflow.dataflow.function.CastContext;
 import io.termflow.dataflow.function.FunctionResolver;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Column;
-import io.termflow.dataflow.plan.Expression.Parameter;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.ast.QualifiedName;
 import io.termflow.sql.ast.QueryNode;
@@ -23,36 +21,26 @@ import io.termflow.sql.logical.Assignment;
 import io.termflow.sql.logical.ColumnAllocator;
 import io.termflow.sql.logical.LogicalPlan;
 import io.termflow.sql.optimizer.Planner;
-import io.termflow.sql.parser.SqlLimits;
 import io.termflow.sql.parser.SqlParser;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The state of binding one statement: its columns, parameters, relations and complexity. */
 final class BindContext {
-  /** Bounds the work for constructs that are bound more than once, such as a WITH query. */
-  private static final int MAX_NODE_COUNT = 500_000;
-
-  /** Bounds the depth of a plan, which later phases traverse recursively. */
-  private static final int MAX_JOIN_COUNT = 500;
 
   private final Catalog catalog;
   private final ZoneId zone;
   private FunctionResolver resolver;
   private final ColumnAllocator allocator = new ColumnAllocator();
-  private final List<DataType> parameterTypes;
+  private final StatementParameters parameters;
+  private final ComplexityCounter complexity = new ComplexityCounter();
   private final Map<Long, Relation> relations = new LinkedHashMap<>();
-  private final Map<Integer, Optional<List<Value>>> arrayValues;
-  private final Set<Integer> arrayIndexes = new TreeSet<>();
-  private final Set<Integer> scalarIndexes = new TreeSet<>();
 
   /** The WITH queries with several references, by identity. It outlives one binding pass. */
   private final Set<QueryNode.CommonTable> sharedTables;
@@ -63,28 +51,21 @@ final class BindContext {
    */
   private final Map<Long, QueryNode> viewQueries;
 
-  private boolean hasUntypedParameter;
-  private boolean hasParameter;
   private @Nullable String sessionFunction;
   private long expandedLength;
-  private int nodeCount;
-  private int joinCount;
-  private int depth;
 
   BindContext(
       Catalog catalog,
       ZoneId zone,
-      List<DataType> parameterTypes,
-      Map<Integer, Optional<List<Value>>> arrayValues,
+      StatementParameters parameters,
       Set<QueryNode.CommonTable> sharedTables,
       Map<Long, QueryNode> viewQueries) {
     this.viewQueries = viewQueries;
-    this.arrayValues = arrayValues;
     this.sharedTables = sharedTables;
     this.catalog = catalog;
     this.zone = zone;
     this.resolver = new FunctionResolver(zone);
-    this.parameterTypes = new ArrayList<>(parameterTypes);
+    this.parameters = parameters;
   }
 
   Catalog getCatalog() {
@@ -95,8 +76,16 @@ final class BindContext {
     return zone;
   }
 
+  StatementParameters getParameters() {
+    return parameters;
+  }
+
+  ComplexityCounter getComplexity() {
+    return complexity;
+  }
+
   Column createColumn(DataType type) {
-    countNodes(1);
+    complexity.countNodes(1);
     return allocator.createColumn(type);
   }
 
@@ -137,7 +126,7 @@ final class BindContext {
   }
 
   LogicalPlan.Scan createScan(Relation relation) {
-    countNodes(relation.columns().size());
+    complexity.countNodes(relation.columns().size());
     relations.putIfAbsent(relation.id(), relation);
     return LogicalPlan.Scan.create(relation, allocator);
   }
@@ -148,7 +137,7 @@ final class BindContext {
 
   /** Binds the query of {@code view} again, as a subquery that sees no name of the statement. */
   LogicalPlan expandView(Relation.PlainView view) {
-    countJoin();
+    complexity.countJoin();
     expandedLength += view.query().length();
     QueryNode query =
         viewQueries.computeIfAbsent(
@@ -208,7 +197,7 @@ final class BindContext {
     Expression result = catalog.findFunction(name, arguments);
     if (result != null) {
       sessionFunction = name;
-      inferParameters(result);
+      parameters.inferParameters(result);
     }
     return result;
   }
@@ -227,67 +216,8 @@ final class BindContext {
     return sharedTables.contains(table.definition) ? Planner.breakTies(plan, allocator) : plan;
   }
 
-  /**
-   * Returns the elements of an array parameter, or null for NULL. Until its value is known, the
-   * parameter stands for its only element, so that it takes the type of the elements.
-   */
-  @Nullable List<Expression> createArrayElements(int number) {
-    arrayIndexes.add(number - 1);
-    Parameter parameter = createReference(number);
-    Optional<List<Value>> elements = arrayValues.get(number - 1);
-    if (elements == null) {
-      return List.of(parameter);
-    }
-    return elements
-        .map(
-            values ->
-                values.stream()
-                    .<Expression>map(value -> new Expression.Literal(value, parameter.type()))
-                    .toList())
-        .orElse(null);
-  }
-
-  List<Integer> getArrayIndexes() {
-    return List.copyOf(arrayIndexes);
-  }
-
-  Parameter createParameter(int number) {
-    scalarIndexes.add(number - 1);
-    return createReference(number);
-  }
-
-  private Parameter createReference(int number) {
-    if (arrayIndexes.contains(number - 1) && scalarIndexes.contains(number - 1)) {
-      throw TermflowException.createUnsupported(
-          "using the array parameter $" + number + " outside ANY, ALL and unnest");
-    }
-    while (parameterTypes.size() < number) {
-      parameterTypes.add(DataType.UNKNOWN);
-    }
-    Parameter parameter = new Parameter(number - 1, parameterTypes.get(number - 1));
-    hasParameter = true;
-    hasUntypedParameter |= isUntyped(parameter);
-    return parameter;
-  }
-
-  boolean hasParameter() {
-    return hasParameter;
-  }
-
-  /** Returns whether a parameter was referenced before its type was known. */
-  boolean hasUntypedParameter() {
-    return hasUntypedParameter;
-  }
-
-  /** Returns the parameter types; text for those that no context has decided. */
-  List<DataType> getParameterTypes() {
-    return parameterTypes.stream()
-        .map(type -> type.kind() == TypeKind.UNKNOWN ? DataType.TEXT : type)
-        .toList();
-  }
-
   Expression resolveCall(String name, List<Expression> arguments) {
-    return inferParameters(resolver.resolveCall(name, arguments), arguments);
+    return parameters.inferParameters(resolver.resolveCall(name, arguments), arguments);
   }
 
   Expression resolveCall(String name, Expression... arguments) {
@@ -295,11 +225,12 @@ final class BindContext {
   }
 
   Expression resolveCast(Expression operand, DataType type) {
-    return inferParameters(resolver.resolveCast(operand, type), List.of(operand));
+    return parameters.inferParameters(resolver.resolveCast(operand, type), List.of(operand));
   }
 
   Expression coerceTo(Expression operand, DataType type, CastContext castContext) {
-    return inferParameters(resolver.coerceTo(operand, type, castContext), List.of(operand));
+    return parameters.inferParameters(
+        resolver.coerceTo(operand, type, castContext), List.of(operand));
   }
 
   /**
@@ -340,51 +271,5 @@ final class BindContext {
    */
   static boolean isUntyped(Expression expression) {
     return expression.type().kind() == TypeKind.UNKNOWN;
-  }
-
-  void countNodes(int count) {
-    nodeCount += count;
-    if (nodeCount > MAX_NODE_COUNT) {
-      throw SqlLimits.createTooComplex(MAX_NODE_COUNT, "expressions and columns");
-    }
-  }
-
-  /** Accounts for one more copy of {@code expression} in the result. */
-  void countTree(Expression expression) {
-    Expressions.visitNodes(expression, _ -> countNodes(1));
-  }
-
-  void countJoin() {
-    if (++joinCount > MAX_JOIN_COUNT) {
-      throw SqlLimits.createTooComplex(MAX_JOIN_COUNT, "joins, subqueries and windows");
-    }
-  }
-
-  /** Accounts for {@code levelCount} more levels of recursion, or fewer if it is negative. */
-  void changeDepth(int levelCount) {
-    depth += levelCount;
-    if (depth > SqlLimits.MAX_TREE_DEPTH) {
-      throw SqlLimits.createTooComplex(SqlLimits.MAX_TREE_DEPTH, "levels of nesting");
-    }
-  }
-
-  private Expression inferParameters(Expression result, List<Expression> arguments) {
-    if (hasUntypedParameter
-        && arguments.stream()
-            .anyMatch(argument -> argument instanceof Parameter && isUntyped(argument))) {
-      inferParameters(result);
-    }
-    return result;
-  }
-
-  private void inferParameters(Expression result) {
-    Expressions.visitNodes(
-        result,
-        node -> {
-          if (node instanceof Parameter(int index, DataType type)
-              && parameterTypes.get(index).kind() == TypeKind.UNKNOWN) {
-            parameterTypes.set(index, DataType.of(type.kind()));
-          }
-        });
   }
 }

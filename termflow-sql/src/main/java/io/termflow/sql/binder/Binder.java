@@ -50,19 +50,28 @@ public final class Binder {
     Set<QueryNode.CommonTable> sharedTables = Collections.newSetFromMap(new IdentityHashMap<>());
     Map<Long, QueryNode> viewQueries = new HashMap<>();
     BindContext context =
-        new BindContext(catalog, zone, parameterTypes, arrayValues, sharedTables, viewQueries);
+        new BindContext(
+            catalog,
+            zone,
+            new StatementParameters(parameterTypes, arrayValues),
+            sharedTables,
+            viewQueries);
     BoundStatement bound = new Binder(context).bindNode(statement);
-    if (context.hasUntypedParameter() || !sharedTables.isEmpty()) {
+    if (context.getParameters().hasUntypedParameter() || !sharedTables.isEmpty()) {
       // The first pass inferred the parameter types and counted the references to WITH queries.
       context =
           new BindContext(
-              catalog, zone, context.getParameterTypes(), arrayValues, sharedTables, viewQueries);
+              catalog,
+              zone,
+              new StatementParameters(context.getParameters().getParameterTypes(), arrayValues),
+              sharedTables,
+              viewQueries);
       bound = new Binder(context).bindNode(statement);
     }
     return new Binding(
         bound,
-        context.getParameterTypes(),
-        context.getArrayIndexes(),
+        context.getParameters().getParameterTypes(),
+        context.getParameters().getArrayIndexes(),
         context.getSessionFunction() != null,
         context.getExpandedLength());
   }

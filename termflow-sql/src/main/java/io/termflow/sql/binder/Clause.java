@@ -199,7 +199,7 @@ final class Clause {
 
   /** A subquery inside a window function precedes all window steps. */
   void addStep(Step step) {
-    environment.context().countJoin();
+    environment.context().getComplexity().countJoin();
     steps.add(firstWindowIndex >= 0 && isInWindowCall() ? firstWindowIndex++ : steps.size(), step);
   }
 

@@ -71,8 +71,8 @@ final class ComparisonBinder {
     }
     Expression result = compareValues(symbol, left.getLast(), right.getLast());
     for (int index = left.size() - 2; index >= 0; index--) {
-      context.countTree(left.get(index));
-      context.countTree(right.get(index));
+      context.getComplexity().countTree(left.get(index));
+      context.getComplexity().countTree(right.get(index));
       Expression isDecided =
           compareValues(symbol.substring(0, 1), left.get(index), right.get(index));
       Expression isEqual = compareValues(Expressions.EQUAL, left.get(index), right.get(index));
@@ -129,7 +129,7 @@ final class ComparisonBinder {
     }
     List<Expression> conditions = new ArrayList<>();
     for (Expression element : elements) {
-      context.countTree(left);
+      context.getComplexity().countTree(left);
       conditions.add(compareValues(comparison.symbol(), left, element));
     }
     return joinConditions(comparison.isAll(), conditions);
@@ -139,7 +139,7 @@ final class ComparisonBinder {
     // An item with a column becomes a comparison of its own, which repeats the value.
     items.stream()
         .filter(item -> Expressions.containsNode(item, node -> node instanceof Expression.Column))
-        .forEach(_ -> context.countTree(value));
+        .forEach(_ -> context.getComplexity().countTree(value));
     return context.resolveCall(
         Expressions.IN, Stream.concat(Stream.of(value), items.stream()).toList());
   }

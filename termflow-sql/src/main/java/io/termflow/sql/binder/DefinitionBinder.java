@@ -33,7 +33,6 @@ import org.jspecify.annotations.Nullable;
 final class DefinitionBinder {
   private static final int DEFAULT_STREAM_PARTITION_COUNT = 4;
   private static final int MAX_PARTITION_COUNT = 1024;
-  private static final int MAX_PARALLELISM = 1024;
   private static final long UNLIMITED_RETENTION = -1;
   private static final long MILLIS_PER_DAY = 86_400_000;
 
@@ -98,7 +97,7 @@ final class DefinitionBinder {
       }
     }
     Options options = createOptions(create.options());
-    int parallelism = options.takeCount("parallelism", MAX_PARALLELISM, 0);
+    int parallelism = options.takeCount("parallelism", Relation.View.MAX_PARALLELISM, 0);
     options.checkAllTaken();
     return new BoundStatement.CreateView(
         name,
@@ -112,7 +111,7 @@ final class DefinitionBinder {
   BoundStatement bindCreatePlainView(StatementNode.CreatePlainView create) {
     String name = bindNewName(create.name());
     BoundStatement.Query query = bindViewQuery(name, create.query(), create.columnNames());
-    if (context.hasParameter()) {
+    if (context.getParameters().hasParameter()) {
       throw TermflowException.createUnsupported("a parameter in a view");
     }
 
@@ -184,7 +183,8 @@ final class DefinitionBinder {
             ? new BoundStatement.SetRetention(
                 table, parseRetention(options.takeText("retention"), !table.primaryKey().isEmpty()))
             : new BoundStatement.SetParallelism(
-                (Relation.View) relation, options.takeCount("parallelism", MAX_PARALLELISM, 0));
+                (Relation.View) relation,
+                options.takeCount("parallelism", Relation.View.MAX_PARALLELISM, 0));
     options.checkAllTaken();
     return statement;
   }
@@ -259,7 +259,7 @@ final class DefinitionBinder {
   }
 
   private void checkSessionIndependent(String construct) {
-    if (context.hasParameter()) {
+    if (context.getParameters().hasParameter()) {
       throw TermflowException.createUnsupported("a parameter in " + construct);
     }
     if (context.getSessionFunction() != null) {

@@ -76,12 +76,12 @@ final class ExpressionBinder {
       case StringConstant(String text) -> new Literal(Value.of(text), DataType.UNKNOWN);
       case NumberConstant(String text) -> Expressions.createNumber(text);
       case BooleanConstant(boolean value) -> value ? Expressions.TRUE : Expressions.FALSE;
-      case ParameterReference(int number) -> context.createParameter(number);
+      case ParameterReference(int number) -> context.getParameters().createParameter(number);
       default -> {
-        context.countNodes(1);
-        context.changeDepth(1);
+        context.getComplexity().countNodes(1);
+        context.getComplexity().changeDepth(1);
         Expression expression = bindCompound(node);
-        context.changeDepth(-1);
+        context.getComplexity().changeDepth(-1);
         yield expression;
       }
     };
@@ -97,7 +97,7 @@ final class ExpressionBinder {
   }
 
   List<Expression> bindAll(List<ExpressionNode> nodes) {
-    context.countNodes(nodes.size());
+    context.getComplexity().countNodes(nodes.size());
     List<Expression> expressions = new ArrayList<>(nodes.size());
     for (ExpressionNode node : nodes) {
       expressions.add(bindExpression(node));

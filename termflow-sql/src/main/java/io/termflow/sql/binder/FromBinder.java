@@ -65,7 +65,7 @@ final class FromBinder {
 
   /** {@code lateral} also has the names of the items to the left of {@code item}. */
   private Source bindItem(FromNode item, Environment lateral) {
-    context.changeDepth(1);
+    context.getComplexity().changeDepth(1);
     Source source =
         switch (item) {
           case FromNode.NamedTable table -> bindNamedTable(table);
@@ -93,7 +93,7 @@ final class FromBinder {
                 List.of());
           }
         };
-    context.changeDepth(-1);
+    context.getComplexity().changeDepth(-1);
     return source;
   }
 
@@ -179,7 +179,7 @@ final class FromBinder {
 
   /** Joins the bound {@code left} with the right item of {@code join}. */
   private Source bindJoin(FromNode.Join join, Source left, Environment lateral) {
-    context.countJoin();
+    context.getComplexity().countJoin();
     Clause leftClause =
         new Clause(lateral, left.scope(), "the FROM clause of their own query level");
     Source right = bindItem(join.right(), lateral.withOuter(leftClause));

@@ -51,7 +51,7 @@ final class JoinBinder {
           "the combining JOIN type must be INNER or LEFT for a LATERAL reference");
     }
     Scope scope = left.scope().concatenate(right.scope());
-    context.countNodes(scope.fields().size() / 16);
+    context.getComplexity().countNodes(scope.fields().size() / 16);
     if (join.condition() == null) {
       return bindUsing(join.isNatural() ? findCommonNames() : join.usingColumns(), scope);
     }

@@ -49,7 +49,7 @@ final class QueryBinder {
   private QueryBinder() {}
 
   static BoundRelation bindQuery(QueryNode query, Environment outer) {
-    outer.context().changeDepth(QUERY_DEPTH);
+    outer.context().getComplexity().changeDepth(QUERY_DEPTH);
     Environment environment = outer;
     Set<String> names = new HashSet<>();
     List<Environment.CommonTable> tables = new ArrayList<>();
@@ -59,7 +59,7 @@ final class QueryBinder {
             SqlState.DUPLICATE_ALIAS,
             "WITH query name " + quoteName(table.name()) + " specified more than once");
       }
-      outer.context().countJoin();
+      outer.context().getComplexity().countJoin();
       environment = environment.withCommonTable(table, false);
       tables.add(requireNonNull(environment.commonTables()));
     }
@@ -82,7 +82,7 @@ final class QueryBinder {
         bindCommonTable(table);
       }
     }
-    outer.context().changeDepth(-QUERY_DEPTH);
+    outer.context().getComplexity().changeDepth(-QUERY_DEPTH);
     return relation;
   }
 
@@ -205,7 +205,7 @@ final class QueryBinder {
     }
     LogicalPlan plan = plans.getFirst();
     for (LogicalPlan right : plans.subList(1, plans.size())) {
-      context.countJoin();
+      context.getComplexity().countJoin();
       plan = context.createSetOperation(kind, isAll, plan, right);
     }
     return plan;

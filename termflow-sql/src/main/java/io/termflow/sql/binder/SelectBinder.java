@@ -236,7 +236,7 @@ final class SelectBinder {
     }
     Expression expression = position < 0 ? outputBinder.bindTyped(node) : outputs.get(position);
     if (!outputs.contains(expression)) {
-      context.countNodes(outputs.size());
+      context.getComplexity().countNodes(outputs.size());
       outputs.add(expression);
     }
     return outputs.indexOf(expression);

@@ -48,9 +48,9 @@ final class AggregateNormalizer {
     BitSet notNullIds = PlanProperties.getNotNullIds(aggregate.input());
     List<Assignment> results = Assignment.createIdentities(Assignment.getColumns(aggregate.keys()));
     results =
-        Plans.concatenate(
+        Lists.concatenate(
             results,
-            Plans.mapList(
+            Lists.mapList(
                 aggregate.functions(),
                 function ->
                     new Assignment(
@@ -66,7 +66,7 @@ final class AggregateNormalizer {
     List<AggregateFunction> firstFunctions =
         Objects.requireNonNullElse(branches.remove(first), List.of());
     LogicalPlan input =
-        branches.isEmpty() ? aggregate.input() : Plans.makeDeterministic(aggregate.input());
+        branches.isEmpty() ? aggregate.input() : TieBreaking.makeDeterministic(aggregate.input());
     boolean needsFirstBranch =
         !plain.isEmpty()
             || !firstFunctions.isEmpty()
@@ -80,7 +80,7 @@ final class AggregateNormalizer {
       List<Assignment> keys =
           plan == null
               ? aggregate.keys()
-              : Plans.mapList(
+              : Lists.mapList(
                   Assignment.getExpressions(aggregate.keys()), context::createAssignment);
       LogicalPlan branch = createBranch(input, keys, entry.getKey(), entry.getValue(), List.of());
       plan =
@@ -138,7 +138,7 @@ final class AggregateNormalizer {
     List<Expression> arguments = function.arguments();
     List<OrderKey> order = function.order();
     if (AggregateSignatures.isOrderedSetAggregate(function.name())) {
-      arguments = Plans.concatenate(List.of(order.getFirst().expression()), arguments);
+      arguments = Lists.concatenate(List.of(order.getFirst().expression()), arguments);
     }
     List<Expression> filtered = AggregateReducer.applyFilter(arguments, function.filter());
     boolean isDistinct =
@@ -147,7 +147,7 @@ final class AggregateNormalizer {
     List<Expression> distinctArguments = isDistinct ? filtered : List.of();
     // DISTINCT requires each order key to be an argument, and the key must stay one.
     List<OrderKey> filteredOrder =
-        Plans.mapList(
+        Lists.mapList(
             order,
             key ->
                 key.withExpression(
@@ -187,15 +187,15 @@ final class AggregateNormalizer {
       List<AggregateFunction> functions,
       List<AggregateFunction> plain) {
     if (branch.distinctArguments().isEmpty()) {
-      return new Aggregate(input, keys, Plans.concatenate(plain, functions));
+      return new Aggregate(input, keys, Lists.concatenate(plain, functions));
     }
-    List<Assignment> values = Plans.mapList(branch.distinctArguments(), context::createAssignment);
+    List<Assignment> values = Lists.mapList(branch.distinctArguments(), context::createAssignment);
     PartialAggregation levels = PartialAggregation.split(plain, context);
     Aggregate lower =
         new Aggregate(
             input,
-            Plans.concatenate(keys, values),
-            Plans.concatenate(
+            Lists.concatenate(keys, values),
+            Lists.concatenate(
                 levels.partials(),
                 branch.isMergeable()
                     ? matchCounts.getOrDefault(branch.distinctArguments(), List.of())
@@ -219,7 +219,7 @@ final class AggregateNormalizer {
     return expression instanceof Expression.Call call
         ? new Expression.Call(
             call.name(),
-            Plans.mapList(call.arguments(), argument -> replaceValues(argument, values)),
+            Lists.mapList(call.arguments(), argument -> replaceValues(argument, values)),
             call.type())
         : expression;
   }

@@ -79,7 +79,7 @@ final class AggregatePlanner {
     Dataflow panes =
         createAggregate(
             panedInput,
-            Plans.concatenate(keys, List.of(new Assignment(pane, pane))),
+            Lists.concatenate(keys, List.of(new Assignment(pane, pane))),
             levels.partials(),
             keys.size());
     Dataflow merged =

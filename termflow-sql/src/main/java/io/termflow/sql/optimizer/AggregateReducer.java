@@ -32,7 +32,7 @@ final class AggregateReducer {
     if (filter == null) {
       return arguments;
     }
-    return Plans.mapList(
+    return Lists.mapList(
         arguments.isEmpty() ? List.of(Expressions.TRUE) : arguments,
         (Expression argument) -> keepIf(filter, argument));
   }
@@ -176,7 +176,7 @@ final class AggregateReducer {
   private Expression propagateNonFinite(Expression result, List<Expression> arguments) {
     Expression isNonFinite =
         Expressions.joinDisjuncts(
-            Plans.mapList(arguments, argument -> Expressions.createNot(isFinite(argument))));
+            Lists.mapList(arguments, argument -> Expressions.createNot(isFinite(argument))));
     return Expressions.createIf(
         context.createCall(
             ">", addCount(keepIf(isNonFinite, Expressions.TRUE)), Expressions.createBigint(0)),

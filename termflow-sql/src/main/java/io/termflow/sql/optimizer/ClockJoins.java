@@ -39,7 +39,7 @@ final class ClockJoins {
     if (node instanceof Filter filter) {
       List<Expression> conjuncts = new ArrayList<>(Expressions.splitConjuncts(filter.predicate()));
       List<Expression> unsolved =
-          Plans.extractItems(
+          Lists.extractItems(
               conjuncts,
               conjunct ->
                   Expressions.containsNow(conjunct)
@@ -69,7 +69,7 @@ final class ClockJoins {
     if (expression instanceof Expression.Call call && !Columns.readsNone(call)) {
       return new Expression.Call(
           call.name(),
-          Plans.mapList(call.arguments(), argument -> extractValues(argument, values)),
+          Lists.mapList(call.arguments(), argument -> extractValues(argument, values)),
           call.type());
     }
     return values.computeIfAbsent(expression, context::createAssignment).column();

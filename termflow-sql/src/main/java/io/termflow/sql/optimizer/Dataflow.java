@@ -78,7 +78,7 @@ record Dataflow(
     }
     List<List<Integer>> keptPartitionings =
         partitionings.stream()
-            .map(keys -> Plans.mapList(keys, layout::findInputColumn))
+            .map(keys -> Lists.mapList(keys, layout::findInputColumn))
             .filter(keys -> !keys.contains(-1))
             .toList();
     Dataflow input = skipExpiredRows(layout.getExpressions());
@@ -145,7 +145,7 @@ record Dataflow(
             definitions,
             expiry,
             isAppendOnly,
-            Plans.concatenate(List.of(existing), partitionings).stream().distinct().toList());
+            Lists.concatenate(List.of(existing), partitionings).stream().distinct().toList());
   }
 
   /** Returns rows distributed by exactly {@code keys}. */

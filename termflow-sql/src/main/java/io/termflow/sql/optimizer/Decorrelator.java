@@ -101,7 +101,7 @@ final class Decorrelator {
                   || project.input().equals(LogicalPlan.SINGLE_ROW) ->
               new Project(
                   createInnerJoin(left, project.input(), Expressions.TRUE),
-                  Plans.concatenate(
+                  Lists.concatenate(
                       Assignment.createIdentities(left.getColumns()), project.assignments()));
           case Values _ when right.equals(LogicalPlan.SINGLE_ROW) -> left;
           case LogicalPlan _ when !isCorrelated(left, right) ->
@@ -128,7 +128,7 @@ final class Decorrelator {
               ? new Filter(Plans.addColumns(filter.input(), List.of(marker)), filter.predicate())
               : Plans.addColumns(project.input(), List.of(marker));
       List<Assignment> values =
-          Plans.mapList(
+          Lists.mapList(
               project.assignments(),
               value ->
                   value.expression() instanceof Column column
@@ -142,7 +142,7 @@ final class Decorrelator {
                               Expressions.createNull(value.column().type()))));
       return new Project(
           joinLeftInput(left, input, Columns.createInliner(project.assignments()).apply(condition)),
-          Plans.concatenate(Assignment.createIdentities(left.getColumns()), values));
+          Lists.concatenate(Assignment.createIdentities(left.getColumns()), values));
     }
     return joinLeftInput(left, right, condition);
   }
@@ -186,7 +186,7 @@ final class Decorrelator {
     if (PlanProperties.isNotNull(condition, notNullIds)) {
       return createMarkJoin(left, right, condition, mark);
     }
-    LogicalPlan rows = Plans.makeDeterministic(right);
+    LogicalPlan rows = TieBreaking.makeDeterministic(right);
     Column hasMatch = context.createColumn(DataType.BOOLEAN);
     LogicalPlan plan = createMarkJoin(left, rows, condition, hasMatch);
     Expression isUnknown;
@@ -224,7 +224,7 @@ final class Decorrelator {
                     isUnknown, Expressions.createNull(DataType.BOOLEAN), Expressions.FALSE)));
     return new Project(
         plan,
-        Plans.concatenate(
+        Lists.concatenate(
             Assignment.createIdentities(left.getColumns()), List.of(new Assignment(mark, result))));
   }
 

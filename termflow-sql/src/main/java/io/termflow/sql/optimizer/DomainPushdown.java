@@ -139,16 +139,16 @@ final class DomainPushdown {
           case Project project ->
               new Project(
                   project.input(),
-                  Plans.concatenate(project.assignments(), Assignment.createIdentities(domain)));
+                  Lists.concatenate(project.assignments(), Assignment.createIdentities(domain)));
           case Aggregate aggregate ->
               new Aggregate(
                   aggregate.input(),
-                  Plans.concatenate(Assignment.createIdentities(domain), aggregate.keys()),
+                  Lists.concatenate(Assignment.createIdentities(domain), aggregate.keys()),
                   aggregate.functions());
           case TopN topN ->
               new TopN(
                   topN.input(),
-                  Plans.concatenate(domain, topN.keys()),
+                  Lists.concatenate(domain, topN.keys()),
                   topN.order(),
                   topN.offset(),
                   topN.limit(),
@@ -156,7 +156,7 @@ final class DomainPushdown {
           case Window window ->
               new Window(
                   window.input(),
-                  Plans.concatenate(domain, window.partitionKeys()),
+                  Lists.concatenate(domain, window.partitionKeys()),
                   window.order(),
                   window.functions(),
                   window.tieBreakers());
@@ -199,7 +199,7 @@ final class DomainPushdown {
       return null;
     }
     List<Assignment> domain =
-        Plans.mapList(
+        Lists.mapList(
             outerColumns,
             column -> context.createAssignment(requireNonNull(innerValues.get(column))));
     return new Bound(Plans.addColumns(filter.input(), domain), Assignment.getColumns(domain));
@@ -279,27 +279,27 @@ final class DomainPushdown {
   }
 
   private Bound bindUnion(Union union) {
-    List<Bound> inputs = Plans.mapList(union.inputs(), this::bindPlan);
+    List<Bound> inputs = Lists.mapList(union.inputs(), this::bindPlan);
     List<List<Column>> inputColumns =
         IntStream.range(0, inputs.size())
             .mapToObj(
                 index ->
-                    Plans.<Column>concatenate(
+                    Lists.<Column>concatenate(
                         union.inputColumns().get(index), inputs.get(index).domain()))
             .toList();
     List<Column> domain =
-        Plans.mapList(outerColumns, column -> context.createColumn(column.type()));
+        Lists.mapList(outerColumns, column -> context.createColumn(column.type()));
     return new Bound(
         new Union(
-            Plans.mapList(inputs, Bound::plan),
+            Lists.mapList(inputs, Bound::plan),
             inputColumns,
-            Plans.concatenate(union.columns(), domain)),
+            Lists.concatenate(union.columns(), domain)),
         domain);
   }
 
   private Bound createDomain() {
-    outerInput = Plans.makeDeterministic(outerInput);
-    List<Assignment> keys = Plans.mapList(outerColumns, context::createAssignment);
+    outerInput = TieBreaking.makeDeterministic(outerInput);
+    List<Assignment> keys = Lists.mapList(outerColumns, context::createAssignment);
     return new Bound(
         new Aggregate(skipExtensions(outerInput), keys, List.of()), Assignment.getColumns(keys));
   }
@@ -321,7 +321,7 @@ final class DomainPushdown {
   private static Expression matchDomains(
       List<Column> left, List<Column> right, Expression condition) {
     return Expressions.joinConjuncts(
-        Plans.concatenate(EquiCondition.createNotDistinct(left, right), List.of(condition)));
+        Lists.concatenate(EquiCondition.createNotDistinct(left, right), List.of(condition)));
   }
 
   private boolean isCorrelated(LogicalPlan plan) {

@@ -97,7 +97,7 @@ final class EagerAggregation {
     }
     List<AggregateFunction> upperFunctions = new ArrayList<>(aggregate.functions());
     List<AggregateFunction> pushed =
-        Plans.extractItems(
+        Lists.extractItems(
             upperFunctions,
             function ->
                 function.arguments().stream()

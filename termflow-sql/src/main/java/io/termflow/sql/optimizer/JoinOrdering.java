@@ -32,8 +32,8 @@ final class JoinOrdering {
       LogicalPlan right = inputs.remove(bestIndex);
       BitSet ids = Columns.addIds(leftIds, right.getColumns());
       List<Expression> condition =
-          Plans.extractItems(conjuncts, conjunct -> Columns.readsOnly(conjunct, ids));
-      List<Expression> temporal = Plans.extractItems(condition, Expressions::containsNow);
+          Lists.extractItems(conjuncts, conjunct -> Columns.readsOnly(conjunct, ids));
+      List<Expression> temporal = Lists.extractItems(condition, Expressions::containsNow);
       plan =
           Plans.addFilter(
               new LogicalPlan.Join(

@@ -32,9 +32,9 @@ final class JoinPlanner {
     Layout leftLayout = new Layout();
     Layout rightLayout = new Layout();
     List<Integer> leftKeys =
-        leftLayout.addKeys(leftSource, Plans.mapList(equalities, EquiCondition::inside));
+        leftLayout.addKeys(leftSource, Lists.mapList(equalities, EquiCondition::inside));
     List<Integer> rightKeys =
-        rightLayout.addKeys(rightSource, Plans.mapList(equalities, EquiCondition::outside));
+        rightLayout.addKeys(rightSource, Lists.mapList(equalities, EquiCondition::outside));
     BitSet leftKeptIds = Columns.addIds(usedIds, conjuncts);
     leftKeptIds.and(leftIds);
     BitSet rightKeptIds =
@@ -46,8 +46,8 @@ final class JoinPlanner {
         materializeInput(rightSource, rightLayout, rightKeptIds, !join.kind().isLeftPreserved());
 
     List<Integer> keyIndexes = choosePartitioning(left, leftKeys, right, rightKeys);
-    List<Integer> leftPartitionKeys = Plans.mapList(keyIndexes, leftKeys::get);
-    List<Integer> rightPartitionKeys = Plans.mapList(keyIndexes, rightKeys::get);
+    List<Integer> leftPartitionKeys = Lists.mapList(keyIndexes, leftKeys::get);
+    List<Integer> rightPartitionKeys = Lists.mapList(keyIndexes, rightKeys::get);
     left = left.exchangeRows(leftPartitionKeys);
     right = right.exchangeRows(rightPartitionKeys);
 
@@ -73,7 +73,7 @@ final class JoinPlanner {
     List<List<Integer>> partitionings =
         new ArrayList<>(join.kind().isRightPreserved() ? List.of() : left.partitionings());
     if (keyIndexes.isEmpty() || join.kind() == JoinKind.INNER || join.kind() == JoinKind.RIGHT) {
-      partitionings.add(Plans.mapList(rightPartitionKeys, position -> leftWidth + position));
+      partitionings.add(Lists.mapList(rightPartitionKeys, position -> leftWidth + position));
     }
     PlanNode node =
         new PlanNode.Join(
@@ -82,7 +82,7 @@ final class JoinPlanner {
                 left.node(), leftKeys, left.expiry(), leftPartitionKeys, left.isAppendOnly()),
             new PlanNode.JoinInput(
                 right.node(), rightKeys, right.expiry(), rightPartitionKeys, right.isAppendOnly()),
-            Plans.mapList(equalities, EquiCondition::areNullsEqual),
+            Lists.mapList(equalities, EquiCondition::areNullsEqual),
             residual);
     boolean isAppendOnly =
         (join.kind() == JoinKind.INNER || join.kind() == JoinKind.SEMI)
@@ -110,10 +110,10 @@ final class JoinPlanner {
     List<Integer> leftExisting = left.findPartitioning(leftKeys);
     List<Integer> rightExisting = right.findPartitioning(rightKeys);
     if (leftExisting != null && (!leftExisting.isEmpty() || leftExisting.equals(rightExisting))) {
-      return Plans.mapList(leftExisting, leftKeys::indexOf);
+      return Lists.mapList(leftExisting, leftKeys::indexOf);
     }
     if (rightExisting != null && !rightExisting.isEmpty()) {
-      return Plans.mapList(rightExisting, rightKeys::indexOf);
+      return Lists.mapList(rightExisting, rightKeys::indexOf);
     }
     return IntStream.range(0, leftKeys.size()).boxed().toList();
   }

@@ -27,7 +27,7 @@ final class Layout {
 
   /** Adds columns whose physical equality is the SQL equality of the logical {@code keys}. */
   List<Integer> addKeys(Dataflow input, List<Expression> keys) {
-    return Plans.mapList(
+    return Lists.mapList(
         keys, key -> addColumn(Expressions.canonicalizeKey(input.resolveColumns(key))));
   }
 

@@ -81,7 +81,7 @@ final class Normalizer {
   private LogicalPlan normalizeValues(Values values) {
     List<List<Expression>> literalRows = new ArrayList<>(values.rows());
     List<List<Expression>> computedRows =
-        Plans.extractItems(
+        Lists.extractItems(
             literalRows,
             row -> !row.stream().allMatch(value -> value instanceof Expression.Literal));
     List<LogicalPlan> inputs = new ArrayList<>();
@@ -166,8 +166,8 @@ final class Normalizer {
       collectUnionInputs(operation, operation.isAll(), inputs);
       LogicalPlan union =
           new Union(
-              Plans.mapList(inputs, this::normalizePlan),
-              Plans.mapList(inputs, LogicalPlan::getColumns),
+              Lists.mapList(inputs, this::normalizePlan),
+              Lists.mapList(inputs, LogicalPlan::getColumns),
               columns);
       return operation.isAll()
           ? union
@@ -185,9 +185,9 @@ final class Normalizer {
                     normalizePlan(operation.right()),
                     List.of(new Assignment(tag, Expressions.createNull(DataType.BOOLEAN))))),
             List.of(
-                Plans.concatenate(operation.left().getColumns(), List.of(tag)),
-                Plans.concatenate(operation.right().getColumns(), List.of(tag))),
-            Plans.concatenate(columns, List.of(tag)));
+                Lists.concatenate(operation.left().getColumns(), List.of(tag)),
+                Lists.concatenate(operation.right().getColumns(), List.of(tag))),
+            Lists.concatenate(columns, List.of(tag)));
     Column leftCount = context.createColumn(DataType.BIGINT);
     Column totalCount = context.createColumn(DataType.BIGINT);
     LogicalPlan counts =

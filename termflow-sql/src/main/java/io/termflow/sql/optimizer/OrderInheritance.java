@@ -76,7 +76,7 @@ final class OrderInheritance {
               new Aggregate(
                   input.plan(),
                   aggregate.keys(),
-                  Plans.mapList(
+                  Lists.mapList(
                       aggregate.functions(),
                       function ->
                           needsOrder(function)
@@ -108,7 +108,7 @@ final class OrderInheritance {
     }
     List<Assignment> assignments = new ArrayList<>(project.assignments());
     List<OrderKey> order =
-        Plans.mapList(
+        Lists.mapList(
             input.order(),
             key -> {
               assignments.add(

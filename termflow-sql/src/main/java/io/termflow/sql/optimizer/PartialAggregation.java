@@ -47,7 +47,7 @@ record PartialAggregation(List<AggregateFunction> partials, List<AggregateFuncti
   LogicalPlan createAggregate(
       LogicalPlan input, List<Assignment> keys, List<AggregateFunction> otherFunctions) {
     LogicalPlan aggregate =
-        new LogicalPlan.Aggregate(input, keys, Plans.concatenate(merges, otherFunctions));
+        new LogicalPlan.Aggregate(input, keys, Lists.concatenate(merges, otherFunctions));
     List<Column> counts =
         IntStream.range(0, merges.size())
             .filter(index -> partials.get(index).name().equals("count"))
@@ -62,7 +62,7 @@ record PartialAggregation(List<AggregateFunction> partials, List<AggregateFuncti
         ? input
         : new LogicalPlan.Project(
             input,
-            Plans.mapList(
+            Lists.mapList(
                 input.getColumns(),
                 column ->
                     new Assignment(

@@ -8,8 +8,6 @@ import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.dataflow.plan.PlanNode;
-import io.termflow.dataflow.plan.ScanSpec;
-import io.termflow.dataflow.plan.SortKey;
 import io.termflow.sql.logical.Assignment;
 import io.termflow.sql.logical.LogicalPlan;
 import io.termflow.sql.logical.LogicalPlan.Aggregate;
@@ -40,7 +38,7 @@ import java.util.stream.IntStream;
 final class PhysicalPlanner {
   private final PlannerContext context;
   private final boolean isOneOff;
-  private final List<DataflowPlan.Source> sources = new ArrayList<>();
+  private final ScanPlanner scans;
 
   /** The columns that a join above uses as keys; an aggregate distributes its rows by them. */
   private final BitSet joinKeyIds = new BitSet();
@@ -49,12 +47,13 @@ final class PhysicalPlanner {
   PhysicalPlanner(PlannerContext context, boolean isOneOff) {
     this.context = context;
     this.isOneOff = isOneOff;
+    scans = new ScanPlanner(context);
   }
 
   DataflowPlan planView(LogicalPlan root, List<Column> columns) {
     BitSet ids = Columns.collectIds(columns);
     Dataflow flow = planNode(root, ids).enforceBounds(null, ids);
-    List<Expression> outputs = Plans.mapList(columns, flow::resolveColumns);
+    List<Expression> outputs = Lists.mapList(columns, flow::resolveColumns);
     List<Integer> uniqueKey =
         PlanProperties.getUniqueKeys(root).stream()
             .filter(key -> Columns.containsAll(ids, key))
@@ -71,7 +70,7 @@ final class PhysicalPlanner {
         flow.partitionings().stream()
             .map(
                 keys ->
-                    Plans.mapList(
+                    Lists.mapList(
                         keys, (Integer key) -> outputs.indexOf(new Column(key, types.get(key)))))
             .filter(keys -> !keys.contains(-1))
             .findFirst()
@@ -83,7 +82,7 @@ final class PhysicalPlanner {
       node = new PlanNode.Exchange(node, partitionKeys);
     }
     return new DataflowPlan(
-        List.copyOf(sources),
+        scans.listSources(),
         node,
         uniqueKey,
         partitionKeys,
@@ -99,37 +98,15 @@ final class PhysicalPlanner {
       LogicalPlan input, List<Expression> outputs, List<OrderKey> order, long rowCount) {
     BitSet ids = Columns.collectIds(outputs);
     Dataflow flow = planNode(input, ids);
-    if (rowCount >= 0 && !pushLimit(flow, order, rowCount)) {
+    if (rowCount >= 0 && !scans.pushLimit(flow, order, rowCount)) {
       flow = TopNPlanner.planTopN(flow, new TopN(input, List.of(), order, 0, rowCount, null), ids);
     }
     return new DataflowPlan(
-        List.copyOf(sources),
-        Layout.createProjection(flow.node(), Plans.mapList(outputs, flow::resolveColumns)),
+        scans.listSources(),
+        Layout.createProjection(flow.node(), Lists.mapList(outputs, flow::resolveColumns)),
         null,
         null,
         context.zone().getId());
-  }
-
-  private boolean pushLimit(Dataflow flow, List<OrderKey> order, long rowCount) {
-    if (!(flow.node() instanceof PlanNode.Scan scan)) {
-      return false;
-    }
-    DataflowPlan.Source source = sources.get(scan.sourceIndex());
-    ScanSpec spec = source.scan();
-    List<SortKey> keys = new ArrayList<>();
-    for (OrderKey key : order) {
-      if (!(flow.resolveColumns(key.expression()) instanceof Column column)) {
-        return false;
-      }
-      keys.add(
-          new SortKey(spec.columns().get(column.index()), key.isDescending(), key.areNullsFirst()));
-    }
-    sources.set(
-        scan.sourceIndex(),
-        new DataflowPlan.Source(
-            source.relationId(),
-            new ScanSpec(spec.columns(), spec.filter(), keys, rowCount, spec.timeZone())));
-    return true;
   }
 
   /**
@@ -138,14 +115,14 @@ final class PhysicalPlanner {
   private Dataflow planNode(LogicalPlan plan, BitSet usedIds) {
     Dataflow flow =
         switch (plan) {
-          case Scan scan -> planScan(scan, List.of(), usedIds);
+          case Scan scan -> scans.planScan(scan, List.of(), usedIds);
           case Values values ->
               new Dataflow(
                   new PlanNode.Values(
-                      Plans.mapList(
+                      Lists.mapList(
                           values.rows(),
-                          row -> Plans.mapList(row, value -> ((Expression.Literal) value).value())),
-                      Plans.mapList(values.columns(), Column::type)),
+                          row -> Lists.mapList(row, value -> ((Expression.Literal) value).value())),
+                      Lists.mapList(values.columns(), Column::type)),
                   Dataflow.definePositions(values.columns(), 0),
                   null,
                   true,
@@ -196,118 +173,16 @@ final class PhysicalPlanner {
         usedIds);
   }
 
-  private Dataflow planScan(Scan scan, List<Expression> conjuncts, BitSet usedIds) {
-    List<Column> columns =
-        scan.columns().stream().filter(column -> usedIds.get(column.index())).toList();
-    Expression filter =
-        conjuncts.isEmpty()
-            ? null
-            : Expressions.substituteColumns(
-                Expressions.joinConjuncts(conjuncts),
-                column -> new Column(scan.columns().indexOf(column), column.type()));
-    sources.add(
-        new DataflowPlan.Source(
-            scan.relationId(),
-            new ScanSpec(
-                Plans.mapList(columns, scan.columns()::indexOf),
-                filter,
-                List.of(),
-                -1,
-                context.zone().getId())));
-    return new Dataflow(
-        new PlanNode.Scan(sources.size() - 1, Plans.mapList(columns, Column::type)),
-        Dataflow.definePositions(columns, 0),
-        null,
-        scan.isAppendOnly(),
-        List.of());
-  }
-
-  /**
-   * A source's filter runs on a node that other views share, so it must be cheap and infallible.
-   */
-  static boolean canPushToSource(Expression conjunct) {
-    return !Expressions.containsNow(conjunct)
-        && !Expressions.canFail(conjunct)
-        && Expressions.isCheap(conjunct);
-  }
-
-  /** Treats calls on parameters as the literals that they become when the parameters are bound. */
-  private static Expression hideParameterCalls(Expression conjunct) {
-    return Expressions.rewriteNodes(
-        conjunct,
-        node ->
-            Columns.readsNone(node)
-                    && Expressions.getArguments(node).stream()
-                        .anyMatch(argument -> argument instanceof Expression.Parameter)
-                ? new Expression.Parameter(0, node.type())
-                : node);
-  }
-
   private Dataflow planFilter(Filter filter, BitSet usedIds) {
     List<Expression> conjuncts = new ArrayList<>(Expressions.splitConjuncts(filter.predicate()));
     Dataflow flow;
     if (filter.input() instanceof Scan scan) {
-      List<Expression> pushed =
-          Plans.extractItems(conjuncts, conjunct -> canPushToSource(hideParameterCalls(conjunct)));
-      if (scan.isAppendOnly()) {
-        // The plan keeps these conjuncts; their copies only reduce the rows that are fetched.
-        conjuncts.stream()
-            .filter(
-                conjunct ->
-                    !Expressions.containsNode(
-                        conjunct,
-                        node -> node instanceof Expression.Call && Columns.readsNone(node)))
-            .map(
-                conjunct ->
-                    Expressions.createCall(Expressions.PREFILTER, DataType.BOOLEAN, conjunct))
-            .filter(PhysicalPlanner::canPushToSource)
-            .forEach(pushed::add);
-      }
-      flow = planScan(scan, pushed, Columns.addIds(usedIds, conjuncts));
+      List<Expression> pushed = ScanPlanner.extractPushedConjuncts(scan, conjuncts);
+      flow = scans.planScan(scan, pushed, Columns.addIds(usedIds, conjuncts));
     } else {
       flow = planInput(filter.input(), filter, usedIds);
     }
-    // Conjuncts that cannot fail come first; the others see only rows that earlier ones accept.
-    flow =
-        addFilter(
-            flow,
-            Plans.extractItems(
-                conjuncts,
-                conjunct -> !Expressions.containsNow(conjunct) && !Expressions.canFail(conjunct)));
-    while (!conjuncts.isEmpty()) {
-      boolean isTemporal = Expressions.containsNow(conjuncts.getFirst());
-      List<Expression> run =
-          conjuncts.stream()
-              .takeWhile(conjunct -> Expressions.containsNow(conjunct) == isTemporal)
-              .toList();
-      conjuncts.subList(0, run.size()).clear();
-      flow =
-          isTemporal
-              ? addBounds(flow, run, Columns.addIds(usedIds, conjuncts))
-              : addFilter(flow, run);
-    }
-    return flow;
-  }
-
-  private static Dataflow addFilter(Dataflow input, List<Expression> conjuncts) {
-    if (conjuncts.isEmpty()) {
-      return input;
-    }
-    Expression predicate = input.resolveColumns(Expressions.joinConjuncts(conjuncts));
-    Dataflow current = input.skipExpiredRows(List.of(predicate));
-    return current.withNode(new PlanNode.Filter(current.node(), predicate));
-  }
-
-  private Dataflow addBounds(Dataflow input, List<Expression> conjuncts, BitSet usedIds) {
-    TemporalBounds bounds = new TemporalBounds(null, input.expiry());
-    for (Expression conjunct : conjuncts) {
-      bounds =
-          bounds.intersectBounds(
-              requireNonNull(
-                  TemporalBounds.solvePredicate(input.resolveColumns(conjunct), context)));
-    }
-    Dataflow flow = input.withExpiry(bounds.expiry());
-    return bounds.validFrom() == null ? flow : flow.enforceBounds(bounds.validFrom(), usedIds);
+    return FilterPlanner.applyConjuncts(flow, conjuncts, usedIds, context);
   }
 
   private Dataflow planProject(Project project, BitSet usedIds) {
@@ -341,7 +216,7 @@ final class PhysicalPlanner {
             .boxed()
             .toList();
     List<List<Column>> inputColumns =
-        Plans.mapList(union.inputColumns(), columns -> Plans.mapList(positions, columns::get));
+        Lists.mapList(union.inputColumns(), columns -> Lists.mapList(positions, columns::get));
     List<Dataflow> inputs =
         IntStream.range(0, inputColumns.size())
             .mapToObj(
@@ -357,7 +232,7 @@ final class PhysicalPlanner {
           hasExpiry
               ? inputs.get(index)
               : inputs.get(index).enforceBounds(null, Columns.collectIds(inputColumns.get(index)));
-      List<Expression> outputs = Plans.mapList(inputColumns.get(index), input::resolveColumns);
+      List<Expression> outputs = Lists.mapList(inputColumns.get(index), input::resolveColumns);
       PlanNode node = input.skipExpiredRows(outputs).node();
       if (hasExpiry) {
         outputs.add(TemporalBounds.roundUpToSecond(requireNonNull(input.expiry())));
@@ -369,7 +244,7 @@ final class PhysicalPlanner {
         inputs.stream().allMatch(input -> input.partitionings().contains(List.<Integer>of()));
     return new Dataflow(
         new PlanNode.Union(nodes, List.of()),
-        Dataflow.definePositions(Plans.mapList(positions, union.columns()::get), 0),
+        Dataflow.definePositions(Lists.mapList(positions, union.columns()::get), 0),
         hasExpiry ? new Column(positions.size(), DataType.TIMESTAMPTZ) : null,
         isAppendOnly,
         isSingleTask ? Dataflow.SINGLE_TASK : List.of());
@@ -391,9 +266,9 @@ final class PhysicalPlanner {
       return planProject(
           new Project(
               aggregate.input(),
-              Plans.concatenate(
+              Lists.concatenate(
                   aggregate.keys(),
-                  Plans.mapList(aggregate.functions(), AggregatePlanner::aggregateSingleRow))),
+                  Lists.mapList(aggregate.functions(), AggregatePlanner::aggregateSingleRow))),
           usedIds);
     }
     Dataflow input = planInput(aggregate.input(), aggregate, new BitSet());
@@ -423,7 +298,7 @@ final class PhysicalPlanner {
     Dataflow source = planInput(function.input(), function, usedIds);
     Layout layout = new Layout();
     List<Integer> arguments =
-        Plans.mapList(
+        Lists.mapList(
             function.arguments(), argument -> layout.addColumn(source.resolveColumns(argument)));
     Dataflow input = source.materializeColumns(layout, usedIds);
     int position = layout.getExpressions().size();

@@ -64,7 +64,7 @@ final class PlanExplainer {
   private Output describeNode(PlanNode node, int depth) {
     int lineIndex = lines.size();
     lines.add("");
-    List<Output> inputs = Plans.mapList(node.getInputs(), input -> describeNode(input, depth + 1));
+    List<Output> inputs = Lists.mapList(node.getInputs(), input -> describeNode(input, depth + 1));
     List<String> names = inputs.isEmpty() ? List.of() : inputs.getFirst().names();
     boolean isInputUnbounded = inputs.stream().anyMatch(Output::isUnbounded);
     String text = formatNode(node, names, inputs);
@@ -140,7 +140,7 @@ final class PlanExplainer {
       case Filter filter -> "Filter " + formatExpression(filter.predicate(), names);
       case Project project ->
           "Project "
-              + Plans.mapList(
+              + Lists.mapList(
                   project.expressions(), expression -> formatExpression(expression, names));
       case Union _ -> "Union";
       case PlanNode.AdditiveJoin _ -> "AdditiveJoin";
@@ -195,7 +195,7 @@ final class PlanExplainer {
             + join.kind().name().toLowerCase(Locale.ROOT)
             + formatColumns("left_keys", join.left().keys(), names)
             + formatColumns("right_keys", join.right().keys(), rightNames)
-            + formatOption("condition", join.residual(), Plans.concatenate(names, rightNames))
+            + formatOption("condition", join.residual(), Lists.concatenate(names, rightNames))
             + formatOption("left_expiry", join.left().expiry(), names)
             + formatOption("right_expiry", join.right().expiry(), rightNames);
       }
@@ -205,29 +205,29 @@ final class PlanExplainer {
   private List<String> getNames(PlanNode node, List<String> names, List<Output> inputs) {
     List<String> outputNames =
         switch (node) {
-          case Scan scan -> Plans.mapList(getSpec(scan).columns(), getColumnNames(scan)::get);
+          case Scan scan -> Lists.mapList(getSpec(scan).columns(), getColumnNames(scan)::get);
           case Values values ->
               IntStream.rangeClosed(1, values.types().size())
                   .mapToObj(number -> "column" + number)
                   .toList();
           case Clock _ -> List.of("now");
           case Project project ->
-              Plans.mapList(
+              Lists.mapList(
                   project.expressions(), expression -> formatExpression(expression, names));
           case Aggregate aggregate ->
-              Plans.concatenate(
-                  Plans.mapList(aggregate.groupKeys(), names::get), formatCalls(aggregate, names));
+              Lists.concatenate(
+                  Lists.mapList(aggregate.groupKeys(), names::get), formatCalls(aggregate, names));
           case TopN topN ->
-              topN.hasRowNumber() ? Plans.concatenate(names, List.of("row_number")) : names;
+              topN.hasRowNumber() ? Lists.concatenate(names, List.of("row_number")) : names;
           case Window window ->
-              Plans.concatenate(
-                  window.isRowPerGroup() ? Plans.mapList(window.groupKeys(), names::get) : names,
+              Lists.concatenate(
+                  window.isRowPerGroup() ? Lists.mapList(window.groupKeys(), names::get) : names,
                   formatCalls(window, names));
           case TableFunction function ->
-              Plans.concatenate(
+              Lists.concatenate(
                   names, List.of(function.kind().name().toLowerCase(Locale.ROOT), "ordinality"));
           case Join join ->
-              Plans.concatenate(
+              Lists.concatenate(
                   names,
                   join.kind().hasRightColumns()
                       ? inputs.getLast().names()
@@ -241,7 +241,7 @@ final class PlanExplainer {
               PlanNode.RankFilter _ ->
               names;
         };
-    return Plans.mapList(
+    return Lists.mapList(
         outputNames,
         name ->
             name.length() > MAX_NAME_LENGTH ? name.substring(0, MAX_NAME_LENGTH) + "..." : name);
@@ -267,11 +267,11 @@ final class PlanExplainer {
   }
 
   private List<String> getColumnNames(Scan scan) {
-    return Plans.mapList(getRelation(scan).columns(), Relation.ColumnDefinition::name);
+    return Lists.mapList(getRelation(scan).columns(), Relation.ColumnDefinition::name);
   }
 
   private static List<String> formatCalls(Aggregate aggregate, List<String> names) {
-    return Plans.mapList(
+    return Lists.mapList(
         aggregate.calls(),
         call ->
             call.argumentColumn() < 0
@@ -280,26 +280,26 @@ final class PlanExplainer {
   }
 
   private static List<String> formatCalls(Window window, List<String> names) {
-    return Plans.mapList(
+    return Lists.mapList(
         window.calls(), call -> formatCall(call.kind(), call.argumentColumns(), names));
   }
 
   private static String formatCall(Enum<?> kind, List<Integer> arguments, List<String> names) {
     return kind.name().toLowerCase(Locale.ROOT)
         + "("
-        + String.join(", ", Plans.mapList(arguments, names::get))
+        + String.join(", ", Lists.mapList(arguments, names::get))
         + ")";
   }
 
   private static String formatColumns(String label, List<Integer> columns, List<String> names) {
-    return columns.isEmpty() ? "" : " " + label + "=" + Plans.mapList(columns, names::get);
+    return columns.isEmpty() ? "" : " " + label + "=" + Lists.mapList(columns, names::get);
   }
 
   private static String formatOrder(List<SortKey> order, List<String> names) {
     return order.isEmpty()
         ? ""
         : " order="
-            + Plans.mapList(
+            + Lists.mapList(
                 order,
                 key ->
                     names.get(key.column())

@@ -56,7 +56,7 @@ final class PlanProperties {
               scan.uniqueKey() == null
                   ? List.of()
                   : List.of(
-                      Columns.collectIds(Plans.mapList(scan.uniqueKey(), scan.columns()::get)));
+                      Columns.collectIds(Lists.mapList(scan.uniqueKey(), scan.columns()::get)));
           case Values values -> values.rows().size() <= 1 ? List.of(new BitSet()) : List.of();
           case Clock _ -> List.of(new BitSet());
           case Filter filter ->
@@ -66,7 +66,7 @@ final class PlanProperties {
           case Project project ->
               translateKeys(getUniqueKeys(project.input()), project.assignments());
           case Aggregate aggregate ->
-              Plans.concatenate(
+              Lists.concatenate(
                   translateKeys(getUniqueKeys(aggregate.input()), aggregate.keys()),
                   List.of(Columns.collectIds(Assignment.getColumns(aggregate.keys()))));
           case Window window -> getUniqueKeys(window.input());
@@ -105,7 +105,7 @@ final class PlanProperties {
   static BitSet getNotNullIds(LogicalPlan plan) {
     return switch (plan) {
       case Scan scan ->
-          Columns.collectIds(Plans.mapList(scan.notNullColumns(), scan.columns()::get));
+          Columns.collectIds(Lists.mapList(scan.notNullColumns(), scan.columns()::get));
       case Filter filter -> getNotNullIds(filter.input());
       case TopN topN -> getNotNullIds(topN.input());
       case Window window -> getNotNullIds(window.input());
@@ -113,7 +113,7 @@ final class PlanProperties {
       case Project project -> findNotNullIds(project.input(), project.assignments());
       case Aggregate aggregate ->
           findNotNullIds(
-              aggregate.input(), Plans.concatenate(aggregate.keys(), listExtremes(aggregate)));
+              aggregate.input(), Lists.concatenate(aggregate.keys(), listExtremes(aggregate)));
       case Join join -> {
         BitSet ids = join.kind().isRightPreserved() ? new BitSet() : getNotNullIds(join.left());
         if (join.kind() == JoinKind.INNER || join.kind() == JoinKind.RIGHT) {
@@ -180,7 +180,7 @@ final class PlanProperties {
   }
 
   private static List<BitSet> removeIds(List<BitSet> keys, BitSet ids) {
-    return Plans.mapList(
+    return Lists.mapList(
         keys,
         key -> {
           BitSet reduced = (BitSet) key.clone();

@@ -27,7 +27,7 @@ public final class Planner {
 
   /** Makes the rows that a bound plan chooses among ties depend only on the rows of its inputs. */
   public static LogicalPlan breakTies(LogicalPlan plan, ColumnAllocator allocator) {
-    return Plans.makeDeterministic(OrderInheritance.inheritOrders(plan, allocator));
+    return TieBreaking.makeDeterministic(OrderInheritance.inheritOrders(plan, allocator));
   }
 
   /** Returns one line per operator. {@code relations} resolves the ids of the sources. */

@@ -1,10 +1,7 @@
 package io.termflow.sql.optimizer;
 
-import static java.util.Objects.requireNonNull;
-
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
-import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.sql.logical.AggregateFunction;
 import io.termflow.sql.logical.Assignment;
 import io.termflow.sql.logical.ColumnAllocator;
@@ -29,12 +26,8 @@ import io.termflow.sql.logical.WindowFunction;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Traverses and builds logical plans. */
@@ -104,7 +97,7 @@ final class Plans {
               mapper.apply(node.right()),
               node.columns());
       case Union node ->
-          new Union(mapList(node.inputs(), mapper), node.inputColumns(), node.columns());
+          new Union(Lists.mapList(node.inputs(), mapper), node.inputColumns(), node.columns());
       case TableFunction node ->
           new TableFunction(
               mapper.apply(node.input()),
@@ -132,7 +125,7 @@ final class Plans {
     return switch (plan) {
       case Scan _, Clock _, SetOperation _, Union _ -> plan;
       case Values node ->
-          new Values(mapList(node.rows(), row -> mapList(row, mapper)), node.columns());
+          new Values(Lists.mapList(node.rows(), row -> Lists.mapList(row, mapper)), node.columns());
       case Filter node -> new Filter(node.input(), mapper.apply(node.predicate()));
       case Project node -> new Project(node.input(), mapAssignments(node.assignments(), mapper));
       case Join node ->
@@ -153,17 +146,17 @@ final class Plans {
           new Aggregate(
               node.input(),
               mapAssignments(node.keys(), mapper),
-              mapList(node.functions(), function -> mapFunction(function, mapper)));
+              Lists.mapList(node.functions(), function -> mapFunction(function, mapper)));
       case Window node ->
           new Window(
               node.input(),
-              mapList(node.partitionKeys(), mapper),
+              Lists.mapList(node.partitionKeys(), mapper),
               mapOrder(node.order(), mapper),
-              mapList(node.functions(), function -> mapFunction(function, mapper)),
+              Lists.mapList(node.functions(), function -> mapFunction(function, mapper)),
               mapOrder(node.tieBreakers(), mapper));
       case DistinctOn node ->
           new DistinctOn(
-              node.input(), mapList(node.keys(), mapper), mapOrder(node.order(), mapper));
+              node.input(), Lists.mapList(node.keys(), mapper), mapOrder(node.order(), mapper));
       case Sort node ->
           new Sort(
               node.input(),
@@ -174,7 +167,7 @@ final class Plans {
       case TopN node ->
           new TopN(
               node.input(),
-              mapList(node.keys(), mapper),
+              Lists.mapList(node.keys(), mapper),
               mapOrder(node.order(), mapper),
               node.offset(),
               node.limit(),
@@ -183,7 +176,7 @@ final class Plans {
           new TableFunction(
               node.input(),
               node.name(),
-              mapList(node.arguments(), mapper),
+              Lists.mapList(node.arguments(), mapper),
               node.column(),
               node.ordinality());
     };
@@ -229,88 +222,18 @@ final class Plans {
   /** Returns the columns of {@code input}, followed by {@code assignments}. */
   static LogicalPlan addColumns(LogicalPlan input, List<Assignment> assignments) {
     return new Project(
-        input, concatenate(Assignment.createIdentities(input.getColumns()), assignments));
-  }
-
-  /**
-   * Breaks every tie of a limit or window explicitly, so that copies of {@code plan} choose the
-   * same rows whichever of their columns are used.
-   */
-  static LogicalPlan makeDeterministic(LogicalPlan plan) {
-    return rewriteNodes(
-        plan,
-        node ->
-            switch (node) {
-              case TopN topN ->
-                  new TopN(
-                      topN.input(),
-                      topN.keys(),
-                      appendColumns(topN.order(), topN.input()),
-                      topN.offset(),
-                      topN.limit(),
-                      topN.rowNumber());
-              case Sort sort when !sort.isWithTies() ->
-                  new Sort(
-                      sort.input(),
-                      appendColumns(sort.order(), sort.input()),
-                      sort.offset(),
-                      sort.limit(),
-                      false);
-              case DistinctOn distinct ->
-                  new DistinctOn(
-                      distinct.input(),
-                      distinct.keys(),
-                      appendColumns(distinct.order(), distinct.input()));
-              case Window window ->
-                  new Window(
-                      window.input(),
-                      window.partitionKeys(),
-                      window.order(),
-                      window.functions(),
-                      appendColumns(window.tieBreakers(), window.input()));
-              default -> node;
-            });
-  }
-
-  static <T, R> List<R> mapList(List<? extends T> items, Function<T, R> mapper) {
-    List<R> mapped = new ArrayList<>(items.size());
-    items.forEach(item -> mapped.add(mapper.apply(item)));
-    return mapped;
-  }
-
-  static <T> List<T> concatenate(List<? extends T> first, List<? extends T> second) {
-    List<T> items = new ArrayList<>(first);
-    items.addAll(second);
-    return items;
-  }
-
-  /** Removes the items that satisfy {@code condition} from {@code items}, and returns them. */
-  static <T> List<T> extractItems(List<T> items, Predicate<T> condition) {
-    Map<Boolean, List<T>> partitions = items.stream().collect(Collectors.partitioningBy(condition));
-    items.clear();
-    items.addAll(requireNonNull(partitions.get(false)));
-    return new ArrayList<>(requireNonNull(partitions.get(true)));
-  }
-
-  private static List<OrderKey> appendColumns(List<OrderKey> order, LogicalPlan input) {
-    List<OrderKey> keys = new ArrayList<>(order);
-    for (Column column : input.getColumns()) {
-      if (keys.stream().noneMatch(key -> key.expression().equals(column))) {
-        keys.add(new OrderKey(column, false, false));
-      }
-    }
-    return keys;
+        input, Lists.concatenate(Assignment.createIdentities(input.getColumns()), assignments));
   }
 
   private static List<Assignment> mapAssignments(
       List<Assignment> assignments, UnaryOperator<Expression> mapper) {
-    return mapList(
+    return Lists.mapList(
         assignments,
         assignment -> new Assignment(assignment.column(), mapper.apply(assignment.expression())));
   }
 
   private static List<OrderKey> mapOrder(List<OrderKey> order, UnaryOperator<Expression> mapper) {
-    return mapList(order, key -> key.withExpression(mapper.apply(key.expression())));
+    return Lists.mapList(order, key -> key.withExpression(mapper.apply(key.expression())));
   }
 
   private static AggregateFunction mapFunction(
@@ -318,7 +241,7 @@ final class Plans {
     return new AggregateFunction(
         function.column(),
         function.name(),
-        mapList(function.arguments(), mapper),
+        Lists.mapList(function.arguments(), mapper),
         function.isDistinct(),
         mapOptional(function.filter(), mapper),
         mapOrder(function.order(), mapper));
@@ -332,7 +255,7 @@ final class Plans {
     return new WindowFunction(
         function.column(),
         function.name(),
-        mapList(function.arguments(), mapper),
+        Lists.mapList(function.arguments(), mapper),
         mapOptional(function.filter(), mapper),
         new WindowFunction.Frame(
             frame.unit(),

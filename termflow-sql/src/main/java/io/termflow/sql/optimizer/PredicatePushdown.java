@@ -48,7 +48,7 @@ final class PredicatePushdown {
     List<Expression> conjuncts = splitConjuncts(predicates);
     return switch (plan) {
       case Filter filter ->
-          pushConjuncts(filter.input(), Plans.concatenate(List.of(filter.predicate()), conjuncts));
+          pushConjuncts(filter.input(), Lists.concatenate(List.of(filter.predicate()), conjuncts));
       case Project project -> {
         UnaryOperator<Expression> inliner = Columns.createInliner(project.assignments());
         yield pushToInput(
@@ -82,7 +82,7 @@ final class PredicatePushdown {
                       index ->
                           pushConjuncts(
                               union.inputs().get(index),
-                              Plans.mapList(
+                              Lists.mapList(
                                   conjuncts,
                                   Columns.createSubstitution(
                                       union.columns(), union.inputColumns().get(index)))))
@@ -104,7 +104,7 @@ final class PredicatePushdown {
       List<Expression> conjuncts,
       Predicate<Expression> canPush,
       UnaryOperator<Expression> translator) {
-    List<Expression> pushed = Plans.mapList(Plans.extractItems(conjuncts, canPush), translator);
+    List<Expression> pushed = Lists.mapList(Lists.extractItems(conjuncts, canPush), translator);
     return Plans.addFilter(Plans.mapInputs(plan, input -> pushConjuncts(input, pushed)), conjuncts);
   }
 
@@ -124,7 +124,7 @@ final class PredicatePushdown {
           && Expressions.isCall(Expressions.createNot(conjunct), Expressions.OR)) {
         conjuncts.addAll(
             splitConjuncts(
-                Plans.mapList(
+                Lists.mapList(
                     Expressions.splitDisjuncts(Expressions.createNot(conjunct)),
                     Expressions::createNot)));
       } else {
@@ -137,7 +137,7 @@ final class PredicatePushdown {
   /** Rewrites (a AND b) OR (a AND c) as a, b OR c, which can expose a join key. */
   private static List<Expression> factorDisjunction(Expression predicate) {
     List<List<Expression>> branches =
-        Plans.mapList(Expressions.splitDisjuncts(predicate), Expressions::splitConjuncts);
+        Lists.mapList(Expressions.splitDisjuncts(predicate), Expressions::splitConjuncts);
     if (branches.size() < 2) {
       return List.of(predicate);
     }
@@ -150,12 +150,12 @@ final class PredicatePushdown {
             .toList();
     Expression remainder =
         Expressions.joinDisjuncts(
-            Plans.mapList(
+            Lists.mapList(
                 branches,
                 branch ->
                     Expressions.joinConjuncts(
                         branch.stream().filter(conjunct -> !common.contains(conjunct)).toList())));
-    return Plans.concatenate(common, List.of(remainder));
+    return Lists.concatenate(common, List.of(remainder));
   }
 
   /** Removes upper bounds on a sole row_number() from {@code conjuncts}; null if there is none. */
@@ -188,7 +188,7 @@ final class PredicatePushdown {
         : new TopN(
             window.input(),
             window.partitionKeys(),
-            Plans.concatenate(window.order(), window.tieBreakers()),
+            Lists.concatenate(window.order(), window.tieBreakers()),
             0,
             limit,
             rowNumber);
@@ -210,7 +210,7 @@ final class PredicatePushdown {
               join, List.of(new Assignment(mark, isSemi ? Expressions.TRUE : Expressions.FALSE))),
           conjuncts);
     }
-    List<Expression> rowChecks = Plans.extractItems(conjuncts, Decorrelator::containsRowCheck);
+    List<Expression> rowChecks = Lists.extractItems(conjuncts, Decorrelator::containsRowCheck);
     Join join = narrowJoin(original, conjuncts);
     return Plans.addFilter(
         join.kind() == JoinKind.INNER
@@ -248,12 +248,12 @@ final class PredicatePushdown {
     BitSet leftIds = Columns.getOutputIds(join.left());
     List<Expression> condition = splitConjuncts(List.of(join.condition()));
     List<Expression> rightConjuncts =
-        Plans.extractItems(condition, conjunct -> !Columns.readsAny(conjunct, leftIds));
+        Lists.extractItems(condition, conjunct -> !Columns.readsAny(conjunct, leftIds));
     List<Expression> leftConjuncts =
-        Plans.extractItems(conjuncts, conjunct -> Columns.readsOnly(conjunct, leftIds));
+        Lists.extractItems(conjuncts, conjunct -> Columns.readsOnly(conjunct, leftIds));
     if (join.kind() == JoinKind.SEMI) {
       leftConjuncts.addAll(
-          Plans.extractItems(
+          Lists.extractItems(
               condition,
               conjunct -> Columns.readsOnly(conjunct, leftIds) && !Expressions.canFail(conjunct)));
     }
@@ -276,15 +276,15 @@ final class PredicatePushdown {
     List<LogicalPlan> inputs = new ArrayList<>();
     List<Expression> predicates = new ArrayList<>();
     flattenInnerJoin(join, inputs, predicates);
-    List<Expression> known = splitConjuncts(Plans.concatenate(predicates, outerConjuncts));
+    List<Expression> known = splitConjuncts(Lists.concatenate(predicates, outerConjuncts));
     List<Expression> conjuncts =
-        splitConjuncts(Plans.concatenate(known, inferConstants(known, known)));
-    List<Expression> rowChecks = Plans.extractItems(conjuncts, Decorrelator::containsRowCheck);
+        splitConjuncts(Lists.concatenate(known, inferConstants(known, known)));
+    List<Expression> rowChecks = Lists.extractItems(conjuncts, Decorrelator::containsRowCheck);
     inputs.replaceAll(
         input -> {
           BitSet ids = Columns.getOutputIds(input);
           return pushConjuncts(
-              input, Plans.extractItems(conjuncts, conjunct -> Columns.readsOnly(conjunct, ids)));
+              input, Lists.extractItems(conjuncts, conjunct -> Columns.readsOnly(conjunct, ids)));
         });
     return Plans.addFilter(JoinOrdering.joinInputs(inputs, conjuncts), rowChecks);
   }

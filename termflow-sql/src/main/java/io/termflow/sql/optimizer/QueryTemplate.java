@@ -98,12 +98,12 @@ final class QueryTemplate implements PreparedQuery {
     ScanSpec scan = source.scan();
     Expression filter =
         scan.filter() == null ? null : Expressions.foldConstants(binder.apply(scan.filter()), zone);
-    if (filter != null && !PhysicalPlanner.canPushToSource(filter)) {
+    if (filter != null && !ScanPlanner.canPushToSource(filter)) {
       return null;
     }
     PlanNode node =
         plan.root() instanceof PlanNode.Project project
-            ? new PlanNode.Project(project.input(), Plans.mapList(project.expressions(), binder))
+            ? new PlanNode.Project(project.input(), Lists.mapList(project.expressions(), binder))
             : plan.root();
     List<DataflowPlan.Source> sources =
         List.of(

@@ -45,7 +45,7 @@ final class WindowPlanner {
     List<SortKey> order = layout.addOrder(source, window.order(), List.of());
     List<SortKey> tieBreakers = layout.addOrder(source, window.tieBreakers(), List.of());
     List<WindowCall> calls =
-        Plans.mapList(
+        Lists.mapList(
             window.functions(),
             function ->
                 createCall(
@@ -58,7 +58,7 @@ final class WindowPlanner {
     Map<Integer, Expression> definitions = new TreeMap<>(input.definitions());
     definitions.putAll(
         Dataflow.definePositions(
-            Plans.mapList(window.functions(), WindowFunction::column),
+            Lists.mapList(window.functions(), WindowFunction::column),
             layout.getExpressions().size()));
     return new Dataflow(
         new PlanNode.Window(
@@ -83,7 +83,7 @@ final class WindowPlanner {
     List<SortKey> order =
         layout.addOrder(source, aggregate.functions().getFirst().order(), List.of());
     List<WindowCall> calls =
-        Plans.mapList(
+        Lists.mapList(
             aggregate.functions(),
             function ->
                 createCall(
@@ -94,7 +94,7 @@ final class WindowPlanner {
                     function.column()));
     Map<Integer, Expression> definitions =
         Dataflow.definePositions(
-            Plans.mapList(aggregate.functions(), AggregateFunction::column), groupKeys.size());
+            Lists.mapList(aggregate.functions(), AggregateFunction::column), groupKeys.size());
     for (int index = 0; index < keyPositions.size(); index++) {
       Assignment key = aggregate.keys().get(index);
       int position = keyPositions.get(index);
@@ -135,7 +135,7 @@ final class WindowPlanner {
       Column result) {
     return new WindowCall(
         WindowCall.Kind.valueOf(name.toUpperCase(Locale.ROOT)),
-        Plans.mapList(arguments, argument -> layout.addColumn(source.resolveColumns(argument))),
+        Lists.mapList(arguments, argument -> layout.addColumn(source.resolveColumns(argument))),
         frame,
         result.type());
   }

@@ -103,9 +103,7 @@ final class ExpressionBuilder {
   /** Accounts for {@code levelCount} more levels of the syntax tree, or fewer if it is negative. */
   void changeDepth(int levelCount) {
     depth += levelCount;
-    if (depth > SqlLimits.MAX_TREE_DEPTH) {
-      throw SqlLimits.createTooComplex(SqlLimits.MAX_TREE_DEPTH, "levels of nesting");
-    }
+    SqlLimits.checkDepth(depth);
   }
 
   /** Converts an expression, operand or primary. */

@@ -28,6 +28,13 @@ public final class SqlLimits {
 
   private SqlLimits() {}
 
+  /** Fails if {@code depth} exceeds {@link #MAX_TREE_DEPTH}. */
+  public static void checkDepth(int depth) {
+    if (depth > MAX_TREE_DEPTH) {
+      throw createTooComplex(MAX_TREE_DEPTH, "levels of nesting");
+    }
+  }
+
   /** Creates the error for a statement that has more than {@code limit} of {@code subject}. */
   public static TermflowException createTooComplex(int limit, String subject) {
     return new TermflowException(

@@ -38,10 +38,8 @@ import io.termflow.sql.grammar.PostgresParser.AssignmentContext;
 import io.termflow.sql.grammar.PostgresParser.AssignmentsContext;
 import io.termflow.sql.grammar.PostgresParser.CallProcedureContext;
 import io.termflow.sql.grammar.PostgresParser.ColumnConstraintContext;
-import io.termflow.sql.grammar.PostgresParser.CopyOptionContext;
 import io.termflow.sql.grammar.PostgresParser.CopyQueryContext;
 import io.termflow.sql.grammar.PostgresParser.CopyTableContext;
-import io.termflow.sql.grammar.PostgresParser.CopyTailContext;
 import io.termflow.sql.grammar.PostgresParser.CreatePlainViewContext;
 import io.termflow.sql.grammar.PostgresParser.CreateTableContext;
 import io.termflow.sql.grammar.PostgresParser.CreateViewContext;
@@ -50,9 +48,7 @@ import io.termflow.sql.grammar.PostgresParser.DropRelationsContext;
 import io.termflow.sql.grammar.PostgresParser.ExplainContext;
 import io.termflow.sql.grammar.PostgresParser.IdentifierContext;
 import io.termflow.sql.grammar.PostgresParser.InsertContext;
-import io.termflow.sql.grammar.PostgresParser.LegacyCopyOptionContext;
 import io.termflow.sql.grammar.PostgresParser.OnConflictContext;
-import io.termflow.sql.grammar.PostgresParser.OptionListContext;
 import io.termflow.sql.grammar.PostgresParser.QualifiedNameContext;
 import io.termflow.sql.grammar.PostgresParser.QueryContext;
 import io.termflow.sql.grammar.PostgresParser.QueryStatementContext;
@@ -65,13 +61,10 @@ import io.termflow.sql.grammar.PostgresParser.UpdateContext;
 import io.termflow.sql.grammar.PostgresParser.WithClauseContext;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
-import org.antlr.v4.runtime.tree.ParseTree;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the parse tree of one statement. */
 final class StatementBuilder {
-  private static final List<String> ALL_COLUMNS = List.of("*");
 
   private final String sql;
   private final QueryBuilder queries;
@@ -120,7 +113,7 @@ final class StatementBuilder {
             buildQualifiedName(create.qualifiedName()),
             create.ifNotExists() != null,
             buildNames(create.identifierList()),
-            buildOptions(create.optionList()),
+            OptionBuilder.buildOptions(create.optionList()),
             queries.buildQuery(query),
             getText(query));
       }
@@ -137,7 +130,7 @@ final class StatementBuilder {
               alter.relationKind().view != null,
               alter.ifExists() != null,
               alter.isReset != null,
-              buildOptions(alter.optionList()));
+              OptionBuilder.buildOptions(alter.optionList()));
       case DropRelationsContext drop ->
           new DropRelations(
               drop.qualifiedName().stream().map(NameBuilder::buildQualifiedName).toList(),
@@ -152,20 +145,21 @@ final class StatementBuilder {
         QualifiedName name = buildQualifiedName(copy.qualifiedName());
         List<String> columnNames = buildNames(copy.identifierList());
         yield hasText(copy.direction, "from")
-            ? new CopyFrom(name, columnNames, buildCopyOptions(copy.copyTail()))
+            ? new CopyFrom(name, columnNames, OptionBuilder.buildCopyOptions(copy.copyTail()))
             : new CopyTo(
                 QueryBuilder.createTableQuery(name, columnNames),
-                buildCopyOptions(copy.copyTail()));
+                OptionBuilder.buildCopyOptions(copy.copyTail()));
       }
       case CopyQueryContext copy ->
-          new CopyTo(queries.buildQuery(copy.query()), buildCopyOptions(copy.copyTail()));
+          new CopyTo(
+              queries.buildQuery(copy.query()), OptionBuilder.buildCopyOptions(copy.copyTail()));
       case SubscribeContext subscribe ->
           new Subscribe(
               buildQualifiedName(subscribe.qualifiedName()),
               subscribe.INTEGER() == null
                   ? -1
                   : parseInteger(subscribe.INTEGER().getText(), Long.MAX_VALUE),
-              buildCopyOptions(subscribe.copyTail()));
+              OptionBuilder.buildCopyOptions(subscribe.copyTail()));
       case CallProcedureContext call ->
           new CallProcedure(
               buildQualifiedName(call.qualifiedName()),
@@ -177,7 +171,7 @@ final class StatementBuilder {
         List<Option> options =
             explain.analyze != null
                 ? List.of(new Option("analyze", List.of()))
-                : explain.copyOption().stream().map(StatementBuilder::buildCopyOption).toList();
+                : explain.copyOption().stream().map(OptionBuilder::buildCopyOption).toList();
         yield explain.statement() == null
             ? new ExplainView(buildQualifiedName(explain.qualifiedName()), options)
             : new Explain(buildStatement(explain.statement()), options);
@@ -258,7 +252,7 @@ final class StatementBuilder {
         context.ifNotExists() != null,
         columns,
         keys.isEmpty() ? List.of() : keys.getFirst(),
-        buildOptions(context.optionList()));
+        OptionBuilder.buildOptions(context.optionList()));
   }
 
   /** Adds a PRIMARY KEY constraint of the column to {@code keys}. */
@@ -288,47 +282,5 @@ final class StatementBuilder {
         isNotNull != null && isNotNull,
         defaultValue,
         collation);
-  }
-
-  private static List<Option> buildOptions(@Nullable OptionListContext context) {
-    return context == null
-        ? List.of()
-        : context.option().stream()
-            .map(option -> createOption(buildName(option.label()), option.optionValue()))
-            .toList();
-  }
-
-  private static Option createOption(String name, @Nullable ParseTree value) {
-    return new Option(name, value == null ? List.of() : List.of(value.getText()));
-  }
-
-  private static List<Option> buildCopyOptions(CopyTailContext context) {
-    return Stream.concat(
-            context.copyOption().stream().map(StatementBuilder::buildCopyOption),
-            context.legacyCopyOption().stream().map(StatementBuilder::buildLegacyOption))
-        .toList();
-  }
-
-  private static Option buildCopyOption(CopyOptionContext context) {
-    String name = buildName(context.label());
-    return context.star != null
-        ? new Option(name, ALL_COLUMNS)
-        : context.identifierList() != null
-            ? new Option(name, buildNames(context.identifierList()))
-            : createOption(name, context.optionValue());
-  }
-
-  private static Option buildLegacyOption(LegacyCopyOptionContext context) {
-    String name = context.name.getText();
-    return switch (name) {
-      case "binary", "csv" -> new Option("format", List.of(name));
-      case "force" ->
-          new Option(
-              context.quote != null
-                  ? "force_quote"
-                  : context.not != null ? "force_not_null" : "force_null",
-              context.star != null ? ALL_COLUMNS : buildNames(context.identifier()));
-      default -> createOption(name, context.STRING());
-    };
   }
 }

@@ -71,7 +71,7 @@ final class ReferenceEvaluator {
   List<List<Value>> evaluatePlan(LogicalPlan plan) {
     return switch (plan) {
       case Scan scan -> database.getRows(scan.relationId());
-      case Values values -> Plans.mapList(values.rows(), this::evaluateConstants);
+      case Values values -> Lists.mapList(values.rows(), this::evaluateConstants);
       case Filter filter ->
           filterRows(filter.input().getColumns(), evaluatePlan(filter.input()), filter.predicate());
       case Project project ->
@@ -86,7 +86,7 @@ final class ReferenceEvaluator {
               .toList();
       case Aggregate aggregate -> evaluateAggregate(aggregate);
       case DistinctOn distinct ->
-          Plans.mapList(
+          Lists.mapList(
               sortGroups(distinct.input(), distinct.keys(), distinct.order()), List::getFirst);
       case Window window -> evaluateRowNumbers(window);
       case Sort sort ->
@@ -145,12 +145,12 @@ final class ReferenceEvaluator {
         keys.isEmpty()
             ? List.of(evaluatePlan(aggregate.input()))
             : sortGroups(aggregate.input(), keys, List.of());
-    return Plans.mapList(
+    return Lists.mapList(
         groups,
         rows ->
-            Plans.concatenate(
+            Lists.concatenate(
                 keys.isEmpty() ? List.of() : evaluateRows(columns, rows, keys).getFirst(),
-                Plans.mapList(
+                Lists.mapList(
                     aggregate.functions(), function -> evaluateFunction(function, columns, rows))));
   }
 
@@ -195,14 +195,14 @@ final class ReferenceEvaluator {
   }
 
   private List<List<Value>> evaluateRowNumbers(Window window) {
-    assertEquals(List.of("row_number"), Plans.mapList(window.functions(), WindowFunction::name));
+    assertEquals(List.of("row_number"), Lists.mapList(window.functions(), WindowFunction::name));
     return sortGroups(window.input(), window.partitionKeys(), window.order()).stream()
         .flatMap(
             rows ->
                 IntStream.range(0, rows.size())
                     .mapToObj(
                         index ->
-                            Plans.<Value>concatenate(
+                            Lists.<Value>concatenate(
                                 rows.get(index), List.of(Value.of(index + 1)))))
         .toList();
   }
@@ -224,7 +224,7 @@ final class ReferenceEvaluator {
       LogicalPlan input, List<Expression> keys, List<OrderKey> order) {
     List<List<Value>> rows = sortRows(input.getColumns(), evaluatePlan(input), order);
     List<List<Value>> keyRows =
-        evaluateRows(input.getColumns(), rows, Plans.mapList(keys, Expressions::canonicalizeKey));
+        evaluateRows(input.getColumns(), rows, Lists.mapList(keys, Expressions::canonicalizeKey));
     Map<List<Value>, List<List<Value>>> groups = new LinkedHashMap<>();
     for (int index = 0; index < rows.size(); index++) {
       groups.computeIfAbsent(keyRows.get(index), _ -> new ArrayList<>()).add(rows.get(index));
@@ -234,7 +234,7 @@ final class ReferenceEvaluator {
 
   private List<List<Value>> sortRows(
       List<Column> columns, List<List<Value>> rows, List<OrderKey> order) {
-    List<Expression> keys = Plans.mapList(order, OrderKey::expression);
+    List<Expression> keys = Lists.mapList(order, OrderKey::expression);
     List<List<Value>> keyRows = evaluateRows(columns, rows, keys);
     List<SortKey> sortKeys =
         IntStream.range(0, order.size())
@@ -247,7 +247,7 @@ final class ReferenceEvaluator {
         .boxed()
         .sorted(
             Comparator.comparing(
-                keyRows::get, createComparator(sortKeys, Plans.mapList(keys, Expression::type))))
+                keyRows::get, createComparator(sortKeys, Lists.mapList(keys, Expression::type))))
         .map(rows::get)
         .toList();
   }
@@ -266,7 +266,7 @@ final class ReferenceEvaluator {
     if (rows.isEmpty()) {
       return rows;
     }
-    Batch input = Batch.fromRows(Plans.mapList(columns, Column::type), rows);
+    Batch input = Batch.fromRows(Lists.mapList(columns, Column::type), rows);
     Function<Column, Expression> resolver =
         column ->
             columns.contains(column)
@@ -275,7 +275,7 @@ final class ReferenceEvaluator {
     Batch output =
         new Batch(
             rows.size(),
-            Plans.mapList(
+            Lists.mapList(
                 expressions,
                 expression ->
                     ExpressionCompiler.compile(
@@ -301,9 +301,9 @@ final class ReferenceEvaluator {
   /** Without matches, pads {@code left} with a NULL row of {@code padding}, if that is given. */
   private static List<List<Value>> combineRows(
       List<Value> left, List<List<Value>> matches, LogicalPlan padding) {
-    return Plans.mapList(
+    return Lists.mapList(
         matches.isEmpty() && padding != null ? List.of(createNullRow(padding)) : matches,
-        (List<Value> right) -> Plans.concatenate(left, right));
+        (List<Value> right) -> Lists.concatenate(left, right));
   }
 
   private static List<Value> createNullRow(LogicalPlan plan) {

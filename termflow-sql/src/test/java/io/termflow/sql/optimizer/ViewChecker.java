@@ -94,6 +94,6 @@ final class ViewChecker {
   }
 
   private static List<DataType> getTypes(LogicalPlan query) {
-    return Plans.mapList(query.getColumns(), Expression::type);
+    return Lists.mapList(query.getColumns(), Expression::type);
   }
 }

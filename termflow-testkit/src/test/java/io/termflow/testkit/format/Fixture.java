@@ -8,13 +8,13 @@ import io.termflow.cli.Commands;
 import io.termflow.cli.cluster.ClusterSize;
 import io.termflow.cli.cluster.LocalCluster;
 import io.termflow.core.codec.DiskFormat;
+import io.termflow.testkit.QueryLines;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.StringJoiner;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
@@ -104,21 +104,8 @@ final class Fixture {
             client, "SELECT view_name, last_error FROM termflow.views WHERE state = 'SUSPENDED'"));
   }
 
-  /** Returns the rows as sorted lines. */
   static List<String> queryLines(SqlClient client, String sql) {
-    return client
-        .queryRows(
-            sql,
-            row -> {
-              var line = new StringJoiner("|");
-              for (int column = 1; column <= row.getMetaData().getColumnCount(); column++) {
-                line.add(row.getString(column));
-              }
-              return line.toString();
-            })
-        .stream()
-        .sorted()
-        .toList();
+    return QueryLines.queryLines(client, sql, "|");
   }
 
   static int runCommand(Object command, Path backupDirectory, LocalCluster cluster) {

@@ -1,4 +1,4 @@
-package io.termflow.log;
+package io.termflow.log.limits;
 
 import io.termflow.protocol.runtime.ConsensusGroup;
 

@@ -1,0 +1,92 @@
+package io.termflow.frontend.session;
+
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.frontend.cluster.CatalogCache;
+import io.termflow.frontend.cluster.CatalogVersion;
+import io.termflow.frontend.memory.MemoryPool;
+import io.termflow.frontend.security.Privileges;
+import java.util.List;
+
+/**
+ * Binds a session's statements against the cached catalog. The request that learns the epochs of a
+ * statement's views also returns the catalog version, and the statement is bound again if that is
+ * newer.
+ */
+final class StatementBinder {
+  private final Session session;
+  private final CatalogCache catalogCache;
+
+  StatementBinder(Session session, CatalogCache catalogCache) {
+    this.session = session;
+    this.catalogCache = catalogCache;
+  }
+
+  Execution createExecution(
+      PreparedStatement statement, List<RawParameter> parameters, MemoryPool.Reservation memory) {
+    long nowMicros =
+        session.transaction != null
+            ? session.transaction.startMicros
+            : session.services.cluster().getWallMicros();
+    StatementPlan plan = bindWithCachedCatalog(statement);
+    Execution execution;
+    try {
+      execution = new Execution(session, statement, plan, parameters, nowMicros, memory);
+      if (execution.readsOnlyPinnedViews()
+          || execution.loadEpochs() <= plan.catalog().getVersion()) {
+        return execution;
+      }
+    } catch (TermflowException failure) {
+      checkCatalogIsStale(plan.catalog(), failure);
+    }
+    plan = bindWithCurrentCatalog(statement);
+    execution = new Execution(session, statement, plan, parameters, nowMicros, memory);
+    execution.loadEpochs();
+    return execution;
+  }
+
+  StatementPlan bindWithCurrentCatalog(PreparedStatement statement) {
+    return bindWithCatalog(statement, catalogCache.getCurrent(session.getCancellation()));
+  }
+
+  StatementPlan bindWithCachedCatalog(PreparedStatement statement) {
+    CatalogVersion catalog = catalogCache.getCached();
+    try {
+      return bindWithCatalog(statement, catalog);
+    } catch (TermflowException failure) {
+      checkCatalogIsStale(catalog, failure);
+      return bindWithCatalog(statement, catalogCache.getCached());
+    }
+  }
+
+  /** Throws {@code failure} unless a newer catalog than {@code catalog} could prevent it. */
+  private void checkCatalogIsStale(CatalogVersion catalog, TermflowException failure) {
+    if (failure.getSqlState().isRetryable()
+        || failure.getSqlState() == SqlState.QUERY_CANCELED
+        || catalogCache.getCurrent(session.getCancellation()).getVersion()
+            == catalog.getVersion()) {
+      throw failure;
+    }
+  }
+
+  private StatementPlan bindWithCatalog(PreparedStatement statement, CatalogVersion catalog) {
+    Privileges.getCurrentRole(session.getSettings().getLoginRole(), catalog);
+    StatementPlan plan = statement.plan;
+    if (plan == null || !plan.isValidFor(statement.declaredTypes, catalog, session.getZone())) {
+      plan = statement.parsed.latestPlan;
+    }
+    if (plan == null || !plan.isValidFor(statement.declaredTypes, catalog, session.getZone())) {
+      plan =
+          StatementPlan.create(
+              requireNonNull(statement.parsed.node),
+              statement.declaredTypes,
+              catalog,
+              session.getSettings());
+      session.services.statementCache().storePlan(statement.parsed, plan);
+    }
+    statement.plan = plan;
+    return plan;
+  }
+}

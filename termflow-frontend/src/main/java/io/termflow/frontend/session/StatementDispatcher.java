@@ -1,0 +1,65 @@
+package io.termflow.frontend.session;
+
+import io.termflow.protocol.message.CatalogMessage.ResetView;
+import io.termflow.protocol.message.CatalogMessage.SetParallelism;
+import io.termflow.protocol.message.CatalogMessage.SetRetention;
+import io.termflow.sql.binder.BoundStatement;
+
+/** Passes a bound statement to its executor. */
+final class StatementDispatcher {
+  private StatementDispatcher() {}
+
+  /** Inside a transaction block, a definition is deferred until COMMIT. */
+  static Result dispatchOrDefer(Execution execution) {
+    Session session = execution.session;
+    Transaction transaction = session.transaction;
+    String command = transaction == null ? null : DeferredDefinitions.findCommand(execution.plan);
+    if (transaction == null || command == null) {
+      return dispatchStatement(execution);
+    }
+    session.checkWritable(command);
+    transaction.checkDeferrable(command, session.getSettings());
+    transaction.deferStatement(command, 0, () -> dispatchStatement(execution));
+    return Result.fromTag(command);
+  }
+
+  private static Result dispatchStatement(Execution execution) {
+    return switch (execution.plan.binding().statement()) {
+      case BoundStatement.Query _ -> new QueryExecutor(execution).executeSelect();
+      case BoundStatement.CopyTo copy -> new QueryExecutor(execution).executeCopyTo(copy.options());
+      case BoundStatement.Subscribe subscribe ->
+          new SubscribeExecutor(execution, subscribe).streamChanges();
+      case BoundStatement.Insert insert -> new WriteExecutor(execution).executeInsert(insert);
+      case BoundStatement.Update update -> new WriteExecutor(execution).executeUpdate(update);
+      case BoundStatement.Delete delete -> new WriteExecutor(execution).executeDelete(delete);
+      case BoundStatement.CopyFrom copy -> new WriteExecutor(execution).executeCopyFrom(copy);
+      case BoundStatement.CreateTable create -> new CatalogExecutor(execution).createTable(create);
+      case BoundStatement.CreateView create -> new CatalogExecutor(execution).createView(create);
+      case BoundStatement.CreatePlainView create ->
+          new CatalogExecutor(execution).createPlainView(create);
+      case BoundStatement.DropRelations drop -> new CatalogExecutor(execution).dropRelations(drop);
+      case BoundStatement.SetRetention alter ->
+          new CatalogExecutor(execution)
+              .applyChange(
+                  "ALTER TABLE", new SetRetention(alter.table().id(), alter.retentionMillis()));
+      case BoundStatement.SetParallelism alter ->
+          new CatalogExecutor(execution)
+              .applyChange(
+                  "ALTER MATERIALIZED VIEW",
+                  new SetParallelism(alter.view().id(), alter.parallelism()));
+      case BoundStatement.ResetView reset ->
+          new CatalogExecutor(execution)
+              .applyChange("ALTER MATERIALIZED VIEW", new ResetView(reset.view().id()));
+      case BoundStatement.CallProcedure call -> new CatalogExecutor(execution).callProcedure(call);
+      case BoundStatement.Explain explain -> new CatalogExecutor(execution).explainQuery(explain);
+      case BoundStatement.ExplainView explain ->
+          new CatalogExecutor(execution).explainView(explain.view().plan());
+      case BoundStatement.Utility utility ->
+          new UtilityExecutor(execution.session).executeStatement(utility.statement());
+      case BoundStatement.Skipped skipped -> {
+        execution.session.client.sendNotice(skipped.notice());
+        yield Result.fromTag(skipped.commandTag());
+      }
+    };
+  }
+}

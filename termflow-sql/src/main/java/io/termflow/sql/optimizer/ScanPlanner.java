@@ -1,0 +1,121 @@
+package io.termflow.sql.optimizer;
+
+import io.termflow.core.type.DataType;
+import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.plan.DataflowPlan;
+import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.Expression.Column;
+import io.termflow.dataflow.plan.PlanNode;
+import io.termflow.dataflow.plan.ScanSpec;
+import io.termflow.dataflow.plan.SortKey;
+import io.termflow.sql.logical.LogicalPlan.Scan;
+import io.termflow.sql.logical.OrderKey;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/** Collects the sources of one plan, and decides which filters and limits they apply. */
+final class ScanPlanner {
+  private final PlannerContext context;
+  private final List<DataflowPlan.Source> sources = new ArrayList<>();
+
+  ScanPlanner(PlannerContext context) {
+    this.context = context;
+  }
+
+  List<DataflowPlan.Source> listSources() {
+    return List.copyOf(sources);
+  }
+
+  /**
+   * Returns the filter of {@code scan}'s source, and removes from {@code conjuncts} those that it
+   * replaces.
+   */
+  static List<Expression> extractPushedConjuncts(Scan scan, List<Expression> conjuncts) {
+    List<Expression> pushed =
+        Lists.extractItems(conjuncts, conjunct -> canPushToSource(hideParameterCalls(conjunct)));
+    if (scan.isAppendOnly()) {
+      // The plan keeps these conjuncts; their copies only reduce the rows that are fetched.
+      conjuncts.stream()
+          .filter(
+              conjunct ->
+                  !Expressions.containsNode(
+                      conjunct, node -> node instanceof Expression.Call && Columns.readsNone(node)))
+          .map(
+              conjunct -> Expressions.createCall(Expressions.PREFILTER, DataType.BOOLEAN, conjunct))
+          .filter(ScanPlanner::canPushToSource)
+          .forEach(pushed::add);
+    }
+    return pushed;
+  }
+
+  Dataflow planScan(Scan scan, List<Expression> conjuncts, BitSet usedIds) {
+    List<Column> columns =
+        scan.columns().stream().filter(column -> usedIds.get(column.index())).toList();
+    Expression filter =
+        conjuncts.isEmpty()
+            ? null
+            : Expressions.substituteColumns(
+                Expressions.joinConjuncts(conjuncts),
+                column -> new Column(scan.columns().indexOf(column), column.type()));
+    sources.add(
+        new DataflowPlan.Source(
+            scan.relationId(),
+            new ScanSpec(
+                Lists.mapList(columns, scan.columns()::indexOf),
+                filter,
+                List.of(),
+                -1,
+                context.zone().getId())));
+    return new Dataflow(
+        new PlanNode.Scan(sources.size() - 1, Lists.mapList(columns, Column::type)),
+        Dataflow.definePositions(columns, 0),
+        null,
+        scan.isAppendOnly(),
+        List.of());
+  }
+
+  /** Returns whether {@code flow} is a scan whose source now applies the order and the limit. */
+  boolean pushLimit(Dataflow flow, List<OrderKey> order, long rowCount) {
+    if (!(flow.node() instanceof PlanNode.Scan scan)) {
+      return false;
+    }
+    DataflowPlan.Source source = sources.get(scan.sourceIndex());
+    ScanSpec spec = source.scan();
+    List<SortKey> keys = new ArrayList<>();
+    for (OrderKey key : order) {
+      if (!(flow.resolveColumns(key.expression()) instanceof Column column)) {
+        return false;
+      }
+      keys.add(
+          new SortKey(spec.columns().get(column.index()), key.isDescending(), key.areNullsFirst()));
+    }
+    sources.set(
+        scan.sourceIndex(),
+        new DataflowPlan.Source(
+            source.relationId(),
+            new ScanSpec(spec.columns(), spec.filter(), keys, rowCount, spec.timeZone())));
+    return true;
+  }
+
+  /**
+   * A source's filter runs on a node that other views share, so it must be cheap and infallible.
+   */
+  static boolean canPushToSource(Expression conjunct) {
+    return !Expressions.containsNow(conjunct)
+        && !Expressions.canFail(conjunct)
+        && Expressions.isCheap(conjunct);
+  }
+
+  /** Treats calls on parameters as the literals that they become when the parameters are bound. */
+  private static Expression hideParameterCalls(Expression conjunct) {
+    return Expressions.rewriteNodes(
+        conjunct,
+        node ->
+            Columns.readsNone(node)
+                    && Expressions.getArguments(node).stream()
+                        .anyMatch(argument -> argument instanceof Expression.Parameter)
+                ? new Expression.Parameter(0, node.type())
+                : node);
+  }
+}

@@ -1,0 +1,66 @@
+package io.termflow.sql.optimizer;
+
+import io.termflow.dataflow.plan.Expression.Column;
+import io.termflow.sql.logical.LogicalPlan;
+import io.termflow.sql.logical.LogicalPlan.DistinctOn;
+import io.termflow.sql.logical.LogicalPlan.Sort;
+import io.termflow.sql.logical.LogicalPlan.TopN;
+import io.termflow.sql.logical.LogicalPlan.Window;
+import io.termflow.sql.logical.OrderKey;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Completes the orders in a plan, so that they leave no choice among rows. */
+final class TieBreaking {
+  private TieBreaking() {}
+
+  /**
+   * Breaks every tie of a limit or window explicitly, so that copies of {@code plan} choose the
+   * same rows whichever of their columns are used.
+   */
+  static LogicalPlan makeDeterministic(LogicalPlan plan) {
+    return Plans.rewriteNodes(
+        plan,
+        node ->
+            switch (node) {
+              case TopN topN ->
+                  new TopN(
+                      topN.input(),
+                      topN.keys(),
+                      appendColumns(topN.order(), topN.input()),
+                      topN.offset(),
+                      topN.limit(),
+                      topN.rowNumber());
+              case Sort sort when !sort.isWithTies() ->
+                  new Sort(
+                      sort.input(),
+                      appendColumns(sort.order(), sort.input()),
+                      sort.offset(),
+                      sort.limit(),
+                      false);
+              case DistinctOn distinct ->
+                  new DistinctOn(
+                      distinct.input(),
+                      distinct.keys(),
+                      appendColumns(distinct.order(), distinct.input()));
+              case Window window ->
+                  new Window(
+                      window.input(),
+                      window.partitionKeys(),
+                      window.order(),
+                      window.functions(),
+                      appendColumns(window.tieBreakers(), window.input()));
+              default -> node;
+            });
+  }
+
+  private static List<OrderKey> appendColumns(List<OrderKey> order, LogicalPlan input) {
+    List<OrderKey> keys = new ArrayList<>(order);
+    for (Column column : input.getColumns()) {
+      if (keys.stream().noneMatch(key -> key.expression().equals(column))) {
+        keys.add(new OrderKey(column, false, false));
+      }
+    }
+    return keys;
+  }
+}
