@@ -2,7 +2,7 @@
 
 ## Problem
 
-The operators and the planner were tested against models by the same authors, and an untyped fuzzer
+The operators and the planner were tested against the project's own models, and an untyped fuzzer
 over three integer columns. Nothing covered the types, the window frames or the real processes together.
 
 ## Design

@@ -6,7 +6,7 @@ tuned on a loaded cluster.
 ## Detection
 
 This was the first design. [process-inspection.md](process-inspection.md) has the current one, which
-keeps these timeouts only for nodes without a witness.
+keeps these timeouts only for nodes without an inspector.
 
 A frozen worker must be replaced within 2.5 s, but 400 JVMs on 32 cores pause for longer than that
 while they start, and every false reset adds load. A fixed timeout cannot meet both.

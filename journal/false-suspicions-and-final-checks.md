@@ -2,7 +2,7 @@
 
 ## Live workers declared dead
 
-The black-box contract check (300 views, 24 workers, 10,000 events/s) passed on 32 vCPUs. On 8-vCPU
+An end-to-end check (300 views, 24 workers, 10,000 events/s) passed on 32 vCPUs. On 8-vCPU
 machines it gave no wrong answer, but 8 of 9 runs reset views without a fault: in the first seconds
 of load, while 24 JVMs compiled, single workers were silent for 1.0 to 1.6 s. The other nodes' gaps
 were normal, so the detector saw no overload. The pauses are probably collections that were starved of

@@ -13,7 +13,7 @@ which checks every read against a model; the names in capitals are its faults an
 | 6 | Writers came back mid-recovery (RisingWave) | Only a deployment creates a task; a request waits or is refused: `ChannelGateTest.boundsParkedRequests` |
 | 7 | A leftover worker joined a new run (Arroyo) | `WorkerFailureTest.frozenWorkerIsReplacedAndFencedWhenItWakes`; simulation, `PAUSE` and `OLD_DISK` |
 | 8 | Cancellation raced with buffer use (Flink) | One thread owns a worker's channels, and batches and credits are not pooled. `RetentionCheck` finds no task, channel or batch after faults and a drop |
-| 9 | A dead worker counted as collected (RisingWave) | `WorkerFailureTest.epochDoesNotCommitWhenTheLastAwaitedWorkerDies` |
+| 9 | A dead worker counted as collected (RisingWave) | `WorkerFailureTest.epochDoesNotCommitWhenTheLastAwaitedWorkerFails` |
 | 10 | Failed tasks counted as finished (Flink) | `ClusterStateTest.commitNeedsTheNextEpochEveryTaskAndNoDecrease` |
 | 11 | Late replies met an "impossible" state (RisingWave) | `TermControllerTest.messagesOfOtherTermsAndDuplicatesDoNothingInEveryPhase`; simulation, `STALE_TERMS` |
 | 12 | Heartbeat expiry started no recovery (RisingWave) | `WorkerFailureTest.frozenWorkerIsReplacedAndFencedWhenItWakes`, `FailureDetectorTest.stalledEventLoopCountsAsDeadDespiteHeartbeats`. A variant did occur: `WorkerFaultTest.viewLeavesAWorkerWhoseDiskHangs` |
@@ -23,10 +23,10 @@ which checks every read against a model; the names in capitals are its faults an
 | 16 | A producer waited for a channel nobody would open (RisingWave) | Channels join only the tasks of one term. `CatalogTest.dropAtEachStepOfAResetLeavesNoTask`, `PlacementTest.twoWorkersThatCannotReachEachOtherEndInOneTask`; simulation, `TEMPORARY_VIEW` |
 | 17 | A late commit deleted the snapshot being restored (Jet) | `ClusterStateTest.lateCommitOfASupersededTermIsRejected`; `RetentionCheck` reads an epoch 29 s after its chain was replaced |
 | 18 | A commit that seemed to fail had succeeded (Flink) | `CommitPathTest.deathOfTheLeaderAtEachMomentOfAResetIssuesNoTermTwice`: a new leader inherits a random prefix of the unanswered entries. Chunks are deleted only after a linearizable read |
-| 19 | An unreadable checkpoint was skipped (Flink) | `WorkerFailureTest.viewWaitsForAHolderInsteadOfRestoringOlderState`, `lossOfEveryCopySuspendsTheView`; simulation, `CORRUPT_CHUNKS` and `LOST_DISKS` |
+| 19 | An unreadable checkpoint was skipped (Flink) | `WorkerFailureTest.viewWaitsForAHolderInsteadOfRestoringOlderState`, `lossOfEveryCopyRebuildsTheViewAfterItsCommittedEpoch`; simulation, `CORRUPT_CHUNKS` and `LOST_DISKS` |
 | 20 | An aborted epoch looked committed (RisingWave) | Waiters and retention read only committed offsets from the replicated state: `LogStorageTest.keepsRowsThatAreRecentOrUncommittedByAView` |
 | 21 | Recovery read an outdated storage version (RisingWave) | The deployment names the chunks; `WorkerScript` checks in every coordinator test that it names the last commit. Readers: `ViewReaderTest.batchesEpochCallsButNeverJoinsAnEarlierRequest` |
 | 22 | Dirty local state was trusted (Kafka Streams) | A restore reads only checksummed chunks that a commit names: `ChunkStoreTest.keepsConfirmedChunksThroughPowerLossAndFileReuse`, `keepsTheIntactCopyOfAChunkWhoseRewriteFilledTheDisk` |
 | 23 | One task's failure lost a healthy task's output (Kafka Streams) | Simulation: a view fails on a division by zero, and the views on the same workers are checked against the model |
 | 24 | The shared commit path fell behind (RisingWave) | `CommitPathTest.slowLogLengthensTheEpochsOf300ViewsWithoutABacklog` |
-| 25 | A local error became a global recovery (RisingWave) | No code resets all views. `WorkerFailureTest.viewThatFailsForeverBacksOffAndDisturbsNoOther`. A variant did occur: `WorkerFaultTest.viewThatExhaustsTheHeapIsSuspendedAndStopsNoWorker` |
+| 25 | A local error became a global recovery (RisingWave) | No code resets all views. `WorkerFailureTest.viewThatFailsForeverBacksOffAndDelaysNoOther`. A variant did occur: `WorkerFaultTest.viewThatExhaustsTheHeapIsSuspendedAndStopsNoWorker` |

@@ -20,11 +20,11 @@ same from outside, so no timeout serves both.
 The kernel knows the difference. A process that is collecting, faulting in memory or waiting for a
 processor has a thread in state R or D. A stopped one is in state T. One that is cut off receives no
 barriers, so all of its threads soon sleep. Stopped means dead after 0.7 s, three idle samples in a row
-after 1 s, and busy after 8 s. The witness checks the node's name in the command line, so a reused
+after 1 s, and busy after 8 s. The inspector checks the node's name in the command line, so a reused
 process id or another machine's process gives no evidence. Evidence can only change a timeout; terms
 and incarnations still provide the safety.
 
-Without a witness the earlier estimate remains, with one addition: if three or more nodes share an
+Without an inspector the earlier estimate remains, with one addition: if three or more nodes share an
 address and all are silent, their heaps do not explain it, and the limit is 1.5 s. One worker per
 container therefore still has the slower rule.
 

@@ -37,6 +37,20 @@ type. This doubles a bind of a few microseconds, and needs no mutable expression
 so 60 nested `BETWEEN`s would expand to 2^60 nodes. The binder counts the nodes of the result and stops
 at 500,000: after 0.2 s for that statement, and after 1.5 s for 25 `WITH` queries that each double.
 
+## Parse and bind times
+
+The range of three runs on one thread of a 32-core AMD EPYC VM with a load average of about 40, after
+warm-up, for `SqlParser.parseStatements` and `Binder.bindStatement` over the freight schema.
+
+| Statement | Parse | Bind |
+|---|---|---|
+| Lookup by key | 7 to 13 µs | 3 to 7 µs |
+| `INSERT` of one row with 10 constants | 3 to 5 µs | 2 to 4 µs |
+| `INSERT` of 1,000 such rows | 0.7 to 1.6 ms | 0.7 to 1.5 ms |
+| A view with a join and `NOT EXISTS` | 90 to 180 µs | 80 to 190 µs |
+
+The first parse in a JVM takes about 180 ms.
+
 ## Checks
 
 `descriptions.txt` records PostgreSQL 15's names, types, parameter types and SQLSTATEs. Its first run

@@ -63,7 +63,7 @@ has the commands. The 10 GB runs use `--size 6 --accounts 115000000`, `paralleli
 `--seconds 320 --warm-up 265 --kills 1` and `TERMFLOW_WORKER_JAVA_OPTIONS="-Xmx28g -Xmn256m -Xms768m"`.
 Their answers were not checked; those of the smaller runs were, and none was wrong.
 
-| State on the failed worker | Worst staleness by kill, from the checkpoint | With a standby | With a standby and a rehearsal |
+| State on the failed worker | Worst staleness by kill, from the checkpoint | With a standby | With a standby and a warm-up run |
 |---|---|---|---|
 | 10 MB, saturated cores | 5.0, 6.3, 2.9; 4.8, 15.6 s | 4.4, 5.9, 2.3 s | 7.1, 15.3; 6.7, 12.0 s |
 | 1 GB | 9.7, 11.8, 16.7 s | 1.25, 0.91, 0.87 s | 2.68, 0.72, 0.63 s |
@@ -86,7 +86,7 @@ Otherwise a promotion took 74 to 205 ms at both large sizes, and a rollback of 1
 An owner of 1 GB took 0.113 cores with undo images, and 0.105 without. The threshold is 32 MiB, which
 a cold JVM restores in about a third of a second.
 
-## The rehearsal
+## The warm-up run
 
 The guess was that a standby would make recovery as short as an epoch. But its worker had never run
 the operators: the first epoch took 330 to 690 ms, against about 100 ms of work on the survivor. The

@@ -14,7 +14,7 @@ None of these was measured; they differ in correctness.
 |---|---|
 | Write at once and accept `ROLLBACK` | `ROLLBACK` reports success while the rows stay. Rejected. |
 | Refuse every write in a block | Correct, but a default psycopg connection cannot load data. |
-| Two-phase commit across partitions | Every view would have to place its barriers between transactions of several partitions, which couples its sources. The contract does not ask for it. |
+| Two-phase commit across partitions | Every view would have to place its barriers between transactions of several partitions, which couples its sources. No guarantee needs it. |
 | Buffer appends to one table until `COMMIT` | One mutation, so atomic and idempotent as any other. A batch of single-row `INSERT`s also becomes one durable write. |
 
 ## Choice
