@@ -21,6 +21,12 @@ Its blind spots: P2 is visible only as a wrong result. A fault on a host excuses
 10 s longer. Write latency has no limit. About 4% of plain reads match no observed epoch and stay
 unchecked.
 
+Leases, the result cache, standbys, plain views, pipelined `INSERT`s and log groups came after the
+first audit. The workload now covers them, and has a subscriber and a view on a view. An epoch that
+one of those two has seen is also a lower bound for later reads. A pipeline has no write id, so it goes
+to its own table, which must contain a prefix of its statements. No random simulation seed destroyed
+every copy of a checkpoint; one in 16 now does, twice, with kills and resets during the rebuild.
+
 ## Fixes
 
 | Fault | Options | Choice |
@@ -85,6 +91,29 @@ No violation in 156,919 writes (22 million rows), 72,549 epochs, 270,603 reads a
 failed except through a failed frontend. The longest commit gap was 1,597 ms without a failed member,
 9,547 ms with one, and 19,909 ms without a majority. No node stopped by itself. Members with a full
 disk rejoined within 0.5 s of getting space, and a log leader with a slow disk was replaced in 1.3 s.
+
+## Tests that their authors changed
+
+**Two versions of one epoch.** Since lost copies are replaced, the holders of a committed epoch can
+change, and the simulation then ignored all holder lists. Some relaxation was necessary, but that one
+also accepted an invented holder, a dropped live one and an empty list. `HolderChanges` now requires
+equal records unless the replicated log has an `AddHolder` for that epoch. Even then, only the added
+holder of that range and workers with a replaced disk may differ, and no list may be empty.
+
+**The reset storm.** It first raised the parallelism of 100 freight views and held them. It now holds
+the views of one host and four temporary views, which supply most of the 5,000 requests. That is a
+lighter load, but it is what T9 states, and the limits are unchanged. The 10 s between the kills and the
+exact result of the temporary views are new criteria. The review found three weaknesses:
+
+| Weakness | Change |
+|---|---|
+| `ALTER ... RESET` raced with the detection of a kill, so a view could pass term N+1 at once, and the release could come in N+3 | Only views without a task on the killed worker are reset. Being in exactly N+2 at the release is a criterion |
+| The result was checked only after further inserts, which added as many rows as the stale batches held. Accepted batches could have passed for the new rows | It is also checked before those inserts |
+| "Refusals by a coordinator" was always 0, because `termflow.refusals` asks only workers | Removed. "None reaches the coordinator" is not measured; `ChannelGate` has no connection to it |
+
+The number of withheld requests is unknown, so "all refused" still rests on the exact results. With
+these changes, 32 workers and 60 views at 10,000 events/s on 8 cores met every T9 criterion, with 6,097
+refusals.
 
 ## Open
 

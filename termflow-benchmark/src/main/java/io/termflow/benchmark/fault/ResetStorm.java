@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * Three workers fail and restart, while the views of one host and the {@link WideViews} have their
@@ -56,11 +57,17 @@ final class ResetStorm {
                 }
               });
       wideViews.insertRows();
-      for (int termIncrement = 1; termIncrement <= 2; termIncrement++) {
+      for (int count = 0; count < 2; count++) {
         session.restoreNodes();
         Waiting.sleepFor(FAILURE_INTERVAL);
-        targets.failMember(session, Set.copyOf(hostViews));
-        advanceTerms(firstHeldTerms, termIncrement);
+        List<TaskPlacement> tasks = tables.getTasks();
+        String nodeId = targets.failMember(session, Set.copyOf(hostViews));
+        Set<String> sparedViews = new TreeSet<>(firstHeldTerms.keySet());
+        tasks.stream()
+            .filter(task -> task.nodeId().equals(nodeId))
+            .map(TaskPlacement::view)
+            .forEach(sparedViews::remove);
+        viewControl.resetViews(List.copyOf(sparedViews));
       }
       wideViews.waitUntilExact();
       session.addCriterion(
@@ -75,11 +82,14 @@ final class ResetStorm {
               10));
       session.waitUntilRecovered();
       session.restoreNodes();
-      releaseRequests(session, firstHeldTerms.keySet());
+      releaseRequests(session, firstHeldTerms);
+      // Checked before the next rows too, because a stale batch counted twice would equal them.
+      long wrongViewCount = wideViews.waitUntilExact();
       wideViews.insertRows();
       session.addCriterion(
           Criterion.createInvariant(
-              "T9 wide views wrong after the release", wideViews.waitUntilExact()));
+              "T9 wide views wrong after the release",
+              Math.max(wrongViewCount, wideViews.waitUntilExact())));
     }
   }
 
@@ -97,36 +107,30 @@ final class ResetStorm {
         .toList();
   }
 
-  /** Resets the views that no failure has yet moved {@code termIncrement} terms on. */
-  private void advanceTerms(Map<String, Long> firstTerms, int termIncrement) {
-    Map<String, ViewStatus> views = tables.getViews();
-    viewControl.resetViews(
-        firstTerms.entrySet().stream()
-            .filter(
-                view ->
-                    requireNonNull(views.get(view.getKey())).term()
-                        < view.getValue() + termIncrement)
-            .map(Map.Entry::getKey)
-            .toList());
-  }
-
-  private void releaseRequests(FaultSession session, Set<String> heldViews) {
+  private void releaseRequests(FaultSession session, Map<String, Long> firstHeldTerms) {
     Map<String, ViewStatus> beforeRelease = tables.getViews();
+    session.addCriterion(
+        Criterion.createMaximum(
+            "T9 held views not in term N+2 at the release",
+            (double)
+                firstHeldTerms.entrySet().stream()
+                    .filter(
+                        view ->
+                            requireNonNull(beforeRelease.get(view.getKey())).term()
+                                != view.getValue() + 2)
+                    .count(),
+            0));
     Map<String, Long> refusalsBefore = tables.getStaleRefusals();
-    heldViews.forEach(viewControl::releaseChannels);
+    firstHeldTerms.keySet().forEach(viewControl::releaseChannels);
     Waiting.sleepFor(Duration.ofSeconds(3));
     Waiting.waitUntil(
-        Duration.ofSeconds(30),
-        Duration.ofMillis(200),
-        () -> countNewRefusals(refusalsBefore, "") > 0);
-    long refusalCount = countNewRefusals(refusalsBefore, "");
+        Duration.ofSeconds(30), Duration.ofMillis(200), () -> countNewRefusals(refusalsBefore) > 0);
+    long refusalCount = countNewRefusals(refusalsBefore);
     session.addCriterion(
         Criterion.createMinimum("T9 stale requests refused", (double) refusalCount, REQUEST_COUNT));
     session.addCriterion(
         Criterion.createInvariant("T9 releases without any refusal", refusalCount > 0 ? 0 : 1));
-    session.addCriterion(
-        Criterion.createInvariant(
-            "T9 refusals by a coordinator", countNewRefusals(refusalsBefore, "coordinator")));
+
     session.addCriterion(
         Criterion.createInvariant(
             "T9 views reset after the release",
@@ -135,9 +139,8 @@ final class ResetStorm {
                 .count()));
   }
 
-  private long countNewRefusals(Map<String, Long> before, String nodePrefix) {
+  private long countNewRefusals(Map<String, Long> before) {
     return tables.getStaleRefusals().entrySet().stream()
-        .filter(node -> node.getKey().startsWith(nodePrefix))
         .mapToLong(node -> Math.max(0, node.getValue() - before.getOrDefault(node.getKey(), 0L)))
         .sum();
   }

@@ -65,14 +65,14 @@ final class TargetSelector {
     }
   }
 
-  void failMember(FaultSession session, Set<String> views) {
+  /** Kills a worker with a task of one of {@code views}, and returns its node id. */
+  String failMember(FaultSession session, Set<String> views) {
     List<TaskPlacement> tasks = session.getLiveTasks();
     List<TaskPlacement> members =
         tasks.stream().filter(task -> views.contains(task.view())).toList();
-    session.failNodes(
-        List.of(selectRandom(members.isEmpty() ? tasks : members).nodeId()),
-        Signal.KILL,
-        "member of an affected view");
+    String nodeId = selectRandom(members.isEmpty() ? tasks : members).nodeId();
+    session.failNodes(List.of(nodeId), Signal.KILL, "member of an affected view");
+    return nodeId;
   }
 
   <T> T selectRandom(List<T> values) {
