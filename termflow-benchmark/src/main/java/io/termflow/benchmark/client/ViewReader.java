@@ -13,9 +13,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
+import org.postgresql.core.Oid;
+import org.postgresql.jdbc.PgResultSet;
+import org.postgresql.util.PGobject;
 
 /** The two kinds of read of one view: a lookup by its leading key, and a scan. Thread-safe. */
 final class ViewReader {
@@ -23,10 +28,31 @@ final class ViewReader {
   private static final long KEY_SAMPLE_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
   private static final double LOOKUP_SHARE = 0.8;
 
+  /** Types that pgJDBC binds by name without a catalog query. */
+  private static final Map<Integer, String> KEY_TYPE_NAMES =
+      Map.of(
+          Oid.INT2,
+          "int2",
+          Oid.INT4,
+          "int4",
+          Oid.INT8,
+          "int8",
+          Oid.TEXT,
+          "text",
+          Oid.VARCHAR,
+          "varchar",
+          Oid.DATE,
+          "date",
+          Oid.TIMESTAMP,
+          "timestamp",
+          Oid.TIMESTAMPTZ,
+          "timestamptz");
+
   /**
    * What a recent whole read showed: keys to look up, and the statements that suit the view's size.
    */
-  private record KeySample(List<List<String>> keys, String lookupSql, String scanSql) {}
+  private record KeySample(
+      List<List<String>> keys, List<Optional<String>> keyTypes, String lookupSql, String scanSql) {}
 
   private final ViewHistory view;
   private final String wholeSql;
@@ -36,7 +62,7 @@ final class ViewReader {
   ViewReader(ViewHistory view) {
     this.view = view;
     wholeSql = formatRead("LIMIT " + (MAX_WHOLE_ROW_COUNT + 1));
-    keySample = new KeySample(List.of(), wholeSql, wholeSql);
+    keySample = new KeySample(List.of(), List.of(), wholeSql, wholeSql);
   }
 
   ViewHistory getHistory() {
@@ -62,7 +88,7 @@ final class ViewReader {
     if (isLookup) {
       List<String> key = current.keys().get(random.nextInt(current.keys().size()));
       for (int index = 0; index < key.size(); index++) {
-        statement.setObject(index + 1, key.get(index), Types.OTHER);
+        bindKey(statement, index + 1, key.get(index), current.keyTypes().get(index));
       }
     }
     Epoch epoch = ViewQueries.executePin(statement, view);
@@ -90,7 +116,11 @@ final class ViewReader {
     int keyLength =
         isLarge && ResultRows.getTypeName(rows, 1).startsWith("timestamp") ? leadingCount : 1;
     var condition = new StringJoiner(" AND ", "WHERE ", "");
+    List<Optional<String>> keyTypes = new ArrayList<>();
     for (int column = 1; column <= keyLength; column++) {
+      keyTypes.add(
+          Optional.ofNullable(
+              KEY_TYPE_NAMES.get(rows.unwrap(PgResultSet.class).getColumnOID(column))));
       condition.add(SqlText.quoteIdentifier(columns.getColumnLabel(column)) + " = ?");
     }
     List<List<String>> keys =
@@ -100,10 +130,28 @@ final class ViewReader {
             .toList();
     return new KeySample(
         keys,
+        keyTypes,
         formatRead(condition.toString()),
         isLarge
             ? formatRead("ORDER BY " + (leadingCount == 2 ? "1, 2" : "1") + " LIMIT 100")
             : wholeSql);
+  }
+
+  /**
+   * pgJDBC describes a statement that has an untyped parameter. If its rows have no maximum size,
+   * the driver then takes a round trip for it and another for each later statement of the string.
+   */
+  private static void bindKey(
+      PreparedStatement statement, int index, String value, Optional<String> type)
+      throws SQLException {
+    if (type.isEmpty()) {
+      statement.setObject(index, value, Types.OTHER);
+      return;
+    }
+    PGobject parameter = new PGobject();
+    parameter.setType(type.get());
+    parameter.setValue(value);
+    statement.setObject(index, parameter);
   }
 
   private String formatRead(String clauses) {

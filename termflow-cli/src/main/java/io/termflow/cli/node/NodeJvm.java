@@ -36,6 +36,10 @@ public final class NodeJvm {
 
   private static final int MAX_OPTIMIZED_WORKERS_PER_CORE = 2;
 
+  /** Less inlining saves a third of the compile time, and no speed in batch loops. */
+  private static final List<String> REDUCED_INLINING_OPTIONS =
+      List.of("-XX:MaxInlineLevel=4", "-XX:FreqInlineSize=60", "-XX:InlineSmallCode=600");
+
   private NodeJvm() {}
 
   /** Returns the entries of this JVM's class path that some node may need. */
@@ -115,6 +119,8 @@ public final class NodeJvm {
             .toList();
     if (userOptions.stream().anyMatch(COLLECTOR_OPTION.asMatchPredicate())) {
       command.removeIf(COLLECTOR_OPTION.asMatchPredicate());
+    } else if (role == Role.WORKER) {
+      command.add("-D" + HeapGrowthLimiter.ENABLED_PROPERTY + "=true");
     }
     if (userOptions.stream().anyMatch(option -> option.startsWith("-Xmx"))) {
       command.removeIf(option -> option.matches("-Xms.*|-Xmn.*|-XX:SoftMaxHeapSize.*"));
@@ -154,6 +160,9 @@ public final class NodeJvm {
       options.addAll(
           List.of(
               "-XX:+UseSerialGC",
+              // Promotion expands the heap when needed; expanding it in a full collection only
+              // lengthens that pause.
+              "-XX:MinHeapFreeRatio=0",
               "-XX:CICompilerCount=2",
               "-XX:+UnlockDiagnosticVMOptions",
               // By default a thread of every JVM wakes four times a second to look for idle
@@ -179,6 +188,9 @@ public final class NodeJvm {
               "-XX:+UseParallelGC",
               "-XX:ParallelGCThreads=" + Math.min(processorCount, 4),
               "-XX:CICompilerCount=3"));
+      if (role == Role.COORDINATOR) {
+        options.addAll(REDUCED_INLINING_OPTIONS);
+      }
     }
     options.addAll(
         List.of(
@@ -200,8 +212,7 @@ public final class NodeJvm {
             "-XX:C1InlineStackLimit=20",
             "-XX:ReservedCodeCacheSize=64m",
             "-XX:+AlwaysPreTouch")
-        // Less inlining saves a third of the compile time, and no speed in batch loops.
-        : List.of("-XX:MaxInlineLevel=4", "-XX:FreqInlineSize=60", "-XX:InlineSmallCode=600");
+        : REDUCED_INLINING_OPTIONS;
   }
 
   private static boolean isOversubscribed(int workerCount, int processorCount) {

@@ -23,6 +23,7 @@ public final class NodeMain {
 
   public static void main(String[] arguments) throws InterruptedException {
     NodeConfig config = NodeArguments.parse(List.of(arguments));
+    HeapGrowthLimiter.startIfEnabled();
     SystemEnvironment environment;
     try {
       environment = SystemEnvironment.open(config);

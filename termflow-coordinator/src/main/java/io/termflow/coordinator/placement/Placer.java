@@ -83,6 +83,10 @@ public final class Placer {
     }
   }
 
+  public double getMeanTaskCount() {
+    return (double) totalTaskCount / Math.max(1, candidates.size());
+  }
+
   /** Returns the task count of each worker that is not deprioritized. */
   public Map<String, Integer> getTaskCounts() {
     Map<String, Integer> counts = new LinkedHashMap<>();

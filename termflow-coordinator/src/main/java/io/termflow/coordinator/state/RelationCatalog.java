@@ -80,7 +80,7 @@ public final class RelationCatalog {
     };
   }
 
-  private Relation getRelation(long relationId) {
+  public Relation getRelation(long relationId) {
     Relation relation = relations.get(relationId);
     if (relation == null) {
       throw new TermflowException(

@@ -9,6 +9,7 @@ import io.termflow.coordinator.placement.TaskLoad;
 import io.termflow.coordinator.state.Change;
 import io.termflow.coordinator.state.Member;
 import io.termflow.coordinator.state.NodeRecord;
+import io.termflow.coordinator.state.RelationCatalog;
 import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.core.SqlState;
 import io.termflow.protocol.message.MembershipMessage.ResetStatus;
@@ -323,7 +324,7 @@ final class ViewSupervisor {
       deferPlacement(view, resetError);
     } else {
       forEachPlannedTask(placer::removeTask);
-      int parallelism = chooseParallelism(view);
+      int parallelism = chooseParallelism(view, placer);
       plannedMembers = placer.chooseMembers(createRequest(view, ownerIds, parallelism));
       forEachPlannedTask(placer::addTask);
       if (plannedMembers.isEmpty()) {
@@ -336,15 +337,20 @@ final class ViewSupervisor {
     }
   }
 
-  private int chooseParallelism(ViewRecord view) {
+  private int chooseParallelism(ViewRecord view, Placer placer) {
     if (view.isParallelismFixed()) {
       return view.parallelism();
     } else if (nextParallelism > 0) {
       return nextParallelism;
+    } else if (view.parallelism() > 0) {
+      return view.parallelism();
     }
-    return view.parallelism() > 0
-        ? view.parallelism()
-        : context.schedulingSettings().defaultParallelism();
+    RelationCatalog catalog = context.state().getCatalog();
+    return InitialParallelism.chooseTaskCount(
+        catalog.getView(viewId).plan(),
+        catalog::getRelation,
+        context.schedulingSettings().defaultParallelism(),
+        placer.getMeanTaskCount());
   }
 
   private PlacementRequest createRequest(ViewRecord view, List<String> ownerIds, int parallelism) {

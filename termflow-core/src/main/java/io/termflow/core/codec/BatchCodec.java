@@ -110,11 +110,21 @@ public final class BatchCodec {
     int width = input.readByte();
     int position = input.skipBytes((long) count * width);
     long[] values = new long[count];
+    unpackLongs(input.getBuffer(), position, width, minimum, values, count);
+    return values;
+  }
+
+  /**
+   * Decodes {@code count} differences of {@code width} bytes from {@code buffer[start..)} into
+   * {@code values}.
+   */
+  static void unpackLongs(
+      byte[] buffer, int start, int width, long minimum, long[] values, int count) {
     if (width == 0) {
-      Arrays.fill(values, minimum);
-      return values;
+      Arrays.fill(values, 0, count, minimum);
+      return;
     }
-    byte[] buffer = input.getBuffer();
+    int position = start;
     long mask = -1L >>> (Long.SIZE - 8 * width);
     int wordCount = Math.min(count, (buffer.length - position - Long.BYTES + width) / width);
     int index = 0;
@@ -128,7 +138,6 @@ public final class BatchCodec {
       }
       values[index] = minimum + difference;
     }
-    return values;
   }
 
   /** Writes only the dictionary entries that the rows reference. */

@@ -30,6 +30,37 @@ public final class EncodedVector {
     valuesPosition = input.skipBytes((long) rowCount * width);
   }
 
+  /** {@code bytes} holds the values, and then the null flags if {@code source} has any. */
+  private EncodedVector(EncodedVector source, byte[] bytes, int nullsPosition) {
+    this.bytes = bytes;
+    this.nullsPosition = source.hasNulls() ? nullsPosition : -1;
+    dictionary = source.dictionary;
+    minimum = source.minimum;
+    width = source.width;
+    valuesPosition = 0;
+  }
+
+  /** Returns a vector of only the ascending {@code rows}, which shares this one's dictionary. */
+  public EncodedVector copyRows(int[] rows) {
+    int copyNullsPosition = rows.length * width + Long.BYTES;
+    byte[] copy = new byte[copyNullsPosition + (hasNulls() ? (rows.length + 7) / 8 : 0)];
+    int wordCount = width == 0 ? 0 : countWordRows(rows, rows.length);
+    // Each store writes 8 bytes, and the next store overwrites the excess.
+    for (int index = 0; index < wordCount; index++) {
+      ByteWriter.LONGS.set(
+          copy,
+          index * width,
+          (long) ByteWriter.LONGS.get(bytes, valuesPosition + rows[index] * width));
+    }
+    for (int index = wordCount; width > 0 && index < rows.length; index++) {
+      System.arraycopy(bytes, valuesPosition + rows[index] * width, copy, index * width, width);
+    }
+    for (int index = 0; hasNulls() && index < rows.length; index++) {
+      copy[copyNullsPosition + (index >>> 3)] |= (byte) (getNullBit(rows[index]) << (index & 7));
+    }
+    return new EncodedVector(this, copy, copyNullsPosition);
+  }
+
   public boolean isLong() {
     return dictionary == null;
   }
@@ -49,6 +80,21 @@ public final class EncodedVector {
       nulls = new boolean[rowCount];
       gatherNulls(rows, rowCount, nulls, 0);
     }
+    return createVector(values, rowCount, nulls);
+  }
+
+  /** Like {@link #gatherRows}, for {@code rowCount} consecutive rows from {@code startRow}. */
+  public Vector readRows(int startRow, int rowCount, long[] values) {
+    BatchCodec.unpackLongs(
+        bytes, valuesPosition + startRow * width, width, minimum, values, rowCount);
+    boolean[] nulls = hasNulls() ? new boolean[rowCount] : null;
+    for (int index = 0; nulls != null && index < rowCount; index++) {
+      nulls[index] = getNullBit(startRow + index) != 0;
+    }
+    return createVector(values, rowCount, nulls);
+  }
+
+  private Vector createVector(long[] values, int rowCount, boolean @Nullable [] nulls) {
     if (dictionary == null) {
       return new LongVector(values, nulls);
     }
@@ -65,17 +111,14 @@ public final class EncodedVector {
       Arrays.fill(target, targetStart, targetStart + rowCount, minimum);
       return;
     }
-    // The last rows of the array have no 8 bytes to load.
-    int wordCount = rowCount;
-    while (wordCount > 0
-        && valuesPosition + rows[wordCount - 1] * width + Long.BYTES > bytes.length) {
-      wordCount--;
+    int wordCount = countWordRows(rows, rowCount);
+    for (int index = wordCount; index < rowCount; index++) {
       long difference = 0;
-      for (int index = width - 1; index >= 0; index--) {
+      for (int offset = width - 1; offset >= 0; offset--) {
         difference =
-            difference << 8 | (bytes[valuesPosition + rows[wordCount] * width + index] & 0xFF);
+            difference << 8 | (bytes[valuesPosition + rows[index] * width + offset] & 0xFF);
       }
-      target[targetStart + wordCount] = minimum + difference;
+      target[targetStart + index] = minimum + difference;
     }
     long mask = -1L >>> (Long.SIZE - 8 * width);
     for (int index = 0; index < wordCount; index++) {
@@ -88,8 +131,24 @@ public final class EncodedVector {
   /** Copies the null flags of {@code rows[0..rowCount)}; the vector must have nulls. */
   public void gatherNulls(int[] rows, int rowCount, boolean[] target, int targetStart) {
     for (int index = 0; index < rowCount; index++) {
-      target[targetStart + index] =
-          (bytes[nullsPosition + (rows[index] >>> 3)] >> (rows[index] & 7) & 1) != 0;
+      target[targetStart + index] = getNullBit(rows[index]) != 0;
     }
+  }
+
+  private int getNullBit(int row) {
+    return bytes[nullsPosition + (row >>> 3)] >> (row & 7) & 1;
+  }
+
+  /**
+   * Returns how many of {@code rows[0..rowCount)} can be loaded as 8 bytes; the last rows of the
+   * array cannot.
+   */
+  private int countWordRows(int[] rows, int rowCount) {
+    int wordCount = rowCount;
+    while (wordCount > 0
+        && valuesPosition + rows[wordCount - 1] * width + Long.BYTES > bytes.length) {
+      wordCount--;
+    }
+    return wordCount;
   }
 }

@@ -18,7 +18,13 @@ final class ConstantFolder {
 
   static Expression foldCall(Call call, ZoneId zone) {
     List<Expression> arguments = call.arguments();
-    if (arguments.stream().allMatch(argument -> argument instanceof Literal)) {
+    boolean areAllLiterals = true;
+    boolean hasNull = false;
+    for (Expression argument : arguments) {
+      areAllLiterals &= argument instanceof Literal;
+      hasNull |= isNull(argument);
+    }
+    if (areAllLiterals) {
       try {
         Value value = ExpressionCompiler.evaluateConstant(call, zone, 0);
         return value instanceof Value.BytesValue(byte[] bytes) && bytes.length > MAX_LITERAL_LENGTH
@@ -40,10 +46,7 @@ final class ConstantFolder {
       case Expressions.NOT -> Expressions.createNot(arguments.getFirst());
       case Expressions.CASE -> foldCase(call);
       case Expressions.COALESCE -> foldCoalesce(call);
-      default ->
-          arguments.stream().anyMatch(ConstantFolder::isNull) && Expressions.isStrict(call)
-              ? Expressions.createNull(call.type())
-              : call;
+      default -> hasNull && Expressions.isStrict(call) ? Expressions.createNull(call.type()) : call;
     };
   }
 

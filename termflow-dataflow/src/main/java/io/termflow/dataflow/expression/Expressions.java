@@ -168,6 +168,16 @@ public final class Expressions {
     return joinOperands(OR, FALSE, disjuncts);
   }
 
+  /** Returns the column of a predicate of the form {@code column = literal}, and otherwise -1. */
+  public static int findEqualityColumn(Expression predicate) {
+    List<Expression> operands = getArguments(predicate);
+    return isCall(predicate, EQUAL)
+            && operands.getFirst() instanceof Expression.Column column
+            && operands.getLast() instanceof Literal
+        ? column.index()
+        : -1;
+  }
+
   public static boolean isCall(Expression expression, String name) {
     return expression instanceof Call call && call.name().equals(name);
   }
@@ -231,6 +241,16 @@ public final class Expressions {
     return columns;
   }
 
+  /** Like {@link #collectColumns}, as an ascending list. */
+  public static List<Integer> listColumns(Expression expression) {
+    BitSet columns = collectColumns(expression);
+    List<Integer> indexes = new ArrayList<>(columns.cardinality());
+    for (int column = columns.nextSetBit(0); column >= 0; column = columns.nextSetBit(column + 1)) {
+      indexes.add(column);
+    }
+    return indexes;
+  }
+
   /** Replaces every node by the result of {@code rewriter}, children first. */
   public static Expression rewriteNodes(Expression expression, UnaryOperator<Expression> rewriter) {
     if (!(expression instanceof Call call)) {
@@ -282,10 +302,18 @@ public final class Expressions {
 
   /** Returns false only if no input makes {@code expression} raise an error. */
   public static boolean canFail(Expression expression) {
-    return expression instanceof Call call
-        && !call.name().equals(PREFILTER)
-        && ((!isConditional(call) && Functions.getOverload(call).canFail(call))
-            || call.arguments().stream().anyMatch(Expressions::canFail));
+    if (!(expression instanceof Call call) || call.name().equals(PREFILTER)) {
+      return false;
+    }
+    if (!isConditional(call) && Functions.getOverload(call).canFail(call)) {
+      return true;
+    }
+    for (Expression argument : call.arguments()) {
+      if (canFail(argument)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns whether {@code expression} costs at most a few nanoseconds per row and node. */

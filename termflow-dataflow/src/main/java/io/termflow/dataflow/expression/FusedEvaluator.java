@@ -28,7 +28,7 @@ final class FusedEvaluator implements Evaluator {
   FusedEvaluator(Expression expression, Evaluator kernels, long kernelRowCount) {
     this.expression = expression;
     this.kernels = kernels;
-    columns = Expressions.collectColumns(expression).stream().boxed().toList();
+    columns = Expressions.listColumns(expression);
     remainingKernelRowCount = kernelRowCount;
   }
 

@@ -48,9 +48,10 @@ public final class Overload {
    * Returns whether {@code call} takes a few nanoseconds per row, and tolerates any input longs.
    */
   public boolean isCheap(Call call) {
-    boolean hasBytesInput =
-        call.arguments().stream()
-            .anyMatch(argument -> !argument.type().isLong() && !(argument instanceof Literal));
+    boolean hasBytesInput = false;
+    for (Expression argument : call.arguments()) {
+      hasBytesInput |= !argument.type().isLong() && !(argument instanceof Literal);
+    }
     return isCheap && call.type().isLong() && !(hasBytesInput && canFail(call));
   }
 

@@ -33,7 +33,7 @@ public final class ProjectedReader implements RowReader {
         projectedColumns.add(column.index());
         continue;
       }
-      List<Integer> inputs = Expressions.collectColumns(expression).stream().boxed().toList();
+      List<Integer> inputs = Expressions.listColumns(expression);
       projectedColumns.add(baseColumnCount + computations.size());
       computations.add(
           new Computation(

@@ -59,10 +59,7 @@ final class ResultCursor implements ResultStore.Cursor {
     this.closeAction = closeAction;
     outputColumns = ColumnLists.selectItems(result.readerColumns(), scan.columns());
     Expression predicate = scan.filter();
-    List<Integer> columns =
-        predicate == null
-            ? List.of()
-            : Expressions.collectColumns(predicate).stream().boxed().toList();
+    List<Integer> columns = predicate == null ? List.of() : Expressions.listColumns(predicate);
     filterColumns = ColumnLists.selectItems(result.readerColumns(), columns);
     filter =
         predicate == null

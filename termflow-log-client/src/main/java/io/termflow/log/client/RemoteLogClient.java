@@ -24,7 +24,6 @@ import io.termflow.protocol.model.LogGroups;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.runtime.EventLoop;
-import java.util.AbstractList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -251,25 +250,6 @@ public final class RemoteLogClient implements LogClient {
     return lastPartitions.compute(
         table.id(),
         (_, last) -> last == null ? loop.getRandom().nextInt(count) : (last + 1) % count);
-  }
-
-  /** Decodes a batch on access, so that it is still in the processor's cache when it is used. */
-  private static final class DecodingList extends AbstractList<Batch> {
-    private final List<EncodedBatch> encoded;
-
-    DecodingList(List<EncodedBatch> encoded) {
-      this.encoded = encoded;
-    }
-
-    @Override
-    public Batch get(int index) {
-      return EncodedBatches.decodeBatch(encoded.get(index));
-    }
-
-    @Override
-    public int size() {
-      return encoded.size();
-    }
   }
 
   private static PartitionData decodePartition(EncodedPartitionData data) {

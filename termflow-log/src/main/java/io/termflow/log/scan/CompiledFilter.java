@@ -2,11 +2,13 @@ package io.termflow.log.scan;
 
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Vector;
+import io.termflow.core.codec.EncodedVector;
 import io.termflow.dataflow.expression.CompiledPredicate;
 import io.termflow.dataflow.expression.ExpressionCompiler;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.log.state.Block;
+import io.termflow.log.state.Selection;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,11 +21,14 @@ import org.jspecify.annotations.Nullable;
  * passed the earlier ones, and the block remembers the result of every prefix of the chain.
  */
 final class CompiledFilter {
-  /** The selection of every row of a block; compared by identity. */
-  static final int[] ALL_ROWS = new int[0];
-
-  /** {@code predicate} reads a batch of only {@code columns}. */
-  private record Conjunct(Long filterId, int[] columns, CompiledPredicate predicate) {}
+  /**
+   * {@code predicate} reads a batch of only {@code columns}.
+   *
+   * @param isEquality whether it is {@code column = literal}, which many views tend to have in
+   *     common
+   */
+  private record Conjunct(
+      Long filterId, int[] columns, CompiledPredicate predicate, boolean isEquality) {}
 
   private final List<Conjunct> conjuncts = new ArrayList<>();
 
@@ -41,7 +46,11 @@ final class CompiledFilter {
           Expressions.remapColumns(part, column -> Arrays.binarySearch(columns, column));
       filterId = registry.getFilterId(filterId, part, timeZone);
       conjuncts.add(
-          new Conjunct(filterId, columns, ExpressionCompiler.compilePredicate(remapped, zone)));
+          new Conjunct(
+              filterId,
+              columns,
+              ExpressionCompiler.compilePredicate(remapped, zone),
+              Expressions.findEqualityColumn(part) >= 0));
     }
   }
 
@@ -49,50 +58,49 @@ final class CompiledFilter {
    * Returns the ascending rows in {@code [startRow, endRow)} that pass. Rows outside that range are
    * not evaluated, because they could raise an error that is not the reader's.
    */
-  int[] selectRows(Block block, int startRow, int endRow, ScanBuffers buffers) {
+  Selection selectRows(Block block, int startRow, int endRow, ScanBuffers buffers) {
     if (endRow - startRow == block.getRowCount()) {
       return selectShared(block, conjuncts.size() - 1, buffers);
     }
-    int[] rows = new int[endRow - startRow];
-    for (int index = 0; index < rows.length; index++) {
-      rows[index] = startRow + index;
-    }
+    Selection selection =
+        new Selection(block, Arrays.copyOfRange(ScanBuffers.ASCENDING_ROWS, startRow, endRow));
     for (Conjunct conjunct : conjuncts) {
-      rows = narrowRows(block, rows, conjunct, buffers);
+      selection = narrowRows(selection, conjunct, buffers);
     }
-    return rows;
+    return selection;
   }
 
-  private int[] selectShared(Block block, int lastConjunct, ScanBuffers buffers) {
+  private Selection selectShared(Block block, int lastConjunct, ScanBuffers buffers) {
     if (lastConjunct < 0) {
-      return ALL_ROWS;
+      return new Selection(block, null);
     }
     Conjunct conjunct = conjuncts.get(lastConjunct);
-    int[] rows = block.getSelection(conjunct.filterId());
-    if (rows == null) {
-      int[] candidates = selectShared(block, lastConjunct - 1, buffers);
-      rows = narrowRows(block, candidates, conjunct, buffers);
-      block.putSelection(conjunct.filterId(), rows, rows == candidates ? 0 : rows.length);
+    Selection selection = block.getSelection(conjunct.filterId());
+    if (selection == null) {
+      Selection candidates = selectShared(block, lastConjunct - 1, buffers);
+      Selection narrowed = narrowRows(candidates, conjunct, buffers);
+      selection = conjunct.isEquality() ? block.shareRows(narrowed) : narrowed;
+      block.putSelection(
+          conjunct.filterId(), selection, selection == candidates ? 0 : selection.getRowCount());
     }
-    return rows;
+    return selection;
   }
 
-  private static int[] narrowRows(
-      Block block, int[] candidates, Conjunct conjunct, ScanBuffers buffers) {
-    boolean isWholeBlock = candidates == ALL_ROWS;
-    int candidateCount = isWholeBlock ? block.getRowCount() : candidates.length;
+  private static Selection narrowRows(
+      Selection candidates, Conjunct conjunct, ScanBuffers buffers) {
+    int candidateCount = candidates.getRowCount();
     if (candidateCount == 0) {
       return candidates;
     }
+    int[] candidateRows = candidates.rows();
     List<Vector> columns = new ArrayList<>(conjunct.columns().length);
     for (int column : conjunct.columns()) {
+      EncodedVector vector = candidates.source().getColumn(column);
+      long[] values = buffers.getInputValues(columns.size());
       columns.add(
-          block
-              .getColumn(column)
-              .gatherRows(
-                  isWholeBlock ? ScanBuffers.ASCENDING_ROWS : candidates,
-                  candidateCount,
-                  buffers.getInputValues(columns.size())));
+          candidateRows == null
+              ? vector.readRows(0, candidateCount, values)
+              : vector.gatherRows(candidateRows, candidateCount, values));
     }
     int count =
         conjunct
@@ -102,10 +110,10 @@ final class CompiledFilter {
       return candidates;
     }
     int[] rows = Arrays.copyOf(buffers.selectedRows, count);
-    for (int index = 0; !isWholeBlock && index < count; index++) {
-      rows[index] = candidates[rows[index]];
+    for (int index = 0; candidateRows != null && index < count; index++) {
+      rows[index] = candidateRows[rows[index]];
     }
-    return rows;
+    return new Selection(candidates.source(), rows);
   }
 
   /**
@@ -113,11 +121,7 @@ final class CompiledFilter {
    * views have in common. The others keep their order, as one may guard the next.
    */
   private static int rankConjunct(Expression conjunct) {
-    List<Expression> operands = Expressions.getArguments(conjunct);
-    return Expressions.isCall(conjunct, Expressions.EQUAL)
-            && operands.getFirst() instanceof Expression.Column column
-            && operands.getLast() instanceof Expression.Literal
-        ? column.index()
-        : Integer.MAX_VALUE;
+    int column = Expressions.findEqualityColumn(conjunct);
+    return column >= 0 ? column : Integer.MAX_VALUE;
   }
 }

@@ -1,8 +1,8 @@
 package io.termflow.log.scan;
 
-import io.termflow.core.batch.Batch;
 import io.termflow.core.codec.ByteWriter;
 import io.termflow.log.client.EncodedBatches;
+import io.termflow.log.state.Selection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -16,9 +16,15 @@ final class ScanBuffers {
   static final int[] ASCENDING_ROWS = IntStream.range(0, MAX_BLOCK_ROW_COUNT).toArray();
 
   final int[] selectedRows = new int[MAX_BLOCK_ROW_COUNT];
-  final long[] outputValues = new long[Batch.TARGET_ROW_COUNT + MAX_BLOCK_ROW_COUNT];
+  final long[] outputValues = new long[MAX_BLOCK_ROW_COUNT];
   final ByteWriter outputBytes = new ByteWriter(1 << 16);
   private final List<long[]> inputValues = new ArrayList<>();
+
+  /** Returns an array that starts with the row indexes of {@code selection}. */
+  static int[] getRows(Selection selection) {
+    int[] rows = selection.rows();
+    return rows == null ? ASCENDING_ROWS : rows;
+  }
 
   /** Returns the array for column {@code index} of a predicate's input. */
   long[] getInputValues(int index) {

@@ -7,6 +7,7 @@ import io.termflow.core.batch.Vector;
 import io.termflow.core.codec.EncodedVector;
 import io.termflow.log.client.EncodedBatches;
 import io.termflow.log.state.Block;
+import io.termflow.log.state.Selection;
 import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,12 +23,11 @@ final class ScanOutput {
   private static final int MIN_PASSED_ROW_COUNT = Batch.TARGET_ROW_COUNT / 4;
   private static final int MAX_PENDING_BYTES = 1 << 20;
 
-  private record Selection(Block block, int[] rows, int rowCount) {}
-
   private final List<Integer> columns;
   private final ScanBuffers buffers;
   private final List<EncodedBatch> batches = new ArrayList<>();
   private final List<Selection> pending = new ArrayList<>();
+  private boolean hasPendingWeights;
   private int pendingRowCount;
   private long pendingBytes;
   private long byteCount;
@@ -41,9 +41,8 @@ final class ScanOutput {
     return byteCount + pendingBytes;
   }
 
-  void addRows(Block block, int[] rows) {
-    boolean isWholeBlock = rows == CompiledFilter.ALL_ROWS;
-    int rowCount = isWholeBlock ? block.getRowCount() : rows.length;
+  void addRows(Block block, Selection selection) {
+    int rowCount = selection.getRowCount();
     if (rowCount == 0) {
       return;
     }
@@ -53,15 +52,20 @@ final class ScanOutput {
       encodedColumns.add(stored.columns().get(column));
     }
     EncodedBatch projected = new EncodedBatch(stored.rowCount(), encodedColumns, stored.weights());
-    if (isWholeBlock && rowCount >= MIN_PASSED_ROW_COUNT) {
+    if (rowCount == block.getRowCount() && rowCount >= MIN_PASSED_ROW_COUNT) {
       encodePending();
       addBatch(projected);
       return;
     }
-    pending.add(new Selection(block, isWholeBlock ? ScanBuffers.ASCENDING_ROWS : rows, rowCount));
+    // A reader would have to split a larger batch.
+    if (pendingRowCount + rowCount > Batch.TARGET_ROW_COUNT) {
+      encodePending();
+    }
+    pending.add(selection);
+    hasPendingWeights |= stored.weights() != null;
     pendingRowCount += rowCount;
     pendingBytes += (long) EncodedBatches.countBytes(projected) * rowCount / stored.rowCount();
-    if (pendingRowCount >= Batch.TARGET_ROW_COUNT || pendingBytes >= MAX_PENDING_BYTES) {
+    if (pendingBytes >= MAX_PENDING_BYTES) {
       encodePending();
     }
   }
@@ -83,13 +87,14 @@ final class ScanOutput {
     List<byte[]> encoded = new ArrayList<>(columns.size());
     for (int column : columns) {
       Vector vector =
-          pending.getFirst().block().getColumn(column).isLong()
+          pending.getFirst().source().getColumn(column).isLong()
               ? gatherLongs(column)
               : gatherBytes(column);
       encoded.add(EncodedBatches.encodeVector(vector, pendingRowCount, buffers.outputBytes));
     }
     addBatch(new EncodedBatch(pendingRowCount, encoded, encodeWeights()));
     pending.clear();
+    hasPendingWeights = false;
     pendingRowCount = 0;
     pendingBytes = 0;
   }
@@ -98,13 +103,15 @@ final class ScanOutput {
     boolean[] nulls = null;
     int position = 0;
     for (Selection selection : pending) {
-      EncodedVector source = selection.block().getColumn(column);
-      source.gatherValues(selection.rows(), selection.rowCount(), buffers.outputValues, position);
+      EncodedVector source = selection.source().getColumn(column);
+      source.gatherValues(
+          ScanBuffers.getRows(selection), selection.getRowCount(), buffers.outputValues, position);
       if (source.hasNulls()) {
         nulls = nulls == null ? new boolean[pendingRowCount] : nulls;
-        source.gatherNulls(selection.rows(), selection.rowCount(), nulls, position);
+        source.gatherNulls(
+            ScanBuffers.getRows(selection), selection.getRowCount(), nulls, position);
       }
-      position += selection.rowCount();
+      position += selection.getRowCount();
     }
     return new LongVector(buffers.outputValues, nulls);
   }
@@ -114,33 +121,33 @@ final class ScanOutput {
     for (Selection selection : pending) {
       builder.appendRange(
           selection
-              .block()
+              .source()
               .getColumn(column)
-              .gatherRows(selection.rows(), selection.rowCount(), buffers.outputValues),
+              .gatherRows(
+                  ScanBuffers.getRows(selection), selection.getRowCount(), buffers.outputValues),
           0,
-          selection.rowCount());
+          selection.getRowCount());
     }
     return builder.build();
   }
 
   private byte @Nullable [] encodeWeights() {
-    boolean hasWeights = false;
-    for (Selection selection : pending) {
-      hasWeights |= selection.block().getStored().rows().weights() != null;
-    }
-    if (!hasWeights) {
+    if (!hasPendingWeights) {
       return null;
     }
     int position = 0;
     for (Selection selection : pending) {
-      EncodedVector weights = selection.block().getWeights();
+      EncodedVector weights = selection.source().getWeights();
       if (weights == null) {
-        Arrays.fill(buffers.outputValues, position, position + selection.rowCount(), 1);
+        Arrays.fill(buffers.outputValues, position, position + selection.getRowCount(), 1);
       } else {
         weights.gatherValues(
-            selection.rows(), selection.rowCount(), buffers.outputValues, position);
+            ScanBuffers.getRows(selection),
+            selection.getRowCount(),
+            buffers.outputValues,
+            position);
       }
-      position += selection.rowCount();
+      position += selection.getRowCount();
     }
     return EncodedBatches.encodeVector(
         new LongVector(buffers.outputValues, null), pendingRowCount, buffers.outputBytes);

@@ -14,16 +14,29 @@ import org.jspecify.annotations.Nullable;
  * third of the memory and still allows random access. It remembers which rows satisfy the filters
  * that readers have evaluated.
  */
-public final class Block {
+public final class Block implements ColumnSource {
   /** Remembered selections hold about this many row indexes per row of the block at most. */
   private static final int SELECTION_INDEXES_PER_ROW = 4;
 
   private static final int SELECTION_OVERHEAD_INDEXES = 16;
 
+  /**
+   * Subsets hold at most this many copies of the block's rows, such as one for each of two columns
+   * that views filter on.
+   */
+  private static final int SUBSET_COPY_COUNT = 2;
+
+  /** A smaller subset would consist mostly of object headers. */
+  private static final int MIN_SUBSET_ROW_COUNT = 32;
+
+  /** A selection of more than one in this many rows is already dense. */
+  private static final int MIN_SUBSET_DIVISOR = 4;
+
   private final StoredBlock stored;
   private final AtomicReferenceArray<@Nullable EncodedVector> columns;
-  private final Map<Long, int[]> selections = new ConcurrentHashMap<>();
+  private final Map<Long, Selection> selections = new ConcurrentHashMap<>();
   private final AtomicInteger selectionCapacity;
+  private final AtomicInteger subsetRowCapacity = new AtomicInteger();
 
   public Block(StoredBlock stored) {
     this.stored = stored;
@@ -43,10 +56,12 @@ public final class Block {
     return stored.getEndOffset();
   }
 
+  @Override
   public int getRowCount() {
     return stored.rows().rowCount();
   }
 
+  @Override
   public EncodedVector getColumn(int column) {
     EncodedVector vector = columns.get(column);
     if (vector == null) {
@@ -56,25 +71,61 @@ public final class Block {
     return vector;
   }
 
-  /** Returns null if every weight is 1. */
+  @Override
   public @Nullable EncodedVector getWeights() {
     byte[] weights = stored.rows().weights();
     return weights == null ? null : new EncodedVector(weights, getRowCount());
   }
 
-  public int @Nullable [] getSelection(Long filterId) {
+  /** Lets {@link #shareRows} make subsets, until {@link #releaseSubsets}. */
+  void enableSubsets() {
+    subsetRowCapacity.set(SUBSET_COPY_COUNT * getRowCount());
+  }
+
+  /** Frees the subsets, which {@link #estimateBytes} does not count. */
+  void releaseSubsets() {
+    subsetRowCapacity.set(0);
+    selections.values().removeIf(selection -> selection.source() != this);
+  }
+
+  /**
+   * Returns {@code selection} as a subset if it is a sparse part of this block and there is room,
+   * and otherwise unchanged.
+   */
+  public Selection shareRows(Selection selection) {
+    int[] rows = selection.rows();
+    if (rows == null
+        || selection.source() != this
+        || rows.length < MIN_SUBSET_ROW_COUNT
+        || rows.length > getRowCount() / MIN_SUBSET_DIVISOR
+        || !hasRoom(rows.length)
+        || subsetRowCapacity.get() < rows.length) {
+      return selection;
+    }
+    subsetRowCapacity.addAndGet(-rows.length);
+    return new Selection(new BlockSubset(this, rows), null);
+  }
+
+  public @Nullable Selection getSelection(Long filterId) {
     return selections.get(filterId);
   }
 
   /**
-   * Remembers {@code rows}, of which {@code newIndexCount} occupy memory of their own, if there is
-   * room. Small selections save the most work per byte, so a large one may not take the last of it.
+   * Remembers {@code selection}, which has {@code newIndexCount} row indexes of its own, if there
+   * is room.
    */
-  public void putSelection(Long filterId, int[] rows, int newIndexCount) {
-    if (selectionCapacity.get() > 3 * newIndexCount) {
+  public void putSelection(Long filterId, Selection selection, int newIndexCount) {
+    if (hasRoom(newIndexCount)) {
       selectionCapacity.addAndGet(-newIndexCount - SELECTION_OVERHEAD_INDEXES);
-      selections.put(filterId, rows);
+      selections.put(filterId, selection);
     }
+  }
+
+  /**
+   * Small selections save the most work per byte, so a large one may not take the last of the room.
+   */
+  private boolean hasRoom(int indexCount) {
+    return selectionCapacity.get() > 3 * indexCount;
   }
 
   /**

@@ -7,11 +7,16 @@ import java.util.Deque;
 
 /** Writes sealed blocks to their segments, and then evicts the oldest ones from memory. */
 final class BlockCache {
+  /** Blocks keep their subsets while they are within this fraction of the capacity. */
+  private static final int RECENT_CAPACITY_DIVISOR = 4;
+
   private record CachedBlock(Partition partition, long startOffset, long byteCount) {}
 
   private final SegmentStores stores;
   private final long capacityBytes;
   private final Deque<CachedBlock> writtenBlocks = new ArrayDeque<>();
+  private final Deque<Block> recentBlocks = new ArrayDeque<>();
+  private long recentBytes;
   private long writtenBytes;
   private long unwrittenBytes;
 
@@ -28,6 +33,13 @@ final class BlockCache {
   void addBlock(Partition partition, Block block) {
     int encodedBytes = EncodedBatches.countBytes(block.getStored().rows());
     unwrittenBytes += encodedBytes;
+    recentBlocks.add(block);
+    recentBytes += block.estimateBytes();
+    while (recentBytes > capacityBytes / RECENT_CAPACITY_DIVISOR) {
+      Block oldest = recentBlocks.remove();
+      recentBytes -= oldest.estimateBytes();
+      oldest.releaseSubsets();
+    }
     stores.submitChange(
         () -> partition.getStore().appendBlock(block.getStored()),
         () -> {
@@ -36,9 +48,9 @@ final class BlockCache {
               new CachedBlock(partition, block.getStartOffset(), block.estimateBytes()));
           writtenBytes += writtenBlocks.getLast().byteCount();
           while (writtenBytes > capacityBytes) {
-            CachedBlock oldest = writtenBlocks.remove();
-            writtenBytes -= oldest.byteCount();
-            oldest.partition().evictBlock(oldest.startOffset());
+            CachedBlock evicted = writtenBlocks.remove();
+            writtenBytes -= evicted.byteCount();
+            evicted.partition().evictBlock(evicted.startOffset());
           }
         });
   }

@@ -148,6 +148,7 @@ public final class Partition {
     if (block.getRowCount() >= MIN_SEALED_ROW_COUNT) {
       sealTail();
     }
+    block.enableSubsets();
     blocks.put(block.getStartOffset(), block);
     openBlocks.add(block);
     openBytes += EncodedBatches.countBytes(block.getStored().rows());
@@ -177,6 +178,7 @@ public final class Partition {
                 EncodedBatches.encodeBatch(Batch.concatenate(batches)),
                 openBlocks.getLast().getStored().isStatementEnd(),
                 timeMicros));
+    merged.enableSubsets();
     openBlocks.clear();
     openBlocks.add(merged);
     blocks.put(merged.getStartOffset(), merged);

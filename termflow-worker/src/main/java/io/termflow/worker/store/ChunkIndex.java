@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.termflow.protocol.message.TaskMessage.TaskId;
 import io.termflow.worker.store.SegmentFile.Location;
 import java.util.ArrayDeque;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,12 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** The location of each stored chunk, and the bytes that they occupy in each segment. */
 final class ChunkIndex {
 
-  private static final Comparator<TaskId> WRITER_ORDER =
-      Comparator.comparingLong(TaskId::viewId)
-          .thenComparingLong(TaskId::term)
-          .thenComparingInt(TaskId::taskIndex);
-
-  private final Map<TaskId, NavigableMap<Long, Location>> chains = new TreeMap<>(WRITER_ORDER);
+  private final Map<TaskId, NavigableMap<Long, Location>> chains = new LinkedHashMap<>();
   private final Map<SegmentFile, Long> liveBytes = new LinkedHashMap<>();
 
   /** Returns the writers of the stored chunks. */
@@ -52,15 +46,14 @@ final class ChunkIndex {
   }
 
   void addLocation(Location location) {
-    Location previous = findLocation(location.writer(), location.sequence());
+    Location previous =
+        chains
+            .computeIfAbsent(location.writer(), _ -> new TreeMap<>())
+            .put(location.sequence(), location);
     if (previous != null) {
-      removeLocation(previous);
+      addLiveBytes(previous, -1);
     }
-    chains
-        .computeIfAbsent(location.writer(), _ -> new TreeMap<>())
-        .put(location.sequence(), location);
-    liveBytes.merge(
-        location.segment(), (long) SegmentFile.RECORD_HEADER_BYTES + location.length(), Long::sum);
+    addLiveBytes(location, 1);
   }
 
   void removeLocation(Location location) {
@@ -69,8 +62,14 @@ final class ChunkIndex {
     if (chain.isEmpty()) {
       chains.remove(location.writer());
     }
+    addLiveBytes(location, -1);
+  }
+
+  private void addLiveBytes(Location location, long sign) {
     liveBytes.merge(
-        location.segment(), (long) -SegmentFile.RECORD_HEADER_BYTES - location.length(), Long::sum);
+        location.segment(),
+        sign * ((long) SegmentFile.RECORD_HEADER_BYTES + location.length()),
+        Long::sum);
   }
 
   /** Returns false if {@code location} was deleted or replaced since it was returned. */

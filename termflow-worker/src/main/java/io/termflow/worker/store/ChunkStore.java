@@ -42,6 +42,18 @@ public final class ChunkStore {
   /** From this size on, writing costs more than the sync. */
   private static final long MAX_LINGERING_BYTES = 256 << 10;
 
+  /**
+   * A store with the deltas of this many terms receives several within {@link
+   * #SYNC_INTERVAL_MILLIS}.
+   */
+  private static final int BUSY_TERM_COUNT = 16;
+
+  /**
+   * On a busy store, small deltas wait until this long after the start of the previous write, and
+   * share a sync.
+   */
+  private static final long SYNC_INTERVAL_MILLIS = 20;
+
   private record PendingWrite(List<NamedChunk> chunks, CompletableFuture<Message.Done> future) {}
 
   private final EventLoop loop;
@@ -53,6 +65,11 @@ public final class ChunkStore {
   private final DeltaPredictor deltaPredictor = new DeltaPredictor();
   private EventLoop.@Nullable Timer lingerTimer;
   private @Nullable SegmentFile activeSegment;
+
+  /** When the most urgent of {@code pendingWrites} is due. */
+  private long writeDueMillis = Long.MAX_VALUE;
+
+  private long nextSyncMillis = Long.MIN_VALUE;
   private long nextSegmentNumber;
   private boolean isWriting;
   private boolean isCompacting;
@@ -84,10 +101,16 @@ public final class ChunkStore {
       byteCount += chunk.bytes().length;
       chunks.add(new NamedChunk(request.writer(), request.firstSequence() + chunks.size(), chunk));
     }
+    long nowMillis = loop.getMonotonicMillis();
+    boolean isPartnerDue = deltaPredictor.recordWrite(request.writer(), nowMillis);
+    if (byteCount >= MAX_LINGERING_BYTES) {
+      return enqueueWrite(chunks, nowMillis);
+    }
+    if (isPartnerDue) {
+      return enqueueWrite(chunks, nowMillis + LINGER_MILLIS);
+    }
     return enqueueWrite(
-        chunks,
-        deltaPredictor.recordWrite(request.writer(), loop.getMonotonicMillis())
-            && byteCount < MAX_LINGERING_BYTES);
+        chunks, deltaPredictor.getTermCount() >= BUSY_TERM_COUNT ? nextSyncMillis : nowMillis);
   }
 
   public CompletableFuture<DiskUsage> measureDisk() {
@@ -194,7 +217,7 @@ public final class ChunkStore {
     isCompacting = !batch.isEmpty();
     if (isCompacting) {
       loop.observe(
-          readChunks(batch).thenCompose(chunks -> enqueueWrite(chunks, false)),
+          readChunks(batch).thenCompose(chunks -> enqueueWrite(chunks, loop.getMonotonicMillis())),
           _ -> moveChunks(remaining),
           _ -> isCompacting = false);
     }
@@ -238,26 +261,36 @@ public final class ChunkStore {
             });
   }
 
-  private CompletableFuture<Message.Done> enqueueWrite(List<NamedChunk> chunks, boolean mayLinger) {
+  private CompletableFuture<Message.Done> enqueueWrite(List<NamedChunk> chunks, long dueMillis) {
     PendingWrite write = new PendingWrite(chunks, new CompletableFuture<>());
     pendingWrites.add(write);
-    if (!mayLinger) {
-      startWrite();
-    } else if (!isWriting && lingerTimer == null) {
-      lingerTimer = loop.schedule(LINGER_MILLIS, this::startWrite);
+    if (dueMillis < writeDueMillis) {
+      writeDueMillis = dueMillis;
+      scheduleWrite();
     }
     return write.future();
   }
 
-  private void startWrite() {
+  private void scheduleWrite() {
     if (isWriting || pendingWrites.isEmpty()) {
       return;
     }
-    isWriting = true;
     if (lingerTimer != null) {
       lingerTimer.cancel();
       lingerTimer = null;
     }
+    long nowMillis = loop.getMonotonicMillis();
+    if (writeDueMillis <= nowMillis) {
+      startWrite();
+    } else {
+      lingerTimer = loop.schedule(writeDueMillis - nowMillis, this::startWrite);
+    }
+  }
+
+  private void startWrite() {
+    isWriting = true;
+    lingerTimer = null;
+    nextSyncMillis = loop.getMonotonicMillis() + SYNC_INTERVAL_MILLIS;
     List<PendingWrite> writes = new ArrayList<>();
     List<NamedChunk> chunks = new ArrayList<>();
     for (long byteCount = 0; byteCount < MAX_BATCH_BYTES && !pendingWrites.isEmpty(); ) {
@@ -266,6 +299,9 @@ public final class ChunkStore {
         chunks.add(named);
         byteCount += named.chunk().bytes().length;
       }
+    }
+    if (pendingWrites.isEmpty()) {
+      writeDueMillis = Long.MAX_VALUE;
     }
     loop.observe(
         getWritableSegment()
@@ -286,7 +322,7 @@ public final class ChunkStore {
 
   private void finishWrite() {
     isWriting = false;
-    startWrite();
+    scheduleWrite();
   }
 
   private CompletableFuture<SegmentFile> getWritableSegment() {

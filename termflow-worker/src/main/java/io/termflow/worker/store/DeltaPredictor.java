@@ -1,7 +1,8 @@
 package io.termflow.worker.store;
 
 import io.termflow.protocol.message.TaskMessage.TaskId;
-import java.util.LinkedHashMap;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.Map;
 
 /**
@@ -15,20 +16,34 @@ final class DeltaPredictor {
   /** A writer that was silent for longer has no changes, or stores them elsewhere. */
   private static final long MAX_EPOCH_MILLIS = 1000;
 
-  /** In the order of their latest writes. */
-  private final LinkedHashMap<TaskId, Long> writeMillis = new LinkedHashMap<>();
+  private static final long CLEANUP_INTERVAL_MILLIS = 2000;
+
+  private record Term(long viewId, long term) {}
+
+  /** The time of each task's latest write, by task index. */
+  private final Map<Term, Map<Integer, Long>> writeMillisByTerm = new HashMap<>();
+
+  private long nextCleanupMillis = Long.MIN_VALUE;
+
+  /** Returns the number of terms with a write in the last few seconds. */
+  int getTermCount() {
+    return writeMillisByTerm.size();
+  }
 
   /** Records a write, and returns whether another task of the writer's term is due to follow. */
   boolean recordWrite(TaskId writer, long nowMillis) {
-    writeMillis.putLast(writer, nowMillis);
-    for (var entries = writeMillis.entrySet().iterator(); entries.hasNext(); ) {
-      Map.Entry<TaskId, Long> entry = entries.next();
-      long ageMillis = nowMillis - entry.getValue();
-      if (ageMillis > MAX_EPOCH_MILLIS) {
-        entries.remove();
-      } else if (ageMillis >= MIN_EPOCH_MILLIS
-          && entry.getKey().viewId() == writer.viewId()
-          && entry.getKey().term() == writer.term()) {
+    if (nowMillis >= nextCleanupMillis) {
+      nextCleanupMillis = nowMillis + CLEANUP_INTERVAL_MILLIS;
+      writeMillisByTerm
+          .values()
+          .removeIf(times -> nowMillis - Collections.max(times.values()) > MAX_EPOCH_MILLIS);
+    }
+    Map<Integer, Long> writeMillis =
+        writeMillisByTerm.computeIfAbsent(
+            new Term(writer.viewId(), writer.term()), _ -> new HashMap<>());
+    writeMillis.put(writer.taskIndex(), nowMillis);
+    for (long millis : writeMillis.values()) {
+      if (nowMillis - millis >= MIN_EPOCH_MILLIS && nowMillis - millis <= MAX_EPOCH_MILLIS) {
         return true;
       }
     }

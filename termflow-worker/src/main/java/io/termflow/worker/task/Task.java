@@ -56,6 +56,10 @@ final class Task implements Scheduler.Job {
   private long committedEpoch;
   private long stepCount;
   private long busyMicros;
+
+  /** Memory checks ask every task, of which few have run since the last check; -1 after a step. */
+  private long cachedStateBytes = -1;
+
   private boolean isStopped;
   private @Nullable TaskFailed failure;
 
@@ -141,7 +145,10 @@ final class Task implements Scheduler.Job {
   }
 
   long getStateBytes() {
-    return program.getStateBytes();
+    if (cachedStateBytes < 0) {
+      cachedStateBytes = program.getStateBytes();
+    }
+    return cachedStateBytes;
   }
 
   @Nullable TaskFailed getFailure() {
@@ -235,6 +242,7 @@ final class Task implements Scheduler.Job {
 
   @Override
   public boolean runStep() {
+    cachedStateBytes = -1;
     try {
       boolean hasProgressed = !isStopped && advanceTask();
       stepCount += hasProgressed ? 1 : 0;

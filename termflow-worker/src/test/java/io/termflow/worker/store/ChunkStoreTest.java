@@ -95,6 +95,39 @@ class ChunkStoreTest {
   }
 
   @Test
+  void onlyABusyStoreDelaysSmallDeltas() {
+    createMachine(1);
+    assertTrue(measureWritePairMillis(1) < 20);
+    for (long viewId = 1; viewId <= 16; viewId++) {
+      cluster.await(storeDelta(viewId, 1), 1000);
+    }
+    cluster.runFor(50);
+    long millis = measureWritePairMillis(1);
+    assertTrue(millis >= 20 && millis < 35, millis + " ms");
+    cluster.runFor(50);
+    assertTrue(measureWritePairMillis(256 << 10) < 20);
+  }
+
+  /**
+   * Returns the simulated time that two consecutive writes take, of which the second has {@code
+   * byteCount} bytes.
+   */
+  private long measureWritePairMillis(int byteCount) {
+    long startMillis = machine.getProcess().getMonotonicMillis();
+    cluster.await(storeDelta(100, 1), 1000);
+    cluster.await(storeDelta(101, byteCount), 1000);
+    return machine.getProcess().getMonotonicMillis() - startMillis;
+  }
+
+  private CompletableFuture<Message.Done> storeDelta(long viewId, int byteCount) {
+    return store.storeChunks(
+        new StoreChunks(
+            new TaskId(viewId, 1, 0),
+            0,
+            List.of(new StateDelta.Chunk(false, new byte[byteCount]))));
+  }
+
+  @Test
   void stopsBeforeACorruptChunk() {
     createMachine(1);
     for (long sequence = 0; sequence < 3; sequence++) {

@@ -1,0 +1,70 @@
+package io.termflow.log.client;
+
+import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.LongVector;
+import io.termflow.core.batch.Vector;
+import io.termflow.core.codec.EncodedVector;
+import io.termflow.protocol.message.LogMessage.EncodedBatch;
+import java.util.AbstractList;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decodes fetched rows on access, in batches of at most {@link Batch#TARGET_ROW_COUNT} rows. They
+ * are then still in the processor's cache when they are used, and operators take them without a
+ * copy. Not thread-safe.
+ */
+final class DecodingList extends AbstractList<Batch> {
+  private record Slice(EncodedBatch batch, int startRow, int rowCount) {}
+
+  private final List<Slice> slices = new ArrayList<>();
+
+  /** The batch that {@code columns} belong to; its slices share their dictionaries. */
+  private @Nullable EncodedBatch openBatch;
+
+  private final List<EncodedVector> columns = new ArrayList<>();
+
+  DecodingList(List<EncodedBatch> batches) {
+    for (EncodedBatch batch : batches) {
+      for (int row = 0; row < batch.rowCount(); row += Batch.TARGET_ROW_COUNT) {
+        slices.add(new Slice(batch, row, Math.min(Batch.TARGET_ROW_COUNT, batch.rowCount() - row)));
+      }
+    }
+  }
+
+  @Override
+  public Batch get(int index) {
+    Slice slice = slices.get(index);
+    EncodedBatch batch = slice.batch();
+    if (batch != openBatch) {
+      openBatch = null;
+      columns.clear();
+      for (byte[] column : batch.columns()) {
+        columns.add(new EncodedVector(column, batch.rowCount()));
+      }
+      openBatch = batch;
+    }
+    List<Vector> vectors = new ArrayList<>(columns.size());
+    for (EncodedVector column : columns) {
+      vectors.add(decodeSlice(column, slice));
+    }
+    byte[] weights = batch.weights();
+    return new Batch(
+        slice.rowCount(),
+        vectors,
+        weights == null
+            ? null
+            : ((LongVector) decodeSlice(new EncodedVector(weights, batch.rowCount()), slice))
+                .values());
+  }
+
+  @Override
+  public int size() {
+    return slices.size();
+  }
+
+  private static Vector decodeSlice(EncodedVector column, Slice slice) {
+    return column.readRows(slice.startRow(), slice.rowCount(), new long[slice.rowCount()]);
+  }
+}
