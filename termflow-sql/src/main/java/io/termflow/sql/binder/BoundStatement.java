@@ -1,6 +1,5 @@
 package io.termflow.sql.binder;
 
-
 import io.termflow.core.batch.Batch;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.plan.DataflowPlan;
