@@ -19,6 +19,7 @@ All figures are single runs at 2 million events/s.
 | The size limit is 512 MiB | No freight view is divided for its size |
 | A lagging view is divided from 30% busy, not 70% | On 32 workers and 18 saturated vCPUs, the heaviest view had fallen 200 s behind without a raise: its workers got half a core each |
 | The 15% rule applies only in a view's first 600 epochs | On 400 workers, three views near that limit had been divided at arbitrary times, and one, which kept up, was 5.6 s stale through it. One raise fell into another view's fault. Now an established view resets only if it lags or outgrows its worker. The price: if its load arrives later, it keeps 2 tasks and longer epochs |
+| And only up to 64 MiB of state | The division of `transit_time_all0`, whose join state had filled by then, had made it 7 s stale in one run and 18 s in another |
 
 The comparison with the average worker has two purposes. On 32 workers every worker is busy, and more tasks
 would only add fixed cost. And busy time is wall time, so contention raises it for all views at once,

@@ -40,6 +40,9 @@ final class ParallelismPolicy {
    */
   private static final long NEW_VIEW_EPOCH_COUNT = 600;
 
+  /** Every new task loads the whole checkpoint, so a larger view that keeps up is left alone. */
+  private static final long MAX_BYTES_FOR_LOAD = 64L << 20;
+
   private static final long LAGGING_MILLIS = 2000;
   private static final long PERSISTENCE_MILLIS = 15_000;
   private static final long MIN_TERM_AGE_MILLIS = 30_000;
@@ -160,6 +163,7 @@ final class ParallelismPolicy {
     boolean isSaturated = isLagging && sample.maxBusyFraction() > SATURATED_BUSY_FRACTION;
     boolean isOutlier =
         sample.epoch() < NEW_VIEW_EPOCH_COUNT
+            && sample.totalBytes() <= MAX_BYTES_FOR_LOAD
             && sample.maxBusyFraction() > busyLimit
             && 2 * sample.taskCount() <= MAX_PARALLELISM_FOR_LOAD;
     return (isSaturated || isOutlier)

@@ -45,7 +45,11 @@ class ParallelismPolicyTest {
   }
 
   @Test
-  void establishedViewThatKeepsUpIsNotDivided() {
+  void establishedOrLargeViewThatKeepsUpIsNotDivided() {
+    assertNull(
+        findDecision(
+            List.of(new Sample(1, 2, true, 100, 100_000, 100, 0.4, 0.8, 50 << 20, 100 << 20)),
+            100));
     assertNull(
         findDecision(
             List.of(new Sample(1, 2, true, 5000, 100_000, 100, 0.4, 0.8, 1000, 2000)), 100));
