@@ -138,7 +138,8 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
         if (member.getInfo().isLeader()
             && (request.getPreVote()
                 || request.getCandidateTerm() <= member.getInfo().getCurrentTerm())) {
-          // Ratis would check its leadership, and if that has lapsed, wait 5 s for its appenders to
+          // Ratis would check its leadership, and if that has expired, wait 5 s for its appenders
+          // to
           // stop while holding the lock that they need.
           throw new IOException(
               "no vote in term " + request.getCandidateTerm() + ": the member is the leader");

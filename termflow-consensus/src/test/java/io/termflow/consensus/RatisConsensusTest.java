@@ -60,7 +60,8 @@ class RatisConsensusTest {
     try (TestGroup group = startGroupOfThree()) {
       Replica deposed = group.appendValues(1, 4);
       long term = deposed.leaderTerm;
-      // The frozen loop learns nothing, so the calls below reach a member that believes it leads.
+      // The frozen loop learns nothing, so the calls below reach a member whose state is still that
+      // of a leader.
       CompletableFuture<Boolean> resumption = new CompletableFuture<>();
       deposed.loop.execute(resumption::join);
       CompletableFuture<?> append = deposed.appendValue(term, -1, 4);

@@ -1,6 +1,5 @@
 package io.termflow.coordinator;
 
-import io.termflow.coordinator.placement.HolderSelector;
 import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.ViewRecord;
@@ -90,6 +89,6 @@ final class DrainTarget {
   private boolean needsTarget(Checkpoint.ChunkRange range) {
     return !Collections.disjoint(range.holders(), targetIds)
         && range.holders().stream().filter(destinationIds::contains).count()
-            < Math.clamp(destinationDomainCount, 1, HolderSelector.COPY_COUNT);
+            < Math.clamp(destinationDomainCount, 1, Checkpoint.COPY_COUNT);
   }
 }

@@ -36,7 +36,7 @@ final class EpochLeases implements Proposer.Listener {
 
   private static final long PENALTY_MILLIS = 10_000;
 
-  /** An expired lease is kept this long, which spares its reader a restart after a pause. */
+  /** An expired lease is kept this long, so that its reader needs no restart after a pause. */
   private static final long RETENTION_MILLIS = 10_000;
 
   private final EventLoop loop;

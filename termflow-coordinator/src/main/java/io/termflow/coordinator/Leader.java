@@ -73,6 +73,7 @@ final class Leader {
   private final Membership membership;
   private final OffsetWaiters waiters;
   private final ChangeRequests changes;
+  private final ChunkRequests chunks;
   private final ViewRegistry views;
   private final StateQueries queries;
   private boolean isStopped;
@@ -94,6 +95,7 @@ final class Leader {
     membership = new Membership(loop, state, proposer, clock, term);
     waiters = new OffsetWaiters(loop, state);
     changes = new ChangeRequests(loop, state, proposer);
+    chunks = new ChunkRequests(state);
     storageCheck = new StorageCheck(environment, state, proposer, membership, clock);
     views =
         new ViewRegistry(
@@ -202,8 +204,8 @@ final class Leader {
               .thenCompose(_ -> waiters.awaitOffsets(await, views::requestEpoch));
       case PinInputs pin -> changes.pinInputs(pin);
       case AwaitNextEpoch await -> changes.awaitNextEpoch(await);
-      case GetNeededChunks(List<Long> viewIds) -> readState(() -> changes.getNeededChunks(viewIds));
-      case GetHolders holders -> readState(() -> changes.getHolders(holders));
+      case GetNeededChunks(List<Long> viewIds) -> readState(() -> chunks.getNeededChunks(viewIds));
+      case GetHolders holders -> readState(() -> chunks.getHolders(holders));
       case ChangeCatalog change -> changeCatalog(change);
       case HoldChannels hold -> holdChannels(hold);
       default -> Connection.Handler.NONE.handleRequest(connection, request);

@@ -61,11 +61,11 @@ final class NexmarkOnTermflow implements AutoCloseable {
     WorkloadWriter.writeWorkload("nexmark", source, workloadDirectory);
     oracle = DriverManager.getConnection("jdbc:duckdb:");
     for (String statement : DuckDbDialect.SETUP_STATEMENTS) {
-      execute(oracle, statement);
+      executeSql(oracle, statement);
     }
     for (Schema.Table table : schema.tables()) {
-      execute(oracle, table.definition());
-      execute(
+      executeSql(oracle, table.definition());
+      executeSql(
           oracle,
           "COPY "
               + table.name()
@@ -86,9 +86,9 @@ final class NexmarkOnTermflow implements AutoCloseable {
    */
   Result measureView(Schema.View view, long warmUpNanos) throws SQLException, IOException {
     for (Schema.Table table : schema.tables()) {
-      execute(connection, table.definition());
+      executeSql(connection, table.definition());
     }
-    execute(connection, view.statement());
+    executeSql(connection, view.statement());
     sendSteps(Step.BEFORE_LOAD, warmUpNanos);
     long startNanos = System.nanoTime();
     double viewCpuSeconds = -getCpuSeconds(Role.WORKER, Role.COORDINATOR);
@@ -105,9 +105,9 @@ final class NexmarkOnTermflow implements AutoCloseable {
     Optional<String> difference =
         ResultRows.findDifference(
             rows, queryRows(oracle, DuckDbDialect.rewriteQuery(view.query())));
-    execute(connection, "DROP MATERIALIZED VIEW " + view.name());
+    executeSql(connection, "DROP MATERIALIZED VIEW " + view.name());
     for (Schema.Table table : schema.tables()) {
-      execute(connection, "DROP TABLE " + table.name());
+      executeSql(connection, "DROP TABLE " + table.name());
     }
     return new Result(
         viewCpuSeconds,
@@ -132,7 +132,7 @@ final class NexmarkOnTermflow implements AutoCloseable {
         }
       }
     }
-    execute(connection, "FLUSH");
+    executeSql(connection, "FLUSH");
   }
 
   private double getCpuSeconds(Role... roles) {
@@ -153,7 +153,7 @@ final class NexmarkOnTermflow implements AutoCloseable {
     }
   }
 
-  private static void execute(Connection target, String sql) throws SQLException {
+  private static void executeSql(Connection target, String sql) throws SQLException {
     try (Statement statement = target.createStatement()) {
       statement.execute(sql);
     }

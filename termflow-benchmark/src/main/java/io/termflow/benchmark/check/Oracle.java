@@ -75,9 +75,9 @@ final class Oracle implements AutoCloseable {
   /** Creates the tables and views, and stores the events. */
   void loadWrites() throws SQLException, IOException {
     for (String statement : DuckDbDialect.SETUP_STATEMENTS) {
-      execute(connection, statement);
+      executeSql(connection, statement);
     }
-    execute(
+    executeSql(
         connection,
         "SET GLOBAL memory_limit = '"
             + (Runtime.getRuntime().maxMemory() >> 20)
@@ -86,15 +86,15 @@ final class Oracle implements AutoCloseable {
             + quoteLiteral(directory.resolve("spill").toString())
             + "; CREATE SCHEMA inserted; CREATE SCHEMA events; CREATE SCHEMA prefix; SET VARIABLE epoch_time = now()");
     for (Schema.Table table : schema.tables()) {
-      execute(connection, DuckDbDialect.rewriteTypes(table.definition()));
+      executeSql(connection, DuckDbDialect.rewriteTypes(table.definition()));
       if (!table.hasPrimaryKey()) {
         storeEvents(table.name());
       }
     }
-    execute(connection, "SET search_path = 'prefix,main'");
+    executeSql(connection, "SET search_path = 'prefix,main'");
     for (Schema.View view : schema.views()) {
       try {
-        execute(
+        executeSql(
             connection,
             "CREATE VIEW prefix."
                 + quoteIdentifier(view.name())
@@ -114,7 +114,7 @@ final class Oracle implements AutoCloseable {
     if (viewErrors.containsKey(view)) {
       throw new SQLException(viewErrors.get(view));
     }
-    execute(connection, "SET VARIABLE epoch_time = TIMESTAMPTZ '" + epoch.time() + "'");
+    executeSql(connection, "SET VARIABLE epoch_time = TIMESTAMPTZ '" + epoch.time() + "'");
     for (String table : epoch.getInputs()) {
       if (schema.hasPrimaryKey(table)) {
         restoreTable(table, epoch.getEndOffset(table, 0));
@@ -134,7 +134,7 @@ final class Oracle implements AutoCloseable {
   }
 
   private void selectPrefix(String table, String condition) throws SQLException {
-    execute(
+    executeSql(
         connection,
         "CREATE OR REPLACE VIEW prefix.%1$s AS SELECT * EXCLUDE (_partition, _end_offset) FROM events.%1$s WHERE %2$s"
             .formatted(quoteIdentifier(table), condition));
@@ -144,7 +144,7 @@ final class Oracle implements AutoCloseable {
     List<Write> writes = writesByTable.getOrDefault(table, List.of());
     int appliedCount = appliedWriteCounts.getOrDefault(table, 0);
     if (appliedCount > 0 && writes.get(appliedCount - 1).endOffset() > endOffset) {
-      execute(connection, "DELETE FROM main." + quoteIdentifier(table));
+      executeSql(connection, "DELETE FROM main." + quoteIdentifier(table));
       appliedCount = 0;
     }
     var payload = new CsvBuffer();
@@ -159,7 +159,7 @@ final class Oracle implements AutoCloseable {
             Files.write(
                 directory.resolve("keyed.csv"),
                 Arrays.copyOf(payload.getBytes(), payload.getLength()));
-        execute(
+        executeSql(
             connection,
             "COPY main."
                 + quoteIdentifier(table)
@@ -169,7 +169,7 @@ final class Oracle implements AutoCloseable {
                 + CSV_OPTIONS.replace(" = ", " ")
                 + ")");
       } else {
-        execute(connection, DuckDbDialect.rewriteTypes(payload.getText()));
+        executeSql(connection, DuckDbDialect.rewriteTypes(payload.getText()));
       }
     }
     appliedWriteCounts.put(table, appliedCount);
@@ -177,7 +177,7 @@ final class Oracle implements AutoCloseable {
 
   private void storeEvents(String table) throws SQLException, IOException {
     String name = quoteIdentifier(table);
-    execute(
+    executeSql(
         connection,
         "CREATE TABLE inserted.%1$s AS SELECT 0 AS _partition, 0::BIGINT AS _end_offset, * FROM main.%1$s"
             .formatted(name));
@@ -191,8 +191,8 @@ final class Oracle implements AutoCloseable {
       for (Write write : writesByTable.getOrDefault(table, List.of())) {
         if (!write.step().isCopy()) {
           source.writePayload(write.step(), loadStart, payload);
-          execute(connection, DuckDbDialect.rewriteTypes(payload.getText()));
-          execute(
+          executeSql(connection, DuckDbDialect.rewriteTypes(payload.getText()));
+          executeSql(
               connection,
               "INSERT INTO inserted.%1$s SELECT %2$d, %3$d, * FROM main.%1$s; DELETE FROM main.%1$s"
                   .formatted(name, write.partition(), write.endOffset()));
@@ -211,7 +211,7 @@ final class Oracle implements AutoCloseable {
       }
       converters.awaitAll();
     }
-    execute(
+    executeSql(
         connection,
         "CREATE VIEW events.%1$s AS SELECT * FROM inserted.%1$s%2$s".formatted(name, files));
     selectPrefix(table, "true");
@@ -225,7 +225,7 @@ final class Oracle implements AutoCloseable {
         () -> {
           writeCsv(writes, csvFile);
           try (Connection duplicate = connection.duplicate()) {
-            execute(
+            executeSql(
                 duplicate,
                 "COPY (SELECT * FROM read_csv(%s, %s, columns = %s)) TO %s (FORMAT parquet, PARQUET_VERSION v2)"
                     .formatted(
@@ -266,7 +266,7 @@ final class Oracle implements AutoCloseable {
     return columns.toString();
   }
 
-  private static void execute(Connection target, String sql) throws SQLException {
+  private static void executeSql(Connection target, String sql) throws SQLException {
     try (Statement statement = target.createStatement()) {
       statement.execute(sql);
     }

@@ -120,7 +120,7 @@ public record NodeProcess(long id, String identity) {
     return text.isEmpty() ? new String[0] : text.substring(text.lastIndexOf(')') + 2).split(" ");
   }
 
-  /** Returns an empty string if the file is gone, as the files of an exited process are. */
+  /** Returns an empty string if the file does not exist, as after the exit of the process. */
   private static String readFile(String path) {
     try {
       return Files.readString(Path.of(path), StandardCharsets.ISO_8859_1);

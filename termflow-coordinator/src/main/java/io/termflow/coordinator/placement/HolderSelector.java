@@ -3,6 +3,7 @@ package io.termflow.coordinator.placement;
 import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.protocol.message.TaskMessage.HolderPolicy;
 import io.termflow.protocol.message.TaskMessage.TaskId;
+import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.WorkerEndpoint;
 import java.util.Comparator;
@@ -17,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Chooses the checkpoint holders of tasks, given the workers at one moment. */
 public final class HolderSelector {
-  public static final int COPY_COUNT = 3;
   private static final int SUBSTITUTE_COUNT = 2;
 
   private final Map<String, NodeRecord> liveWorkers = new LinkedHashMap<>();
@@ -41,8 +41,9 @@ public final class HolderSelector {
     }
     int liveDomainCount =
         (int) liveWorkers.values().stream().map(this::getDomain).distinct().count();
-    copyCount = Math.clamp(liveDomainCount, hasOneHost ? 1 : 2, COPY_COUNT);
-    candidateCount = Math.clamp(liveDomainCount - 1, 0, COPY_COUNT - 1 + SUBSTITUTE_COUNT);
+    copyCount = Math.clamp(liveDomainCount, hasOneHost ? 1 : 2, Checkpoint.COPY_COUNT);
+    candidateCount =
+        Math.clamp(liveDomainCount - 1, 0, Checkpoint.COPY_COUNT - 1 + SUBSTITUTE_COUNT);
   }
 
   private String getDomain(NodeRecord worker) {
@@ -112,7 +113,7 @@ public final class HolderSelector {
     holders.stream()
         .filter(holder -> !holder.isDraining())
         .forEach(holder -> domains.add(getDomain(holder)));
-    return domains.size() >= COPY_COUNT
+    return domains.size() >= Checkpoint.COPY_COUNT
         ? null
         : liveWorkers.values().stream()
             .filter(

@@ -81,7 +81,7 @@ final class LoadMeter {
     return latencyMillis;
   }
 
-  /** Returns the longest recent time from a barrier to its commit, fading over a few seconds. */
+  /** Returns the longest recent time from a barrier to its commit, decaying over a few seconds. */
   long getPeakLatencyMillis() {
     return peakLatencyMillis;
   }

@@ -26,7 +26,10 @@ final class ParallelismPolicy {
    */
   private static final double MAX_BUSY_FRACTION = 0.15;
 
-  /** Dividing a task pays only if it is this many times busier than the average worker. */
+  /**
+   * Splitting a task is worth its cost only if it is this many times busier than the average
+   * worker.
+   */
   private static final double MIN_BUSY_RATIO = 5;
 
   /**

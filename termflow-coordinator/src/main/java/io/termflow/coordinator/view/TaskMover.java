@@ -103,7 +103,7 @@ final class TaskMover {
     if (taskCounts.isEmpty()) {
       return;
     }
-    // The busiest workers give up their tasks first.
+    // Tasks of the busiest workers move first.
     List<ViewSupervisor> orderedViews =
         runningViews.stream()
             .sorted(

@@ -71,7 +71,7 @@ public final class EncodedVector {
 
   /**
    * Returns the ascending rows {@code rows[0..rowCount)}. It overwrites {@code values}, which has
-   * room for them and which the result may share.
+   * capacity for them and which the result may share.
    */
   public Vector gatherRows(int[] rows, int rowCount, long[] values) {
     gatherValues(rows, rowCount, values, 0);

@@ -6,7 +6,7 @@ import io.termflow.core.batch.Batch;
 public interface CompiledPredicate {
   /**
    * Writes the ascending indexes of the rows for which the predicate is true, and returns their
-   * count. {@code selectedRows} has room for every row of {@code batch}.
+   * count. {@code selectedRows} has capacity for every row of {@code batch}.
    */
   int selectRows(Batch batch, long nowMicros, int[] selectedRows);
 

@@ -55,7 +55,7 @@ public final class Overload {
     return isCheap && call.type().isLong() && !(hasBytesInput && canFail(call));
   }
 
-  /** Returns whether a row takes so long that looking up an earlier result pays. */
+  /** Returns whether a row costs more than the lookup of a cached result. */
   public boolean isExpensive() {
     return isExpensive;
   }

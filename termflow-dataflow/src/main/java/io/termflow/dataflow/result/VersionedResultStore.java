@@ -39,7 +39,7 @@ public final class VersionedResultStore implements ResultStore {
     versionsByEpoch.put(epoch, result.table().getUndoLog().getVersion());
   }
 
-  /** Forgets the epochs that a rollback to {@code epoch} aborts. */
+  /** Discards the epochs that a rollback to {@code epoch} aborts. */
   public void discardEpochsAfter(long epoch) {
     versionsByEpoch.tailMap(epoch, false).clear();
   }

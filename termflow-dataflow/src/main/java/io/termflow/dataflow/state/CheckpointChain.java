@@ -109,7 +109,7 @@ final class CheckpointChain {
     return new Position(sweepNumber, sweepCellCount, sweepChunkCount, chainLength);
   }
 
-  /** Forgets the deltas after {@code position}, including an unfinished one. */
+  /** Discards the deltas after {@code position}, including an unfinished one. */
   void rewindTo(Position position) {
     tables.forEach(table -> table.abortWrites(sweepNumber != position.sweepNumber));
     sweepNumber = position.sweepNumber;

@@ -89,7 +89,7 @@ final class DirectKeyCache {
     }
   }
 
-  /** Forgets keys whose rows are deleted or replaced. */
+  /** Evicts keys whose rows are deleted or replaced. */
   void removeKeys(KeyBatch keys) {
     if (isActive()) {
       long[] codes = computeCodes(keys);

@@ -17,7 +17,7 @@ final class RowSet {
 
   private long[] words = new long[16];
 
-  /** False only if all words are 0, which spares large idle tables a pass in each epoch. */
+  /** False only if all words are 0, so that large idle tables skip a pass in each epoch. */
   private boolean isUsed;
 
   boolean isUsed() {

@@ -371,7 +371,7 @@ public final class StateTable extends RowStore {
     rowCount = rowLimit = freeRowSearchStart = 0;
   }
 
-  /** Makes room for row ids that a checkpoint names. */
+  /** Reserves capacity for row ids that a checkpoint names. */
   void reserveRowIds(int newRowLimit) {
     rowLimit = Math.max(rowLimit, newRowLimit);
     reserveRows(rowLimit);

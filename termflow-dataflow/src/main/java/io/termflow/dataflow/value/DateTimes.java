@@ -124,7 +124,7 @@ public final class DateTimes {
       long day = checkDate(Math.floorDiv(local, MICROS_PER_DAY) + interval.days());
       result = toUtc(day * MICROS_PER_DAY + Math.floorMod(local, MICROS_PER_DAY), zone);
     }
-    // A sum that wraps around lands outside the valid range too.
+    // A sum that wraps around is outside the valid range too.
     return checkTimestamp(result + interval.micros());
   }
 

@@ -240,7 +240,7 @@ public final class Numerics {
   }
 
   /**
-   * Appends the header, room for the digit pairs and the terminator; returns the first pair's
+   * Appends the header, space for the digit pairs and the terminator; returns the first pair's
    * index.
    */
   private static int writeFrame(int mask, int exponent, int pairCount, ByteWriter output) {

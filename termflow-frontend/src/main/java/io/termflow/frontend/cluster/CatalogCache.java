@@ -46,7 +46,7 @@ public final class CatalogCache {
     return getCached();
   }
 
-  /** Spares the download of all plans after each view of a long script, if no change intervened. */
+  /** Avoids the download of all plans after each view of a long script, if no change intervened. */
   public void addCreatedView(long version, Relation.View view) {
     CatalogVersion current = getCached();
     if (current.getVersion() == version - 1) {

@@ -51,7 +51,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The cluster as seen from the threads of SQL connections. Each method hands a call to an event
+ * The cluster as seen from the threads of SQL connections. Each method passes a call to an event
  * loop and blocks until it completes. Log traffic has its own loops, so that encoding a large write
  * does not delay the reads of views.
  */

@@ -131,7 +131,7 @@ final class DelimitedSplitter extends RowSplitter {
     return rowCount;
   }
 
-  /** Forgets the buffered data. The next row ends with a line feed, and has no byte order mark. */
+  /** Discards the buffered data. The next row ends with a line feed, and has no byte order mark. */
   void discardInput() {
     buffer.position = 0;
     buffer.end = 0;

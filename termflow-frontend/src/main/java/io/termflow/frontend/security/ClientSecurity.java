@@ -6,7 +6,7 @@ import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The part of a frontend's credentials that faces clients.
+ * The part of a frontend's credentials that clients use.
  *
  * @param initialVerifier of the administrator password that came with the credentials
  */

@@ -19,7 +19,6 @@ import io.termflow.protocol.message.CatalogMessage.Epochs;
 import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
 import io.termflow.protocol.message.LogMessage.LogPositions;
 import io.termflow.protocol.message.LogMessage.ProducerPosition;
-import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.ViewState;
@@ -28,11 +27,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
@@ -54,20 +48,17 @@ final class BackupExecutor {
   private final Execution execution;
   private final ClusterGateway cluster;
   private final ClientChannel client;
-  private final boolean allowsRemovedRows;
   private final boolean skipsKafkaRows;
   private final Snapshot snapshot;
-
-  /** By table name, the views that have read rows which retention has removed. */
-  private final Map<String, Set<String>> affectedViews = new TreeMap<>();
+  private final RemovedRowsCheck removedRows;
 
   BackupExecutor(Execution execution, boolean allowsRemovedRows, boolean skipsKafkaRows) {
     this.execution = execution;
-    this.allowsRemovedRows = allowsRemovedRows;
     this.skipsKafkaRows = skipsKafkaRows;
     cluster = execution.cluster;
     client = execution.session.client;
     snapshot = takeSnapshot();
+    removedRows = new RemovedRowsCheck(snapshot.catalog(), snapshot.views(), allowsRemovedRows);
   }
 
   /** Returns the number of saved rows. */
@@ -82,8 +73,8 @@ final class BackupExecutor {
                     "the backup omits the rows of the Kafka table "
                         + table.name()
                         + ", so the restored table reads what its topic still retains"));
-    snapshot.ranges().forEach(range -> findAffectedViews(range, range.startOffset()));
-    checkAffectedViews();
+    snapshot.ranges().forEach(range -> recordStartOffset(range, range.startOffset()));
+    removedRows.checkAffectedViews();
 
     client.beginCopyOut(true, 0);
     tables.forEach(table -> sendRecord(new BackupRecord.SavedTable(table)));
@@ -132,8 +123,9 @@ final class BackupExecutor {
             + snapshot.views().size()
             + "; roles: "
             + snapshot.catalog().getRoles().size());
-    if (!affectedViews.isEmpty()) {
-      warnings.add(describeAffectedViews() + "; a restore rebuilds them from the retained rows");
+    if (removedRows.hasAffectedViews()) {
+      warnings.add(
+          removedRows.describeAffectedViews() + "; a restore rebuilds them from the retained rows");
     }
     for (String warning : warnings) {
       sendRecord(new BackupRecord.SavedWarning(warning));
@@ -218,52 +210,6 @@ final class BackupExecutor {
   }
 
   /**
-   * Records the views that began to read the partition of {@code range} before {@code startOffset}.
-   */
-  private void findAffectedViews(PartitionRange range, long startOffset) {
-    Relation.Table table = getTable(range.relationId());
-    if (startOffset == 0
-        || !table.primaryKey().isEmpty()
-        || isSkipped(table)
-        || containsErrors(range)) {
-      return;
-    }
-    for (ViewEpoch epoch : snapshot.views()) {
-      Relation.View view = (Relation.View) snapshot.catalog().getRelation(epoch.viewId());
-      CommittedEpoch committed = epoch.committed();
-      // The start of a view without a commit is unknown, so it counts as affected.
-      boolean isAffected =
-          committed == null
-              ? view.plan().sources().stream().anyMatch(source -> source.relationId() == table.id())
-              : committed.offsets().stream()
-                  .anyMatch(
-                      input ->
-                          input.relationId() == table.id()
-                              && input.partition() == range.partition()
-                              && input.startOffset() < startOffset);
-      if (isAffected) {
-        affectedViews.computeIfAbsent(table.name(), _ -> new TreeSet<>()).add(view.name());
-      }
-    }
-  }
-
-  private void checkAffectedViews() {
-    if (!affectedViews.isEmpty() && !allowsRemovedRows) {
-      throw new TermflowException(
-          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          describeAffectedViews()
-              + "; a restore would rebuild them, and the views that read them, from the retained rows only; to accept that, pass --rebuild-from-retained-rows");
-    }
-  }
-
-  private String describeAffectedViews() {
-    return "retention has removed rows that views have read: "
-        + affectedViews.entrySet().stream()
-            .map(entry -> "table " + entry.getKey() + ", views " + entry.getValue())
-            .collect(Collectors.joining("; "));
-  }
-
-  /**
    * Starts again at the new oldest row if retention overtakes the read, so the rows have no gap.
    */
   private long sendPartition(Relation.Table table, PartitionRange range) {
@@ -288,11 +234,23 @@ final class BackupExecutor {
           throw failure;
         }
         startOffset = Math.min(retainedOffset, range.endOffset());
-        findAffectedViews(range, startOffset);
-        checkAffectedViews();
+        recordStartOffset(range, startOffset);
+        removedRows.checkAffectedViews();
         sendMessage(MessageType.RESTART_PARTITION, new byte[0]);
       }
     }
+  }
+
+  /** Notes that the backup has the partition of {@code range} only from {@code startOffset} on. */
+  private void recordStartOffset(PartitionRange range, long startOffset) {
+    Relation.Table table = getTable(range.relationId());
+    if (startOffset == 0
+        || !table.primaryKey().isEmpty()
+        || isSkipped(table)
+        || containsErrors(range)) {
+      return;
+    }
+    removedRows.findAffectedViews(table, range, startOffset);
   }
 
   /** Returns the number of rows sent. */

@@ -8,6 +8,7 @@ import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.message.CatalogMessage.CatalogChange;
 import io.termflow.protocol.message.CatalogMessage.Rebalance;
 import io.termflow.protocol.message.CatalogMessage.SetDraining;
+import io.termflow.protocol.model.Checkpoint;
 import io.termflow.sql.ast.QualifiedName;
 import io.termflow.sql.binder.BoundStatement;
 import java.util.concurrent.locks.LockSupport;
@@ -17,7 +18,6 @@ import java.util.concurrent.locks.LockSupport;
  * wait.
  */
 final class PlacementProcedures {
-  private static final int FULL_COPY_COUNT = 3;
   private static final long POLL_INTERVAL_NANOS = 250_000_000;
 
   private final Execution execution;
@@ -79,14 +79,14 @@ final class PlacementProcedures {
       }
       LockSupport.parkNanos(POLL_INTERVAL_NANOS);
     }
-    if (progress.destinationCount() < FULL_COPY_COUNT) {
+    if (progress.destinationCount() < Checkpoint.COPY_COUNT) {
       execution.session.client.sendNotice(
           "without "
               + target
               + ", checkpoints have only "
               + progress.destinationCount()
               + " of "
-              + FULL_COPY_COUNT
+              + Checkpoint.COPY_COUNT
               + " copies, one per remaining failure domain");
     }
   }

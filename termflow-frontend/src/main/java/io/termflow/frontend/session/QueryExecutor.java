@@ -37,8 +37,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a statement's query over views, tables and system tables. */
 final class QueryExecutor {
-  /** For how long the workers serve an epoch after it was pinned. */
-  private static final long PIN_MILLIS = 30_000;
 
   private static final long MIN_PINNED_RETRY_MILLIS = 2000;
 
@@ -256,7 +254,8 @@ final class QueryExecutor {
     long pinnedMillis =
         requireNonNull(session.transaction.pinnedViews.get(view.id())).pinnedMillis();
     return Math.max(
-        MIN_PINNED_RETRY_MILLIS, pinnedMillis + PIN_MILLIS - cluster.getMonotonicMillis());
+        MIN_PINNED_RETRY_MILLIS,
+        pinnedMillis + CommittedEpoch.PIN_MILLIS - cluster.getMonotonicMillis());
   }
 
   private SystemSnapshot getSystemSnapshot() {

@@ -13,7 +13,6 @@ import io.termflow.frontend.backup.BackupRecord;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.cluster.ClusterGateway;
 import io.termflow.frontend.cluster.ViewWaiter;
-import io.termflow.frontend.copy.CopyInput;
 import io.termflow.frontend.kafka.KafkaError;
 import io.termflow.frontend.kafka.KafkaService;
 import io.termflow.protocol.message.CatalogMessage;
@@ -316,24 +315,5 @@ final class RestoreExecutor {
 
   private CatalogVersion getCatalog() {
     return session.services.catalogCache().getCurrent(execution.cancellation);
-  }
-
-  private static final class CopyStream extends InputStream {
-    private final CopyInput input;
-
-    CopyStream(CopyInput input) {
-      this.input = input;
-    }
-
-    @Override
-    public int read() {
-      byte[] next = new byte[1];
-      return read(next, 0, 1) < 0 ? -1 : next[0] & 0xFF;
-    }
-
-    @Override
-    public int read(byte[] target, int offset, int length) {
-      return length == 0 ? 0 : input.readBytes(target, offset, length);
-    }
   }
 }

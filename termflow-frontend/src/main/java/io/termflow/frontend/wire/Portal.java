@@ -59,7 +59,7 @@ final class Portal implements AutoCloseable {
   }
 
   /** Sends up to {@code maxRowCount} rows, or all if that is not positive. */
-  void execute(MessageWriter writer, int maxRowCount) {
+  void executeStatement(MessageWriter writer, int maxRowCount) {
     if (result != null && result.columns() == null) {
       throw new TermflowException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "portal has already run");

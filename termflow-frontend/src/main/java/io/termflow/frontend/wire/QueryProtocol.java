@@ -183,7 +183,7 @@ final class QueryProtocol implements AutoCloseable {
 
   private void executePortal(Portal portal, int maxRowCount) {
     boolean wasInTransaction = session.isInTransaction();
-    portal.execute(writer, maxRowCount);
+    portal.executeStatement(writer, maxRowCount);
     if (wasInTransaction && !session.isInTransaction()) {
       closePortals();
     }

@@ -36,7 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The {@link LogClient} that talks to the log servers of a cluster. */
+/** The {@link LogClient} that sends requests to the log servers of a cluster. */
 public final class RemoteLogClient implements LogClient {
   /** The limit on the encoded rows of one statement. */
   public static final int MAX_STATEMENT_BYTES = 256 << 20;

@@ -89,8 +89,8 @@ public final class Block implements ColumnSource {
   }
 
   /**
-   * Returns {@code selection} as a subset if it is a sparse part of this block and there is room,
-   * and otherwise unchanged.
+   * Returns {@code selection} as a subset if it is a sparse part of this block and there is
+   * capacity, and otherwise unchanged.
    */
   public Selection shareRows(Selection selection) {
     int[] rows = selection.rows();
@@ -98,7 +98,7 @@ public final class Block implements ColumnSource {
         || selection.source() != this
         || rows.length < MIN_SUBSET_ROW_COUNT
         || rows.length > getRowCount() / MIN_SUBSET_DIVISOR
-        || !hasRoom(rows.length)
+        || !hasCapacity(rows.length)
         || subsetRowCapacity.get() < rows.length) {
       return selection;
     }
@@ -112,24 +112,26 @@ public final class Block implements ColumnSource {
 
   /**
    * Remembers {@code selection}, which has {@code newIndexCount} row indexes of its own, if there
-   * is room.
+   * is capacity.
    */
   public void putSelection(Long filterId, Selection selection, int newIndexCount) {
-    if (hasRoom(newIndexCount)) {
+    if (hasCapacity(newIndexCount)) {
       selectionCapacity.addAndGet(-newIndexCount - SELECTION_OVERHEAD_INDEXES);
       selections.put(filterId, selection);
     }
   }
 
   /**
-   * Small selections save the most work per byte, so a large one may not take the last of the room.
+   * Small selections save the most work per byte, so a large one may not take the last of the
+   * capacity.
    */
-  private boolean hasRoom(int indexCount) {
+  private boolean hasCapacity(int indexCount) {
     return selectionCapacity.get() > 3 * indexCount;
   }
 
   /**
-   * Returns the memory use with as many selections as there is room for; dictionaries count once.
+   * Returns the memory use with as many selections as there is capacity for; dictionaries count
+   * once.
    */
   long estimateBytes() {
     return 256

@@ -17,7 +17,7 @@ public sealed interface LogCommand {
   /** Holds back the next part of a large payload, until its statement commits. */
   record StorePiece(long statementId, byte[] bytes) implements LogCommand {}
 
-  /** Forgets the statements that an earlier leader left incomplete. */
+  /** Discards the statements that an earlier leader left incomplete. */
   record DiscardPieces() implements LogCommand {}
 
   /**

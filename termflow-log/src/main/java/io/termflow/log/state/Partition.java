@@ -80,7 +80,7 @@ public final class Partition {
             bounds.bases().stream().filter(base -> base.startOffset() >= floor).toList());
   }
 
-  /** Hands the open tail to the store. Replicas need not do this at the same offsets. */
+  /** Passes the open tail to the store. Replicas need not do this at the same offsets. */
   public synchronized void sealTail() {
     if (!openBlocks.isEmpty()) {
       mergeTail();

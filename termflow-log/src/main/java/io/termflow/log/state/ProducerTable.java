@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The latest write of every named producer, and of the most recent generated ones. */
 public final class ProducerTable {
-  /** A generated producer is forgotten after this many others have written. */
+  /** A generated producer is evicted after this many others have written. */
   static final int MAX_GENERATED_COUNT = 1 << 15;
 
   /** It has either a {@code result} or a {@code refusal}. */

@@ -163,7 +163,7 @@ public final class SegmentStore {
     }
   }
 
-  /** Records durably that the rows below {@code offset} are gone, and deletes their segments. */
+  /** Records durably that the rows below {@code offset} are removed, and deletes their segments. */
   public void raiseFloor(long offset) {
     if (offset > getFloorOffset()) {
       Frame.replaceFile(disk, floorPath, offset, new byte[0]);

@@ -14,7 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
 /**
- * The decoded rows of one table, mapped into memory, so that Flink pays nothing to fetch or parse
+ * The decoded rows of one table, mapped into memory, so that Flink spends no time to fetch or parse
  * them. The files last for one run: TABLE.sql has the definition, TABLE.text the dictionary, and
  * TABLE.rows the block count, an index entry per block and the fixed-width rows. A block is one
  * COPY, sorted by region.

@@ -56,7 +56,7 @@ public final class FlinkCluster implements AutoCloseable {
       int slotCount =
           Math.ceilDiv(jobs.stream().mapToInt(FlinkJob::getSlotCount).sum(), survivorCount);
       int viewsPerSlot = jobs.stream().mapToInt(job -> job.sinkGroups().size()).max().orElseThrow();
-      // Managed memory is allocated on demand, so a generous limit costs nothing.
+      // Managed memory is allocated on demand, so a high limit costs nothing.
       return new Size(
           taskManagerCount,
           slotCount,

@@ -64,7 +64,7 @@ public final class LeaderClient implements CoordinatorClient {
     long nowMillis = loop.getMonotonicMillis();
     for (PendingCall<?> call : List.copyOf(pendingCalls)) {
       if (nowMillis >= call.startMillis + call.timeoutMillis) {
-        call.fail(
+        call.failCall(
             new TermflowException(
                 SqlState.CANNOT_CONNECT_NOW,
                 "no coordinator leader answered in "
@@ -111,7 +111,7 @@ public final class LeaderClient implements CoordinatorClient {
             isInFlight = false;
             lastError = failure.getMessage();
             if (!failure.getSqlState().isRetryable()) {
-              fail(failure);
+              failCall(failure);
             } else if (target.equals(leader)) {
               target.connection().close();
               finder.startSearch();
@@ -121,7 +121,7 @@ public final class LeaderClient implements CoordinatorClient {
           });
     }
 
-    void fail(TermflowException failure) {
+    void failCall(TermflowException failure) {
       pendingCalls.remove(this);
       future.completeExceptionally(failure);
     }

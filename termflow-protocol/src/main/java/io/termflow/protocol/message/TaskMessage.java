@@ -51,7 +51,7 @@ public sealed interface TaskMessage extends Message {
    */
   record HolderPolicy(List<WorkerEndpoint> candidates, int copyCount) {}
 
-  /** Sent when a candidate dies or returns, or the number of live failure domains changes. */
+  /** Sent when a candidate fails or returns, or the number of live failure domains changes. */
   record UpdateHolders(TaskId task, HolderPolicy holders) implements TaskMessage {}
 
   /**

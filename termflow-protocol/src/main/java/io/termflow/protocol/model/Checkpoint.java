@@ -9,6 +9,9 @@ import java.util.List;
  * @param stateBytes the memory that the restored state occupies
  */
 public record Checkpoint(List<ChunkRange> ranges, long stateBytes) {
+  /** The number of failure domains that store each chunk, if that many are alive. */
+  public static final int COPY_COUNT = 3;
+
   /**
    * The chunks {@code [firstSequence, endSequence)} that the task wrote in {@code term}.
    *

@@ -16,4 +16,7 @@ public record CommittedEpoch(
     long timeMicros,
     List<PartitionRange> offsets,
     List<Checkpoint> checkpoints,
-    List<String> owners) {}
+    List<String> owners) {
+  /** For how long a transaction can read an epoch after it has pinned it. */
+  public static final long PIN_MILLIS = 30_000;
+}

@@ -41,7 +41,7 @@ public interface Connection {
   /**
    * Moves this connection's system calls to {@code socketLoop}, a loop of the same node, unless
    * they have been moved. Callbacks stay on the connection's loop, and received messages wait up to
-   * 2 ms for others to share the hand-over.
+   * 2 ms for others to share the thread handoff.
    */
   default void moveSocket(EventLoop socketLoop) {}
 

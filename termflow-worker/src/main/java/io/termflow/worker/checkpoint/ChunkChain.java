@@ -92,7 +92,7 @@ final class ChunkChain {
     ranges.forEach(range -> range.holders().replaceAll((_, _) -> UNVERIFIED));
   }
 
-  /** Forgets the other holders, once {@code workers} have confirmed everything. */
+  /** Removes the other holders, once {@code workers} have confirmed everything. */
   void retainHolders(List<WorkerEndpoint> workers) {
     List<String> nodeIds = workers.stream().map(WorkerEndpoint::nodeId).toList();
     List<Range> previous = ranges;

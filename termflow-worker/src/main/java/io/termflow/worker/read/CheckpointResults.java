@@ -21,7 +21,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Results that are loaded from checkpoint chunks: for a task whose owner is gone or restoring, a
+ * Results that are loaded from checkpoint chunks: for a task whose owner is dead or restoring, a
  * suspended view, or an epoch that was pinned for longer than its owner keeps it.
  */
 final class CheckpointResults {

@@ -5,6 +5,7 @@ import io.termflow.protocol.message.ChangeMessage.ChunkSpan;
 import io.termflow.protocol.message.ChangeMessage.GetNeededChunks;
 import io.termflow.protocol.message.ChangeMessage.ViewChunks;
 import io.termflow.protocol.message.TaskMessage.TaskId;
+import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ChunkCollector {
   private static final long INTERVAL_MILLIS = 4000;
-  private static final long PIN_MILLIS = 31_000;
+  private static final long PIN_MILLIS = CommittedEpoch.PIN_MILLIS + 1000;
   private static final long VERIFICATION_INTERVAL_MILLIS = 600_000;
 
   /** The sequence numbers {@code [first, end)}. */

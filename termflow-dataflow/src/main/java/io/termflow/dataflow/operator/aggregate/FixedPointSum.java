@@ -22,7 +22,7 @@ import java.math.BigInteger;
 final class FixedPointSum extends SumAccumulator {
   private static final int MAX_PRECISION = 38;
 
-  /** Leaves room in a buffer's word for the most rows, the sign and the presence bit. */
+  /** Reserves bits in a buffer's word for the most rows, the sign and the presence bit. */
   private static final int MAX_BUFFERED_VALUE_BITS =
       Long.numberOfLeadingZeros(MAX_BUFFERED_ROW_COUNT) - 2;
 

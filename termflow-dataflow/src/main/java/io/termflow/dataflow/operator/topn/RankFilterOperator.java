@@ -17,7 +17,7 @@ import java.util.List;
 /**
  * Executes {@link PlanNode.RankFilter}. Each group hashes its members into {@code rankCount}
  * buckets that keep their best value. Different buckets hold different members, so that many
- * members are at least as good as the worst bucket. Forgetting a group only passes more rows, so
+ * members are at least as good as the worst bucket. Evicting a group only passes more rows, so
  * nothing is checkpointed.
  */
 public final class RankFilterOperator implements Operator {
@@ -72,7 +72,7 @@ public final class RankFilterOperator implements Operator {
     }
   }
 
-  /** Stores the group of each row; returns false if there were too many, and forgets them all. */
+  /** Stores the group of each row; returns false if there were too many, and evicts them all. */
   private boolean findGroups(Batch batch) {
     int oldCount = groups.getRowCount();
     groups.findOrInsertRows(batch.selectColumns(node.groupKeys()), rows);
