@@ -76,6 +76,7 @@ final class BackupTest {
   @AfterEach
   void dropTables() {
     for (SqlClient client : List.of(source, target)) {
+      client.execute("DROP VIEW IF EXISTS tenant, dropped_oid");
       client.execute("DROP TABLE IF EXISTS events, counters, samples CASCADE");
       client.close();
     }
@@ -102,6 +103,12 @@ final class BackupTest {
     source.execute(
         "CREATE MATERIALIZED VIEW summary AS SELECT day, total, origin, write_count FROM days, counters");
     source.execute("CREATE MATERIALIZED VIEW sample_copy AS SELECT * FROM samples");
+    // Neither the setting nor the table exists during the restore.
+    source.execute("SET app.tenant = '7'");
+    source.execute("CREATE TABLE dropped (id integer)");
+    source.execute("CREATE VIEW tenant AS SELECT current_setting('app.tenant')::integer AS id");
+    source.execute("CREATE VIEW dropped_oid AS SELECT 'dropped'::regclass");
+    source.execute("DROP TABLE dropped");
     source.execute("CREATE USER loader WRITER PASSWORD 'secret'");
 
     var isStopped = new AtomicBoolean();
@@ -189,6 +196,8 @@ final class BackupTest {
             "SELECT input_name, partition_id FROM termflow.get_epoch('Daily totals')")) {
       assertEquals(queryRows(source, query), queryRows(target, query), query);
     }
+    target.execute("SET app.tenant = '8'");
+    assertEquals(8, queryNumber(target, "TABLE tenant"));
     assertFailure(runRestore(), "cannot restore into a cluster that has relations");
     try (Connection connection =
         java.sql.DriverManager.getConnection(

@@ -238,7 +238,7 @@ final class RestoreExecutor {
         Binder.bindStatement(
                 SqlParser.parseStatements(sql).getFirst(),
                 List.of(),
-                new SessionCatalog(getCatalog(), session.getSettings()),
+                SessionCatalog.createForRestore(getCatalog(), session.getSettings()),
                 ZoneId.of(saved.timeZone()))
             .statement();
     Relation view =

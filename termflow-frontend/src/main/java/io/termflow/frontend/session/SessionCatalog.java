@@ -27,9 +27,24 @@ final class SessionCatalog implements Catalog {
   private final Settings settings;
   private final Map<Long, Expression> epochArguments = new HashMap<>();
 
+  private final boolean isRestoring;
+
   SessionCatalog(CatalogVersion catalog, Settings settings) {
+    this(catalog, settings, /* isRestoring= */ false);
+  }
+
+  private SessionCatalog(CatalogVersion catalog, Settings settings, boolean isRestoring) {
     this.catalog = catalog;
     this.settings = settings;
+    this.isRestoring = isRestoring;
+  }
+
+  /**
+   * Returns a catalog in which current_setting and a cast to regclass yield NULL. A restore needs
+   * only their types, and the setting or relation that a plain view names may not exist.
+   */
+  static SessionCatalog createForRestore(CatalogVersion catalog, Settings settings) {
+    return new SessionCatalog(catalog, settings, /* isRestoring= */ true);
   }
 
   Map<Long, Expression> getEpochArguments() {
@@ -62,6 +77,9 @@ final class SessionCatalog implements Catalog {
 
   @Override
   public @Nullable Expression findFunction(String name, List<Expression> arguments) {
+    if (isRestoring && (name.equals("current_setting") || name.equals("regclass"))) {
+      return Expressions.createNull(name.equals("regclass") ? DataType.BIGINT : DataType.TEXT);
+    }
     return switch (name + "/" + arguments.size()) {
       case "version/0" ->
           Expressions.createText(

@@ -78,7 +78,7 @@ final class ClusterDatabase implements TestedDatabase {
         Answer answer = finishTransaction("TABLE " + name);
         List<String> errors =
             client.queryRows(
-                "SELECT last_error FROM termflow.views WHERE state = 'suspended' AND view_name = '"
+                "SELECT last_error FROM termflow.views WHERE state = 'SUSPENDED' AND view_name = '"
                     + name
                     + "'",
                 row -> row.getString(1));
