@@ -82,10 +82,14 @@ public final class Block implements ColumnSource {
     subsetRowCapacity.set(SUBSET_COPY_COUNT * getRowCount());
   }
 
-  /** Frees the subsets, which {@link #estimateBytes} does not count. */
+  /**
+   * Frees the subsets, which {@link #estimateBytes} does not count. Readers that are behind get all
+   * the room for selections.
+   */
   void releaseSubsets() {
     subsetRowCapacity.set(0);
-    selections.values().removeIf(selection -> selection.source() != this);
+    selections.clear();
+    selectionCapacity.set(SELECTION_INDEXES_PER_ROW * getRowCount());
   }
 
   /**

@@ -65,16 +65,20 @@ class BlockTest {
     Block block = createBlock(new Batch(ROW_COUNT, List.of(), null));
     Selection selection = new Selection(block, IntStream.range(0, ROW_COUNT / 10).toArray());
     Selection shared = block.shareRows(selection);
-    block.putSelection(1L, shared, shared.getRowCount());
-    block.putSelection(2L, selection, selection.getRowCount());
     assertEquals(
         19,
         IntStream.range(0, 100).filter(_ -> block.shareRows(selection).source() != block).count());
+    block.putSelection(1L, shared, shared.getRowCount());
+    for (long filterId = 2; filterId < 100; filterId++) {
+      block.putSelection(filterId, selection, selection.getRowCount());
+    }
+    assertNull(block.getSelection(99L));
 
     block.enableSubsets();
     block.releaseSubsets();
     assertNull(block.getSelection(1L));
-    assertSame(selection, block.getSelection(2L));
+    block.putSelection(99L, selection, selection.getRowCount());
+    assertSame(selection, block.getSelection(99L));
     assertSame(selection, block.shareRows(selection));
   }
 
