@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,7 +93,7 @@ public final class RunAnalysis {
                     + ","
                     + nowAgeNanos / 1_000_000
                     + ","
-                    + latencyNanos / 1000 / 1e3
+                    + TimeUnit.NANOSECONDS.toMicros(latencyNanos) / 1e3
                     + ","
                     + (epoch == null ? "" : epoch.number())
                     + ","

@@ -20,13 +20,6 @@ import java.util.TreeMap;
 final class TrainingWorkload {
   private static final Duration DURATION = Duration.ofSeconds(12);
   private static final int MAX_ROWS_PER_WRITE = 40_000;
-  private static final String INSERT =
-      """
-      INSERT INTO orders SELECT n, n * 7919 %% 50021 * (n %% 97) / 96, n * 31 %% 1009 %% (1 + n %% 500),
-        n * 104729 %% 101, nullif(n * 13 %% 11 %% 6, 0), n * 17 %% 10007 / 1000.0::float8,
-        nullif(n * 37 %% 9973, 0), 'state' || n * 11 %% 53 %% 8,
-        now() - n * 7 %% 1013 * INTERVAL '1 millisecond'
-      FROM generate_series(%d::bigint, %d) n""";
 
   private TrainingWorkload() {}
 
@@ -54,7 +47,7 @@ final class TrainingWorkload {
       for (int round = 0; System.nanoTime() < endNanos; round++) {
         long firstId = (long) round * MAX_ROWS_PER_WRITE;
         statement.execute(
-            INSERT.formatted(firstId, firstId + (MAX_ROWS_PER_WRITE >> (round % 3 * 2)) - 1));
+            formatInsert(firstId, firstId + (MAX_ROWS_PER_WRITE >> (round % 3 * 2)) - 1));
         statement.execute(
             "UPDATE accounts SET kind = 'kind" + round % 3 + "' WHERE account = " + round);
         String view = views.get(round % views.size());
@@ -84,5 +77,15 @@ final class TrainingWorkload {
       }
     }
     return values;
+  }
+
+  private static String formatInsert(long firstId, long lastId) {
+    return """
+      INSERT INTO orders SELECT n, n * 7919 %% 50021 * (n %% 97) / 96, n * 31 %% 1009 %% (1 + n %% 500),
+        n * 104729 %% 101, nullif(n * 13 %% 11 %% 6, 0), n * 17 %% 10007 / 1000.0::float8,
+        nullif(n * 37 %% 9973, 0), 'state' || n * 11 %% 53 %% 8,
+        now() - n * 7 %% 1013 * INTERVAL '1 millisecond'
+      FROM generate_series(%d::bigint, %d) n"""
+        .formatted(firstId, lastId);
   }
 }
