@@ -27,6 +27,10 @@ pushes; its lease counts from sending that request.
 pending commit, no revocation for catalog changes, and a shorter expiry at the leader. Removing the new
 leader's wait survived, because a simulated election outlasts a lease; that wait now has a direct test.
 
+`model/leases.pml` checks the protocol exhaustively, with elections that take no time: 8.2 million states
+in 26 s, and each of six variants without a safeguard violates P3. A first version with three leases
+that were never removed did not finish in 280 s; two reusable ones allow any number in sequence.
+
 ## Caching
 
 A committed epoch is immutable, so the cache needs no invalidation. It has two levels.

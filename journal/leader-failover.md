@@ -33,8 +33,8 @@ normal 0.35 s. The second run after the change had fewer reads and more writers.
 | Log leader frozen | 1.93, 1.49, 2.51 s | 1.11, 1.76, (6.73) s | (3.07), 1.18 s |
 
 No view was reset. For 3.86 and 3.07 s, views were 2 to 10 s stale between the faults too. For 6.73 s,
-the replica killed 11 s earlier was still starting, so there was no quorum: a restarted member is
-listed as `ALIVE` before it can vote. The 2.11 and 4.83 s had a new leader within 0.7 s, and coincided
+the replica killed 11 s earlier was still starting, so there was no quorum: a restarted member was
+listed as `ALIVE` before it could vote ([member-readiness.md](member-readiness.md)). The 2.11 and 4.83 s had a new leader within 0.7 s, and coincided
 with other jobs' load; their cause was not established.
 
 One more run had quiet cores (load average 10), with a steady p99 of 0.33 s. The worst staleness was

@@ -5,12 +5,18 @@ import io.termflow.cli.cluster.ClusterSize;
 import io.termflow.cli.cluster.LocalCluster;
 import io.termflow.cli.cluster.NodeProcess;
 import io.termflow.cli.cluster.Ports;
+import io.termflow.cli.cluster.Readiness;
 import io.termflow.protocol.runtime.NodeConfig.Role;
 import io.termflow.protocol.system.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -149,19 +155,47 @@ final class ClusterCommand {
   void printStatus(@Mixin DataDirectory directory) throws IOException {
     LocalCluster cluster = LocalCluster.open(directory.path);
     String format = "%-15s %-12s %-10s %-8s %-8s %-9s %s%n";
+    Map<String, NodeProcess> processes = new HashMap<>();
+    for (ClusterLayout.Node node : cluster.getLayout().nodes()) {
+      cluster.findProcess(node.id()).ifPresent(process -> processes.put(node.id(), process));
+    }
+    Set<String> unreadyIds = listUnreadyNodes(cluster, processes);
     System.out.printf(format, "NODE", "ROLE", "HOST", "STATE", "PID", "SQL PORT", "DASHBOARD");
     for (ClusterLayout.Node node : cluster.getLayout().nodes()) {
-      Optional<NodeProcess> process = cluster.findProcess(node.id());
+      Optional<NodeProcess> process = Optional.ofNullable(processes.get(node.id()));
+      String runningState = unreadyIds.contains(node.id()) ? "starting" : "running";
       System.out.printf(
           format,
           node.id(),
           node.role().name().toLowerCase(Locale.ROOT),
           node.hostId(),
-          process.map(running -> running.isFrozen() ? "frozen" : "running").orElse("stopped"),
+          process.map(running -> running.isFrozen() ? "frozen" : runningState).orElse("stopped"),
           process.map(running -> Long.toString(running.id())).orElse("-"),
           node.role() == Role.FRONTEND ? cluster.getLayout().getSqlAddress(node).port() : "-",
           node.role() == Role.FRONTEND ? cluster.getLayout().getDashboardUrl(node) : "-");
     }
+  }
+
+  /** Asks the first frontend that is running; if that fails, warns and returns no node. */
+  private static Set<String> listUnreadyNodes(
+      LocalCluster cluster, Map<String, NodeProcess> processes) {
+    for (ClusterLayout.Node node : cluster.getLayout().getNodes(Role.FRONTEND)) {
+      NodeProcess process = processes.get(node.id());
+      if (process != null && !process.isFrozen()) {
+        try {
+          return new Readiness(cluster, processes)
+              .listUnreadyNodes(cluster.getLayout().getSqlAddress(node), Duration.ofSeconds(3));
+        } catch (SQLException failure) {
+          System.err.println(
+              "termflow: STATE shows only the processes, because "
+                  + node.id()
+                  + " did not list the nodes: "
+                  + failure.getMessage());
+          break;
+        }
+      }
+    }
+    return Set.of();
   }
 
   @Command(name = "stop", description = "Stop every node. The data stays.")

@@ -54,6 +54,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
   private final GroupLayout layout;
   private final StateMachine target;
   private final long snapshotIntervalBytes;
+  private final long startMillis;
   private final StorageMarker marker;
   private final RaftLogFiles logFiles;
   private final VoteGuard guard;
@@ -67,7 +68,11 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("raft-submit").factory());
   private volatile RaftServer.@Nullable Division division;
   private volatile boolean isClosed;
+  private volatile long openingMillis;
   private volatile boolean hasWaitingReads;
+
+  /** Unlike {@link VoteGuard#isRecovered}, true only once the storage marker is written. */
+  private volatile boolean hasRecovered;
 
   // Confined to the submitter.
   private final ClientId clientId = ClientId.randomId();
@@ -94,12 +99,14 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
     this.loop = loop;
     this.layout = layout;
     this.target = target;
+    startMillis = loop.getMonotonicMillis();
     this.snapshotIntervalBytes = snapshotIntervalBytes;
     marker =
         new StorageMarker(environment.getDisk(), environment.getConfig().dataDirectory(), layout);
     logFiles = new RaftLogFiles(marker.getGroupDirectory());
     guard =
         new VoteGuard(layout.getMemberCount(), marker.verifyStorage(), loop::getMonotonicMillis);
+    hasRecovered = guard.isRecovered();
     lease = new LeaderLease(layout.getMajority());
     selector = new CandidateSelector(layout.selfIndex(), layout.getMajority());
     this.failureHandler = failureHandler;
@@ -143,6 +150,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
     RaftServer.Division member = server.getDivision(group.getGroupId());
     division = member;
     server.start();
+    openingMillis = loop.getMonotonicMillis() - startMillis;
     guard.startRecovery();
     transport.startServing(member);
     for (int peerIndex : layout.getPeerIndexes()) {
@@ -208,9 +216,12 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
         if (guard.finishRecovery(stateMachine.getAppliedEntry()) && !isClosed) {
           marker.markRecovered();
           LOGGER.info(
-              "Raft member {} has recovered at {}",
+              "Raft member {} has recovered at {} after {} ms, of which {} ms opened its log",
               layout.selfIndex(),
-              stateMachine.getAppliedEntry());
+              stateMachine.getAppliedEntry(),
+              loop.getMonotonicMillis() - startMillis,
+              openingMillis);
+          hasRecovered = true;
         }
         long overdueMillis = guard.getSilenceMillis() - VoteGuard.VOTE_DELAY_MILLIS;
         Thread.sleep(
@@ -352,6 +363,11 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
       hasWaitingReads = true;
     }
     return result;
+  }
+
+  @Override
+  public boolean isRecovering() {
+    return isClosed || !hasRecovered;
   }
 
   private boolean hasLease() {

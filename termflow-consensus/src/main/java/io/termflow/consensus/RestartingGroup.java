@@ -68,6 +68,11 @@ final class RestartingGroup implements ConsensusGroup {
     return member.confirmLeadership(term);
   }
 
+  @Override
+  public boolean isRecovering() {
+    return member.isRecovering();
+  }
+
   private void handleFailure(Throwable failure) {
     if (isDiskFull(failure) || freeBytes.getAsLong() < MIN_FREE_BYTES) {
       hasFailedWrite = true;

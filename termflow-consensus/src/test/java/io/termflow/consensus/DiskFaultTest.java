@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.consensus.TestGroup.Replica;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -33,6 +34,21 @@ class DiskFaultTest {
         release.complete(true);
       }
       group.waitUntilConverged();
+    }
+  }
+
+  /** At a quota the file system still reports free space, so only the error shows the cause. */
+  @Test
+  void memberResumesAfterExceedingItsQuota() throws Exception {
+    LogWorkers workers = LogWorkers.observeWorkers();
+    try (TestGroup group = new TestGroup(directory, 1)) {
+      group.startAll();
+      Replica member = group.appendValues(5, 4);
+      long term = member.leaderTerm;
+      workers.failWorker(GroupLayout.toPeerId(0), new IOException("Disk quota exceeded"));
+      group.appendValues(5, 4);
+      group.waitUntilConverged();
+      assertTrue(member.leaderTerm > term, "the Raft server was not restarted");
     }
   }
 
@@ -67,12 +83,14 @@ class DiskFaultTest {
         Replica leader = group.appendValues(1, 4);
         leader.freeBytes.set(0);
         TestGroup.waitUntil(() -> leader.leaderTerm == 0);
+        assertTrue(leader.group.isRecovering());
         if (memberCount > 1) {
           group.appendValues(valueCount, 8 << 10);
         }
         leader.freeBytes.set(Long.MAX_VALUE);
         group.appendValues(3, 4);
         group.waitUntilConverged();
+        TestGroup.waitUntil(() -> !leader.group.isRecovering());
       }
     }
   }

@@ -122,6 +122,20 @@ final class TestGroup implements AutoCloseable {
     return directory.resolve("member-" + index);
   }
 
+  Path findLogDirectory(int index) throws IOException {
+    return findEntry(findEntry(getDirectory(index).resolve("raft"), "*"), "current");
+  }
+
+  Path findOpenSegment(int index) throws IOException {
+    return findEntry(findLogDirectory(index), "log_inprogress_*");
+  }
+
+  private static Path findEntry(Path parent, String glob) throws IOException {
+    try (var entries = Files.newDirectoryStream(parent, glob)) {
+      return entries.iterator().next();
+    }
+  }
+
   Replica getReplica(int index) {
     return replicas[index];
   }

@@ -7,12 +7,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,7 +30,7 @@ class TornWriteTest {
       group.startAll();
       group.appendValues(2, 4);
       group.stopAll();
-      Path segment = findOpenSegment(group);
+      Path segment = group.findOpenSegment(0);
       byte[] intact = Files.readAllBytes(segment);
       byte[] torn = Arrays.copyOf(intact, 64 << 10);
       Arrays.fill(torn, intact.length, intact.length + ENTRY_BYTES, (byte) 1);
@@ -53,7 +51,7 @@ class TornWriteTest {
       group.startAll();
       group.appendValues(3, 4);
       group.stopAll();
-      Path segment = findOpenSegment(group);
+      Path segment = group.findOpenSegment(0);
       byte[] intact = Files.readAllBytes(segment);
       byte[] damaged = Arrays.copyOf(intact, 64 << 10);
       damaged[intact.length - 10] ^= 1;
@@ -65,15 +63,6 @@ class TornWriteTest {
       assertEquals(SqlState.DATA_CORRUPTED, failure.getSqlState());
       assertTrue(failure.getMessage().contains(segment.toString()), failure.getMessage());
       assertArrayEquals(damaged, Files.readAllBytes(segment));
-    }
-  }
-
-  private static Path findOpenSegment(TestGroup group) throws IOException {
-    try (Stream<Path> files = Files.walk(group.getDirectory(0))) {
-      return files
-          .filter(file -> file.getFileName().toString().startsWith("log_inprogress_"))
-          .findFirst()
-          .orElseThrow();
     }
   }
 }

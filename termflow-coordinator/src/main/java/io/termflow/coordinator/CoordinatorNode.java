@@ -49,7 +49,7 @@ public final class CoordinatorNode {
   private final Set<Connection> subscribers = new LinkedHashSet<>();
 
   private ClusterState state = new ClusterState();
-  private @Nullable ConsensusGroup group;
+  private volatile @Nullable ConsensusGroup group;
   private @Nullable Leader leader;
 
   private CoordinatorNode(NodeEnvironment environment) {
@@ -67,7 +67,17 @@ public final class CoordinatorNode {
         environment.listen(
             List.of(new NodeEnvironment.Acceptor(node.loop, node.new RequestHandler())));
     // Every coordinator has a session with the leader, so that it appears among the nodes.
-    NodeSession.start(environment, node.loop, address, new NodeSession.Listener() {});
+    NodeSession.start(
+        environment,
+        node.loop,
+        address,
+        new NodeSession.Listener() {
+          @Override
+          public boolean isRecovering() {
+            ConsensusGroup member = node.group;
+            return member == null || member.isRecovering();
+          }
+        });
     node.loop.execute(
         () ->
             node.group =

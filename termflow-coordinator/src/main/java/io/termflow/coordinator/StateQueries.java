@@ -129,6 +129,8 @@ final class StateQueries {
   private NodeState getNodeState(NodeRecord node) {
     if (!node.isAlive()) {
       return NodeState.DEAD;
+    } else if (membership.isRecovering(node.getNodeId())) {
+      return NodeState.QUARANTINED;
     } else if (node.isDraining()) {
       return NodeState.DRAINING;
     }

@@ -289,6 +289,11 @@ final class CoordinatorBenchmark {
     }
 
     @Override
+    public boolean isRecovering() {
+      return group.isRecovering();
+    }
+
+    @Override
     public CompletableFuture<?> confirmLeadership(long term) {
       return group.confirmLeadership(term);
     }

@@ -1,6 +1,7 @@
 package io.termflow.coordinator;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.protocol.message.CatalogMessage.ChangeCatalog;
@@ -11,11 +12,14 @@ import io.termflow.protocol.message.MembershipMessage.NodeState;
 import io.termflow.protocol.message.MembershipMessage.ResetOutcome;
 import io.termflow.protocol.message.MembershipMessage.ViewStatus;
 import io.termflow.protocol.model.ViewState;
+import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.simulation.SimulatedMachine;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +49,43 @@ class LeaderChangeTest {
       cluster.waitUntilRunning();
       assertEquals(terms, cluster.getTerms(), "seed " + seed);
     }
+  }
+
+  @Test
+  void restartedCoordinatorIsQuarantinedUntilItHasCaughtUp() {
+    TestCluster cluster = new TestCluster(1, 3, 8, 4, 10);
+    String leader = cluster.getLeaderName();
+    String follower = leader.equals("coordinator-0") ? "coordinator-1" : "coordinator-0";
+    cluster.getMachine(follower).killProcess();
+    cluster.waitUntil(() -> cluster.getNodeState(follower) == NodeState.DEAD);
+
+    AtomicBoolean isRecovering = new AtomicBoolean(true);
+    CoordinatorNode.start(
+        cluster.getMachine(follower).startProcess(),
+        (_, _, _, _) ->
+            new ConsensusGroup() {
+              @Override
+              public CompletableFuture<?> appendEntry(long term, byte[] entry) {
+                throw new AssertionError("a follower appended an entry in term " + term);
+              }
+
+              @Override
+              public CompletableFuture<?> confirmLeadership(long term) {
+                throw new AssertionError("a follower confirmed its leadership of term " + term);
+              }
+
+              @Override
+              public boolean isRecovering() {
+                return isRecovering.get();
+              }
+            });
+    for (int index = 0; index < 1000; index++) {
+      assertNotEquals(NodeState.ALIVE, cluster.getNodeState(follower));
+      cluster.simulation.runFor(1);
+    }
+    assertEquals(NodeState.QUARANTINED, cluster.getNodeState(follower));
+    isRecovering.set(false);
+    cluster.waitUntil(() -> cluster.getNodeState(follower) == NodeState.ALIVE);
   }
 
   @Test

@@ -54,6 +54,11 @@ public final class LogNode {
           }
 
           @Override
+          public boolean isRecovering() {
+            return replica.isRecovering();
+          }
+
+          @Override
           public void handleRegistered(NodeSession session) {
             witness.handleRegistered(session);
           }

@@ -65,7 +65,7 @@ final class LogReplica implements ConsensusGroup.StateMachine {
   private final DiskSpace diskSpace;
   private List<Address> peers = List.of();
   private LogState.StoreRecovery recovery = this::verifyStore;
-  private @Nullable ConsensusGroup group;
+  private volatile @Nullable ConsensusGroup group;
   private @Nullable LogLeader leader;
   private volatile long leaderTerm;
   private volatile long entryCount;
@@ -129,6 +129,15 @@ final class LogReplica implements ConsensusGroup.StateMachine {
   LogStatus getStatus() {
     long term = leaderTerm;
     return term == 0 ? LogStatus.NONE : new LogStatus(term, entryCount);
+  }
+
+  /**
+   * Returns true until the member has recovered and has also applied the entries that were
+   * committed meanwhile, which its first read lease shows. May be called from any thread.
+   */
+  boolean isRecovering() {
+    ConsensusGroup member = group;
+    return member == null || member.isRecovering() || !lease.wasGranted();
   }
 
   /** May be called from any thread. */

@@ -87,7 +87,9 @@ final class PeerRecovery implements LogState.StoreRecovery {
       long fromOffset,
       CompletableFuture<Done> recovered,
       int failureCount) {
-    Connection connection = connections.getConnection(peers.get(peerIndex));
+    // Concurrent partitions each try every peer in turn, from the one that last supplied rows.
+    int index = (peerIndex + failureCount) % peers.size();
+    Connection connection = connections.getConnection(peers.get(index));
     var _ =
         connection
             .call(
@@ -97,6 +99,7 @@ final class PeerRecovery implements LogState.StoreRecovery {
                 (copied, failure) -> {
                   if (failure == null
                       && (!copied.blocks().isEmpty() || copied.floorOffset() > fromOffset)) {
+                    peerIndex = index;
                     storeBlocks(bounds, copied, recovered);
                     return;
                   }
@@ -107,8 +110,9 @@ final class PeerRecovery implements LogState.StoreRecovery {
                         fromOffset,
                         bounds.id());
                   }
-                  connection.close();
-                  peerIndex = (peerIndex + 1) % peers.size();
+                  if (failure != null) {
+                    connection.close();
+                  }
                   loop.schedule(
                       RETRY_MILLIS,
                       () -> requestBlocks(bounds, fromOffset, recovered, failureCount + 1));

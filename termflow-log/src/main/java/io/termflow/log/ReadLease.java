@@ -41,6 +41,11 @@ final class ReadLease {
     return loop.getMonotonicMillis() < expiryMillis;
   }
 
+  /** Returns whether this process has ever held the lease. May be called from any thread. */
+  boolean wasGranted() {
+    return expiryMillis != Long.MIN_VALUE;
+  }
+
   /** May be called from any thread. */
   long getLagMillis() {
     long sinceMillis = laggingSinceMillis;

@@ -89,6 +89,23 @@ class LogStorageTest {
     assertEquals(Map.of("p", 9L), log.await(log.client.getSequences(TABLE)));
   }
 
+  /** The client cannot know that the attempt on its old connection never reached a server. */
+  @Test
+  void reportsAnUnknownOutcomeIfARefusalFollowsAnUnansweredAttempt() {
+    Mutation insert = SimulatedLog.createInsert(TABLE, SimulatedLog.createRows(0, 3));
+    log.await(log.client.write(TABLE, insert, new WriteId("p", 3, new Continuation(0, 0))));
+    server.losePower();
+    log.startServer(server);
+    WriteId conflicting = new WriteId("p", 5, new Continuation(0, 0));
+    assertEquals(
+        SqlState.STATEMENT_COMPLETION_UNKNOWN,
+        log.awaitError(log.client.write(TABLE, insert, conflicting)));
+    assertEquals(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+        log.awaitError(log.client.write(TABLE, insert, conflicting)));
+    assertEquals(3, log.getRange(TABLE, 0).endOffset());
+  }
+
   @Test
   void storesAStatementOfSeveralUploadsAtomically() {
     Random random = new Random(1);

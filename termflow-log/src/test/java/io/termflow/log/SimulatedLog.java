@@ -160,6 +160,7 @@ final class SimulatedLog implements CoordinatorClient {
         .orElseThrow();
   }
 
+  /** Also makes the client replace its dead connection, so that its next write has one attempt. */
   void restartAfterPowerLoss() {
     servers.forEach(SimulatedMachine::losePower);
     servers.forEach(this::startServer);

@@ -137,6 +137,7 @@ final class SimulatedConsensus {
     private final StateMachine stateMachine;
     private final Map<Long, CompletableFuture<Boolean>> futuresByIndex = new HashMap<>();
     private final List<CompletableFuture<Boolean>> openFutures = new ArrayList<>();
+    private final long recoveryIndex = committedEntries.size();
     private long appliedIndex;
     private long snapshotIndex;
     private long ledTerm;
@@ -174,6 +175,11 @@ final class SimulatedConsensus {
       CompletableFuture<Boolean> future = createFuture(expectedTerm);
       confirmWithQuorum(expectedTerm, future);
       return future;
+    }
+
+    @Override
+    public boolean isRecovering() {
+      return appliedIndex < recoveryIndex;
     }
 
     private void confirmWithQuorum(long expectedTerm, CompletableFuture<Boolean> future) {

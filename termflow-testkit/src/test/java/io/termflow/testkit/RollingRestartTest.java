@@ -128,14 +128,12 @@ final class RollingRestartTest {
     }
     for (ClusterLayout.Node node : nodes) {
       assertTrue(
-          Waiting.waitUntil(
-              TIMEOUT,
-              Duration.ofMillis(200),
-              () ->
-                  (node.role() == Role.COORDINATOR || node.role() == Role.LOG)
-                      ? countRecoveries(cluster, node) > recoveryCounts.get(node.id())
-                      : isRegistered(cluster, client, node)),
-          node.id());
+          Waiting.waitUntil(TIMEOUT, INTERVAL, () -> isReady(cluster, client, node)), node.id());
+      if (node.role() == Role.COORDINATOR || node.role() == Role.LOG) {
+        assertTrue(
+            countRecoveries(cluster, node) > recoveryCounts.get(node.id()),
+            node.id() + " is ALIVE before it has recovered");
+      }
     }
     try (var restarted =
         new SqlClient(List.of(cluster.getLayout().getSqlAddresses().get(hostIndex % 2)), 0)) {
@@ -148,11 +146,10 @@ final class RollingRestartTest {
     assertFalse(client.queryRows(tasksQuery, _ -> true).isEmpty(), hostId + " received no task");
   }
 
-  private static boolean isRegistered(
-      LocalCluster cluster, SqlClient client, ClusterLayout.Node node) {
+  private static boolean isReady(LocalCluster cluster, SqlClient client, ClusterLayout.Node node) {
     return !client
         .queryRows(
-            "SELECT 1 FROM termflow.nodes WHERE state <> 'DEAD' AND pid = "
+            "SELECT 1 FROM termflow.nodes WHERE state IN ('ALIVE', 'DRAINING') AND pid = "
                 + cluster.findProcess(node.id()).orElseThrow().id(),
             _ -> true)
         .isEmpty();

@@ -52,7 +52,10 @@ public final class FaultInjector implements AutoCloseable {
     Waiting.waitUntil(
         Duration.ofMinutes(1),
         Duration.ofMillis(200),
-        () -> tables.getNodeIds("state = 'DEAD'").isEmpty());
+        () ->
+            tables
+                .getNodeIds("state = 'DEAD' OR (state = 'QUARANTINED' AND role <> 'worker')")
+                .isEmpty());
     try (var session = new FaultSession(context, tables)) {
       switch (scenario) {
         case KILL -> targets.failWorker(session, Signal.KILL);

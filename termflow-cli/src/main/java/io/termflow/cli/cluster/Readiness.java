@@ -17,24 +17,28 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
  * Waits until a cluster that was just launched answers SQL and, if the login is accepted, lists
  * every node as alive.
  */
-final class Readiness {
+public final class Readiness {
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
 
   /** pgJDBC reports a missing password as 08004. */
   private static final Set<String> LOGIN_REFUSALS = Set.of("28P01", "28000", "08004");
 
+  /** A worker can stay quarantined or draining across a restart. */
+  private static final String READY_NODES_QUERY =
+      "SELECT node_id, pid FROM termflow.nodes WHERE state = 'ALIVE' OR (role = 'worker' AND state <> 'DEAD')";
+
   private final LocalCluster cluster;
   private final Map<String, NodeProcess> processes;
   private String pendingCondition = "";
 
-  Readiness(LocalCluster cluster, Map<String, NodeProcess> processes) {
+  public Readiness(LocalCluster cluster, Map<String, NodeProcess> processes) {
     this.cluster = cluster;
     this.processes = processes;
   }
@@ -69,20 +73,9 @@ final class Readiness {
   }
 
   private boolean areAllNodesListed(Address frontend) {
-    Map<String, NodeProcess> missing = new TreeMap<>(processes);
-    try (Connection connection =
-            SqlConnections.connect(frontend, Duration.ofSeconds(10), createEnvironment());
-        Statement statement = connection.createStatement();
-        ResultSet rows = statement.executeQuery("SELECT node_id, pid, state FROM termflow.nodes")) {
-      while (rows.next()) {
-        // After a restart, a row may still describe the node's previous process.
-        NodeProcess process = missing.get(rows.getString(1));
-        if (process != null
-            && process.id() == rows.getLong(2)
-            && !rows.getString(3).equals("DEAD")) {
-          missing.remove(rows.getString(1));
-        }
-      }
+    Set<String> missingIds;
+    try {
+      missingIds = listUnreadyNodes(frontend, Duration.ofSeconds(10));
     } catch (SQLException failure) {
       if (LOGIN_REFUSALS.contains(String.valueOf(failure.getSQLState()))) {
         // A frontend refuses a login only after it has read the roles from a coordinator leader.
@@ -92,10 +85,30 @@ final class Readiness {
       return false;
     }
     pendingCondition =
-        missing.size()
+        missingIds.size()
             + " nodes are not ALIVE, such as "
-            + missing.keySet().stream().limit(3).toList();
-    return missing.isEmpty();
+            + missingIds.stream().limit(3).toList();
+    return missingIds.isEmpty();
+  }
+
+  /**
+   * Returns the ids of the processes that have not registered, or have not caught up with their
+   * group.
+   */
+  public Set<String> listUnreadyNodes(Address frontend, Duration timeout) throws SQLException {
+    Set<String> missingIds = new TreeSet<>(processes.keySet());
+    try (Connection connection = SqlConnections.connect(frontend, timeout, createEnvironment());
+        Statement statement = connection.createStatement();
+        ResultSet rows = statement.executeQuery(READY_NODES_QUERY)) {
+      while (rows.next()) {
+        // After a restart, a row may still describe the node's previous process.
+        NodeProcess process = processes.get(rows.getString(1));
+        if (process != null && process.id() == rows.getLong(2)) {
+          missingIds.remove(rows.getString(1));
+        }
+      }
+    }
+    return missingIds;
   }
 
   /** TLS settings for another cluster must not apply; PGUSER and PGPASSWORD do. */

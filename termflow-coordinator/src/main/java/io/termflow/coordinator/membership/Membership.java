@@ -66,6 +66,9 @@ public final class Membership {
   private final Map<String, Connection> heartbeatConnections = new HashMap<>();
   private final Set<Connection> pingedConnections = new HashSet<>();
 
+  /** Coordinators and log servers that have yet to catch up with their group. */
+  private final Set<String> recoveringNodeIds = new HashSet<>();
+
   private final LogStatusTracker logStatuses;
   private final GracePeriod gracePeriod;
   private @Nullable Listener listener;
@@ -107,6 +110,10 @@ public final class Membership {
   /** Returns whether a worker without a session is likely to register soon with this new leader. */
   public boolean isExpected(String nodeId) {
     return !hasSession(nodeId) && gracePeriod.isExpected(nodeId);
+  }
+
+  public boolean isRecovering(String nodeId) {
+    return recoveringNodeIds.contains(nodeId);
   }
 
   public boolean isQuarantined(NodeRecord worker) {
@@ -206,6 +213,10 @@ public final class Membership {
     if (node.info().role() == NodeConfig.Role.LOG) {
       logSessions.add(session);
     }
+    if (isNewIncarnation && !node.isWorker() && node.info().role() != NodeConfig.Role.FRONTEND) {
+      // Its first heartbeat follows the response at once, and reports the actual state.
+      recoveringNodeIds.add(node.getNodeId());
+    }
     if (node.isWorker()) {
       gracePeriod.recordWorker(isNewProcess, isNewIncarnation, clock.getMillis());
       requireNonNull(listener).handleWorkerRegistered(node, isNewIncarnation, request.tasks());
@@ -224,6 +235,11 @@ public final class Membership {
       heartbeatConnections.put(heartbeat.nodeId(), connection);
       detector.setHeapSize(heartbeat.nodeId(), heartbeat.heapBytes());
       logStatuses.recordLogStatus(heartbeat.nodeId(), heartbeat.log());
+      if (heartbeat.isRecovering()) {
+        recoveringNodeIds.add(heartbeat.nodeId());
+      } else {
+        recoveringNodeIds.remove(heartbeat.nodeId());
+      }
     }
     // Without a log server to confirm it, this may be an empty or older replacement of the real
     // coordinator, which a node that remembered its position would stop.
@@ -348,6 +364,7 @@ public final class Membership {
           if (session != null) {
             session.connection().close();
           }
+          recoveringNodeIds.remove(member.nodeId());
           NodeRecord node = state.getNodes().getNode(member.nodeId());
           if (node.isWorker()) {
             recordFailure(node);

@@ -12,17 +12,18 @@ import io.termflow.protocol.message.TaskMessage.TaskId;
 import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.CommittedEpoch;
 import java.util.ArrayDeque;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Replaces the lost copies of checkpoints that no task repairs: those of views that do not commit,
- * and the older epochs that a lagging or suspended dependent view has pinned. One range is copied
- * at a time.
+ * Replaces the lost and corrupt copies of checkpoints that no task repairs: those of views that do
+ * not commit, and the older epochs that a lagging or suspended dependent view has pinned. One range
+ * is copied, and one verified, at a time.
  */
 final class IdleCheckpointRepair {
   private static final Logger LOGGER = LoggerFactory.getLogger(IdleCheckpointRepair.class);
@@ -35,16 +36,27 @@ final class IdleCheckpointRepair {
   /** The worker keeps what it has copied, so a longer copy continues after the next check. */
   private static final long COPY_TIMEOUT_MILLIS = 60_000;
 
+  private static final long VERIFICATION_INTERVAL_MILLIS = 300_000;
+
   private record EpochId(long viewId, long epoch) {}
 
-  private record Copy(Change.AddHolder change, CopyChunks request) {}
+  /** {@code change} records a new holder, and is null if {@code targetId} is one already. */
+  private record Copy(String targetId, CopyChunks request, Change.@Nullable AddHolder change) {}
 
   private final LeaderContext context;
   private final ViewRegistry.Services services;
-  private final Queue<Copy> copies = new ArrayDeque<>();
-  private Set<EpochId> previousEpochIds = Set.of();
+  private final CopyQueue additions = new CopyQueue();
+
+  /**
+   * Copies to the existing holders, which read their own chunks and fetch only those that are
+   * missing or corrupt. They have their own queue, so that they delay no addition.
+   */
+  private final CopyQueue verifications = new CopyQueue();
+
+  /** The epochs of the previous check, each with the time of its next verification. */
+  private Map<EpochId, Long> verificationMillis = Map.of();
+
   private long nextCheckMillis;
-  private boolean isCopying;
 
   IdleCheckpointRepair(LeaderContext context, ViewRegistry.Services services) {
     this.context = context;
@@ -53,28 +65,37 @@ final class IdleCheckpointRepair {
 
   /** Called once a second. */
   void startCopies() {
-    if (isCopying || context.clock().getMillis() < nextCheckMillis) {
+    long nowMillis = context.clock().getMillis();
+    if (additions.isRunning || nowMillis < nextCheckMillis) {
       return;
     }
-    nextCheckMillis = context.clock().getMillis() + CHECK_INTERVAL_MILLIS;
+    nextCheckMillis = nowMillis + CHECK_INTERVAL_MILLIS;
     List<PinnedEpoch> epochs = context.state().getRetainedEpochs().listPins();
     for (ViewRecord view : context.state().getViews()) {
       if (view.committed() != null) {
         epochs.add(new PinnedEpoch(view.viewId(), view.committed(), view.holderIndex()));
       }
     }
-    Set<EpochId> epochIds = new HashSet<>();
+    Map<EpochId, Long> nextVerificationMillis = new HashMap<>();
     for (PinnedEpoch epoch : epochs) {
       EpochId id = new EpochId(epoch.viewId(), epoch.epoch().epoch());
-      if (epochIds.add(id) && previousEpochIds.contains(id)) {
-        planCopies(epoch);
+      Long dueMillis = verificationMillis.get(id);
+      boolean shouldVerify =
+          dueMillis != null && dueMillis <= nowMillis && !verifications.isRunning;
+      long nextMillis =
+          dueMillis == null || shouldVerify ? nowMillis + VERIFICATION_INTERVAL_MILLIS : dueMillis;
+      if (nextVerificationMillis.putIfAbsent(id, nextMillis) == null && dueMillis != null) {
+        planCopies(epoch, shouldVerify);
       }
     }
-    previousEpochIds = epochIds;
-    runNextCopy();
+    verificationMillis = nextVerificationMillis;
+    additions.runNextCopy();
+    if (!verifications.isRunning) {
+      verifications.runNextCopy();
+    }
   }
 
-  private void planCopies(PinnedEpoch pinned) {
+  private void planCopies(PinnedEpoch pinned, boolean shouldVerify) {
     NodeTable nodes = context.state().getNodes();
     CommittedEpoch epoch = pinned.epoch();
     for (int taskIndex = 0; taskIndex < epoch.checkpoints().size(); taskIndex++) {
@@ -87,43 +108,65 @@ final class IdleCheckpointRepair {
                 .map(nodes::getNode)
                 .filter(NodeRecord::isAlive)
                 .toList();
-        NodeRecord target =
-            holders.isEmpty()
-                ? null
-                : services.getHolderSelector().findAdditionalHolder(key, holders);
+        if (holders.isEmpty()) {
+          continue;
+        }
+        TaskId writer = new TaskId(pinned.viewId(), range.term(), taskIndex);
+        CopyChunks request =
+            new CopyChunks(writer, range, holders.stream().map(NodeRecord::toEndpoint).toList());
+        NodeRecord target = services.getHolderSelector().findAdditionalHolder(key, holders);
         if (target != null) {
-          TaskId writer = new TaskId(pinned.viewId(), range.term(), taskIndex);
-          copies.add(
+          additions.copies.add(
               new Copy(
+                  target.getNodeId(),
+                  request,
                   new Change.AddHolder(
-                      epoch.epoch(), writer, range.firstSequence(), target.toMember()),
-                  new CopyChunks(
-                      writer, range, holders.stream().map(NodeRecord::toEndpoint).toList())));
+                      epoch.epoch(), writer, range.firstSequence(), target.toMember())));
+        }
+        if (shouldVerify) {
+          holders.forEach(
+              holder -> verifications.copies.add(new Copy(holder.getNodeId(), request, null)));
         }
       }
     }
   }
 
-  private void runNextCopy() {
-    copies.removeIf(copy -> !context.membership().hasSession(copy.change().holder().nodeId()));
-    Copy copy = copies.poll();
-    isCopying = copy != null;
-    if (copy != null) {
-      String targetId = copy.change().holder().nodeId();
-      context
-          .loop()
-          .observe(
-              requireNonNull(context.membership().findConnection(targetId))
-                  .call(copy.request(), COPY_TIMEOUT_MILLIS),
-              _ -> context.proposer().proposeChange(copy.change(), false, _ -> runNextCopy()),
-              failure -> {
-                LOGGER.warn(
-                    "worker {} cannot copy the checkpoint of {}: {}",
-                    targetId,
-                    copy.change().writer(),
-                    failure.getMessage());
-                runNextCopy();
-              });
+  /** Runs its copies one at a time. */
+  private final class CopyQueue {
+    final Queue<Copy> copies = new ArrayDeque<>();
+    boolean isRunning;
+
+    void runNextCopy() {
+      while (!copies.isEmpty() && !context.membership().hasSession(copies.element().targetId())) {
+        copies.remove();
+      }
+      Copy copy = copies.poll();
+      isRunning = copy != null;
+      if (copy != null) {
+        context
+            .loop()
+            .observe(
+                requireNonNull(context.membership().findConnection(copy.targetId()))
+                    .call(copy.request(), COPY_TIMEOUT_MILLIS),
+                _ -> finishCopy(copy),
+                failure -> {
+                  LOGGER.warn(
+                      "worker {} cannot copy the checkpoint of {}: {}",
+                      copy.targetId(),
+                      copy.request().writer(),
+                      failure.getMessage());
+                  runNextCopy();
+                });
+      }
+    }
+
+    private void finishCopy(Copy copy) {
+      Change.AddHolder change = copy.change();
+      if (change == null) {
+        runNextCopy();
+      } else {
+        context.proposer().proposeChange(change, false, _ -> runNextCopy());
+      }
     }
   }
 }

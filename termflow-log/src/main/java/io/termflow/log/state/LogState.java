@@ -15,6 +15,7 @@ import io.termflow.log.storage.SegmentStores;
 import io.termflow.protocol.message.LogMessage.WriteResult;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * producers; the rows are in each server's segments, which are synced before the snapshot is taken.
  */
 public final class LogState {
+  /** Several partitions are restored at once, so that transfers overlap with writes and syncs. */
+  private static final int CONCURRENT_RECOVERY_COUNT = 4;
+
   private static final int MAX_DROPPED_TABLE_COUNT = 4096;
 
   /** Ensures that a partition's store reaches {@code bounds.endOffset()}. */
@@ -140,29 +144,33 @@ public final class LogState {
   public CompletableFuture<?> restoreSnapshot(byte[] bytes, StoreRecovery recovery) {
     LogSnapshot snapshot =
         DiskFormat.LOG.decodeRecord(LogSnapshot.class, bytes, "the log's snapshot");
-    CompletableFuture<?> recovered = stores.deleteTables(new HashSet<>(snapshot.droppedTableIds()));
-    for (PartitionBounds bounds : snapshot.partitions()) {
-      recovered = recovered.thenCompose(_ -> recovery.recoverStore(bounds));
+    CompletableFuture<?>[] sequences = new CompletableFuture<?>[CONCURRENT_RECOVERY_COUNT];
+    Arrays.fill(sequences, stores.deleteTables(new HashSet<>(snapshot.droppedTableIds())));
+    for (int index = 0; index < snapshot.partitions().size(); index++) {
+      PartitionBounds bounds = snapshot.partitions().get(index);
+      sequences[index % sequences.length] =
+          sequences[index % sequences.length].thenCompose(_ -> recovery.recoverStore(bounds));
     }
-    return recovered.thenRun(
-        () -> {
-          entryCount = snapshot.entryCount();
-          producers = new ProducerTable();
-          snapshot.writes().forEach(producers::recordWrite);
-          pieces.clear();
-          snapshot
-              .pieces()
-              .forEach((statementId, parts) -> pieces.put(statementId, new ArrayList<>(parts)));
-          synchronized (droppedTableIds) {
-            droppedTableIds.clear();
-            droppedTableIds.addAll(snapshot.droppedTableIds());
-          }
-          NavigableMap<PartitionId, Partition> restored = new ConcurrentSkipListMap<>();
-          snapshot
-              .partitions()
-              .forEach(bounds -> restored.put(bounds.id(), createPartition(bounds)));
-          partitions = restored;
-        });
+    return CompletableFuture.allOf(sequences)
+        .thenRun(
+            () -> {
+              entryCount = snapshot.entryCount();
+              producers = new ProducerTable();
+              snapshot.writes().forEach(producers::recordWrite);
+              pieces.clear();
+              snapshot
+                  .pieces()
+                  .forEach((statementId, parts) -> pieces.put(statementId, new ArrayList<>(parts)));
+              synchronized (droppedTableIds) {
+                droppedTableIds.clear();
+                droppedTableIds.addAll(snapshot.droppedTableIds());
+              }
+              NavigableMap<PartitionId, Partition> restored = new ConcurrentSkipListMap<>();
+              snapshot
+                  .partitions()
+                  .forEach(bounds -> restored.put(bounds.id(), createPartition(bounds)));
+              partitions = restored;
+            });
   }
 
   /** Returns {@code pieces}, if any, followed by {@code lastPiece}. */

@@ -69,6 +69,11 @@ public final class LocalJournal implements ConsensusGroup {
   }
 
   @Override
+  public boolean isRecovering() {
+    return false;
+  }
+
+  @Override
   public CompletableFuture<?> confirmLeadership(long term) {
     return CompletableFuture.completedFuture(Message.DONE);
   }

@@ -1,7 +1,6 @@
 package io.termflow.protocol.client;
 
 import io.termflow.protocol.message.MembershipMessage.Heartbeat;
-import io.termflow.protocol.message.MembershipMessage.LogStatus;
 import io.termflow.protocol.message.MembershipMessage.NodeInfo;
 import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.Connection;
@@ -9,7 +8,6 @@ import io.termflow.protocol.runtime.ConnectionPool;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeConfig;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +33,7 @@ final class HeartbeatSender {
   private final EventLoop mainLoop;
   private final String nodeId;
   private final LongSupplier heapBytes;
-  private final Supplier<LogStatus> logStatus;
+  private final NodeSession.Listener listener;
   private final PositionWitness witness;
   private final ConnectionPool connections;
   private @Nullable Target target;
@@ -47,11 +45,11 @@ final class HeartbeatSender {
       EventLoop loop,
       EventLoop mainLoop,
       NodeInfo node,
-      Supplier<LogStatus> logStatus,
+      NodeSession.Listener listener,
       PositionWitness witness,
       LongSupplier heapBytes) {
     this.heapBytes = heapBytes;
-    this.logStatus = logStatus;
+    this.listener = listener;
     this.witness = witness;
     this.loop = loop;
     this.mainLoop = mainLoop;
@@ -92,8 +90,9 @@ final class HeartbeatSender {
                 nodeId,
                 current.incarnation(),
                 measureStall(nowMillis),
-                logStatus.get(),
-                heapBytes.getAsLong()),
+                listener.getLogStatus(),
+                heapBytes.getAsLong(),
+                listener.isRecovering()),
             TIMEOUT_MILLIS),
         result -> {
           suspicion.cancel();

@@ -35,11 +35,16 @@ public final class NodeSession {
       return List.of();
     }
 
-    /**
-     * Returns what the next heartbeat reports. Unlike the others, it is called on another thread.
-     */
+    /** Returns what the next heartbeat reports. Called on the heartbeat thread. */
     default LogStatus getLogStatus() {
       return LogStatus.NONE;
+    }
+
+    /**
+     * Returns whether the node has yet to catch up with its group. Called on the heartbeat thread.
+     */
+    default boolean isRecovering() {
+      return false;
     }
 
     /** If the incarnation changed, the node was declared dead in between. */
@@ -88,7 +93,7 @@ public final class NodeSession {
             environment.createEventLoop("heartbeat"),
             loop,
             nodeInfo,
-            listener::getLogStatus,
+            listener,
             witness,
             environment::getHeapBytes);
   }

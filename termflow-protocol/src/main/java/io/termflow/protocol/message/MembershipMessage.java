@@ -67,8 +67,15 @@ public sealed interface MembershipMessage extends Message {
    *
    * @param stallMillis for how long the node's main event loop has not responded
    * @param heapBytes the current size of the node's heap, which bounds a collector pause
+   * @param isRecovering whether a coordinator or log server has yet to catch up with its group
    */
-  record Heartbeat(String nodeId, long incarnation, long stallMillis, LogStatus log, long heapBytes)
+  record Heartbeat(
+      String nodeId,
+      long incarnation,
+      long stallMillis,
+      LogStatus log,
+      long heapBytes,
+      boolean isRecovering)
       implements MembershipMessage, Request<HeartbeatResult> {}
 
   /** If {@code hasSession} is false, the node must register again. */
@@ -118,6 +125,7 @@ public sealed interface MembershipMessage extends Message {
   enum NodeState {
     ALIVE,
     DEAD,
+    /** A worker that receives no tasks, or a coordinator or log server that is catching up. */
     QUARANTINED,
     DRAINING
   }

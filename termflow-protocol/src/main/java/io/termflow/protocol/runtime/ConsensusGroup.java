@@ -49,4 +49,10 @@ public interface ConsensusGroup {
    * state can answer a linearizable read.
    */
   CompletableFuture<?> confirmLeadership(long term);
+
+  /**
+   * Returns whether this member does not count towards a majority yet: it has not applied the
+   * entries that its group had when it started, or its disk is full. May be called from any thread.
+   */
+  boolean isRecovering();
 }

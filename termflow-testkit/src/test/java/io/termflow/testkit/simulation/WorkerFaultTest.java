@@ -342,6 +342,29 @@ class WorkerFaultTest {
     history.checkHistory();
   }
 
+  @Test
+  void corruptCopiesOfASuspendedViewAreReplaced() {
+    startCluster(
+        3, Workload.SHAPES.stream().filter(Workload.Shape::canFail).findFirst().orElseThrow());
+    while (getStatus().state() != ViewState.SUSPENDED) {
+      cluster.runFor(1000);
+    }
+    writer.stop();
+    for (String name : workers.keySet()) {
+      SimulatedMachine machine = cluster.getMachine(name);
+      cluster.runFor(1000);
+      FaultInjector.corruptChunks(machine, cluster.getRandom());
+      // Only a start reads the record headers, which may be corrupt too.
+      machine.killProcess();
+      startWorker(machine);
+      cluster.runFor(6 * 60_000);
+    }
+    restartWorkers(1 << 30);
+    administrator.readView(views.getFirst(), 0);
+    cluster.runUntil(() -> history.getReadCount() == 1, TIMEOUT_MILLIS);
+    history.checkHistory();
+  }
+
   /** The input's chain is superseded, so only the dependent view's pin needs the older chunks. */
   @Test
   void pinnedEpochSurvivesTheSuccessiveLossOfAllDisks() {

@@ -8,7 +8,7 @@ import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.worker.runtime.Peers;
 import java.util.concurrent.CompletableFuture;
 
-/** Makes this worker a holder of chunks that belong to none of its tasks. */
+/** Fetches the chunks of a range that this worker lacks or has corrupt, on behalf of no task. */
 public final class ChunkCopier {
   private final EventLoop loop;
 

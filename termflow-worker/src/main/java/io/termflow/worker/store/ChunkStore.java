@@ -192,8 +192,8 @@ public final class ChunkStore {
   }
 
   /**
-   * Reads a few MiB of {@code remaining}, and removes the corrupt chunks from the index, which
-   * their tasks then store again.
+   * Reads a few MiB of {@code remaining}, and removes the corrupt chunks from the index. Their
+   * tasks, or the coordinator for an idle checkpoint, then replace them.
    */
   void verifyChunks(Queue<Location> remaining) {
     loop.observe(readChunks(removeBatch(remaining)), _ -> {}, _ -> {});
@@ -255,6 +255,11 @@ public final class ChunkStore {
                       location.writer(),
                       SegmentFile.getPath(location.segment().getNumber()));
                   index.removeLocation(location);
+                  if (location.segment() == activeSegment) {
+                    // A start truncates the last segment at a corrupt record, and with it a
+                    // replacement.
+                    activeSegment = null;
+                  }
                 }
               }
               return chunks;

@@ -141,6 +141,19 @@ class ChunkStoreTest {
   }
 
   @Test
+  void keepsTheReplacementOfACorruptChunkThroughARestart() {
+    createMachine(1);
+    cluster.await(storeChunk(0, 100), 1000);
+    Disk.File file = machine.getDisk().openFile(SegmentFile.getPath(0));
+    file.write(file.getSize() - 1, new byte[] {(byte) ~file.read(file.getSize() - 1, 1)[0]}, 0, 1);
+    assertEquals(0, fetchChunks(0, 1, Selection.NONE).nextSequence());
+    cluster.await(storeChunk(0, 100), 1000);
+    machine.killProcess();
+    startStore();
+    assertEquals(1, fetchChunks(0, 1, Selection.NONE).nextSequence());
+  }
+
+  @Test
   void refusesANewerFormat() {
     createMachine(1);
     cluster.await(storeChunk(0, 100), 1000);

@@ -1,14 +1,17 @@
 package org.apache.ratis.server.raftlog.segmented;
 
+import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.util.CodeInjectionForTesting;
 import org.apache.ratis.util.DataBlockingQueue;
+import org.apache.ratis.util.function.CheckedRunnable;
 
 /**
- * Blocks the thread that writes a member's log, as a hung disk does. Its tasks are package-private.
+ * Blocks or fails the thread that writes a member's log, as a faulty disk does. Its tasks are
+ * package-private.
  */
 public final class LogWorkers {
   private final Map<Object, Object> queues = new ConcurrentHashMap<>();
@@ -24,19 +27,32 @@ public final class LogWorkers {
     return workers;
   }
 
-  @SuppressWarnings("unchecked")
   public void blockWorker(RaftPeerId peerId, CompletableFuture<?> release) {
+    addTask(peerId, release::join);
+  }
+
+  /** Has the effect of a write that throws {@code failure}. */
+  public void failWorker(RaftPeerId peerId, IOException failure) {
+    addTask(
+        peerId,
+        () -> {
+          throw failure;
+        });
+  }
+
+  @SuppressWarnings("unchecked")
+  private void addTask(RaftPeerId peerId, CheckedRunnable<IOException> action) {
     ((DataBlockingQueue<SegmentedRaftLog.Task>) queues.get(peerId))
         .offer(
             new SegmentedRaftLog.Task() {
               @Override
-              void execute() {
-                release.join();
+              void execute() throws IOException {
+                action.run();
               }
 
               @Override
               long getEndIndex() {
-                return -1;
+                return Long.MAX_VALUE;
               }
             });
   }
