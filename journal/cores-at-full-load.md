@@ -34,6 +34,22 @@ All changes together, with both versions at once on the same vCPUs (`--workers 4
 | Before | 4.40 | 1.66 | 1.31 | 0.63 | 0.81 | 0.26, 0.73 s |
 | After | 3.93 | 1.38 | 1.16 | 0.66 | 0.72 | 0.24, 0.65 s |
 
+## The full load
+
+These runs used `--workers 16 --rate 2000000 --readers 128`. The engine and the load generator saturated their 16 vCPUs
+in all of them, so none shows that the target is met. Saturation also stretches epochs, which lowers their cost.
+
+| Version | Measured seconds | Cores | Staleness p50, p99 | Write p99 |
+|---|---|---|---|---|
+| Single tasks, shared log rows and the smaller changes | 130 to 190 | 11.2 | 0.36, 1.15 s | 0.09 s |
+| All changes | 180 to 240 | 12.9, at 1.9 million events/s | 2.8, 28 s | 19 s |
+| All changes | 130 to 190 | 13.0 | 2.3, 8.1 s | 6.1 s |
+| 078fbf1 | 50 to 90 | 13.7 | 19, 53 s | 31 s |
+| All changes, directly afterwards | 50 to 90 | 13.3 | 12, 42 s | 20 s |
+
+The second and third rows suggested a regression. In the last two the old version was worse, although it had kept up an
+hour earlier, so the machine had become slower. The later changes were not compared with the first row in equal conditions.
+
 ## Wrong guesses and rejected options
 
 - Sharing gathered columns was expected to remove most of the log's 0.5 to 0.6 cores of gathers. It removed about
@@ -51,3 +67,12 @@ program with 30 MiB of live data confirmed that Java 25's serial collector expan
 of 6 GiB overlap, so a long run would exhaust the machine's memory.
 
 `HeapGrowthLimiter` now calls `System.gc()` when the heap stays above its initial size plus twice the live data.
+
+| Run | Full collections | Pause | Heap before; after |
+|---|---|---|---|
+| 64 workers on C1, 50 views, 1 million events/s, 170 s | 1 | 45 ms | 149; 37 MiB |
+| 16 saturated workers, full load, three runs of 90 to 240 s | 7 to 14 | 0.13 to 1.0 s | 0.8 to 1.9; 0.3 to 1.1 GiB |
+
+Young collections took up to 0.6 s in the saturated runs too. A run of an hour was not made. In the first run, four kills
+gave a worst staleness of 0.50 s, and the 6 answers that were checked were right. One view reset without a fault; its
+cause was not recorded.
