@@ -54,17 +54,7 @@ Seed 1935 is PostgreSQL 15's defect, so a run that includes it still exits with 
 constant, although the grouping sets make it NULL. It returns 1, NULL, NULL, 1, and `LIMIT 3` keeps the
 wrong rows.
 
-`bin/termflow-sqllogictest 50` took 30,319 queries from all 622 files, each as a query and as a view:
-
-| Outcome | Queries |
-|---|---|
-| Equal to PostgreSQL; 6 of them differ from the corpus's expectation | 29,927 |
-| Refused: the query reads a `CREATE VIEW` | 319 (1.05%) |
-| Refused: its table has a `UNIQUE` constraint | 17 (0.06%) |
-| Failed in both systems, 45 of them for a unary plus on text or NULL | 55 |
-| Failed only in PostgreSQL, by an integer overflow; the answer equals the corpus's | 1 |
-| Wrong | 0 |
-
-`CREATE VIEW` was [added later](plain-views.md). `bin/termflow-sqllogictest 25 view` then took 379 queries
-from the 18 files on views, and all were equal to PostgreSQL. `UNIQUE` needs a second index on the log
-server, and is still refused.
+The first sqllogictest sample had no wrong answer, but 319 of its queries (1.05%) were refused because
+they read a `CREATE VIEW`, which was [added later](plain-views.md). `UNIQUE` needs a second index on the
+log server, and is still refused. [sql-testing.md](../docs/sql-testing.md#the-sqllogictest-corpus) has
+the current counts.

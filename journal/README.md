@@ -1,0 +1,98 @@
+# Design journal
+
+Each entry records one decision or review: the problem, the options, the measurements and the failed
+attempts. Its figures are those of the code at that time. [docs/](../docs) describes the present.
+
+## Recovery protocol
+
+- [What seven engines taught us about scoped recovery](prior-art-study.md)
+- [The 25 bugs of other engines, and their tests here](prior-art-bugs.md)
+- [Tasks, epochs and the worker's thread](task-model.md)
+- [The coordinator: one loop, one log, one controller per term](coordinator-terms-and-commits.md)
+- [Checkpoints as chains of chunks](checkpoint-chains.md)
+- [Standbys, rollback and the parts of a recovery](standby-and-rollback.md)
+- [View changes come from undo logs and checkpoints](view-changes-from-undo-logs-and-checkpoints.md)
+
+## Failure detection and placement
+
+- [Failure detection, placement and planned moves](failure-detection-and-placement.md)
+- [Telling a stopped process from a starved one](process-inspection.md)
+- [False suspicions, and what the large checks found](false-suspicions-and-final-checks.md)
+- [Narrow or wide placement](narrow-and-wide-placement.md)
+- [Automatic parallelism](automatic-parallelism.md)
+
+## Consensus and the coordinator
+
+- [Raft on Ratis, with our own transport and lease](raft-on-ratis.md)
+- [Failover of the coordinator leader and the log leader](leader-failover.md)
+- [When a restarted member counts as alive](member-readiness.md)
+- [One coordinator leader for 1,000 workers and 3,000 views](coordinator-scale.md)
+- [A fixed epoch interval, or one per view](epoch-interval.md)
+- [One encoding for messages, plans and stored records](message-encoding.md)
+
+## The log
+
+- [One state machine for a single and a replicated log](log-journal-and-segments.md)
+- [The log's fetch path](log-fetch-path.md)
+- [Removing rows under readers that have only an offset](log-compaction-and-retention.md)
+- [Log groups, and the first runs on separate machines](log-groups.md)
+- [Distributing the log to the workers](log-fan-out.md)
+
+## SQL and planning
+
+- [The SQL parser and binder](sql-parser-and-binder.md)
+- [Our own optimizer instead of Calcite](own-optimizer-instead-of-calcite.md)
+- [Matching PostgreSQL's values](matching-postgresql-values.md)
+- [Plain views are expanded by the binder](plain-views.md)
+- [Expiring rows by group, by pane or by row](expiry-by-group-pane-or-row.md)
+- [Plans that move fewer rows between operators](pruning-and-additive-plans.md)
+- [Prefilters at the source](prefilters-at-the-source.md)
+
+## Operators and state
+
+- [State tables and deltas by row id](state-tables-and-row-id-deltas.md)
+- [A direct-addressed cache in front of the hash indexes](direct-key-cache.md)
+- [Checkpoint compression](checkpoint-compression.md)
+- [The join applies retractions first](join-applies-retractions-first.md)
+- [Window functions recompute slices](window-functions-recompute-slices.md)
+- [Expressions as shared vector kernels](expression-kernels.md)
+- [Generated loops or shared kernels](generated-loops-or-shared-kernels.md)
+- [The cost per row of the freight operators](cost-per-row.md)
+- [Inserted rows and text: Nexmark and storefront](inserted-rows-and-text.md)
+
+## The frontend
+
+- [Frontend threads and reads](frontend-threads-and-reads.md)
+- [Epoch leases and the result cache](epoch-leases-and-result-cache.md)
+- [COPY by column, and pipelined INSERTs](copy-and-pipelined-inserts.md)
+- [Writes inside transaction blocks](writes-inside-transaction-blocks.md)
+- [DDL, UPDATE and DELETE in a driver's transaction](statements-in-driver-transactions.md)
+- [Kafka positions are producer sequences of the log](kafka-exactly-once.md)
+- [Parsing Kafka records](kafka-record-parsing.md)
+
+## Operation
+
+- [The local cluster launcher](local-cluster-launcher.md)
+- [The cost of 400 JVMs on one machine](worker-jit-and-wake-ups.md)
+- [Credentials and roles](credentials-and-roles.md)
+- [Monitoring is computed on request](monitoring-on-demand.md)
+- [Logical backups](logical-backups.md)
+
+## Benchmarks
+
+- [How the benchmark generates load and checks answers](benchmark-method.md)
+- [The baseline](baseline.md)
+- [Cores at the full load](cores-at-full-load.md)
+- [Limits and measured cores at the full load](roofline.md)
+- [Workloads that the engine was not tuned for](untuned-workloads.md)
+- [Comparing with Flink](flink-comparison.md)
+
+## Tests and reviews
+
+- [Comparing the SQL with PostgreSQL](differential-testing.md)
+- [The tests can fail](mutation-checks.md)
+- [An independent audit, and the disk faults that it closed](audit.md)
+- [A review of the recovery code](recovery-review.md)
+- [The code against what it relies on](dependency-review.md)
+- [Review before the first release](release-review.md)
+- [A review of the structure and the docs](maintainer-review.md)
