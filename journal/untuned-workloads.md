@@ -44,3 +44,7 @@ were the join of two streams on text and the `EXCEPT`.
 
 Size 10 has no result. In a run with 6 views at 150,000 events/s the machine ran out of memory and
 CPU under other work; the views were mostly not running, and it was stopped.
+
+On an idle 32-vCPU machine, size 10 with all 12 views on 8 workers kept 200,000 events/s with 3.8 cores and a
+p99 staleness of 0.47 s (commit 6e4ffb0, 15 answers checked). Workers held 53 GB, before full collections were
+added. The worst gap was the division of two growing views, which made them up to 8.3 s stale. It remains.
