@@ -115,9 +115,57 @@ The number of withheld requests is unknown, so "all refused" still rests on the 
 these changes, 32 workers and 60 views at 10,000 events/s on 8 cores met every T9 criterion, with 6,097
 refusals.
 
+## The release audit
+
+All runs below used commit 8137fac, on virtual machines whose processors varied. **P1, P2, P3, P5 and
+P6 held in every run. The 2 s of P4 were exceeded three times, by up to 0.74 s, and that is not fixed.**
+
+| Check | Result |
+|---|---|
+| `check_contract.py`, 300 views, 8 cores: `--faults kill,wipe,kill`, seeds 1 to 3 | No violation; affected views at most 1.13 s stale |
+| `--faults kill,freeze,storm,overlap,stale,stall,wipe`, seeds 4 to 6 | No violation; 1.32 s |
+| `--replicas 3 --faults coordinator,log,kill,coordinator,storm,log,wipe`, seeds 7 to 9 | No violation; 1.08 s, and 1.32 s for the other views |
+| `SimulationRunner`, 25 minutes on 8 machines: 15,000 to 21,000 seeds from each of 9 to 14, 31 and 32 million | None of 147,000 failed; 147 had 400 workers and 300 views |
+| `bin/termflow-audit local --seconds 300`, seeds 1 to 4, 8 cores | No violation in 211 faults, 160,204 writes and 24,677 epochs; longest gap without a failed member 1,445 ms |
+| `mvn -o verify` in a fresh clone, 8 cores | Passed in 19 minutes. Of 901 tests, 4 were skipped for lack of Chromium, psycopg and node-postgres |
+
+The runs on separate machines used `bin/termflow-audit record --copies 3 --rate 20000`, with 19 views,
+mutual TLS and `-Dtermflow.standby.mib=0`. Each machine had 2 cores: 3 had a coordinator, 6 a log server
+(two groups), and 6 two workers each. In runs 3 and 4 the frontends shared a coordinator's and a worker's
+machine, and in run 5 they had their own. Clock steps were left out of the fault file, so they excused nothing.
+
+| Run | Faults | Writes; epochs | Result |
+|---|---|---|---|
+| 3, 560 s | 16 in a fixed order: full and one-way partitions, slow disks, clock steps, power loss of one machine and of all, then three machines destroyed and replaced | 73,462; 33,316 | No violation; longest gap without a failed member 1,848 ms. Its two partitions between workers stalled no view |
+| 4, 1,330 s | 63 at random over 21 minutes | 162,867; 77,243 | `P4_COMMIT_GAP` at two moments, for 7 and 3 views |
+| 5, 1,470 s | 7 that replay those two moments, then 63 at random over 21 minutes | 201,729; 87,340 | `P4_COMMIT_GAP` at one replayed moment, for 2 views. None in the random part: 1,885 ms |
+
+Each random schedule had 10 losses of a disk, 9 power losses of one machine and 3 of all, 4 full and 9
+one-way partitions of a machine, 11 partitions between workers that reached the coordinators, 6 freezes,
+4 slow disks and 7 clock steps.
+
+| Moment | Gap | What is known |
+|---|---|---|
+| Run 4: the coordinator leader lost power 11 s after a follower's partition had healed. That follower had started with an empty disk 29 s earlier | 2.44 s | The election took 0.5 s instead of 0.2 s, and the workers' registration 1.5 s instead of 0.3 s |
+| Run 5: the same sequence | 2.95 s | 0.8 s and 0.7 s. This refuted the guess that a frontend on the new leader's machine was the cause. The follower had not registered again since its partition. Its cold JVM and TCP's retransmission backoff are suspects, and so is the new leader's machine, the same in both runs, which lost 5 to 7% of its processor time to its host |
+| Run 4: a workers' machine lost power 14 s after a partition between workers had healed | 2.99 s | The stall began 1.8 s before the power loss, for an unknown reason, and ended 0.5 s after those holders were declared dead. The replay did not reproduce it |
+
+A restart of all nodes took 4 to 13 s until the frontends accepted clients. Once in run 4, and once in an
+earlier run, that exceeded the checker's 10 s, and it reported the refused connections and the resets.
+That fault of run 4, and the three of run 5, therefore end when a frontend accepted clients; the others end
+when the processes started. The checker's limits are unchanged.
+
+In the two hours before that commit, 15 runs of `check_contract.py` and 123,000 seeds found nothing. One
+audit replaced the disks of all workers at once, and every view was rebuilt correctly. `mvn verify` failed
+once, on an unformatted file.
+
 ## Open
 
-- During elections, `NodeTls` sometimes warns of a failed handshake and blames the credentials, which
-  are correct. No effect was seen.
-- Every fault on separate machines was tested alone, apart from the three lost machines of run 1.
-  Single nodes, groups of five, views on views, subscriptions and Kafka input were not audited there.
+- The three P4 gaps above. Each needs a second fault within 15 s of the end of a partition.
+- After a 14 s partition between one workers' machine and three others, a view with a member there stalled
+  for up to 27 s. A reset can choose another pair that cannot communicate, and one did so although the
+  partition healed before its timeout.
+- After the loss of every copy, a read that had chosen the lost epoch can wait about 30 s for its `40001`.
+- During elections, `NodeTls` sometimes warned of a failed handshake in the first audit. No effect was seen.
+- Most faults on separate machines came one at a time. Single nodes, groups of five, full disks after run
+  2, and Kafka input were not audited there.
