@@ -83,6 +83,7 @@ attempts. Its figures are those of the code at that time. [docs/](../docs) descr
 - [How the benchmark generates load and checks answers](benchmark-method.md)
 - [The baseline](baseline.md)
 - [Cores at the full load](cores-at-full-load.md)
+- [What the full load still misses](full-load-results.md)
 - [Limits and measured cores at the full load](roofline.md)
 - [Workloads that the engine was not tuned for](untuned-workloads.md)
 - [Comparing with Flink](flink-comparison.md)
