@@ -58,3 +58,8 @@ The first sqllogictest sample had no wrong answer, but 319 of its queries (1.05%
 they read a `CREATE VIEW`, which was [added later](plain-views.md). `UNIQUE` needs a second index on the
 log server, and is still refused. [sql-testing.md](../docs/sql-testing.md#the-sqllogictest-corpus) has
 the current counts.
+
+## The run before the first release
+
+`bin/termflow-differential 5001 2000` on commit 8df1319: 20,000 queries, 41,785 resets and 197,928 compared
+results, with no wrong answer. One query was refused for its size, and 29 divided by zero only in Termflow.

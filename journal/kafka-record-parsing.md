@@ -59,5 +59,7 @@ The chosen version ran at 1.9 to 3.7 million events/s, and the log server took 3
 `KafkaBenchmark` on the final code, whose digit parser is COPY's, ran on the same busy cores with its
 broker on the quick compiler. It gave 0.95, 1.46, 2.25 and 2.18 million CSV events/s, and 0.84, 1.23, 0.85
 and 0.72 million JSON events/s. After the first run, a second of frontend CPU, compilation included,
-stored 0.76 to 1.05 million events. The JSON readers together ran on only about one core. The rate has
-not been measured on an idle machine, nor with views reading the table.
+stored 0.76 to 1.05 million events. The JSON readers together ran on only about one core.
+
+With 12 vCPUs to itself and 4 readers, commit 337b014 gave 2.4, 3.6, 3.9 and 4.6 million CSV events/s, and 3.3,
+3.5, 3.5 and 3.4 million JSON events/s. The rate has not been measured with views reading the table.
