@@ -9,9 +9,7 @@ import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.Member;
 import io.termflow.protocol.message.CatalogMessage.EpochLease;
 import io.termflow.protocol.message.CatalogMessage.RenewEpochLease;
-import io.termflow.protocol.message.MembershipMessage.NodeInfo;
 import io.termflow.protocol.model.Checkpoint;
-import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.simulation.SimulatedCluster;
 import java.util.List;
@@ -87,19 +85,7 @@ class LeasePenaltyTest {
   }
 
   private void createViews() {
-    applyChange(
-        new Change.RegisterNode(
-            new NodeInfo(
-                WORKER.nodeId(),
-                NodeConfig.Role.WORKER,
-                "host",
-                new Address("host", 1),
-                1,
-                "/",
-                1,
-                1,
-                1),
-            List.of()));
+    applyChange(TestNodes.createWorkerRegistration(WORKER.nodeId()));
     applyChange(new Change.AlterCatalog(TABLE_ID, TestRelations.createTable("events")));
     for (long viewId : List.of(IDLE_VIEW_ID, BUSY_VIEW_ID)) {
       applyChange(

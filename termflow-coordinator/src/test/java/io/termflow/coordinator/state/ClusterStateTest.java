@@ -6,18 +6,16 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.termflow.coordinator.TestNodes;
 import io.termflow.coordinator.TestRelations;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.protocol.message.CatalogMessage;
-import io.termflow.protocol.message.MembershipMessage.NodeInfo;
 import io.termflow.protocol.model.AccessLevel;
 import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Password;
 import io.termflow.protocol.model.SqlRole;
-import io.termflow.protocol.runtime.Address;
-import io.termflow.protocol.runtime.NodeConfig;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -31,19 +29,7 @@ class ClusterStateTest {
 
   ClusterStateTest() {
     for (Member member : MEMBERS) {
-      applyChange(
-          new Change.RegisterNode(
-              new NodeInfo(
-                  member.nodeId(),
-                  NodeConfig.Role.WORKER,
-                  "host",
-                  new Address("host", 1),
-                  1,
-                  "/",
-                  1,
-                  1,
-                  1),
-              List.of()));
+      applyChange(TestNodes.createWorkerRegistration(member.nodeId()));
     }
     applyChange(new Change.AlterCatalog(1, TestRelations.createTable("events")));
     applyChange(new Change.AlterCatalog(2, TestRelations.createView("totals", TABLE_ID, 0)));

@@ -1,0 +1,19 @@
+package io.termflow.coordinator;
+
+import io.termflow.coordinator.state.Change;
+import io.termflow.protocol.message.MembershipMessage.NodeInfo;
+import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.runtime.NodeConfig;
+import java.util.List;
+
+/** Nodes for tests that change the cluster's state directly. */
+public final class TestNodes {
+  private TestNodes() {}
+
+  public static Change.RegisterNode createWorkerRegistration(String nodeId) {
+    return new Change.RegisterNode(
+        new NodeInfo(
+            nodeId, NodeConfig.Role.WORKER, "host", new Address("host", 1), 1, "/", 1, 1, 1),
+        List.of());
+  }
+}
