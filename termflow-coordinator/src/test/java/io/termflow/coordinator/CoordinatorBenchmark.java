@@ -1,6 +1,7 @@
 package io.termflow.coordinator;
 
 import io.termflow.consensus.RatisConsensus;
+import io.termflow.core.budget.Budget;
 import io.termflow.protocol.client.LeaderClient;
 import io.termflow.protocol.message.CatalogMessage.ChangeCatalog;
 import io.termflow.protocol.message.CatalogMessage.GetEpochs;
@@ -316,6 +317,11 @@ final class CoordinatorBenchmark {
     @Override
     public long getHeapBytes() {
       return 0;
+    }
+
+    @Override
+    public Budget getMemoryBudget() {
+      return parent.getMemoryBudget();
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.termflow.simulation;
 
 import io.termflow.core.TermflowException;
+import io.termflow.core.budget.Budget;
 import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.Disk;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedProcess implements NodeEnvironment, EventLoop {
   private final SimulatedCluster cluster;
   private final SimulatedMachine machine;
+  private final Budget memoryBudget;
   private final Queue<Runnable> pausedActions = new ArrayDeque<>();
   private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
   private List<Acceptor> acceptors = List.of();
@@ -34,6 +36,8 @@ public final class SimulatedProcess implements NodeEnvironment, EventLoop {
   SimulatedProcess(SimulatedCluster cluster, SimulatedMachine machine) {
     this.cluster = cluster;
     this.machine = machine;
+    memoryBudget =
+        NodeEnvironment.createMemoryBudget(machine.getConfig(), machine.getMemoryBytes());
   }
 
   @Override
@@ -81,6 +85,11 @@ public final class SimulatedProcess implements NodeEnvironment, EventLoop {
   @Override
   public long getHeapBytes() {
     return 0;
+  }
+
+  @Override
+  public Budget getMemoryBudget() {
+    return memoryBudget;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.termflow.protocol.runtime;
 
+import io.termflow.core.budget.Budget;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
@@ -17,8 +18,19 @@ public interface NodeEnvironment {
   /** Returns the number of threads that can usefully run at once. */
   int getProcessorCount();
 
-  /** Returns the maximum heap size. */
+  /** Returns the node's memory setting, which is also its maximum heap size. */
   long getMemoryBytes();
+
+  /** Returns the one budget from which the node's consumers reserve, on and off the heap. */
+  Budget getMemoryBudget();
+
+  /**
+   * The rest of {@code memoryBytes} is for garbage, and for objects that are too small or
+   * short-lived to reserve.
+   */
+  static Budget createMemoryBudget(NodeConfig config, long memoryBytes) {
+    return Budget.createMemoryBudget(config.nodeId(), memoryBytes / 3 * 2);
+  }
 
   /** Returns the size to which the heap has grown; callable from any thread. */
   long getHeapBytes();

@@ -6,6 +6,7 @@ import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.socket.ServerSocketChannel;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.core.budget.Budget;
 import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.Disk;
 import io.termflow.protocol.runtime.EventLoop;
@@ -38,6 +39,7 @@ public final class SystemEnvironment implements NodeEnvironment, AutoCloseable {
 
   private final NodeConfig config;
   private final Disk disk;
+  private final Budget memoryBudget;
   private final @Nullable NodeTls tls;
   private final FileChannel lockFile;
   private final List<NettyEventLoop> loops = new CopyOnWriteArrayList<>();
@@ -51,6 +53,7 @@ public final class SystemEnvironment implements NodeEnvironment, AutoCloseable {
     this.tls = tls;
     this.disk = new FileSystemDisk(config.dataDirectory().toAbsolutePath());
     this.lockFile = lockFile;
+    memoryBudget = NodeEnvironment.createMemoryBudget(config, getMemoryBytes());
   }
 
   /** Creates the data directory if it is missing, and locks it. */
@@ -121,6 +124,11 @@ public final class SystemEnvironment implements NodeEnvironment, AutoCloseable {
   @Override
   public long getHeapBytes() {
     return Runtime.getRuntime().totalMemory();
+  }
+
+  @Override
+  public Budget getMemoryBudget() {
+    return memoryBudget;
   }
 
   @Override
