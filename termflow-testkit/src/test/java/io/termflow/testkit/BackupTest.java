@@ -206,7 +206,7 @@ final class BackupTest {
       assertEquals(
           "42501",
           assertThrows(
-                  SQLException.class, () -> copies.copyOut("CALL termflow.backup(2, true, true)"))
+                  SQLException.class, () -> copies.copyOut("CALL termflow.backup(3, true, true)"))
               .getSQLState());
     }
   }
@@ -253,7 +253,7 @@ final class BackupTest {
               .getConnection()
               .unwrap(PGConnection.class)
               .getCopyAPI()
-              .copyOut("CALL termflow.backup(2, false, false)");
+              .copyOut("CALL termflow.backup(3, false, false)");
       removeAllEvents();
       // Removed rows stay readable until a later round of retention.
       source.execute("INSERT INTO events VALUES ('later')");
@@ -290,7 +290,7 @@ final class BackupTest {
             .getConnection()
             .unwrap(PGConnection.class)
             .getCopyAPI()
-            .copyIn("CALL termflow.restore(2)");
+            .copyIn("CALL termflow.restore(3)");
     copy.writeToCopy(data, 0, data.length - 1);
     assertEquals("XX001", assertThrows(SQLException.class, copy::endCopy).getSQLState());
 
@@ -299,7 +299,7 @@ final class BackupTest {
     data[data.length / 2] ^= 1;
     Files.write(dataFile, data);
     assertFailure(runRestore(), "does not match its checksum");
-    Files.writeString(manifestFile, manifest.replace("format-version 2", "format-version 99"));
+    Files.writeString(manifestFile, manifest.replace("format-version 3", "format-version 99"));
     assertFailure(runRestore(), "format version 99");
     Files.delete(manifestFile);
     assertFailure(runRestore(), "the backup is incomplete");

@@ -1,6 +1,7 @@
 package io.termflow.coordinator.state;
 
 import io.termflow.core.SqlState;
+import io.termflow.core.codec.StoredName;
 import io.termflow.protocol.message.CatalogMessage.CatalogChange;
 import io.termflow.protocol.message.MembershipMessage.NodeInfo;
 import io.termflow.protocol.message.TaskMessage.TaskId;
@@ -13,14 +14,19 @@ import org.jspecify.annotations.Nullable;
 /** A record of the replicated log. One whose precondition does not hold changes nothing. */
 public sealed interface Change {
   /** Keeps the incarnation if the same process is still considered alive. */
+  @StoredName("RegisterNode")
   record RegisterNode(NodeInfo node, List<Address> logServers) implements Change {}
 
+  @StoredName("DeclareDead")
   record DeclareDead(Member node) implements Change {}
 
+  @StoredName("AlterCatalog")
   record AlterCatalog(long requestId, CatalogChange change) implements Change {}
 
+  @StoredName("SetChannelHold")
   record SetChannelHold(long viewId, long maxTerm) implements Change {}
 
+  @StoredName("FinishRebalance")
   record FinishRebalance() implements Change {}
 
   /**
@@ -28,6 +34,7 @@ public sealed interface Change {
    * members}; otherwise they become its members. Without {@code members}, the term waits for its
    * placement.
    */
+  @StoredName("PlaceView")
   record PlaceView(
       long viewId,
       long currentTerm,
@@ -40,22 +47,27 @@ public sealed interface Change {
   /**
    * Requires that {@code term} is current, and that {@code epoch} is its next one without a pin.
    */
+  @StoredName("PinInputEpochs")
   record PinInputEpochs(long viewId, long term, long epoch) implements Change {}
 
   /**
    * {@code holder}, which must be alive, has synced the range of {@code epoch} that starts at
    * {@code firstSequence}.
    */
+  @StoredName("AddHolder")
   record AddHolder(long epoch, TaskId writer, long firstSequence, Member holder)
       implements Change {}
 
   /** From now on, the view's recent epochs are retained for subscribers. */
+  @StoredName("RetainHistory")
   record RetainHistory(long viewId) implements Change {}
 
   /** Requires that {@code term} is current. */
+  @StoredName("SuspendView")
   record SuspendView(long viewId, long term, SqlState sqlState, String error) implements Change {}
 
   /** Requires that {@code term} is current, the next epoch, and a checkpoint of every task. */
+  @StoredName("CommitEpoch")
   record CommitEpoch(
       long viewId,
       long term,
@@ -66,11 +78,14 @@ public sealed interface Change {
       implements Change {}
 
   /** The first change of each leadership of a single coordinator; see {@link LeaderHistory}. */
+  @StoredName("StartLeadership")
   record StartLeadership(long leadershipId) implements Change {}
 
   /** A single log server has synced {@code entryCount} entries. */
+  @StoredName("RecordLogProgress")
   record RecordLogProgress(long entryCount) implements Change {}
 
   /** Requires that no table exists, or that {@code entryCount} reaches the recorded progress. */
+  @StoredName("AdmitLog")
   record AdmitLog(String nodeId, long entryCount) implements Change {}
 }

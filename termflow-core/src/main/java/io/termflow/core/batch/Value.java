@@ -1,5 +1,6 @@
 package io.termflow.core.batch;
 
+import io.termflow.core.codec.StoredName;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,7 @@ public sealed interface Value {
 
   String getString();
 
+  @StoredName("NullValue")
   record NullValue() implements Value {
     @Override
     public boolean isNull() {
@@ -56,6 +58,7 @@ public sealed interface Value {
     }
   }
 
+  @StoredName("LongValue")
   record LongValue(long value) implements Value {
     @Override
     public boolean isNull() {
@@ -78,6 +81,7 @@ public sealed interface Value {
     }
   }
 
+  @StoredName("BytesValue")
   record BytesValue(byte[] value) implements Value {
     @Override
     public boolean isNull() {

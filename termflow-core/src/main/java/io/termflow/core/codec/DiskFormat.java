@@ -4,28 +4,30 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 
 /**
- * Every format that is stored on a disk, and the one version of it that this release reads and
- * writes. A format includes the records that it encodes with {@link RecordCodec}. After a change,
- * raise the version here and in docs/disk-formats.md, and write the test fixture again.
+ * Every format that is stored on a disk, with its first released version and its current one. This
+ * release writes the current version, and reads every version in between. A format includes the
+ * records that it encodes with {@link RecordCodec}. See docs/disk-formats.md before changing one.
  */
 public enum DiskFormat {
-  CLUSTER_LAYOUT(2),
-  NODE_IDENTITY(1),
-  COORDINATOR_POSITION(2),
-  RAFT_STORAGE(1),
-  RAFT_SNAPSHOT(1),
+  CLUSTER_LAYOUT(2, 2),
+  NODE_IDENTITY(1, 1),
+  COORDINATOR_POSITION(2, 2),
+  RAFT_STORAGE(1, 1),
+  RAFT_SNAPSHOT(1, 1),
   /** The coordinator's entries and snapshots, which include the plans of the views. */
-  COORDINATOR_STATE(3),
+  COORDINATOR_STATE(3, 4),
   /** The log server's frames, entries and snapshots. */
-  LOG(1),
-  CHECKPOINT_SEGMENT(1),
+  LOG(1, 2),
+  CHECKPOINT_SEGMENT(1, 1),
   /** The header of a chunk, and the state tables of every operator. */
-  CHECKPOINT_CHUNK(2),
-  BACKUP(2);
+  CHECKPOINT_CHUNK(2, 3),
+  BACKUP(2, 3);
 
+  private final int oldestVersion;
   private final int version;
 
-  DiskFormat(int version) {
+  DiskFormat(int oldestVersion, int version) {
+    this.oldestVersion = oldestVersion;
     this.version = version;
   }
 
@@ -33,15 +35,24 @@ public enum DiskFormat {
     return version;
   }
 
-  /** Refuses any other version than this release's; {@code subject} names the file or data. */
+  public int getOldestVersion() {
+    return oldestVersion;
+  }
+
+  public boolean isReadable(long storedVersion) {
+    return storedVersion >= oldestVersion && storedVersion <= version;
+  }
+
+  /** Refuses a version that this release cannot read; {@code subject} names the file or data. */
   public void checkVersion(long storedVersion, String subject) {
-    if (storedVersion != version) {
+    if (!isReadable(storedVersion)) {
       throw new TermflowException(
           SqlState.FEATURE_NOT_SUPPORTED,
           subject
               + " has format version "
               + storedVersion
-              + ", but this release reads only version "
+              + ", but this release reads only "
+              + (oldestVersion == version ? "version " : "versions " + oldestVersion + " to ")
               + version
               + "; use the "
               + (storedVersion > version ? "newer" : "older")

@@ -7,10 +7,10 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Supported are records, sealed interfaces of records, enums, List, Map, String, boolean, int,
  * long, double, byte[], long[] and {@link Batch}; any component may be null. Subtypes and enum
- * constants are identified by a hash of their simple name. Adding one is therefore compatible,
- * while renaming one or changing a record's components changes the format.
+ * constants are identified by a hash of their {@link StoredName}. New ones are therefore compatible
+ * with stored data, and so are components that are marked {@link Added}.
  */
 public final class RecordCodec {
   private interface Codec {
@@ -194,18 +194,21 @@ public final class RecordCodec {
 
   private static final class EnumCodec implements Codec {
     private final Map<Integer, Object> constants = new HashMap<>();
+    private final int[] tagsByOrdinal;
 
     EnumCodec(Class<?> type) {
-      for (Object constant : requireNonNull(type.getEnumConstants())) {
-        Checks.checkState(
-            constants.put(((Enum<?>) constant).name().hashCode(), constant) == null,
-            "duplicate tag in " + type);
+      Object[] values = requireNonNull(type.getEnumConstants());
+      tagsByOrdinal = new int[values.length];
+      for (int ordinal = 0; ordinal < values.length; ordinal++) {
+        int tag = SchemaAnnotations.getStoredName((Enum<?>) values[ordinal]).hashCode();
+        tagsByOrdinal[ordinal] = tag;
+        Checks.checkState(constants.put(tag, values[ordinal]) == null, "duplicate tag in " + type);
       }
     }
 
     @Override
     public void write(ByteWriter output, Object value) {
-      output.writeInt(((Enum<?>) value).name().hashCode());
+      output.writeInt(tagsByOrdinal[((Enum<?>) value).ordinal()]);
     }
 
     @Override
@@ -248,9 +251,13 @@ public final class RecordCodec {
     }
   }
 
-  /** Encodes a record as a bit mask of its null components, followed by the others. */
+  /**
+   * Encodes a record as a bit mask of its null components, followed by the others. The bit of an
+   * {@link Added} component is inverted, so that a mask from before its addition marks it absent.
+   */
   private static final class ComponentCodec implements Codec {
-    private record Layout(RecordAccessor accessor, Codec[] codecs) {}
+    private record Layout(
+        RecordAccessor accessor, Codec[] codecs, @Nullable Object[] defaults, long addedMask) {}
 
     private final Class<?> type;
     private final int tag;
@@ -260,17 +267,23 @@ public final class RecordCodec {
 
     ComponentCodec(Class<?> type) {
       this.type = type;
-      tag = type.getSimpleName().hashCode();
+      tag = SchemaAnnotations.getStoredName(type).hashCode();
     }
 
     private Layout getLayout() {
       Layout layout = cachedLayout;
       if (layout == null) {
-        Codec[] codecs =
-            Arrays.stream(type.getRecordComponents())
-                .map(component -> getCodec(component.getGenericType()))
-                .toArray(Codec[]::new);
-        cachedLayout = layout = new Layout(RecordAccessor.generateAccessor(type), codecs);
+        RecordComponent[] components = type.getRecordComponents();
+        Codec[] codecs = new Codec[components.length];
+        @Nullable Object[] defaults = new @Nullable Object[components.length];
+        long addedMask = 0;
+        for (int index = 0; index < components.length; index++) {
+          codecs[index] = getCodec(components[index].getGenericType());
+          defaults[index] = SchemaAnnotations.getDefaultValue(components[index]);
+          addedMask |= components[index].isAnnotationPresent(Added.class) ? 1L << index : 0;
+        }
+        layout = new Layout(RecordAccessor.generateAccessor(type), codecs, defaults, addedMask);
+        cachedLayout = layout;
       }
       return layout;
     }
@@ -284,7 +297,7 @@ public final class RecordCodec {
       for (int index = 0; index < components.length; index++) {
         nullMask |= components[index] == null ? 1L << index : 0;
       }
-      output.writeVarLong(nullMask);
+      output.writeVarLong(nullMask ^ layout.addedMask);
       for (int index = 0; index < components.length; index++) {
         Object component = components[index];
         if (component != null) {
@@ -296,8 +309,17 @@ public final class RecordCodec {
     @Override
     public Object read(ByteReader input) {
       Layout layout = getLayout();
-      long nullMask = input.readVarLong();
-      @Nullable Object[] components = new @Nullable Object[layout.codecs.length];
+      long nullMask = input.readVarLong() ^ layout.addedMask;
+      @Nullable Object[] components = layout.defaults.clone();
+      if (nullMask >>> components.length != 0) {
+        throw new TermflowException(
+            SqlState.DATA_CORRUPTED,
+            "encoded "
+                + type.getSimpleName()
+                + " has more than "
+                + components.length
+                + " components");
+      }
       for (int index = 0; index < components.length; index++) {
         if ((nullMask >> index & 1) == 0) {
           components[index] = layout.codecs[index].read(input);

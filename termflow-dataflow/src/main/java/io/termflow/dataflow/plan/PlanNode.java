@@ -1,6 +1,7 @@
 package io.termflow.dataflow.plan;
 
 import io.termflow.core.batch.Value;
+import io.termflow.core.codec.StoredName;
 import io.termflow.core.type.DataType;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,19 +58,24 @@ public sealed interface PlanNode {
   }
 
   /** The rows of {@code DataflowPlan.sources[sourceIndex]}; each source has exactly one scan. */
+  @StoredName("Scan")
   record Scan(int sourceIndex, List<DataType> types) implements Leaf {}
 
   /** Constant rows, which task 0 emits in epoch 1. */
+  @StoredName("Values")
   record Values(List<List<Value>> rows, List<DataType> types) implements Leaf {}
 
   /** The epoch's time as one row on task 0, replaced whenever the time advances. */
+  @StoredName("Clock")
   record Clock(List<DataType> types) implements Leaf {}
 
   /**
    * Stateless, so now() in {@code predicate} only discards rows that a later expiry ignores anyway.
    */
+  @StoredName("Filter")
   record Filter(PlanNode input, Expression predicate) implements Unary {}
 
+  @StoredName("Project")
   record Project(PlanNode input, List<Expression> expressions) implements Unary {
     @Override
     public List<DataType> getOutputTypes() {
@@ -78,6 +84,7 @@ public sealed interface PlanNode {
   }
 
   /** The rows of all inputs, with the weights of those in {@code negatedInputs} negated. */
+  @StoredName("Union")
   record Union(List<PlanNode> inputs, List<Integer> negatedInputs) implements PlanNode {
     @Override
     public List<DataType> getOutputTypes() {
@@ -94,6 +101,7 @@ public sealed interface PlanNode {
    * Sends each row to the task that the hash of {@code keys} selects, or to task 0 without keys.
    * Directly below an {@link Aggregate} or {@link TopN}, rows are reduced before they are sent.
    */
+  @StoredName("Exchange")
   record Exchange(PlanNode input, List<Integer> keys) implements Unary {}
 
   /**
@@ -101,6 +109,7 @@ public sealed interface PlanNode {
    *
    * @param partitionKeys null if rows may be on any task
    */
+  @StoredName("TemporalFilter")
   record TemporalFilter(
       PlanNode input,
       @Nullable Expression validFrom,
@@ -114,6 +123,7 @@ public sealed interface PlanNode {
    *
    * @param expiry depends on group keys only, so a group expires as a whole
    */
+  @StoredName("Aggregate")
   record Aggregate(
       PlanNode input,
       List<Integer> groupKeys,
@@ -140,6 +150,7 @@ public sealed interface PlanNode {
    * @param expiry only with an append-only input; no row expires before one that follows it in its
    *     group, so rows beyond the limit can be discarded
    */
+  @StoredName("TopN")
   record TopN(
       PlanNode input,
       List<Integer> groupKeys,
@@ -168,6 +179,7 @@ public sealed interface PlanNode {
    * @param areNullsEqual for each key, whether NULL matches NULL
    * @param residual a further condition on the left columns followed by the right ones
    */
+  @StoredName("Join")
   record Join(
       JoinKind kind,
       JoinInput left,
@@ -215,6 +227,7 @@ public sealed interface PlanNode {
    * @param isRowPerGroup whether to emit the group keys and the calls once per group, instead of
    *     each row followed by the calls
    */
+  @StoredName("Window")
   record Window(
       PlanNode input,
       List<Integer> groupKeys,
@@ -239,6 +252,7 @@ public sealed interface PlanNode {
    * Repeats each row for each value of a set-returning function, and appends that value and its
    * position as a bigint.
    */
+  @StoredName("TableFunction")
   record TableFunction(PlanNode input, Kind kind, List<Integer> argumentColumns, DataType type)
       implements Unary {
     public enum Kind {
@@ -260,6 +274,7 @@ public sealed interface PlanNode {
    * input. It may drop each row whose value follows those of {@code rankCount} members of its
    * group, with NULL last.
    */
+  @StoredName("RankFilter")
   record RankFilter(
       PlanNode input,
       List<Integer> groupKeys,
@@ -270,12 +285,14 @@ public sealed interface PlanNode {
       implements Unary {}
 
   /** May omit each row of an aggregate that follows {@code rankCount} others by {@code key}. */
+  @StoredName("TopCandidates")
   record TopCandidates(Aggregate input, SortKey key, int rankCount) implements Unary {}
 
   /**
    * An inner join whose left input selects columns of an append-only aggregate with bigint counts
    * and sums. It may split each row into several whose counts and sums add up to those of the row.
    */
+  @StoredName("AdditiveJoin")
   record AdditiveJoin(Join input) implements Unary {
     public Aggregate getAggregate() {
       PlanNode left = input.left().node();

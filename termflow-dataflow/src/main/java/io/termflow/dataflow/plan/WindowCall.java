@@ -1,5 +1,6 @@
 package io.termflow.dataflow.plan;
 
+import io.termflow.core.codec.StoredName;
 import io.termflow.core.type.DataType;
 import java.util.List;
 
@@ -65,17 +66,21 @@ public record WindowCall(Kind kind, List<Integer> argumentColumns, Frame frame, 
   /** An inclusive end of a frame. */
   public sealed interface Bound {}
 
+  @StoredName("Unbounded")
   public record Unbounded() implements Bound {}
 
   /** The row at {@code offset} from the current one; a negative offset precedes it. */
+  @StoredName("RowOffset")
   public record RowOffset(long offset) implements Bound {}
 
   /** The peer group at {@code offset} from the current one. */
+  @StoredName("PeerGroupOffset")
   public record PeerGroupOffset(long offset) implements Bound {}
 
   /**
    * The rows whose {@code keyColumn}, which is sorted like the only order key, reaches the current
    * row's {@code boundColumn}. Both columns have one physical representation.
    */
+  @StoredName("ValueBound")
   public record ValueBound(int keyColumn, int boundColumn) implements Bound {}
 }

@@ -1,6 +1,7 @@
 package io.termflow.frontend.backup;
 
 import io.termflow.core.batch.Batch;
+import io.termflow.core.codec.StoredName;
 import io.termflow.protocol.message.LogMessage.ProducerPosition;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.SqlRole;
@@ -8,22 +9,26 @@ import java.util.List;
 
 /**
  * One record of a backup. A backup has all tables, then their rows, their producers, the views in
- * dependency order, the roles, the warnings and one {@link EndOfBackup}. A change to the components
- * of these records, or of the records in them, requires a new {@link BackupFormat#VERSION}.
+ * dependency order, the roles, the warnings and one {@link EndOfBackup}.
  */
 public sealed interface BackupRecord {
+  @StoredName("SavedTable")
   record SavedTable(Relation.Table table) implements BackupRecord {}
 
   /** {@code tableId} is the table's id in the source cluster. The batch has no weights. */
+  @StoredName("SavedRows")
   record SavedRows(long tableId, Batch batch) implements BackupRecord {}
 
   /** Rows of {@code termflow.kafka_errors}, which {@link EndOfBackup} does not count. */
+  @StoredName("SavedKafkaErrors")
   record SavedKafkaErrors(long tableId, Batch batch) implements BackupRecord {}
 
   /** Write ids and Kafka positions, as of exactly the saved rows. */
+  @StoredName("SavedProducers")
   record SavedProducers(List<ProducerPosition> producers) implements BackupRecord {}
 
   /** A view without its plan, because a restore plans {@code query} again. */
+  @StoredName("SavedView")
   record SavedView(
       String name,
       List<Relation.ColumnDefinition> columns,
@@ -32,11 +37,14 @@ public sealed interface BackupRecord {
       boolean isMaterialized)
       implements BackupRecord {}
 
+  @StoredName("SavedRole")
   record SavedRole(SqlRole role) implements BackupRecord {}
 
   /** A difference between the source cluster and a restored one, which the restore reports. */
+  @StoredName("SavedWarning")
   record SavedWarning(String message) implements BackupRecord {}
 
   /** {@code rowCount} is the total of all {@link SavedRows}. */
+  @StoredName("EndOfBackup")
   record EndOfBackup(long rowCount) implements BackupRecord {}
 }

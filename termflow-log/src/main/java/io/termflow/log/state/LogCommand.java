@@ -1,5 +1,6 @@
 package io.termflow.log.state;
 
+import io.termflow.core.codec.StoredName;
 import io.termflow.log.storage.PartitionId;
 import java.util.List;
 
@@ -15,9 +16,11 @@ public sealed interface LogCommand {
   }
 
   /** Holds back the next part of a large payload, until its statement commits. */
+  @StoredName("StorePiece")
   record StorePiece(long statementId, byte[] bytes) implements LogCommand {}
 
   /** Discards the statements that an earlier leader left incomplete. */
+  @StoredName("DiscardPieces")
   record DiscardPieces() implements LogCommand {}
 
   /**
@@ -27,6 +30,7 @@ public sealed interface LogCommand {
    * @param baseRowCount how many of the last rows are a {@link PartitionBounds.Base}; -1 without
    *     one
    */
+  @StoredName("CommitStatement")
   record CommitStatement(
       long statementId,
       PartitionId partition,
@@ -38,13 +42,17 @@ public sealed interface LogCommand {
       implements LogCommand {}
 
   /** Makes the refusal of a generated write id final, so that a delayed attempt cannot succeed. */
+  @StoredName("RefuseWrite")
   record RefuseWrite(ProducerTable.LastWrite refusal) implements LogCommand {}
 
+  @StoredName("TrimPartition")
   record TrimPartition(PartitionId partition, long floorOffset, long startOffset)
       implements LogCommand {}
 
+  @StoredName("DropTable")
   record DropTable(long tableId) implements LogCommand {}
 
   /** Changes nothing. Once it is applied, so is every command submitted before it. */
+  @StoredName("NoOperation")
   record NoOperation() implements LogCommand {}
 }

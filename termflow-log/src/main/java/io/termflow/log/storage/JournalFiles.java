@@ -136,7 +136,7 @@ final class JournalFiles {
     Frame damaged = Frame.parseHeader(bytes, damagedPosition, path);
     long start = (long) damagedPosition + (damaged == null ? 1 : damaged.getByteCount());
     for (long position = start; position < bytes.length; position++) {
-      if (bytes[(int) position] == DiskFormat.LOG.getVersion()) {
+      if (DiskFormat.LOG.isReadable(bytes[(int) position])) {
         Frame frame = Frame.parseHeader(bytes, (int) position, path);
         if (frame != null && frame.first() >= nextIndex) {
           return true;

@@ -1,6 +1,7 @@
 package io.termflow.protocol.message;
 
 import io.termflow.core.SqlState;
+import io.termflow.core.codec.StoredName;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.protocol.message.Message.Done;
 import io.termflow.protocol.model.AccessLevel;
@@ -35,15 +36,20 @@ public sealed interface CatalogMessage extends Message {
   sealed interface CatalogChange {}
 
   /** The coordinator assigns the id. {@code parallelism} is 0 to let it choose, and for tables. */
+  @StoredName("CreateRelation")
   record CreateRelation(Relation relation, int parallelism) implements CatalogChange {}
 
+  @StoredName("DropRelations")
   record DropRelations(List<Long> relationIds, boolean isCascade) implements CatalogChange {}
 
+  @StoredName("SetRetention")
   record SetRetention(long tableId, long retentionMillis) implements CatalogChange {}
 
+  @StoredName("SetParallelism")
   record SetParallelism(long viewId, int parallelism) implements CatalogChange {}
 
   /** Starts a new term, also for a suspended view. */
+  @StoredName("ResetView")
   record ResetView(long viewId) implements CatalogChange {}
 
   /**
@@ -51,9 +57,11 @@ public sealed interface CatalogMessage extends Message {
    * at a time; {@code target} is a node id or a host id. With {@code isDraining} false, they may
    * receive tasks again.
    */
+  @StoredName("SetDraining")
   record SetDraining(String target, boolean isDraining) implements CatalogChange {}
 
   /** Moves tasks, a few views at a time, until the workers' task counts are even. */
+  @StoredName("Rebalance")
   record Rebalance() implements CatalogChange {}
 
   sealed interface RoleChange extends CatalogChange {}
@@ -62,16 +70,21 @@ public sealed interface CatalogMessage extends Message {
   record RoleAttributes(
       @Nullable AccessLevel level, @Nullable Boolean canLogin, @Nullable Password password) {}
 
+  @StoredName("AddRole")
   record AddRole(String name, RoleAttributes attributes) implements RoleChange {}
 
+  @StoredName("UpdateRole")
   record UpdateRole(String name, RoleAttributes attributes) implements RoleChange {}
 
+  @StoredName("RemoveRoles")
   record RemoveRoles(List<String> names, boolean isIfExists) implements RoleChange {}
 
   /** Starts the Kafka input of a table, at the positions that its log has. */
+  @StoredName("AttachKafkaSource")
   record AttachKafkaSource(long tableId, KafkaSource source) implements CatalogChange {}
 
   /** Drops a plain view without dependents and creates {@code view}, with a new id, atomically. */
+  @StoredName("ReplacePlainView")
   record ReplacePlainView(long viewId, Relation.PlainView view) implements CatalogChange {}
 
   /** {@code target} is a node id or host id. */

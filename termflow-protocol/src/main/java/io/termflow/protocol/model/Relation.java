@@ -1,5 +1,6 @@
 package io.termflow.protocol.model;
 
+import io.termflow.core.codec.StoredName;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.plan.Expression;
@@ -27,6 +28,7 @@ public sealed interface Relation {
    * @param retentionMillis -1 for unlimited
    * @param kafka the only writer of the table, or null
    */
+  @StoredName("Table")
   record Table(
       long id,
       String name,
@@ -67,6 +69,7 @@ public sealed interface Relation {
    * @param dependencyIds the relations that {@code query} names, also through plain views. A
    *     restore needs them even if {@code plan} does not scan them.
    */
+  @StoredName("View")
   record View(
       long id,
       String name,
@@ -94,6 +97,7 @@ public sealed interface Relation {
    * @param timeZone in which the timestamptz literals of {@code query} are read
    * @param inputIds the relations that {@code query} uses, except system tables
    */
+  @StoredName("PlainView")
   record PlainView(
       long id,
       String name,

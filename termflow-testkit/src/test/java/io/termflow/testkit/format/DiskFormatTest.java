@@ -13,6 +13,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -28,10 +30,6 @@ final class DiskFormatTest {
   @BeforeEach
   void extractFixture() throws IOException {
     Fixture.extractArchive(directory);
-    assertEquals(
-        Fixture.listVersions(),
-        Files.readAllLines(directory.resolve("versions")),
-        "a format has a new version; run bin/termflow-write-fixture");
   }
 
   @ParameterizedTest
@@ -61,7 +59,11 @@ final class DiskFormatTest {
     String page =
         Files.readString(Path.of(System.getProperty("termflow.root"), "docs/disk-formats.md"));
     for (DiskFormat format : DiskFormat.values()) {
-      String row = "| `" + format + "` | " + format.getVersion() + " |";
+      String versions =
+          IntStream.rangeClosed(format.getOldestVersion(), format.getVersion())
+              .mapToObj(Integer::toString)
+              .collect(Collectors.joining(", "));
+      String row = "| `" + format + "` | " + versions + " |";
       assertTrue(page.contains(row), "docs/disk-formats.md lacks " + row);
     }
   }

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
@@ -23,7 +24,7 @@ import java.util.zip.ZipOutputStream;
 final class Fixture {
   static final Path DIRECTORY =
       Path.of(System.getProperty("termflow.root"), "termflow-testkit/src/test/resources/fixture");
-  static final Path ARCHIVE = DIRECTORY.resolve("data.zip");
+  static final Path ARCHIVE = DIRECTORY.resolve("1c89524/data.zip");
   static final int ROWS_PER_ROUND = 60;
   static final int STORED_ROUND_COUNT = 6;
 
@@ -31,13 +32,19 @@ final class Fixture {
 
   private Fixture() {}
 
+  static List<Path> listReleaseDirectories() throws IOException {
+    try (Stream<Path> paths = Files.list(DIRECTORY)) {
+      return paths.filter(Files::isDirectory).sorted().toList();
+    }
+  }
+
   /** Returns the size of the cluster in the archive's directory {@code name}. */
   static ClusterSize getSize(String name) {
     return name.equals("single") ? new ClusterSize(2, 2, 1, 1, 1) : new ClusterSize(1, 1, 3, 3, 1);
   }
 
   static List<View> listViews() throws IOException {
-    return Files.readAllLines(DIRECTORY.resolve("views.sql")).stream()
+    return Files.readAllLines(DIRECTORY.resolve("1c89524/views.sql")).stream()
         .map(
             line ->
                 new View(

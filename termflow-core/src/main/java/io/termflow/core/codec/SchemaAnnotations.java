@@ -1,0 +1,70 @@
+package io.termflow.core.codec;
+
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.core.TermflowException;
+import java.lang.reflect.AnnotatedElement;
+import java.lang.reflect.Array;
+import java.lang.reflect.RecordComponent;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Interprets {@link StoredName} and {@link Added}. */
+public final class SchemaAnnotations {
+  private SchemaAnnotations() {}
+
+  /** A subtype that is only sent in messages has no annotation, and uses its simple name. */
+  public static String getStoredName(Class<?> subtype) {
+    return getStoredName(subtype, subtype.getSimpleName());
+  }
+
+  public static String getStoredName(Enum<?> constant) {
+    try {
+      return getStoredName(constant.getDeclaringClass().getField(constant.name()), constant.name());
+    } catch (NoSuchFieldException failure) {
+      throw TermflowException.from(failure);
+    }
+  }
+
+  private static String getStoredName(AnnotatedElement element, String javaName) {
+    StoredName name = element.getAnnotation(StoredName.class);
+    return name == null ? javaName : name.value();
+  }
+
+  /** Returns the value of {@code component} in a record whose encoding lacks it. */
+  public static @Nullable Object getDefaultValue(RecordComponent component) {
+    Added added = component.getAnnotation(Added.class);
+    Class<?> type = component.getType();
+    if (added == null) {
+      return null;
+    } else if (!added.value().isEmpty()) {
+      return parseValue(type, added.value());
+    } else if (type.isPrimitive()) {
+      return Array.get(Array.newInstance(type, 1), 0);
+    } else if (type.isArray()) {
+      return Array.newInstance(type.getComponentType(), 0);
+    } else if (type == List.class) {
+      return List.of();
+    }
+    return type == Map.class ? Map.of() : null;
+  }
+
+  private static Object parseValue(Class<?> type, String text) {
+    if (type.isEnum()) {
+      return Arrays.stream(requireNonNull(type.getEnumConstants()))
+          .filter(constant -> getStoredName((Enum<?>) constant).equals(text))
+          .findFirst()
+          .orElseThrow(() -> new IllegalArgumentException(type + " has no constant " + text));
+    }
+    return switch (type.getName()) {
+      case "boolean" -> Boolean.parseBoolean(text);
+      case "int" -> Integer.parseInt(text);
+      case "long" -> Long.parseLong(text);
+      case "double" -> Double.parseDouble(text);
+      case "java.lang.String" -> text;
+      default -> throw new IllegalArgumentException(type + " cannot have the default " + text);
+    };
+  }
+}

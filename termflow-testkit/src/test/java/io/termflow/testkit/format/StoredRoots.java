@@ -1,0 +1,27 @@
+package io.termflow.testkit.format;
+
+import io.termflow.coordinator.state.Change;
+import io.termflow.coordinator.state.ClusterState;
+import io.termflow.frontend.backup.BackupRecord;
+import io.termflow.log.state.LogCommand;
+import io.termflow.log.state.LogState;
+import io.termflow.protocol.message.LogMessage;
+import io.termflow.protocol.message.MembershipMessage;
+import java.util.Map;
+
+/** The types that are written to a disk with RecordCodec, by permanent names. */
+final class StoredRoots {
+  private StoredRoots() {}
+
+  static StoredSchema describeSchema() throws ClassNotFoundException {
+    return StoredSchema.describeTypes(
+        Map.of(
+            "backup-record", BackupRecord.class,
+            "coordinator-change", Change.class,
+            "coordinator-position", MembershipMessage.CoordinatorPosition.class,
+            "coordinator-snapshot", Class.forName(ClusterState.class.getName() + "$Image"),
+            "log-entry", LogCommand.LogEntry.class,
+            "log-rows", LogMessage.EncodedRows.class,
+            "log-snapshot", Class.forName(LogState.class.getName() + "$LogSnapshot")));
+  }
+}
