@@ -89,7 +89,11 @@ final class TermDriver {
 
   ViewProgress describeProgress(Map<Long, Long> committedOffsets) {
     return new ViewProgress(
-        commitMicros, meter.getMaxBusyFraction(), committedOffsets, controller.findOpenBarrier());
+        commitMicros,
+        meter.getMaxBusyFraction(),
+        meter.getTotalBusyFraction(),
+        committedOffsets,
+        controller.findOpenBarrier());
   }
 
   boolean isActive() {

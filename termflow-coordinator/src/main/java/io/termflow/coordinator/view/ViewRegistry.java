@@ -191,7 +191,7 @@ public final class ViewRegistry implements Membership.Listener {
     }
     TermDriver driver = requireNonNull(supervisors.get(view.viewId())).findActiveDriver();
     return driver == null
-        ? new ViewProgress(0, 0, offsets, null)
+        ? new ViewProgress(0, 0, 0, offsets, null)
         : driver.describeProgress(offsets);
   }
 

@@ -8,6 +8,7 @@ import io.termflow.protocol.message.MembershipMessage.NodeState;
 import io.termflow.protocol.message.MembershipMessage.NodeStatus;
 import io.termflow.protocol.message.MembershipMessage.ViewStatus;
 import io.termflow.protocol.message.ReadMessage.RefusalCount;
+import io.termflow.protocol.message.StatusMessage.ClusterProgress;
 import io.termflow.protocol.message.StatusMessage.ProcessUsage;
 import io.termflow.protocol.runtime.NodeConfig;
 import java.util.List;
@@ -75,6 +76,11 @@ final class ClusterTables {
               "node_usage",
               "node_id, role, host_id, pid bigint, cpu_ms bigint, memory_bytes bigint, sent_bytes bigint, interface_sent_bytes bigint",
               ClusterTables::listUsage),
+          define(
+              SCHEMA,
+              "view_usage",
+              "view_name, busy_ms_per_second bigint, state_bytes bigint",
+              ClusterTables::listViewUsage),
           define(
               SCHEMA,
               "roles",
@@ -161,5 +167,16 @@ final class ClusterTables {
                                 viewNames.get(count.viewId()),
                                 count.reason(),
                                 count.count())));
+  }
+
+  private static Stream<List<?>> listViewUsage(SystemSnapshot snapshot) {
+    ClusterProgress progress = snapshot.getProgress();
+    return IntStream.range(0, progress.views().size())
+        .mapToObj(
+            index ->
+                createRow(
+                    progress.status().views().get(index).name(),
+                    Math.round(1000 * progress.views().get(index).busyCores()),
+                    progress.status().views().get(index).stateBytes()));
   }
 }

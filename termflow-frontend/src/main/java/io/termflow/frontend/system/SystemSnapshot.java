@@ -9,6 +9,8 @@ import io.termflow.protocol.message.MembershipMessage.ClusterStatus;
 import io.termflow.protocol.message.MembershipMessage.GetClusterStatus;
 import io.termflow.protocol.message.MembershipMessage.NodeInfo;
 import io.termflow.protocol.message.ReadMessage.RefusalCount;
+import io.termflow.protocol.message.StatusMessage.ClusterProgress;
+import io.termflow.protocol.message.StatusMessage.GetClusterProgress;
 import io.termflow.protocol.message.StatusMessage.GetProcessUsage;
 import io.termflow.protocol.message.StatusMessage.ProcessUsage;
 import io.termflow.protocol.model.Relation;
@@ -54,6 +56,10 @@ public final class SystemSnapshot {
       status = cluster.callCoordinator(new GetClusterStatus(), cancellation);
     }
     return status;
+  }
+
+  ClusterProgress getProgress() {
+    return cluster.callCoordinator(new GetClusterProgress(), cancellation);
   }
 
   List<List<RefusalCount>> getRefusals(List<NodeInfo> workers) {

@@ -110,6 +110,7 @@ final class StormProbe implements ClusterProbe {
           new ViewProgress(
               25_000,
               0.1,
+              0.15,
               Map.of(9000L, 700L),
               id == STALLED_VIEW_ID
                   ? new OpenBarrier(501, NOW_MICROS - 19_000_000, List.of(0, 1))

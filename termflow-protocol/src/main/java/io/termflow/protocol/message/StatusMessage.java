@@ -23,11 +23,13 @@ public sealed interface StatusMessage extends Message {
   /**
    * @param commitMicros from the barrier to the commit of the latest epoch; 0 if it is unknown
    * @param busyFraction the share of time in which the busiest task computes
+   * @param busyCores the sum of that share over all tasks
    * @param committedOffsets by input, the sum of the committed end offsets of its partitions
    */
   record ViewProgress(
       long commitMicros,
       double busyFraction,
+      double busyCores,
       Map<Long, Long> committedOffsets,
       @Nullable OpenBarrier barrier) {}
 
