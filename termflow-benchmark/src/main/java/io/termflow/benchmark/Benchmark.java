@@ -62,7 +62,12 @@ public final class Benchmark {
     Path directory = options.workloadDirectory;
     schema =
         Schema.read(
-                directory != null ? directory : getFreightDirectory(),
+                directory != null
+                    ? directory.resolve("schema.sql")
+                    : options.builtInWorkload.getSchemaFile(),
+                directory != null
+                    ? directory.resolve("views.sql")
+                    : options.builtInWorkload.getViewsFile(),
                 options.viewPattern,
                 options.viewStride)
             .copyViews(options.viewCopyCount);
@@ -71,6 +76,7 @@ public final class Benchmark {
             ? new InputFiles(
                 directory.resolve("input"), schema, options.eventsPerSecond, options.seconds)
             : new FreightGenerator(
+                options.builtInWorkload,
                 options.seed,
                 options.eventsPerSecond,
                 options.seconds,

@@ -3,6 +3,7 @@ package io.termflow.benchmark;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.benchmark.fault.Scenario;
+import io.termflow.benchmark.workload.FreightWorkload;
 import io.termflow.benchmark.workload.SqlText;
 import io.termflow.cli.CommandException;
 import io.termflow.cli.cluster.ClusterLayout;
@@ -79,10 +80,16 @@ public final class BenchmarkOptions {
   @Nullable Path seriesFile;
 
   @Option(
+      names = "--built-in",
+      paramLabel = "NAME",
+      description = "The views whose events the run generates: ${COMPLETION-CANDIDATES}.")
+  FreightWorkload builtInWorkload = FreightWorkload.FREIGHT;
+
+  @Option(
       names = "--workload",
       paramLabel = "DIRECTORY",
       description =
-          "Run this directory's schema.sql, views.sql and input/ instead of the freight workload.")
+          "Run this directory's schema.sql, views.sql and input/ instead of a built-in workload.")
   @Nullable Path workloadDirectory;
 
   @Option(
@@ -278,6 +285,9 @@ public final class BenchmarkOptions {
             + warmUpSeconds
             + "; it must be at least 0 and less than --seconds, which includes it");
     CommandException.check(
+        workloadDirectory == null || builtInWorkload == FreightWorkload.FREIGHT,
+        "--workload and --built-in exclude each other");
+    CommandException.check(
         frontends == null || clusterDirectory == null,
         "--connect and --cluster exclude each other");
     CommandException.check(
@@ -323,7 +333,8 @@ public final class BenchmarkOptions {
   String formatWriteSettings() {
     return String.format(
         Locale.ROOT,
-        "--seed %d --rate %d --seconds %d --warm-up %.0f --writers %d --load-machines %d",
+        "--built-in %s --seed %d --rate %d --seconds %d --warm-up %.0f --writers %d --load-machines %d",
+        builtInWorkload,
         seed,
         eventsPerSecond,
         seconds,

@@ -1,5 +1,6 @@
 package io.termflow.benchmark;
 
+import io.termflow.benchmark.client.EpochPoller;
 import io.termflow.benchmark.client.MonitoringLoad;
 import io.termflow.benchmark.client.ReadLoad;
 import io.termflow.benchmark.client.SqlClient;
@@ -33,9 +34,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -52,6 +51,7 @@ final class LoadDriver implements AutoCloseable {
   static final int MAX_WRITER_COUNT = PRODUCER_BASE * PRODUCER_BASE;
 
   private static final Duration WRITE_GRACE_TIME = Duration.ofSeconds(10);
+  private static final Duration VIEW_USAGE_INTERVAL = Duration.ofSeconds(5);
 
   private final BenchmarkOptions options;
   private final Schema schema;
@@ -60,6 +60,7 @@ final class LoadDriver implements AutoCloseable {
   private final List<Address> frontends;
   private final Consumer<String> progress;
   private final SystemTables tables;
+  private final List<String> inputViews;
 
   private final List<String> dropStatements = new ArrayList<>();
 
@@ -77,6 +78,7 @@ final class LoadDriver implements AutoCloseable {
     this.frontends = frontends;
     this.progress = progress;
     tables = new SystemTables(frontends);
+    inputViews = Schema.findInputViews(schema.views(), schema.views());
   }
 
   Map<String, ViewStatus> getViews() {
@@ -111,14 +113,9 @@ final class LoadDriver implements AutoCloseable {
 
   /** Creates views concurrently, except that a view which names another waits for all before it. */
   private void createViews() {
-    Set<String> names =
-        schema.views().stream()
-            .map(view -> view.name().toLowerCase(Locale.ROOT))
-            .collect(Collectors.toSet());
     try (var creators = new TaskGroup("create", 48)) {
       for (Schema.View view : schema.views()) {
-        String query = view.query().toLowerCase(Locale.ROOT);
-        if (names.stream().anyMatch(query::contains)) {
+        if (!Schema.findInputViews(List.of(view), schema.views()).isEmpty()) {
           creators.awaitAll();
         }
         creators.submit(
@@ -182,6 +179,13 @@ final class LoadDriver implements AutoCloseable {
       RandomGenerator sampleRandom = random.split();
       tasks.submit(() -> readRandomSamples(clock, endNanos, sampleRandom));
       tasks.submit(() -> monitorResources(clock, warmUpNanos, endNanos, resources));
+      tasks.submit(() -> monitorViews(clock, warmUpNanos, endNanos));
+      for (String view : inputViews) {
+        tasks.submit(
+            () ->
+                EpochPoller.pollEpochs(
+                    view, new SqlClient(frontends, 0), history, clock, endNanos));
+      }
       tasks.submit(observer);
       if (cluster != null && !options.skipsMonitoring) {
         startMonitoring(tasks, cluster.getLayout(), clock, endNanos);
@@ -344,6 +348,16 @@ final class LoadDriver implements AutoCloseable {
       nanos = Math.min(endNanos, nanos + resources.getSampleInterval().toNanos());
       clock.sleepUntil(nanos);
       resources.takeSample();
+    }
+  }
+
+  private void monitorViews(LoadClock clock, long warmUpNanos, long endNanos) {
+    for (long nanos = warmUpNanos; nanos < endNanos; ) {
+      nanos = Math.min(endNanos, nanos + VIEW_USAGE_INTERVAL.toNanos());
+      clock.sleepUntil(nanos);
+      tables.getViewUsage().stream()
+          .filter(entry -> history.hasView(entry.getKey()))
+          .forEach(entry -> history.getView(entry.getKey()).addUsage(entry.getValue()));
     }
   }
 

@@ -38,16 +38,12 @@ public final class AnswerChecker {
   private final Schema schema;
   private final StepSource source;
   private final History history;
-  private final Map<String, Sample> finalSamples = new HashMap<>();
   private final Map<String, Integer> uncheckedCounts = new TreeMap<>();
 
   public AnswerChecker(Schema schema, StepSource source, History history) {
     this.schema = schema;
     this.source = source;
     this.history = history;
-    history.getSamples().stream()
-        .filter(sample -> sample.kind() == Sample.Kind.FINAL)
-        .forEach(sample -> finalSamples.put(sample.view(), sample));
   }
 
   /**
@@ -74,9 +70,9 @@ public final class AnswerChecker {
       oracle.loadWrites();
       long deadlineNanos = System.nanoTime() + timeout.toNanos();
       for (Sample sample : sortSamples()) {
-        Epoch epoch = resolveInputViews(sample);
+        Epoch epoch = resolveInputViews(sample.view(), sample.epoch());
         if (epoch == null) {
-          countUnchecked("the prefix or time of an input view is unknown");
+          countUnchecked("the epoch of an input view was not observed, or is inconsistent");
         } else if (epoch.positions().stream()
             .anyMatch(
                 position ->
@@ -139,35 +135,50 @@ public final class AnswerChecker {
   }
 
   /**
-   * Replaces each input view by the tables that it reads. That is exact only for a final sample,
-   * where every view has all writes, and only if no input view depends on its own {@code now()}.
+   * Replaces each input view by the tables that it reads. Returns null if the epoch of an input
+   * view is unknown, or if the inputs do not share one time and one prefix of each table.
    */
-  private @Nullable Epoch resolveInputViews(Sample sample) {
+  private @Nullable Epoch resolveInputViews(String view, Epoch epoch) {
     Set<Epoch.Position> positions = new LinkedHashSet<>();
-    for (Epoch.Position position : sample.epoch().positions()) {
-      if (schema.findTable(position.input()).isPresent()) {
+    boolean hasOneTime = true;
+    for (Epoch.Position position : epoch.positions()) {
+      if (!history.hasView(position.input())) {
         positions.add(position);
         continue;
       }
-      Sample input = finalSamples.get(position.input());
       Epoch inputEpoch =
-          input == null || sample.kind() != Sample.Kind.FINAL || usesTime(position.input())
-              ? null
-              : resolveInputViews(input);
+          history
+              .getView(position.input())
+              .findEpoch(position.endOffset())
+              .filter(found -> found.number() == position.endOffset())
+              .map(found -> resolveInputViews(position.input(), found))
+              .orElse(null);
       if (inputEpoch == null) {
         return null;
       }
+      hasOneTime &= inputEpoch.time().equals(epoch.time()) || !usesTime(position.input());
       positions.addAll(inputEpoch.positions());
     }
-    return new Epoch(sample.epoch().number(), sample.epoch().time(), List.copyOf(positions));
+    var resolved = new Epoch(epoch.number(), epoch.time(), List.copyOf(positions));
+    if (hasOneTime
+        && positions.stream()
+            .allMatch(
+                position ->
+                    position.endOffset()
+                        == resolved.getEndOffset(position.input(), position.partition()))) {
+      return resolved;
+    }
+    return null;
   }
 
   private boolean usesTime(String viewName) {
-    return schema.views().stream()
-        .anyMatch(
-            view ->
-                view.name().equals(viewName)
-                    && DuckDbDialect.rewriteQuery(view.query()).contains("getvariable("));
+    List<Schema.View> views =
+        schema.views().stream().filter(view -> view.name().equals(viewName)).toList();
+    return DuckDbDialect.rewriteQuery(views.getFirst().query()).contains("getvariable(")
+        || Schema.findInputViews(
+                views, schema.views().subList(0, schema.views().indexOf(views.getFirst())))
+            .stream()
+            .anyMatch(this::usesTime);
   }
 
   private void countUnchecked(String reason) {

@@ -1,5 +1,6 @@
 package io.termflow.benchmark.client;
 
+import io.termflow.benchmark.history.ViewUsage;
 import io.termflow.protocol.runtime.Address;
 import java.time.Instant;
 import java.time.OffsetDateTime;
@@ -61,6 +62,12 @@ public final class SystemTables implements AutoCloseable {
                     Objects.toString(row.getString(7), "")))
         .forEach(view -> views.put(view.name(), view));
     return views;
+  }
+
+  public synchronized List<Map.Entry<String, ViewUsage>> getViewUsage() {
+    return client.queryRows(
+        "SELECT view_name, busy_ms_per_second, state_bytes FROM termflow.view_usage",
+        row -> Map.entry(row.getString(1), new ViewUsage(row.getLong(2) / 1e3, row.getLong(3))));
   }
 
   public synchronized List<NodeUsage> getNodeUsage() {

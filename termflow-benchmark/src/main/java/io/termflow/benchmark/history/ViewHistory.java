@@ -15,6 +15,7 @@ public final class ViewHistory {
   private final Consumer<String> violationHandler;
   private final TreeMap<Long, Epoch> epochs = new TreeMap<>();
   private final List<Read> reads = new ArrayList<>();
+  private final List<ViewUsage> usageSamples = new ArrayList<>();
 
   ViewHistory(String view, Consumer<String> violationHandler) {
     this.view = view;
@@ -42,6 +43,17 @@ public final class ViewHistory {
   /** Returns the reads in response order. */
   public synchronized List<Read> getReads() {
     return reads.stream().sorted(Comparator.comparingLong(Read::responseNanos)).toList();
+  }
+
+  public synchronized void addUsage(ViewUsage usage) {
+    usageSamples.add(usage);
+  }
+
+  /** Returns the mean of the busy cores, and the largest state. */
+  public synchronized ViewUsage summarizeUsage() {
+    return new ViewUsage(
+        usageSamples.stream().mapToDouble(ViewUsage::busyCores).average().orElse(0),
+        usageSamples.stream().mapToLong(ViewUsage::stateBytes).max().orElse(0));
   }
 
   public synchronized void addRead(Read read) {

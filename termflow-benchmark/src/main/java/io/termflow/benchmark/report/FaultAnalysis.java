@@ -140,10 +140,10 @@ final class FaultAnalysis {
       case KILL ->
           criteria.addAll(
               List.of(
-                  Criterion.createMaximum("T1 worst affected staleness (s)", maxSeconds, 1.5),
+                  Criterion.createMaximum("T1 worst affected staleness (s)", maxSeconds, 0.5),
                   Criterion.createMaximum("T4 views reset by one worker", views.size(), 8)));
       case FREEZE ->
-          criteria.add(Criterion.createMaximum("T2 worst affected staleness (s)", maxSeconds, 2.5));
+          criteria.add(Criterion.createMaximum("T2 worst affected staleness (s)", maxSeconds, 1));
       case STORM ->
           criteria.add(
               Criterion.createMaximum("T9 fresh after the last fault (s)", freshAfterSeconds, 2));

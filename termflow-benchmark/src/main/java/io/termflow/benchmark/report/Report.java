@@ -30,6 +30,8 @@ public record Report(
     long failedReadCount,
     double engineCores,
     long engineMemoryMib,
+    long stateMib,
+    long staleViewCount,
     double loadGeneratorCores,
     double networkBytesPerEvent,
     Map<String, ResourceMonitor.Usage> usageByRole,
@@ -40,7 +42,8 @@ public record Report(
     Map<String, Integer> clientErrors,
     List<Criterion> criteria,
     List<FaultSummary> faults,
-    List<ViewSummary> stalestViews) {
+    List<ViewSummary> stalestViews,
+    List<ViewSummary> views) {
   /** What was run. */
   public record Settings(
       long seed,
@@ -80,8 +83,13 @@ public record Report(
       double resetSeconds,
       double maxStalenessSeconds) {}
 
-  /** One view outside faults. */
-  public record ViewSummary(String view, double p99StalenessSeconds, double readP99Seconds) {}
+  /** One view: its reads outside faults, its mean processing time and its largest state. */
+  public record ViewSummary(
+      String view,
+      double p99StalenessSeconds,
+      double readP99Seconds,
+      double busyCores,
+      long stateBytes) {}
 
   /** Returns the criteria of the run and of each fault. */
   public List<Criterion> getAllCriteria() {

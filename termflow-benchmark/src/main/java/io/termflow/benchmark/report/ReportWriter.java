@@ -5,9 +5,11 @@ import com.google.gson.GsonBuilder;
 import io.termflow.benchmark.fault.Criterion;
 import io.termflow.benchmark.history.Sample;
 import java.io.PrintStream;
+import java.util.Comparator;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 
 /** Formats a report as a table, and as JSON. */
@@ -63,6 +65,15 @@ public final class ReportWriter {
         report.checks().checkedRowCount(),
         report.checks().checkedCounts().getOrDefault(Sample.Kind.AFTER_RESET, 0),
         report.wrongAnswerCount());
+  }
+
+  private static String formatTopViews(
+      Report report, String format, ToDoubleFunction<Report.ViewSummary> measure) {
+    return report.views().stream()
+        .sorted(Comparator.comparingDouble(measure).reversed())
+        .limit(4)
+        .map(view -> String.format(Locale.ROOT, format, view.view(), measure.applyAsDouble(view)))
+        .collect(Collectors.joining(", "));
   }
 
   private static void printPerformance(Report report, PrintStream output) {
@@ -132,15 +143,16 @@ public final class ReportWriter {
           "  Network                  %,.1f bytes per event%n",
           report.networkBytesPerEvent());
     }
+    output.printf(Locale.ROOT, "  State of the views       %,d MiB%n", report.stateMib());
     output.println(
         "  Stalest views (p99)      "
-            + report.stalestViews().stream()
-                .limit(4)
-                .map(
-                    view ->
-                        String.format(
-                            Locale.ROOT, "%s %.2f s", view.view(), view.p99StalenessSeconds()))
-                .collect(Collectors.joining(", ")));
+            + formatTopViews(report, "%s %.2f s", Report.ViewSummary::p99StalenessSeconds));
+    output.println(
+        "  Busiest views            "
+            + formatTopViews(report, "%s %.2f cores", Report.ViewSummary::busyCores));
+    output.println(
+        "  Largest views            "
+            + formatTopViews(report, "%s %.0f MiB", view -> view.stateBytes() / 0x1.0p20));
     for (Report.FaultSummary fault : report.faults()) {
       output.printf(
           Locale.ROOT,

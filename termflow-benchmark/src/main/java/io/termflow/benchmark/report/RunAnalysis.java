@@ -8,6 +8,7 @@ import io.termflow.benchmark.history.Epoch;
 import io.termflow.benchmark.history.History;
 import io.termflow.benchmark.history.Read;
 import io.termflow.benchmark.history.ViewHistory;
+import io.termflow.benchmark.history.ViewUsage;
 import io.termflow.benchmark.history.Write;
 import io.termflow.benchmark.history.WriteIndex;
 import java.io.IOException;
@@ -103,9 +104,14 @@ public final class RunAnalysis {
                     + "\n");
           }
         }
+        ViewUsage usage = view.summarizeUsage();
         views.add(
             new Report.ViewSummary(
-                view.getView(), viewStaleness.getSeconds(99), viewLatency.getSeconds(99)));
+                view.getView(),
+                viewStaleness.getSeconds(99),
+                viewLatency.getSeconds(99),
+                usage.busyCores(),
+                usage.stateBytes()));
       }
     }
   }
@@ -174,6 +180,7 @@ public final class RunAnalysis {
     double medianWorst =
         worst.length == 0 ? 0 : (worst[worst.length / 2] + worst[(worst.length - 1) / 2]) / 2;
     double eventRate = computeRate(eventCount, lastAcknowledgedNanos);
+    long staleViewCount = views.stream().filter(view -> view.p99StalenessSeconds() > 1).count();
     List<Criterion> criteria =
         new ArrayList<>(
             List.of(
@@ -186,16 +193,14 @@ public final class RunAnalysis {
                     "T6 read latency, p99 (s)", readLatency.getSeconds(99), 0.02),
                 Criterion.createMaximum(
                     "T6 write acknowledgement, p99 (s)", writeLatency.getSeconds(99), 0.1),
+                Criterion.createMaximum(
+                    "T20 views with a p99 over 1 s", (double) staleViewCount, 0),
                 Criterion.createInvariant(
                     "T14 views reset without a fault", unexplainedResetCount)));
     if (settings.plannedFaultCount() > 0) {
       criteria.add(
           Criterion.createMinimum(
               "faults injected under load", faults.size(), settings.plannedFaultCount()));
-    }
-    if (summaries.stream().anyMatch(fault -> fault.scenario().equals(Scenario.KILL.getName()))) {
-      criteria.add(
-          Criterion.createMaximum("T1 median of worst affected staleness (s)", medianWorst, 0.75));
     }
     Map<String, ResourceMonitor.Usage> engine = new TreeMap<>(usage);
     ResourceMonitor.Usage generator =
@@ -222,6 +227,8 @@ public final class RunAnalysis {
         failedReadCount,
         engine.values().stream().mapToDouble(ResourceMonitor.Usage::cores).sum(),
         engine.values().stream().mapToLong(ResourceMonitor.Usage::peakMemoryMib).sum(),
+        views.stream().mapToLong(Report.ViewSummary::stateBytes).sum() >> 20,
+        staleViewCount,
         generator.cores(),
         networkBytesPerSecond / Math.max(1, eventRate),
         usage,
@@ -235,7 +242,8 @@ public final class RunAnalysis {
         views.stream()
             .sorted(Comparator.comparingDouble(Report.ViewSummary::p99StalenessSeconds).reversed())
             .limit(MAX_LISTED_COUNT)
-            .toList());
+            .toList(),
+        views);
   }
 
   private double computeRate(long count, long lastNanos) {

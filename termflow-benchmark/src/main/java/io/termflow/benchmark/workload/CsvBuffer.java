@@ -58,6 +58,20 @@ public final class CsvBuffer {
     bytes[length++] = ',';
   }
 
+  /**
+   * Appends {@code prefix} and {@code number}, with leading zeros up to {@code digitCount} digits.
+   */
+  void appendCode(String prefix, long number, int digitCount) {
+    appendText(prefix);
+    length--;
+    reserveBytes(MAX_FIELD_LENGTH);
+    if (digitCount > 8) {
+      putDigits((int) (number / POWERS_OF_TEN[8]), digitCount - 8, ',');
+      length--;
+    }
+    putDigits((int) (number % 100_000_000), Math.min(digitCount, 8), ',');
+  }
+
   void appendNull() {
     appendText("");
   }

@@ -5,12 +5,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 
 /** The tables of a schema.sql file, and the selected views of a views.sql file. */
 public record Schema(List<Table> tables, List<View> views) {
@@ -22,14 +23,19 @@ public record Schema(List<Table> tables, List<View> views) {
   /** A view. {@code columnList} is empty, or the column names in parentheses. */
   public record View(String name, String statement, String columnList, String query) {}
 
-  /**
-   * Reads the views whose name matches {@code viewPattern}, and keeps every {@code viewStride}-th
-   * of them.
-   */
+  /** Reads the schema.sql and views.sql of {@code directory}. */
   public static Schema read(Path directory, Pattern viewPattern, int viewStride)
       throws IOException {
-    Path schemaFile = directory.resolve("schema.sql");
-    Path viewsFile = directory.resolve("views.sql");
+    return read(
+        directory.resolve("schema.sql"), directory.resolve("views.sql"), viewPattern, viewStride);
+  }
+
+  /**
+   * Reads the views whose name matches {@code viewPattern}, and keeps every {@code viewStride}-th
+   * of them, with the views that those read.
+   */
+  public static Schema read(Path schemaFile, Path viewsFile, Pattern viewPattern, int viewStride)
+      throws IOException {
     List<Table> tables = new ArrayList<>();
     for (String statement : readStatements(schemaFile)) {
       Matcher parts =
@@ -64,15 +70,38 @@ public record Schema(List<Table> tables, List<View> views) {
               Objects.toString(parts.group(2), ""),
               parts.group(3)));
     }
-    views.removeIf(view -> !viewPattern.matcher(view.name()).matches());
+    List<View> matches =
+        views.stream().filter(view -> viewPattern.matcher(view.name()).matches()).toList();
     CommandException.check(
-        !views.isEmpty(), "no view in " + viewsFile + " matches --views " + viewPattern);
+        !matches.isEmpty(), "no view in " + viewsFile + " matches --views " + viewPattern);
+    Set<String> selectedNames = new HashSet<>();
+    for (int index = 0; index < matches.size(); index += viewStride) {
+      selectedNames.add(matches.get(index).name());
+    }
+    for (View view : views.reversed()) {
+      if (selectedNames.contains(view.name())) {
+        selectedNames.addAll(findInputViews(List.of(view), views));
+      }
+    }
     return new Schema(
-        tables,
-        IntStream.range(0, views.size())
-            .filter(index -> index % viewStride == 0)
-            .mapToObj(views::get)
-            .toList());
+        tables, views.stream().filter(view -> selectedNames.contains(view.name())).toList());
+  }
+
+  /**
+   * Returns the names of the {@code candidates} that the query of another of {@code readers}
+   * contains.
+   */
+  public static List<String> findInputViews(List<View> readers, List<View> candidates) {
+    return candidates.stream()
+        .map(View::name)
+        .filter(
+            name -> {
+              Pattern word = Pattern.compile("(?i)(?<!\\w)" + Pattern.quote(name) + "(?!\\w)");
+              return readers.stream()
+                  .anyMatch(
+                      reader -> !reader.name().equals(name) && word.matcher(reader.query()).find());
+            })
+        .toList();
   }
 
   /** Returns this schema with its views repeated {@code copyCount} times, under new names. */

@@ -1,15 +1,14 @@
 package io.termflow.benchmark.check;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.termflow.benchmark.Benchmark;
 import io.termflow.benchmark.history.Epoch;
 import io.termflow.benchmark.history.History;
 import io.termflow.benchmark.history.Sample;
 import io.termflow.benchmark.history.Write;
 import io.termflow.benchmark.workload.FreightGenerator;
+import io.termflow.benchmark.workload.FreightWorkload;
 import io.termflow.benchmark.workload.InputFiles;
 import io.termflow.benchmark.workload.Schema;
 import io.termflow.benchmark.workload.Step;
@@ -18,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +25,8 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The checker must accept PostgreSQL's answers, and reject anything else. */
 final class AnswerCheckerTest {
@@ -72,9 +74,27 @@ final class AnswerCheckerTest {
 
   @Test
   void everyFreightViewCanBeEvaluated() throws Exception {
+    assertEquals(List.of(), findEmptyViews(FreightWorkload.FREIGHT, ".*_r0|.*_all0", 1));
+  }
+
+  /** A view of rare events can be empty at this rate. */
+  @ParameterizedTest
+  @EnumSource(names = {"UNTUNED", "HOLDOUT"})
+  void everyShapeWithTextKeysCanBeEvaluated(FreightWorkload workload) throws Exception {
+    List<String> emptyViews = findEmptyViews(workload, ".*", 5);
+    assertTrue(emptyViews.size() <= 20, emptyViews::toString);
+  }
+
+  private List<String> findEmptyViews(FreightWorkload workload, String viewPattern, int viewStride)
+      throws Exception {
     Schema schema =
-        Schema.read(Benchmark.getFreightDirectory(), Pattern.compile(".*_r0|.*_all0"), 1);
-    var source = new FreightGenerator(1, 2000, 40);
+        Schema.read(
+            workload.getSchemaFile(),
+            workload.getViewsFile(),
+            Pattern.compile(viewPattern),
+            viewStride);
+    var source = new FreightGenerator(workload, 1, 2000, 40, 0);
+    List<String> emptyViews = new ArrayList<>();
     List<Write> writes =
         source.getSteps().stream().map(step -> new Write(step, 0, step.index() + 1, 0)).toList();
     var epoch =
@@ -87,9 +107,12 @@ final class AnswerCheckerTest {
     try (var oracle = new Oracle(schema, source, TIME, writes, directory)) {
       oracle.loadWrites();
       for (Schema.View view : schema.views()) {
-        assertFalse(oracle.evaluateView(view.name(), epoch).isEmpty(), view.name());
+        if (oracle.evaluateView(view.name(), epoch).isEmpty()) {
+          emptyViews.add(view.name());
+        }
       }
     }
+    return emptyViews;
   }
 
   @Test
