@@ -42,6 +42,7 @@ import io.termflow.worker.checkpoint.ChunkCopier;
 import io.termflow.worker.read.ResultServer;
 import io.termflow.worker.runtime.Peers;
 import io.termflow.worker.runtime.Scheduler;
+import io.termflow.worker.runtime.WorkerMemory;
 import io.termflow.worker.store.ChunkCollector;
 import io.termflow.worker.store.ChunkStore;
 import io.termflow.worker.task.TaskManager;
@@ -76,6 +77,7 @@ public final class WorkerNode {
         new WorkerServices(
             loop,
             new Scheduler(loop),
+            new WorkerMemory(loop, environment.getMemoryBudget(), environment.getMemoryBytes()),
             peers,
             new RemoteLogClient(loop, coordinator),
             coordinator,
@@ -87,7 +89,7 @@ public final class WorkerNode {
     // The identity is checked first, so that the files of another node are never touched.
     NodeIdentity.loadNodeInfo(environment, environment.getSeedSource(), config.listenAddress());
     store = new ChunkStore(loop, environment.getDisk());
-    tasks = new TaskManager(services, gate, environment.getMemoryBytes());
+    tasks = new TaskManager(services, gate);
     results = new ResultServer(services, tasks, coordinator);
     Address address = environment.listen(List.of(new NodeEnvironment.Acceptor(loop, peerHandler)));
     NodeSession.start(environment, loop, address, new SessionListener());

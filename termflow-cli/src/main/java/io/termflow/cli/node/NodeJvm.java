@@ -160,6 +160,8 @@ public final class NodeJvm {
       options.addAll(
           List.of(
               "-XX:+UseSerialGC",
+              // Without -Xmn, this makes the old generation larger than the memory budget.
+              "-XX:NewRatio=4",
               // Promotion expands the heap when needed; expanding it in a full collection only
               // lengthens that pause.
               "-XX:MinHeapFreeRatio=0",

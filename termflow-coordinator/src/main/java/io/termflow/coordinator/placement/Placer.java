@@ -2,19 +2,21 @@ package io.termflow.coordinator.placement;
 
 import io.termflow.coordinator.state.Member;
 import io.termflow.coordinator.state.NodeRecord;
+import io.termflow.protocol.runtime.MemoryShares;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the workers of tasks, given the load of all workers at one moment.
  *
- * <p>A task stays on its previous worker if that is usable. Otherwise it goes to the worker with
- * the lowest cost, whose unit is one average task. The penalties are orders of magnitude apart, so
- * they act as priorities.
+ * <p>A task goes only where its state fits, and stays on its previous worker if that is usable.
+ * Otherwise it goes to the worker with the lowest cost, whose unit is one average task. The
+ * penalties are orders of magnitude apart, so they act as priorities.
  */
 public final class Placer {
   private static final double DEPRIORITIZED_PENALTY = 1e8;
@@ -43,6 +45,14 @@ public final class Placer {
     Candidate(NodeRecord node, boolean isDeprioritized) {
       this.node = node;
       this.isDeprioritized = isDeprioritized;
+    }
+
+    boolean canHold(PlacementRequest.Task task) {
+      long memoryBytes = node.info().memoryBytes();
+      return stateBytes + task.load().stateBytes()
+          <= (taskCount == 0 || task.previousIds().contains(node.getNodeId())
+              ? MemoryShares.getStateLimitBytes(memoryBytes)
+              : MemoryShares.getAdmissionLimitBytes(memoryBytes));
     }
   }
 
@@ -99,17 +109,45 @@ public final class Placer {
     return counts;
   }
 
+  public boolean hasWorkers() {
+    return !candidates.isEmpty();
+  }
+
   /**
-   * Returns the members by task index; fewer than requested if too few workers reach each other.
+   * Returns the members by task index, or none if the view does not fit. If there is no placement
+   * of {@code preferredCount} tasks, it tries up to {@code maxCount} smaller ones, and then fewer.
+   *
+   * @param requests returns the request for a task count
    */
-  public List<Member> chooseMembers(PlacementRequest request) {
-    int taskCount = Math.min(request.tasks().size(), candidates.size());
+  public List<Member> chooseMembers(
+      IntFunction<PlacementRequest> requests, int preferredCount, int maxCount) {
+    int taskCount = Math.min(preferredCount, candidates.size());
+    List<Member> members = chooseMembers(requests.apply(taskCount));
+    int countLimit = Math.min(maxCount, candidates.size());
+    for (int count = taskCount; members.size() < taskCount && count < countLimit; ) {
+      count = Math.min(2 * count, countLimit);
+      List<Member> dividedMembers = chooseMembers(requests.apply(count));
+      if (dividedMembers.size() == count) {
+        return dividedMembers;
+      }
+    }
+    while (members.size() < taskCount) {
+      taskCount = members.size();
+      members = chooseMembers(requests.apply(taskCount));
+    }
+    return members;
+  }
+
+  /** Omits the tasks for which no worker has the memory and reaches the other members. */
+  private List<Member> chooseMembers(PlacementRequest request) {
+    int taskCount = request.tasks().size();
     Map<Integer, Candidate> chosen = new TreeMap<>();
     for (int taskIndex = 0; taskIndex < taskCount; taskIndex++) {
       for (String nodeId : request.tasks().get(taskIndex).previousIds()) {
         Candidate previous = candidates.get(nodeId);
         if (previous != null
             && !isDeprioritized(previous, request)
+            && previous.canHold(request.tasks().get(taskIndex))
             && isCompatible(previous, chosen.values())) {
           chosen.put(taskIndex, previous);
           break;
@@ -133,7 +171,9 @@ public final class Placer {
     double bestCost = Double.MAX_VALUE;
     for (Candidate candidate : candidates.values()) {
       // Fewer tasks are better than a task on a worker that is about to be removed.
-      if (isCompatible(candidate, chosen) && (chosen.isEmpty() || !candidate.node.isDraining())) {
+      if (candidate.canHold(task)
+          && isCompatible(candidate, chosen)
+          && (chosen.isEmpty() || !candidate.node.isDraining())) {
         double cost = computeCost(candidate, request, task, chosen);
         if (cost < bestCost) {
           best = candidate;

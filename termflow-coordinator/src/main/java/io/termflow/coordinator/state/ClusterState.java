@@ -268,12 +268,17 @@ public final class ClusterState {
   }
 
   private boolean placeView(Change.PlaceView placement, long wallMicros) {
-    ViewRecord view = findActiveView(placement.viewId(), placement.currentTerm());
-    // Rejecting a dead member here saves a term that could never commit.
-    if (view == null || !placement.members().stream().allMatch(nodes::isAlive)) {
+    ViewRecord view = views.get(placement.viewId());
+    if (view == null || view.term() != placement.currentTerm()) {
       return false;
     }
-    long term = view.members().isEmpty() ? view.term() : view.term() + 1;
+    boolean isResuming = view.state() == ViewState.SUSPENDED;
+    // Rejecting a dead member here saves a term that could never commit.
+    if ((isResuming && !view.isWaitingForCapacity())
+        || !placement.members().stream().allMatch(nodes::isAlive)) {
+      return false;
+    }
+    long term = view.members().isEmpty() && !isResuming ? view.term() : view.term() + 1;
     if (term != view.term()) {
       resets.startReset(catalog.getView(view.viewId()), term, placement.cause(), wallMicros);
     }

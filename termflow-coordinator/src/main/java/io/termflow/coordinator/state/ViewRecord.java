@@ -44,6 +44,11 @@ public record ViewRecord(
         : committed.checkpoints().stream().mapToLong(Checkpoint::stateBytes).sum();
   }
 
+  /** Such a view resumes when a placement is found for it. */
+  public boolean isWaitingForCapacity() {
+    return errorState == SqlState.OUT_OF_MEMORY || errorState == SqlState.DISK_FULL;
+  }
+
   public List<String> getMemberIds() {
     return members.stream().map(Member::nodeId).toList();
   }

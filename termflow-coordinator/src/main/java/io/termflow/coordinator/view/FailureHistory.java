@@ -7,14 +7,7 @@ final class FailureHistory {
   private static final long FIRST_BACKOFF_MILLIS = 250;
   private static final long MAX_BACKOFF_MILLIS = 10_000;
 
-  /** This many memory failures, each within the window of the previous one, suspend the view. */
-  static final int MAX_MEMORY_FAILURE_COUNT = 3;
-
-  private static final long MEMORY_FAILURE_WINDOW_MILLIS = 600_000;
-
   private int failureCount;
-  private int memoryFailureCount;
-  private long lastMemoryFailureMillis;
   private long backoffEndMillis;
 
   /** Doubles with each failure, so that a view whose epochs are slow finishes one. */
@@ -36,20 +29,6 @@ final class FailureHistory {
                 + Math.min(
                     MAX_BACKOFF_MILLIS, FIRST_BACKOFF_MILLIS << Math.min(failureCount - 2, 8));
     failureCount++;
-  }
-
-  /** Returns whether the view must be suspended; the count then starts again. */
-  boolean recordMemoryFailure(long nowMillis) {
-    memoryFailureCount =
-        nowMillis - lastMemoryFailureMillis < MEMORY_FAILURE_WINDOW_MILLIS
-            ? memoryFailureCount + 1
-            : 1;
-    lastMemoryFailureMillis = nowMillis;
-    if (memoryFailureCount < MAX_MEMORY_FAILURE_COUNT) {
-      return false;
-    }
-    memoryFailureCount = 0;
-    return true;
   }
 
   void resetFailureCount() {

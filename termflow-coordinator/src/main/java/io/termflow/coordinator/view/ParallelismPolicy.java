@@ -49,7 +49,7 @@ final class ParallelismPolicy {
   private static final long LAGGING_MILLIS = 2000;
   private static final long PERSISTENCE_MILLIS = 15_000;
   private static final long MIN_TERM_AGE_MILLIS = 30_000;
-  private static final int MAX_AUTOMATIC_PARALLELISM = 64;
+  static final int MAX_AUTOMATIC_PARALLELISM = 64;
 
   /** If the largest task exceeds the mean by more, a hot key dominates and cannot be divided. */
   private static final double MAX_SKEW = 1.75;

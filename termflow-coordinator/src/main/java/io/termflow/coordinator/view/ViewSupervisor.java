@@ -15,7 +15,6 @@ import io.termflow.core.SqlState;
 import io.termflow.protocol.message.MembershipMessage.ResetStatus;
 import io.termflow.protocol.message.TaskMessage.FenceView;
 import io.termflow.protocol.message.TaskMessage.TaskFailed;
-import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.ViewState;
 import java.util.ArrayList;
@@ -39,6 +38,7 @@ final class ViewSupervisor {
   private static final long STABLE_MILLIS = 10_000;
 
   private static final int MAX_ERROR_LENGTH = 1000;
+  private static final long CAPACITY_CHECK_INTERVAL_MILLIS = 1000;
 
   private final LeaderContext context;
   private final ViewRegistry.Services services;
@@ -46,6 +46,7 @@ final class ViewSupervisor {
   private final EpochTimer timer;
   private final StandbyAssignments standbys;
   private final FailureHistory failures = new FailureHistory();
+  private final MemoryDemand demand = new MemoryDemand();
   private final Set<String> avoidedIds = new HashSet<>();
   private @Nullable TermDriver driver;
   private LoadMeter meter;
@@ -59,6 +60,7 @@ final class ViewSupervisor {
   private String resetCause = "";
   private @Nullable String resetError;
   private int nextParallelism;
+  private long nextCapacityCheckMillis;
   private boolean isMoving;
   private boolean isProposing;
 
@@ -108,7 +110,11 @@ final class ViewSupervisor {
   }
 
   boolean needsPlacement() {
-    return findActiveDriver() == null && !isProposing && getView().state() != ViewState.SUSPENDED;
+    return findActiveDriver() == null
+        && !isProposing
+        && (getView().state() != ViewState.SUSPENDED
+            || (getView().isWaitingForCapacity()
+                && context.clock().getMillis() >= nextCapacityCheckMillis));
   }
 
   void handleEvent(TermEvent event) {
@@ -144,6 +150,8 @@ final class ViewSupervisor {
       fenceOldMembers(view.term() + 1, List.of());
       failures.resetFailureCount();
       failures.cancelBackoff();
+      avoidedIds.clear();
+      nextCapacityCheckMillis = context.clock().getMillis() + CAPACITY_CHECK_INTERVAL_MILLIS;
     } else if (view.members().isEmpty()) {
       services.schedulePlacement();
     } else if (driver == null) {
@@ -200,6 +208,7 @@ final class ViewSupervisor {
    * Lets a view that waits for its checkpoint retry at once if {@code worker} holds a part of it.
    */
   void handleWorkerReturn(NodeRecord worker) {
+    demand.handleNewCapacity();
     CommittedEpoch committed = getView().committed();
     if (needsPlacement()
         && committed != null
@@ -291,16 +300,21 @@ final class ViewSupervisor {
   /** The worker is not at fault, so this does not count towards its quarantine. */
   private void handleMemoryFailure(ViewRecord view, String reporterId, TaskFailed failure) {
     avoidedIds.add(reporterId);
-    if (failures.recordMemoryFailure(context.clock().getMillis())) {
-      suspendView(
-          view,
-          failure.sqlState(),
-          "the view found no worker with enough memory in "
-              + FailureHistory.MAX_MEMORY_FAILURE_COUNT
-              + " placements: "
-              + failure.error()
-              + "; add workers or raise the heap size");
+    demand.recordFailure(view, failure, context.clock().getMillis());
+    if (demand.isBackingOff(context.clock().getMillis())) {
+      suspendForMemory(view, failure.error());
     }
+  }
+
+  private void suspendForMemory(ViewRecord view, String cause) {
+    // Other views can be placed in the memory that this one leaves.
+    plannedMembers = List.of();
+    suspendView(
+        view,
+        SqlState.OUT_OF_MEMORY,
+        "the view does not fit the workers' memory ("
+            + cause
+            + "); add workers or memory, or drop a view");
   }
 
   private void suspendView(ViewRecord view, SqlState sqlState, String error) {
@@ -314,7 +328,16 @@ final class ViewSupervisor {
     CommittedEpoch committed = view.committed();
     List<String> ownerIds = committed == null ? List.of() : committed.owners();
     CheckpointLocations.Loss loss = CheckpointLocations.findLoss(context.state().getNodes(), view);
-    if (loss != null && loss.isPermanent() && !context.state().listInputViews(viewId).isEmpty()) {
+    if (view.isWaitingForCapacity()) {
+      nextCapacityCheckMillis = context.clock().getMillis() + CAPACITY_CHECK_INTERVAL_MILLIS;
+      if (!demand.isBackingOff(context.clock().getMillis())) {
+        resetCause = "capacity is available";
+        resetError = null;
+        proposePlacement(view, ownerIds, placer);
+      }
+    } else if (loss != null
+        && loss.isPermanent()
+        && !context.state().listInputViews(viewId).isEmpty()) {
       // The old epochs of an input view are not kept, so only a view on tables can be rebuilt.
       suspendView(view, SqlState.DATA_CORRUPTED, loss.message());
     } else if (loss != null && !loss.isPermanent()) {
@@ -323,17 +346,34 @@ final class ViewSupervisor {
         || ownerIds.stream().anyMatch(context.membership()::isExpected)) {
       deferPlacement(view, resetError);
     } else {
-      forEachPlannedTask(placer::removeTask);
-      int parallelism = chooseParallelism(view, placer);
-      plannedMembers = placer.chooseMembers(createRequest(view, ownerIds, parallelism));
-      forEachPlannedTask(placer::addTask);
-      if (plannedMembers.isEmpty()) {
-        deferPlacement(view, "no worker is alive");
-      } else {
-        proposeChange(
-            new Change.PlaceView(
-                viewId, view.term(), plannedMembers, parallelism, resetCause, resetError));
-      }
+      proposePlacement(view, ownerIds, placer);
+    }
+  }
+
+  private void proposePlacement(ViewRecord view, List<String> ownerIds, Placer placer) {
+    forEachPlannedTask(placer::removeTask);
+    int parallelism = chooseParallelism(view, placer);
+    plannedMembers =
+        placer.chooseMembers(
+            taskCount -> createRequest(view, ownerIds, taskCount),
+            parallelism,
+            view.isParallelismFixed() ? parallelism : ParallelismPolicy.MAX_AUTOMATIC_PARALLELISM);
+    forEachPlannedTask(placer::addTask);
+    if (!plannedMembers.isEmpty()) {
+      proposeChange(
+          new Change.PlaceView(
+              viewId,
+              view.term(),
+              plannedMembers,
+              Math.max(parallelism, plannedMembers.size()),
+              resetCause,
+              resetError));
+    } else if (view.isWaitingForCapacity()) {
+      return;
+    } else if (placer.hasWorkers()) {
+      suspendForMemory(view, (view.getStateBytes() >> 20) + " MiB are committed; " + resetCause);
+    } else {
+      deferPlacement(view, "no worker is alive");
     }
   }
 
@@ -373,7 +413,7 @@ final class ViewSupervisor {
               previousIds,
               holderIds,
               isMoving ? null : standbys.findNodeId(taskIndex),
-              getTaskLoad(view, taskIndex)));
+              getTaskLoad(view, taskIndex, parallelism)));
     }
     return new PlacementRequest(viewId, tasks, avoidedIds);
   }
@@ -409,16 +449,16 @@ final class ViewSupervisor {
   void forEachPlannedTask(BiConsumer<String, TaskLoad> visitor) {
     ViewRecord view = getView();
     for (int taskIndex = 0; taskIndex < plannedMembers.size(); taskIndex++) {
-      visitor.accept(plannedMembers.get(taskIndex).nodeId(), getTaskLoad(view, taskIndex));
+      visitor.accept(
+          plannedMembers.get(taskIndex).nodeId(),
+          getTaskLoad(view, taskIndex, plannedMembers.size()));
     }
   }
 
-  private TaskLoad getTaskLoad(ViewRecord view, int taskIndex) {
-    List<Checkpoint> checkpoints =
-        view.committed() == null ? List.of() : view.committed().checkpoints();
+  private TaskLoad getTaskLoad(ViewRecord view, int taskIndex, int taskCount) {
     return new TaskLoad(
         meter.getBusyFraction(taskIndex),
-        taskIndex < checkpoints.size() ? checkpoints.get(taskIndex).stateBytes() : 0);
+        demand.getTaskBytes(view, taskIndex, taskCount, context.clock().getMillis()));
   }
 
   /** A member that stays needs no fence, because its deployment is one. */

@@ -39,7 +39,13 @@ public sealed interface TaskMessage extends Message {
       @Nullable CommittedEpoch restoredEpoch,
       List<WorkerEndpoint> checkpointWorkers,
       HolderPolicy holders)
-      implements TaskMessage {}
+      implements TaskMessage {
+    public long estimateStateBytes() {
+      return restoredEpoch == null
+          ? 0
+          : restoredEpoch.estimateTaskBytes(task.taskIndex, members.size());
+    }
+  }
 
   /**
    * Where a task stores its checkpoint, besides on its own worker.
@@ -110,22 +116,40 @@ public sealed interface TaskMessage extends Message {
   record TaskProgress(TaskId task) implements TaskMessage {}
 
   enum FailureKind {
-    /** The query fails on its data or exceeds its memory limit: suspend the view. */
+    /** The query fails on its data: suspend the view. */
     QUERY,
     /** Worker {@code peerNodeId} has not answered this worker for over a second. */
     PEER_UNREACHABLE,
     /** No reachable holder has a chunk of the restored epoch. */
     CHECKPOINT_UNAVAILABLE,
-    /** The task exhausted the heap, or is the largest of tasks that together exceed their limit. */
+    /** The task does not fit beside the other tasks of its worker, or exhausted the heap. */
     MEMORY,
     /** A failure of this worker, such as a full disk: reset, preferably elsewhere. */
     WORKER
   }
 
-  /** The task has stopped. Sent again after each registration until its term is fenced. */
+  /**
+   * The task has stopped. Sent again after each registration until its term is fenced.
+   *
+   * @param requiredBytes for {@code MEMORY}, the size that the task had or would have had
+   */
   record TaskFailed(
-      TaskId task, FailureKind kind, SqlState sqlState, String error, @Nullable String peerNodeId)
-      implements TaskMessage {}
+      TaskId task,
+      FailureKind kind,
+      SqlState sqlState,
+      String error,
+      @Nullable String peerNodeId,
+      long requiredBytes)
+      implements TaskMessage {
+    public TaskFailed(
+        TaskId task,
+        FailureKind kind,
+        SqlState sqlState,
+        String error,
+        @Nullable String peerNodeId) {
+      this(task, kind, sqlState, error, peerNodeId, 0);
+    }
+  }
 
   /**
    * Part of a registration. A new leader repeats open barriers unchanged, so that one epoch never

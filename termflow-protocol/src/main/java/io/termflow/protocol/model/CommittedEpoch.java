@@ -19,4 +19,11 @@ public record CommittedEpoch(
     List<String> owners) {
   /** For how long a transaction can read an epoch after it has pinned it. */
   public static final long PIN_MILLIS = 30_000;
+
+  /** Returns the state that task {@code taskIndex} of {@code taskCount} has after a restore. */
+  public long estimateTaskBytes(int taskIndex, int taskCount) {
+    return checkpoints.size() == taskCount
+        ? checkpoints.get(taskIndex).stateBytes()
+        : checkpoints.stream().mapToLong(Checkpoint::stateBytes).sum() / taskCount;
+  }
 }

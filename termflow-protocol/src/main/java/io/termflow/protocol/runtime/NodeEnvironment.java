@@ -24,12 +24,9 @@ public interface NodeEnvironment {
   /** Returns the one budget from which the node's consumers reserve, on and off the heap. */
   Budget getMemoryBudget();
 
-  /**
-   * The rest of {@code memoryBytes} is for garbage, and for objects that are too small or
-   * short-lived to reserve.
-   */
   static Budget createMemoryBudget(NodeConfig config, long memoryBytes) {
-    return Budget.createMemoryBudget(config.nodeId(), memoryBytes / 3 * 2);
+    return Budget.createMemoryBudget(
+        config.nodeId(), MemoryShares.getBudgetBytes(config.role(), memoryBytes));
   }
 
   /** Returns the size to which the heap has grown; callable from any thread. */

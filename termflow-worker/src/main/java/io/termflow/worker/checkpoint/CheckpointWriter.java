@@ -1,7 +1,5 @@
 package io.termflow.worker.checkpoint;
 
-import static java.util.Objects.requireNonNull;
-
 import io.termflow.core.TermflowException;
 import io.termflow.dataflow.state.StateDelta;
 import io.termflow.protocol.message.CheckpointMessage.StoreChunks;
@@ -9,7 +7,6 @@ import io.termflow.protocol.message.TaskMessage.Deploy;
 import io.termflow.protocol.message.TaskMessage.HolderPolicy;
 import io.termflow.protocol.message.TaskMessage.TaskId;
 import io.termflow.protocol.model.Checkpoint;
-import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.WorkerEndpoint;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.worker.runtime.Peers;
@@ -40,22 +37,19 @@ public final class CheckpointWriter {
   private final Queue<PendingDelta> pendingDeltas = new ArrayDeque<>();
   private long nextSequence;
 
+  /** The deltas follow {@code continuedRanges}, which is empty if they start a new chain. */
   public CheckpointWriter(
-      EventLoop loop, Peers peers, Deploy deployment, Consumer<TermflowException> onLocalFailure) {
+      EventLoop loop,
+      Peers peers,
+      Deploy deployment,
+      List<Checkpoint.ChunkRange> continuedRanges,
+      Consumer<TermflowException> onLocalFailure) {
     this.loop = loop;
     this.onLocalFailure = onLocalFailure;
     task = deployment.task();
     self = deployment.members().get(task.taskIndex());
     holders = new HolderSet(loop, peers, deployment.holders());
-    CommittedEpoch restored = deployment.restoredEpoch();
-    boolean continuesChain =
-        restored != null && restored.checkpoints().size() == deployment.members().size();
-    chain =
-        new ChunkChain(
-            self.nodeId(),
-            continuesChain
-                ? requireNonNull(restored).checkpoints().get(task.taskIndex()).ranges()
-                : List.of());
+    chain = new ChunkChain(self.nodeId(), continuedRanges);
     HolderSet holderSet = holders;
     fetcher =
         new ChunkFetcher(

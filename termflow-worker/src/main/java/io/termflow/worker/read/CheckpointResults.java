@@ -2,6 +2,8 @@ package io.termflow.worker.read;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.core.budget.Budget;
+import io.termflow.core.budget.Reservation;
 import io.termflow.dataflow.result.ResultStore;
 import io.termflow.protocol.client.CoordinatorClient;
 import io.termflow.protocol.message.CatalogMessage.GetViewPlan;
@@ -12,22 +14,24 @@ import io.termflow.worker.checkpoint.ChainReader;
 import io.termflow.worker.checkpoint.ChunkFetcher;
 import io.termflow.worker.runtime.Scheduler;
 import io.termflow.worker.task.WorkerServices;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Results that are loaded from checkpoint chunks: for a task whose owner is dead or restoring, a
  * suspended view, or an epoch that was pinned for longer than its owner keeps it.
  */
-final class CheckpointResults {
+final class CheckpointResults implements Budget.Reclaimer {
   private static final long IDLE_MILLIS = 3000;
   private static final long COORDINATOR_TIMEOUT_MILLIS = 5000;
   private static final int MAX_CACHED_COUNT = 32;
+
+  /** The result's part of a state is unknown, so a load reserves at most this before it starts. */
+  private static final long MAX_INITIAL_BYTES = 16 << 20;
 
   private record Key(long viewId, long term, long epoch, int taskIndex) {}
 
@@ -37,24 +41,27 @@ final class CheckpointResults {
     ResultStore.@Nullable Loader loader;
     @Nullable ChainReader reader;
     final long sequence = nextSequence++;
+    final Reservation reservation =
+        services.memory().getBudget().createReservation("loaded results");
     long lastUseMillis;
-    long stateBytes;
 
     Entry(ReadResult read) {
       this.read = read;
-      services
-          .loop()
-          .observe(
-              result,
-              _ -> {},
-              _ -> {
-                loader = null;
-                reader = null;
-                stateBytes = 0;
-              });
+    }
+
+    /** Frees the memory, and fails the readers if the load has not finished. */
+    void close(Throwable cause) {
+      entries.values().remove(this);
+      reservation.close();
+      loader = null;
+      reader = null;
+      result.completeExceptionally(cause);
     }
 
     void startLoading(ViewPlan plan) {
+      if (result.isDone()) {
+        return;
+      }
       ChunkFetcher fetcher =
           ChunkFetcher.createForCheckpoint(
               services.loop(), services.peers(), coordinator, read.viewId(), read.checkpoint());
@@ -68,7 +75,7 @@ final class CheckpointResults {
               read.checkpoint(),
               Selection.RESULT,
               _ -> services.scheduler().wakeJob(this),
-              result::completeExceptionally);
+              this::close);
       services.scheduler().wakeJob(this);
     }
 
@@ -81,19 +88,46 @@ final class CheckpointResults {
         byte[] chunk = reader.pollChunk();
         if (chunk != null) {
           loader.loadChunk(chunk);
-          stateBytes = loader.getStateBytes();
-          enforceMemoryLimit();
-        } else if (reader.isFinished()) {
-          if (!loader.prepareResult()) {
-            return true;
-          }
+        } else if (!reader.isFinished()) {
+          return false;
+        } else if (loader.prepareResult()) {
+          reservation.setReservedBytes(loader.getStateBytes());
           result.complete(loader.finishLoad(read.epoch()));
+          return false;
         }
-        return chunk != null;
+        growReservation(loader.getStateBytes());
+        return true;
       } catch (RuntimeException | OutOfMemoryError failure) {
-        result.completeExceptionally(failure);
+        close(failure);
         return false;
       }
+    }
+
+    /**
+     * Throws if {@code byteCount} does not fit; the readers then try again. The oldest load takes
+     * the memory of the others, so it finishes if it fits alone.
+     */
+    void growReservation(long byteCount) {
+      if (reservation.tryReserveBytes(Math.max(0, byteCount - reservation.getReservedBytes()))) {
+        return;
+      }
+      List<Entry> otherLoads = listEntries(entry -> entry != this && !entry.result.isDone());
+      if (byteCount > memoryLimit.getAsLong()
+          || otherLoads.stream().anyMatch(other -> other.sequence < sequence)) {
+        throw createShortageError();
+      }
+      otherLoads.forEach(Entry::evict);
+      reservation.setReservedBytes(byteCount);
+    }
+
+    void evict() {
+      close(createShortageError());
+    }
+
+    private TermflowException createShortageError() {
+      return new TermflowException(
+          SqlState.OUT_OF_MEMORY,
+          "the worker has no memory free to load epoch " + read.epoch() + " from its checkpoint");
     }
   }
 
@@ -115,59 +149,48 @@ final class CheckpointResults {
   CompletableFuture<ResultStore> loadResult(ReadResult read) {
     Key key = new Key(read.viewId(), read.term(), read.epoch(), read.taskIndex());
     Entry entry = entries.get(key);
-    if (entry == null || entry.result.isCompletedExceptionally()) {
-      Entry created = new Entry(read);
-      entry = created;
-      entries.put(key, created);
+    if (entry == null) {
+      entry = new Entry(read);
+      entry.growReservation(
+          Math.min(
+              read.checkpoint().stateBytes(),
+              Math.min(MAX_INITIAL_BYTES, memoryLimit.getAsLong())));
+      entries.put(key, entry);
       services
           .loop()
           .observe(
               coordinator
                   .call(new GetViewPlan(read.viewId()), COORDINATOR_TIMEOUT_MILLIS)
-                  .thenAccept(created::startLoading),
+                  .thenAccept(entry::startLoading),
               _ -> {},
-              created.result::completeExceptionally);
-      if (entries.size() > MAX_CACHED_COUNT) {
-        entries.pollFirstEntry();
-      }
+              entry::close);
+      listEntries(other -> other.result.isDone()).reversed().stream()
+          .skip(MAX_CACHED_COUNT)
+          .forEach(Entry::evict);
     }
     entry.lastUseMillis = services.loop().getMonotonicMillis();
     return entry.result;
   }
 
-  /**
-   * Evicts the finished results, least recently used first, and then fails the newest loads, which
-   * their readers repeat. The oldest load therefore finishes if it fits alone.
-   */
-  private void enforceMemoryLimit() {
-    long limitBytes = memoryLimit.getAsLong();
-    long totalBytes = entries.values().stream().mapToLong(entry -> entry.stateBytes).sum();
-    if (totalBytes <= limitBytes) {
-      return;
-    }
-    List<Entry> victims = new ArrayList<>(entries.values());
-    victims.sort(
-        Comparator.comparingLong(
-            entry -> entry.result.isDone() ? Long.MIN_VALUE : -entry.sequence));
-    for (int index = 0; totalBytes > limitBytes; index++) {
-      Entry victim = victims.get(index);
-      totalBytes -= victim.stateBytes;
-      entries.values().remove(victim);
-      victim.result.completeExceptionally(
-          new TermflowException(
-              SqlState.OUT_OF_MEMORY,
-              "epoch "
-                  + victim.read.epoch()
-                  + " does not fit the "
-                  + (limitBytes >> 20)
-                  + " MiB that the worker has free for results from checkpoints"));
+  /** Evicts the finished results, least recently used first. */
+  @Override
+  public void reclaimBytes(long byteCount) {
+    long freedBytes = 0;
+    for (Entry entry : listEntries(other -> other.result.isDone())) {
+      if (freedBytes < byteCount) {
+        freedBytes += entry.reservation.getReservedBytes();
+        entry.evict();
+      }
     }
   }
 
   void evictIdleResults() {
     long nowMillis = services.loop().getMonotonicMillis();
-    entries
-        .values()
-        .removeIf(entry -> entry.result.isDone() && nowMillis - entry.lastUseMillis > IDLE_MILLIS);
+    listEntries(entry -> entry.result.isDone() && nowMillis - entry.lastUseMillis > IDLE_MILLIS)
+        .forEach(Entry::evict);
+  }
+
+  private List<Entry> listEntries(Predicate<Entry> condition) {
+    return entries.values().stream().filter(condition).toList();
   }
 }

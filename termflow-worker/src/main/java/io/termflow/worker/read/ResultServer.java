@@ -37,6 +37,7 @@ public final class ResultServer {
     this.services = services;
     this.tasks = tasks;
     checkpointResults = new CheckpointResults(services, coordinator, tasks::getFreeBytes);
+    services.memory().getBudget().addReclaimer(checkpointResults);
   }
 
   public void startCleanup() {

@@ -3,7 +3,6 @@ package io.termflow.worker.task;
 import io.termflow.protocol.message.TaskMessage.Acknowledge;
 import io.termflow.protocol.message.TaskMessage.Deploy;
 import io.termflow.protocol.runtime.EventLoop;
-import java.util.Locale;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -14,7 +13,7 @@ final class RecoveryTimeline {
   private final EventLoop loop;
   private final Deploy deployment;
   private final long startMillis;
-  private TaskState.Origin origin = TaskState.Origin.CHECKPOINT;
+  private final RestoreMode mode;
   private long restoredBytes;
   private long restoreEndMillis;
   private long epochEndMillis = -1;
@@ -23,15 +22,15 @@ final class RecoveryTimeline {
   private int epochCount;
   private boolean isFinished;
 
-  RecoveryTimeline(EventLoop loop, Deploy deployment) {
+  RecoveryTimeline(EventLoop loop, Deploy deployment, RestoreMode mode) {
+    this.mode = mode;
     this.loop = loop;
     this.deployment = deployment;
     startMillis = loop.getMonotonicMillis();
-    isFinished = deployment.restoredEpoch() == null;
+    isFinished = mode instanceof RestoreMode.NewView;
   }
 
   void recordRestore(TaskState state) {
-    origin = state.getOrigin();
     restoredBytes = state.getProgram().getStateBytes();
     restoreEndMillis = getElapsedMillis();
   }
@@ -58,7 +57,7 @@ final class RecoveryTimeline {
           deployment.task().term(),
           deployment.task().taskIndex(),
           restoredBytes >> 20,
-          origin.name().toLowerCase(Locale.ROOT),
+          mode.getName(),
           restoreEndMillis,
           epochEndMillis - restoreEndMillis,
           acknowledgementMillis - epochEndMillis,

@@ -10,7 +10,6 @@ import io.termflow.log.client.LogClient;
 import io.termflow.protocol.message.LogMessage.PartitionData;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
 import io.termflow.protocol.message.TaskMessage.Deploy;
-import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.runtime.EventLoop;
@@ -65,6 +64,7 @@ final class SourceReader {
 
   private final EventLoop loop;
   private final LogClient log;
+  private final FetchMemory memory;
   private final int sourceCount;
   private final Runnable onReady;
   private final Consumer<TermflowException> onFailure;
@@ -84,13 +84,14 @@ final class SourceReader {
   private boolean isClosed;
 
   SourceReader(
-      EventLoop loop,
-      LogClient log,
+      WorkerServices services,
       Deploy deployment,
+      RestoreMode mode,
       Runnable onReady,
       Consumer<TermflowException> onFailure) {
-    this.loop = loop;
-    this.log = log;
+    loop = services.loop();
+    log = services.log();
+    memory = new FetchMemory(services.memory());
     this.onReady = onReady;
     this.onFailure = onFailure;
     List<DataflowPlan.Source> sources = deployment.plan().sources();
@@ -110,15 +111,18 @@ final class SourceReader {
         }
       }
     }
-    if (deployment.restoredEpoch() != null) {
-      rewindOffsets(deployment.restoredEpoch());
+    switch (mode) {
+      case RestoreMode.NewView _ -> {}
+      case RestoreMode.Rebuild rebuild -> rewindOffsets(rebuild.offsets(), true);
+      case RestoreMode.WarmUp warmUp -> rewindOffsets(warmUp.offsets(), true);
+      case RestoreMode.FromState restore -> rewindOffsets(restore.epoch().offsets(), false);
     }
   }
 
-  private void rewindOffsets(CommittedEpoch restored) {
+  private void rewindOffsets(List<PartitionRange> offsets, boolean isStateEmpty) {
     for (Partition partition : partitions) {
       PartitionRange range =
-          restored.offsets().stream()
+          offsets.stream()
               .filter(
                   committed ->
                       committed.relationId() == partition.tableId
@@ -129,13 +133,13 @@ final class SourceReader {
       partition.committedOffset = range.endOffset();
       // Compaction keeps the rows of a table with a primary key, whatever its oldest offset is.
       long rebuildOffset = partition.hasPrimaryKey ? -1 : range.startOffset();
-      partition.offset = restored.checkpoints().isEmpty() ? rebuildOffset : range.endOffset();
+      partition.offset = isStateEmpty ? rebuildOffset : range.endOffset();
     }
   }
 
   /** Starts the fetch of the first epoch, whose barrier has arrived, while the task restores. */
   void prefetchEpoch() {
-    if (!isPrefetched) {
+    if (!isPrefetched && memory.canFetchAhead()) {
       beginEpoch();
       isPrefetched = true;
     }
@@ -174,6 +178,7 @@ final class SourceReader {
       return false;
     }
     Batch batch = input.batches().next();
+    memory.releaseInput(batch.estimateBytes());
     if (!input.batches().hasNext()) {
       inputs.remove();
       fetchAhead();
@@ -211,6 +216,7 @@ final class SourceReader {
 
   void close() {
     isClosed = true;
+    memory.close();
     inputs.clear();
   }
 
@@ -219,7 +225,8 @@ final class SourceReader {
         || isEpochFetched
         || isClosed
         || (!inputs.isEmpty()
-            && fetchCount - inputs.element().fetchNumber() + 1 >= READ_AHEAD_RESPONSE_COUNT)) {
+            && (fetchCount - inputs.element().fetchNumber() + 1 >= READ_AHEAD_RESPONSE_COUNT
+                || !memory.canFetchAhead()))) {
       return;
     }
     boolean isOverdue = loop.getMonotonicMillis() - epochStartMillis >= epochMillis;
@@ -246,8 +253,12 @@ final class SourceReader {
     isEpochFetched = reads.isEmpty();
     isFetching = !isEpochFetched;
     if (isFetching) {
-      loop.observe(
-          log.fetch(reads), response -> handleResponse(unfinished, response), this::handleFailure);
+      memory.reserveResponse(
+          () ->
+              loop.observe(
+                  log.fetch(reads),
+                  response -> handleResponse(unfinished, response),
+                  this::handleFailure));
     }
   }
 
@@ -256,6 +267,7 @@ final class SourceReader {
     if (isClosed) {
       return;
     }
+    long responseBytes = 0;
     for (int index = 0; index < requested.size(); index++) {
       Partition partition = requested.get(index);
       PartitionData data = response.get(index);
@@ -271,6 +283,9 @@ final class SourceReader {
         partition.targetOffset = data.endOffset();
       }
       for (int scan = 0; scan < data.batches().size(); scan++) {
+        for (Batch batch : data.batches().get(scan)) {
+          responseBytes += batch.estimateBytes();
+        }
         if (!data.batches().get(scan).isEmpty()) {
           inputs.add(
               new Input(
@@ -280,6 +295,7 @@ final class SourceReader {
         }
       }
     }
+    memory.recordResponse(responseBytes);
     fetchAhead();
     onReady.run();
   }

@@ -1,5 +1,6 @@
 package io.termflow.worker.task;
 
+import io.termflow.core.budget.Reservation;
 import io.termflow.dataflow.task.TaskPrograms;
 import io.termflow.protocol.message.CatalogMessage.GetViewPlan;
 import io.termflow.protocol.message.TaskMessage.AdvanceStandby;
@@ -30,6 +31,7 @@ final class Standbys {
   private final class Standby implements Scheduler.Job {
     final Key key;
     final long startMillis = services.loop().getMonotonicMillis();
+    final Reservation reservation = services.memory().getBudget().createReservation("standbys");
     CommittedEpoch latestEpoch;
     @Nullable TaskState state;
     long requestedEpoch;
@@ -43,7 +45,7 @@ final class Standbys {
     /** A standby that is still loading counts with the size that it will have. */
     long countBytes() {
       return state != null && state.hasLoadedEpoch()
-          ? state.getProgram().getStateBytes()
+          ? state.getMemoryBytes()
           : latestEpoch.checkpoints().get(key.taskIndex).stateBytes();
     }
 
@@ -65,6 +67,7 @@ final class Standbys {
 
     @Override
     public void finishSlice(long busyMicros) {
+      reservation.setReservedBytes(countBytes());
       onSliceEnd.run();
     }
 
@@ -76,13 +79,17 @@ final class Standbys {
     @Nullable TaskState release() {
       TaskState released = state;
       state = null;
+      reservation.close();
       standbys.remove(key, this);
       return released;
     }
 
     void discardState(String cause) {
       if (standbys.get(key) == this) {
-        release();
+        TaskState released = release();
+        if (released != null) {
+          released.close();
+        }
         LOGGER.info(
             "view {}: dropped the standby of task {}: {}", key.viewId, key.taskIndex, cause);
       }
@@ -139,7 +146,8 @@ final class Standbys {
     Standby standby = standbys.get(key);
     if (standby == null) {
       standby = new Standby(key, request.epoch());
-      if (standby.countBytes() > freeBytes) {
+      if (standby.countBytes() > freeBytes
+          || !standby.reservation.tryReserveBytes(standby.countBytes())) {
         return false;
       }
       standbys.put(key, standby);
@@ -182,7 +190,7 @@ final class Standbys {
   long countBytes() {
     long byteCount = 0;
     for (Standby standby : standbys.values()) {
-      byteCount += standby.countBytes();
+      byteCount += standby.reservation.getReservedBytes();
     }
     return byteCount;
   }
@@ -224,6 +232,8 @@ final class Standbys {
               if (standbys.get(key) == standby) {
                 standby.state = state;
                 standby.wakeJob();
+              } else {
+                state.close();
               }
             },
             failure -> standby.discardState(failure.getMessage()));

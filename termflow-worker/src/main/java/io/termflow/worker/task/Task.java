@@ -23,6 +23,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,7 +43,7 @@ final class Task implements Scheduler.Job {
   private final Consumer<Task> onOutOfMemory;
   private final TaskChannels channels;
   private final TaskState state;
-  private final TaskProgram program;
+  private final TaskMemory memory;
   private final RecoveryTimeline timeline;
   private final SourceReader sources;
   private final ViewSourceReader viewSources;
@@ -57,19 +58,16 @@ final class Task implements Scheduler.Job {
   private long stepCount;
   private long busyMicros;
 
-  /** Memory checks ask every task, of which few have run since the last check; -1 after a step. */
-  private long cachedStateBytes = -1;
-
   private boolean isStopped;
   private @Nullable TaskFailed failure;
 
-  /** The task takes over the first of {@code residentStates} that leads to the restored epoch. */
+  /** {@code stateSupplier} returns a state whose program sends to the given channels. */
   Task(
       WorkerServices services,
       Deploy deployment,
       Runnable onSliceEnd,
       Consumer<Task> onOutOfMemory,
-      List<TaskState> residentStates) {
+      Function<TaskProgram.ExchangeOutput, TaskState> stateSupplier) {
     this.onOutOfMemory = onOutOfMemory;
     this.services = services;
     this.deployment = deployment;
@@ -78,29 +76,12 @@ final class Task implements Scheduler.Job {
     lastBarrierEpoch = committedEpoch;
     Runnable wake = () -> services.scheduler().wakeJob(this);
     channels = new TaskChannels(deployment.task(), wake);
-    timeline = new RecoveryTimeline(services.loop(), deployment);
-    TaskChannels output = channels;
-    state =
-        residentStates.stream()
-            .filter(resident -> resident.takeOver(deployment, output))
-            .findFirst()
-            .orElseGet(
-                () ->
-                    new TaskState(
-                        services,
-                        deployment.task().viewId(),
-                        deployment.plan(),
-                        deployment.task().taskIndex(),
-                        deployment.members().size(),
-                        output));
-    program = state.getProgram();
+    state = stateSupplier.apply(channels);
+    RestoreMode mode = state.getRestoreMode(deployment);
+    timeline = new RecoveryTimeline(services.loop(), deployment, mode);
     sources =
         new SourceReader(
-            services.loop(),
-            services.log(),
-            deployment,
-            wake,
-            error -> failTask(FailureKind.QUERY, error, null));
+            services, deployment, mode, wake, error -> failTask(FailureKind.QUERY, error, null));
     viewSources =
         new ViewSourceReader(
             services, deployment, wake, error -> failTask(FailureKind.QUERY, error, null));
@@ -109,6 +90,9 @@ final class Task implements Scheduler.Job {
             services.loop(),
             services.peers(),
             deployment,
+            mode instanceof RestoreMode.FromOwnChain restore
+                ? restore.epoch().checkpoints().get(deployment.task().taskIndex()).ranges()
+                : List.of(),
             error ->
                 failTask(
                     FailureKind.WORKER,
@@ -119,12 +103,22 @@ final class Task implements Scheduler.Job {
         new StateRestorer(
             services,
             deployment,
+            mode,
             state,
             checkpoints.getFetcher(),
             wake,
             error -> failTask(FailureKind.CHECKPOINT_UNAVAILABLE, error, null));
     channels.open(
-        services.loop(), services.peers(), deployment.members(), program.getExchangeCount());
+        services.loop(),
+        services.peers(),
+        deployment.members(),
+        state.getProgram().getExchangeCount());
+    memory =
+        new TaskMemory(
+            services.loop(),
+            services.memory().getBudget(),
+            deployment.estimateStateBytes(),
+            mode instanceof RestoreMode.NewView);
     wake.run();
   }
 
@@ -144,11 +138,8 @@ final class Task implements Scheduler.Job {
     return stepCount;
   }
 
-  long getStateBytes() {
-    if (cachedStateBytes < 0) {
-      cachedStateBytes = program.getStateBytes();
-    }
-    return cachedStateBytes;
+  TaskMemory getMemory() {
+    return memory;
   }
 
   @Nullable TaskFailed getFailure() {
@@ -242,7 +233,6 @@ final class Task implements Scheduler.Job {
 
   @Override
   public boolean runStep() {
-    cachedStateBytes = -1;
     try {
       boolean hasProgressed = !isStopped && advanceTask();
       stepCount += hasProgressed ? 1 : 0;
@@ -268,6 +258,9 @@ final class Task implements Scheduler.Job {
   @Override
   public void finishSlice(long sliceMicros) {
     busyMicros += sliceMicros;
+    if (!isStopped) {
+      memory.recordSize(state.getMemoryBytes(), !restorer.isFinished());
+    }
     onSliceEnd.run();
   }
 
@@ -282,7 +275,12 @@ final class Task implements Scheduler.Job {
           error.getMessage());
       failure =
           new TaskFailed(
-              deployment.task(), kind, error.getSqlState(), error.getMessage(), peerNodeId);
+              deployment.task(),
+              kind,
+              error.getSqlState(),
+              error.getMessage(),
+              peerNodeId,
+              memory.getReservedBytes());
       services.coordinatorOutput().accept(failure);
     }
   }
@@ -293,6 +291,7 @@ final class Task implements Scheduler.Job {
     sources.close();
     viewSources.close();
     checkpoints.cancel();
+    restorer.cancel();
   }
 
   private boolean advanceTask() {
@@ -307,6 +306,7 @@ final class Task implements Scheduler.Job {
     if (barrier == null) {
       return beginEpoch();
     }
+    TaskProgram program = state.getProgram();
     if (program.isEpochComplete()) {
       finishEpoch(barrier);
       return true;
@@ -328,12 +328,13 @@ final class Task implements Scheduler.Job {
     viewSources.beginEpoch(barrier.epoch());
     channels.beginEpoch(barrier.epoch());
     state.releaseOldEpochs(committedEpoch);
-    program.beginEpoch(barrier.epoch(), barrier.timeMicros());
+    state.getProgram().beginEpoch(barrier.epoch(), barrier.timeMicros());
     return true;
   }
 
   private void finishEpoch(Barrier barrier) {
     runningBarrier = null;
+    TaskProgram program = state.getProgram();
     StateDelta delta = program.takeDelta();
     state.createSavepoint(committedEpoch);
     timeline.recordEpoch();
@@ -358,6 +359,9 @@ final class Task implements Scheduler.Job {
                   deltaBytes,
                   hasBacklog);
           timeline.recordAcknowledgement(acknowledgement);
+          if (!hasBacklog) {
+            memory.recordCatchUp();
+          }
           openAcknowledgements.add(acknowledgement);
           services.coordinatorOutput().accept(acknowledgement);
         });

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.dataflow.result.ResultStore;
+import io.termflow.dataflow.task.TaskProgram;
 import io.termflow.protocol.message.ReadMessage.ReadResult;
 import io.termflow.protocol.message.StatusMessage.TaskActivity;
 import io.termflow.protocol.message.StatusMessage.TaskPhase;
@@ -23,11 +24,8 @@ import io.termflow.protocol.message.TaskMessage.UpdateHolders;
 import io.termflow.protocol.message.TaskMessage.WarmUpView;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.worker.channel.ChannelGate;
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -39,39 +37,30 @@ import org.slf4j.LoggerFactory;
 public final class TaskManager {
   private static final Logger LOGGER = LoggerFactory.getLogger(TaskManager.class);
 
-  /** For how long a fenced task answers reads of its committed epochs from memory. */
-  private static final long RETIREMENT_MILLIS = 3000;
-
-  private static final long MEMORY_CHECK_INTERVAL_MILLIS = 20;
-  private static final double MAX_TASK_HEAP_SHARE = 0.5;
-  private static final double MAX_TOTAL_HEAP_SHARE = 0.65;
-
-  /** Below the limit at which standbys are dropped, so that they are not loaded over and over. */
-  private static final double MAX_HEAP_SHARE_WITH_NEW_STANDBY = 0.58;
-
-  private static final double MAX_HEAP_SHARE_WITH_RESULTS = 0.75;
-
   private record MonitoredTask(Task task, StallMonitor monitor) {}
 
   private final WorkerServices services;
   private final ChannelGate gate;
-  private final long heapBytes;
   private final Map<Long, MonitoredTask> tasks = new TreeMap<>();
-  private final Set<Task> retiredTasks = new LinkedHashSet<>();
+  private final RetiredStates retiredStates;
 
   /** Failures of tasks that could not be created or were evicted, by view. */
   private final Map<Long, TaskFailed> removedTaskFailures = new TreeMap<>();
 
   private final Standbys standbys;
   private final WarmUpRuns warmUpRuns;
-  private long nextMemoryCheckMillis = Long.MIN_VALUE;
+  private final MemoryArbiter arbiter;
 
-  public TaskManager(WorkerServices services, ChannelGate gate, long heapBytes) {
+  public TaskManager(WorkerServices services, ChannelGate gate) {
     this.services = services;
     this.gate = gate;
-    this.heapBytes = heapBytes;
+    retiredStates = new RetiredStates(services.loop(), services.memory().getBudget());
+    services.memory().getBudget().addReclaimer(retiredStates);
     standbys = new Standbys(services, this::enforceMemoryLimits);
-    warmUpRuns = new WarmUpRuns(services, heapBytes);
+    warmUpRuns = new WarmUpRuns(services);
+    arbiter =
+        new MemoryArbiter(
+            services, () -> tasks.values().stream().map(MonitoredTask::task), standbys);
   }
 
   public void startMonitoring() {
@@ -99,11 +88,7 @@ public final class TaskManager {
   }
 
   public StandbyStatus advanceStandby(AdvanceStandby request) {
-    long freeBytes =
-        (long) (MAX_HEAP_SHARE_WITH_NEW_STANDBY * heapBytes)
-            - countTaskBytes()
-            - standbys.countBytes();
-    return new StandbyStatus(standbys.advanceStandby(request, freeBytes));
+    return new StandbyStatus(standbys.advanceStandby(request, arbiter.getBytesForNewStandby()));
   }
 
   public List<RunningTask> describeTasks() {
@@ -136,10 +121,8 @@ public final class TaskManager {
   public @Nullable ResultStore findResult(ReadResult read) {
     MonitoredTask current = tasks.get(read.viewId());
     ResultStore result = current == null ? null : current.task().getState().findResult(read);
-    for (Task task : retiredTasks) {
-      if (result == null && task.getDeployment().task().viewId() == read.viewId()) {
-        result = task.getState().findResult(read);
-      }
+    if (result == null) {
+      result = retiredStates.findResult(read);
     }
     TaskState standby = result == null ? standbys.findState(read.viewId(), read.taskIndex()) : null;
     return standby == null ? result : standby.findResult(read);
@@ -155,35 +138,34 @@ public final class TaskManager {
     return state == null ? CompletableFuture.completedFuture(null) : state.awaitEpoch(read.epoch());
   }
 
-  /**
-   * Returns the memory that tasks and standbys leave for results that are loaded from checkpoints.
-   */
+  /** Returns the part of the budget that tasks and standbys leave. */
   public long getFreeBytes() {
-    long usedBytes = countTaskBytes() + standbys.countBytes() + countRetiredBytes();
-    return Math.max(0, (long) (MAX_HEAP_SHARE_WITH_RESULTS * heapBytes) - usedBytes);
+    return services.memory().getBudget().getCapacityBytes()
+        - arbiter.countTaskBytes()
+        - standbys.countBytes();
   }
 
-  private long countRetiredBytes() {
-    return retiredTasks.stream().mapToLong(Task::getStateBytes).sum();
-  }
-
-  private long countTaskBytes() {
-    return tasks.values().stream().mapToLong(entry -> entry.task().getStateBytes()).sum();
-  }
-
-  /** Returns the states of the task's earlier terms, newest first, and then its standby. */
-  private List<TaskState> listResidentStates(TaskId id) {
-    List<TaskState> states = new ArrayList<>();
-    for (Task task : retiredTasks) {
-      if (task.getDeployment().task().viewId() == id.viewId() && task.isStateIntact()) {
-        states.addFirst(task.getState());
-      }
-    }
-    TaskState standby = standbys.removeStandby(id.viewId(), id.taskIndex());
+  /** Prefers the state of an earlier term, and then {@code standby}, to an empty one. */
+  private TaskState obtainState(
+      Deploy deployment, @Nullable TaskState standby, TaskProgram.ExchangeOutput output) {
+    TaskId id = deployment.task();
+    TaskState retired =
+        retiredStates.removeState(id.viewId(), state -> state.takeOver(deployment, output));
     if (standby != null) {
-      states.add(standby);
+      if (retired == null && standby.takeOver(deployment, output)) {
+        return standby;
+      }
+      standby.close();
     }
-    return states;
+    return retired != null
+        ? retired
+        : new TaskState(
+            services,
+            id.viewId(),
+            deployment.plan(),
+            id.taskIndex(),
+            deployment.members().size(),
+            output);
   }
 
   private void deployTask(Deploy deployment) {
@@ -192,6 +174,19 @@ public final class TaskManager {
     if (id.term() < gate.getTerm(id.viewId()) || tasks.containsKey(id.viewId())) {
       return;
     }
+    long expectedBytes = deployment.estimateStateBytes();
+    if (!arbiter.canAdmitTask(expectedBytes)) {
+      refuseTask(
+          new TaskFailed(
+              id,
+              FailureKind.MEMORY,
+              SqlState.OUT_OF_MEMORY,
+              arbiter.describeShortage(expectedBytes, arbiter.countTaskBytes()),
+              null,
+              expectedBytes));
+      return;
+    }
+    TaskState standby = standbys.removeStandby(id.viewId(), id.taskIndex());
     Task task;
     try {
       task =
@@ -200,20 +195,28 @@ public final class TaskManager {
               deployment,
               this::enforceMemoryLimits,
               this::handleOutOfMemory,
-              listResidentStates(id));
+              output -> obtainState(deployment, standby, output));
     } catch (RuntimeException | StackOverflowError failure) {
       LOGGER.error(
           "view {} term {}: cannot create the task", deployment.viewName(), id.term(), failure);
       TermflowException error = TermflowException.from(failure);
-      removedTaskFailures.put(
-          id.viewId(),
+      refuseTask(
           new TaskFailed(id, FailureKind.QUERY, error.getSqlState(), error.getMessage(), null));
-      resendReports();
       return;
     }
-    retiredTasks.removeIf(retired -> retired.getState() == task.getState());
+    if (task.getMemory().isNewView()) {
+      // What fitted before this view arrived is not the cause of a shortage after that.
+      tasks.values().forEach(other -> other.task().getMemory().resetGrowth());
+    }
     tasks.put(id.viewId(), new MonitoredTask(task, new StallMonitor(services, task)));
     gate.admitTask(id, task.getChannels());
+    // The task has reserved its size, and allocates only from its first step on.
+    enforceMemoryLimits();
+  }
+
+  private void refuseTask(TaskFailed failure) {
+    removedTaskFailures.put(failure.task().viewId(), failure);
+    services.coordinatorOutput().accept(failure);
   }
 
   private void fenceView(long viewId, long term) {
@@ -228,17 +231,11 @@ public final class TaskManager {
     gate.raiseFence(viewId, term);
     MonitoredTask fenced = tasks.remove(viewId);
     if (fenced != null) {
-      fenced.task().stop();
-      retiredTasks.add(fenced.task());
-      services
-          .loop()
-          .schedule(RETIREMENT_MILLIS, createRemoval(fenced.task().getDeployment().task()));
+      Task task = fenced.task();
+      task.stop();
+      task.getMemory().close();
+      retiredStates.addState(task.getDeployment().task(), task.getState(), task.isStateIntact());
     }
-  }
-
-  /** The timer names the task by id, so that it does not keep the task's state in memory. */
-  private Runnable createRemoval(TaskId id) {
-    return () -> retiredTasks.removeIf(task -> task.getDeployment().task().equals(id));
   }
 
   private void withTask(TaskId id, Consumer<Task> action) {
@@ -254,64 +251,27 @@ public final class TaskManager {
   }
 
   private void enforceMemoryLimits() {
-    long nowMillis = services.loop().getMonotonicMillis();
-    if (nowMillis < nextMemoryCheckMillis) {
-      return;
-    }
-    nextMemoryCheckMillis = nowMillis + MEMORY_CHECK_INTERVAL_MILLIS;
-    Task largest = null;
-    long largestBytes = 0;
-    long totalBytes = 0;
-    for (MonitoredTask entry : tasks.values()) {
-      long stateBytes = entry.task().isStopped() ? 0 : entry.task().getStateBytes();
-      totalBytes += stateBytes;
-      if (stateBytes > largestBytes) {
-        largest = entry.task();
-        largestBytes = stateBytes;
-      }
-    }
-    standbys.limitBytes((long) (MAX_TOTAL_HEAP_SHARE * heapBytes) - totalBytes);
-    if (!retiredTasks.isEmpty()
-        && totalBytes + standbys.countBytes() + countRetiredBytes()
-            > MAX_TASK_HEAP_SHARE * heapBytes) {
-      retiredTasks.clear();
-    }
-    if (largest != null && largestBytes > MAX_TASK_HEAP_SHARE * heapBytes) {
-      evictTask(
-          largest,
-          FailureKind.QUERY,
-          "a task's state of "
-              + (largestBytes >> 20)
-              + " MiB exceeds the memory limit, which is half of the worker's heap of "
-              + (heapBytes >> 20)
-              + " MiB; raise the view's parallelism or the heap size");
-    } else if (largest != null && totalBytes > MAX_TOTAL_HEAP_SHARE * heapBytes) {
-      evictTask(
-          largest,
-          FailureKind.MEMORY,
-          "the tasks' state of "
-              + (totalBytes >> 20)
-              + " MiB does not fit the worker's heap of "
-              + (heapBytes >> 20)
-              + " MiB");
+    for (Task task; (task = arbiter.enforceLimits()) != null; ) {
+      long byteCount = task.getMemory().getReservedBytes();
+      evictTask(task, arbiter.describeShortage(byteCount, arbiter.countTaskBytes() - byteCount));
     }
   }
 
   /** Releases the task's memory without waiting for the coordinator, which may have no quorum. */
-  private void evictTask(Task task, FailureKind kind, String message) {
-    task.failTask(kind, new TermflowException(SqlState.OUT_OF_MEMORY, message), null);
+  private void evictTask(Task task, String message) {
     TaskId id = task.getDeployment().task();
+    tasks.remove(id.viewId());
+    task.getState().close();
+    task.failTask(FailureKind.MEMORY, new TermflowException(SqlState.OUT_OF_MEMORY, message), null);
+    task.getMemory().close();
     fenceView(id.viewId(), id.term() + 1);
-    retiredTasks.remove(task);
     removedTaskFailures.put(id.viewId(), requireNonNull(task.getFailure()));
   }
 
   private void handleOutOfMemory(Task task) {
-    retiredTasks.clear();
+    retiredStates.reclaimBytes(Long.MAX_VALUE);
     standbys.limitBytes(0);
     evictTask(
-        task,
-        FailureKind.MEMORY,
-        "one step of a task exhausted the worker's heap of " + (heapBytes >> 20) + " MiB");
+        task, "one step of a task exhausted the heap of worker " + services.peers().getOwnNodeId());
   }
 }

@@ -33,13 +33,6 @@ final class TaskState {
   private static final long MAX_READ_DELAY_MILLIS = 1000;
   private static final long NO_TERM = -1;
 
-  /** How the task that has the state obtained it. */
-  enum Origin {
-    CHECKPOINT,
-    STANDBY,
-    ROLLBACK
-  }
-
   private record Waiter(long epoch, CompletableFuture<Boolean> future) {}
 
   private final WorkerServices services;
@@ -47,8 +40,12 @@ final class TaskState {
   private final int taskIndex;
   private final int taskCount;
   private final List<Waiter> waiters = new ArrayList<>();
-  private TaskProgram program;
-  private Origin origin = Origin.CHECKPOINT;
+
+  /** Null once closed. */
+  private @Nullable TaskProgram currentProgram;
+
+  /** Set by {@link #takeOver}. */
+  private @Nullable RestoreMode takeoverMode;
 
   /** The committed epoch that is being loaded or was restored; null after another parallelism. */
   private @Nullable CommittedEpoch target;
@@ -80,15 +77,29 @@ final class TaskState {
     this.viewId = viewId;
     this.taskIndex = taskIndex;
     this.taskCount = taskCount;
-    program = services.programs().createProgram(plan, taskIndex, taskCount, output);
+    currentProgram = services.programs().createProgram(plan, taskIndex, taskCount, output);
   }
 
   TaskProgram getProgram() {
-    return program;
+    return requireNonNull(currentProgram, "the task state is closed");
   }
 
-  Origin getOrigin() {
-    return origin;
+  /** Returns the mode of the task that was created with this state, or has taken it over. */
+  RestoreMode getRestoreMode(Deploy deployment) {
+    return takeoverMode != null ? takeoverMode : RestoreMode.selectForEmptyState(deployment);
+  }
+
+  /** Returns the memory that the state's owner must reserve for it. */
+  long getMemoryBytes() {
+    return getProgram().getStateBytes();
+  }
+
+  /**
+   * Frees the memory. The last owner calls this, although callbacks may still refer to the state.
+   */
+  void close() {
+    currentProgram = null;
+    reader = null;
   }
 
   boolean hasTerm() {
@@ -137,11 +148,12 @@ final class TaskState {
 
   /** Returns false while it waits for chunks, or if nothing is being loaded. */
   boolean runLoadStep() {
-    if (program.runStep()) {
+    if (getProgram().runStep()) {
       return true;
     }
     if (publishedTarget != null) {
-      if (program.publishRestoredEpoch(publishedTarget.epoch(), publishedTarget.timeMicros())) {
+      if (getProgram()
+          .publishRestoredEpoch(publishedTarget.epoch(), publishedTarget.timeMicros())) {
         lastCommittedEpoch = publishedTarget.epoch();
         publishedTarget = null;
         releaseOldEpochs(lastCommittedEpoch);
@@ -156,7 +168,7 @@ final class TaskState {
     }
     byte[] chunk = reader.pollChunk();
     if (chunk != null) {
-      program.restoreChunk(taskIndex, taskCount, chunk);
+      getProgram().restoreChunk(taskIndex, taskCount, chunk);
       position = reader.getPosition();
     } else if (reader.isFinished()) {
       reader = null;
@@ -181,11 +193,10 @@ final class TaskState {
    * takes it to exactly the restored epoch. Otherwise it changes nothing, and returns false.
    */
   boolean takeOver(Deploy deployment, TaskProgram.ExchangeOutput output) {
-    CommittedEpoch restored = deployment.restoredEpoch();
-    if (restored == null
+    if (!(RestoreMode.selectForEmptyState(deployment)
+            instanceof RestoreMode.LoadCheckpoint(CommittedEpoch restored))
         || deployment.task().taskIndex() != taskIndex
-        || deployment.members().size() != taskCount
-        || restored.checkpoints().size() != taskCount) {
+        || deployment.members().size() != taskCount) {
       return false;
     }
     // An aborted epoch can have the number of one that another term committed.
@@ -193,13 +204,18 @@ final class TaskState {
         restored.term() == runningTerm || (target != null && target.epoch() == restored.epoch());
     TaskProgram successor =
         (hasTerm() ? isAncestor : canLoad(restored))
-            ? program.createSuccessor(restored.epoch(), output)
+            ? getProgram().createSuccessor(restored.epoch(), output)
             : null;
     if (successor == null) {
       return false;
     }
-    program = successor;
-    origin = hasTerm() ? Origin.ROLLBACK : hasLoadedEpoch() ? Origin.STANDBY : Origin.CHECKPOINT;
+    currentProgram = successor;
+    takeoverMode =
+        hasTerm()
+            ? new RestoreMode.Rollback(restored)
+            : hasLoadedEpoch()
+                ? new RestoreMode.Standby(restored)
+                : new RestoreMode.LoadCheckpoint(restored);
     if (hasTerm()) {
       target = restored;
       lastCommittedEpoch = restored.epoch();
@@ -211,14 +227,14 @@ final class TaskState {
   /** Between epochs, lets a large state return to the last one without loading it. */
   void createSavepoint(long committedEpoch) {
     hasSavepoints =
-        hasSavepoints || program.getStateBytes() >= services.standbyThresholdBytes() / 2;
+        hasSavepoints || getProgram().getStateBytes() >= services.standbyThresholdBytes() / 2;
     if (hasSavepoints) {
-      program.createSavepoint(committedEpoch);
+      getProgram().createSavepoint(committedEpoch);
     }
   }
 
   void releaseOldEpochs(long committedEpoch) {
-    program.getResult().releaseEpochsBefore(committedEpoch - RETAINED_EPOCH_COUNT);
+    getProgram().getResult().releaseEpochsBefore(committedEpoch - RETAINED_EPOCH_COUNT);
   }
 
   /** Returns the rows of a committed epoch, if they are in memory. */
@@ -227,8 +243,8 @@ final class TaskState {
         read.taskIndex() == taskIndex
             && read.epoch() >= firstCommittedEpoch
             && (read.epoch() <= lastCommittedEpoch || read.term() == runningTerm)
-            && program.getResult().hasEpoch(read.epoch());
-    return isPresent ? program.getResult() : null;
+            && getProgram().getResult().hasEpoch(read.epoch());
+    return isPresent ? getProgram().getResult() : null;
   }
 
   /**

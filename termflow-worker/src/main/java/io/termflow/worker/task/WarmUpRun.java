@@ -1,5 +1,7 @@
 package io.termflow.worker.task;
 
+import static java.util.Objects.requireNonNull;
+
 import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.task.TaskProgram;
 import io.termflow.protocol.message.TaskMessage.Deploy;
@@ -35,7 +37,12 @@ final class WarmUpRun implements Scheduler.Job, TaskProgram.ExchangeOutput {
     sourceCount = input.plan().sources().size();
     program = services.programs().createProgram(input.plan(), 0, request.taskCount(), this);
     sources =
-        new SourceReader(services.loop(), services.log(), input, this::wakeJob, _ -> endRun());
+        new SourceReader(
+            services,
+            input,
+            new RestoreMode.WarmUp(requireNonNull(input.restoredEpoch()).offsets()),
+            this::wakeJob,
+            _ -> endRun());
     wakeJob();
   }
 

@@ -1,5 +1,7 @@
 package io.termflow.worker.task;
 
+import io.termflow.core.budget.Budget;
+import io.termflow.core.budget.Reservation;
 import io.termflow.protocol.message.TaskMessage.WarmUpView;
 import java.util.Map;
 import java.util.TreeMap;
@@ -9,31 +11,38 @@ import org.slf4j.LoggerFactory;
 /** The warm-up runs of one worker, at most one per view. */
 final class WarmUpRuns {
   private static final Logger LOGGER = LoggerFactory.getLogger(WarmUpRuns.class);
-  private static final double WARM_UP_HEAP_SHARE = 0.01;
+  private static final double WARM_UP_BUDGET_SHARE = 0.015;
   private static final int MAX_WARM_UP_COUNT = 4;
 
   private final WorkerServices services;
-  private final long heapBytes;
   private final Map<Long, WarmUpRun> runs = new TreeMap<>();
 
-  WarmUpRuns(WorkerServices services, long heapBytes) {
+  WarmUpRuns(WorkerServices services) {
     this.services = services;
-    this.heapBytes = heapBytes;
   }
 
-  /** Ignores the request if the view has a run, or the limit of runs is reached. */
+  /** Ignores the request if the view has a run, or there are too many runs or too little memory. */
   void startWarmUp(WarmUpView request) {
     long viewId = request.input().task().viewId();
-    if (!runs.containsKey(viewId) && runs.size() < MAX_WARM_UP_COUNT) {
+    Budget budget = services.memory().getBudget();
+    Reservation reservation = budget.createReservation("warm-up runs");
+    if (!runs.containsKey(viewId)
+        && runs.size() < MAX_WARM_UP_COUNT
+        && reservation.tryReserveFreeBytes(
+            (long) (WARM_UP_BUDGET_SHARE * budget.getCapacityBytes()))) {
       try {
         runs.put(
             viewId,
             new WarmUpRun(
                 services,
                 request,
-                (long) (WARM_UP_HEAP_SHARE * heapBytes),
-                () -> runs.remove(viewId)));
+                reservation.getReservedBytes(),
+                () -> {
+                  runs.remove(viewId);
+                  reservation.close();
+                }));
       } catch (RuntimeException | StackOverflowError failure) {
+        reservation.close();
         LOGGER.warn("view {}: cannot start the warm-up run", request.input().viewName(), failure);
       }
     }

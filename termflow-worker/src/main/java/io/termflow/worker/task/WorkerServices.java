@@ -8,6 +8,7 @@ import io.termflow.protocol.read.ViewReader;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.worker.runtime.Peers;
 import io.termflow.worker.runtime.Scheduler;
+import io.termflow.worker.runtime.WorkerMemory;
 import java.util.function.Consumer;
 
 /**
@@ -16,6 +17,7 @@ import java.util.function.Consumer;
 public record WorkerServices(
     EventLoop loop,
     Scheduler scheduler,
+    WorkerMemory memory,
     Peers peers,
     LogClient log,
     CoordinatorClient coordinator,

@@ -1,0 +1,66 @@
+package io.termflow.coordinator.view;
+
+import io.termflow.coordinator.state.ViewRecord;
+import io.termflow.protocol.message.TaskMessage.TaskFailed;
+
+/**
+ * The memory that the tasks of one view need: their committed size, or more if a worker evicted one
+ * as it grew. It is not replicated, so a new leader costs such a view one more attempt.
+ */
+final class MemoryDemand {
+  /** This many failures, each within the window of the previous one, suspend the view. */
+  private static final int MAX_FAILURE_COUNT = 3;
+
+  private static final long FAILURE_WINDOW_MILLIS = 600_000;
+
+  /** A task that was growing is worth moving only to where it can grow further. */
+  private static final double GROWTH_FACTOR = 1.25;
+
+  /** Rows expire or are deleted, so a view that did not fit is tried again, ever more rarely. */
+  private static final long FIRST_RETRY_MILLIS = 30_000;
+
+  private static final long MAX_RETRY_MILLIS = 480_000;
+
+  /** The size that task {@code failedTaskIndex} of {@code failedTaskCount} needs. */
+  private long requiredBytes;
+
+  private int failedTaskIndex;
+  private int failedTaskCount;
+  private int failureCount;
+  private long failureMillis;
+
+  void recordFailure(ViewRecord view, TaskFailed failure, long nowMillis) {
+    failureCount = nowMillis - failureMillis < FAILURE_WINDOW_MILLIS ? failureCount + 1 : 1;
+    failureMillis = nowMillis;
+    failedTaskIndex = failure.task().taskIndex();
+    failedTaskCount = view.members().size();
+    requiredBytes = (long) (GROWTH_FACTOR * failure.requiredBytes());
+  }
+
+  /** Returns whether placements keep failing, although the tasks seemed to fit. */
+  boolean isBackingOff(long nowMillis) {
+    return failureCount >= MAX_FAILURE_COUNT && isFailureRecent(nowMillis);
+  }
+
+  /** Allows one more placement at once. */
+  void handleNewCapacity() {
+    failureCount = Math.min(failureCount, MAX_FAILURE_COUNT - 1);
+  }
+
+  long getTaskBytes(ViewRecord view, int taskIndex, int taskCount, long nowMillis) {
+    long committedBytes =
+        view.committed() == null ? 0 : view.committed().estimateTaskBytes(taskIndex, taskCount);
+    // Before the first commit, the failed task is the only evidence for the size of the others.
+    boolean isAffected =
+        taskIndex == failedTaskIndex || taskCount != failedTaskCount || view.committed() == null;
+    return isAffected && isFailureRecent(nowMillis)
+        ? Math.max(committedBytes, requiredBytes * failedTaskCount / taskCount)
+        : committedBytes;
+  }
+
+  private boolean isFailureRecent(long nowMillis) {
+    return failureCount > 0
+        && nowMillis - failureMillis
+            < Math.min(MAX_RETRY_MILLIS, FIRST_RETRY_MILLIS << Math.min(failureCount - 1, 8));
+  }
+}

@@ -1,0 +1,24 @@
+package io.termflow.protocol.runtime;
+
+/** How a node's memory setting is divided. Workers and the placement must agree on it. */
+public final class MemoryShares {
+  private MemoryShares() {}
+
+  /** The rest is for garbage, and for objects that are too small or short-lived to reserve. */
+  public static long getBudgetBytes(NodeConfig.Role role, long memoryBytes) {
+    return role == NodeConfig.Role.WORKER ? memoryBytes / 4 * 3 : memoryBytes / 3 * 2;
+  }
+
+  /** Returns what tasks and standbys may use. The rest of the budget is for buffers and reads. */
+  public static long getStateLimitBytes(long memoryBytes) {
+    return memoryBytes * 65 / 100;
+  }
+
+  /**
+   * Returns up to where a new task or standby may fill a worker that has tasks. The distance to the
+   * state limit lets those tasks vary in size.
+   */
+  public static long getAdmissionLimitBytes(long memoryBytes) {
+    return memoryBytes * 61 / 100;
+  }
+}

@@ -1,0 +1,81 @@
+package io.termflow.worker.runtime;
+
+import io.termflow.core.budget.Budget;
+import io.termflow.core.budget.Reservation;
+import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.protocol.runtime.MemoryShares;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/** A worker's memory budget, its limits for state, and the fetches that wait for memory. */
+public final class WorkerMemory {
+  private static final long POLL_MILLIS = 5;
+
+  /** Stalled views can hold all buffers, and must not stop the others. */
+  private static final long MAX_GRANT_INTERVAL_MILLIS = 250;
+
+  private record Waiter(Reservation reservation, long byteCount, Runnable onReserved) {}
+
+  private final EventLoop loop;
+  private final Budget budget;
+  private final long memoryBytes;
+  private final Queue<Waiter> waiters = new ArrayDeque<>();
+  private long lastGrantMillis;
+  private boolean isPolling;
+
+  public WorkerMemory(EventLoop loop, Budget budget, long memoryBytes) {
+    this.loop = loop;
+    this.budget = budget;
+    this.memoryBytes = memoryBytes;
+  }
+
+  public Budget getBudget() {
+    return budget;
+  }
+
+  public long getStateLimitBytes() {
+    return MemoryShares.getStateLimitBytes(memoryBytes);
+  }
+
+  public long getAdmissionLimitBytes() {
+    return MemoryShares.getAdmissionLimitBytes(memoryBytes);
+  }
+
+  /**
+   * Grows {@code reservation} and runs {@code onReserved}: at once if {@code byteCount} fits, and
+   * otherwise after the earlier requests.
+   */
+  public void awaitBytes(Reservation reservation, long byteCount, Runnable onReserved) {
+    waiters.add(new Waiter(reservation, byteCount, onReserved));
+    if (!isPolling) {
+      grantRequests();
+    }
+  }
+
+  public void cancelRequests(Reservation reservation) {
+    waiters.removeIf(waiter -> waiter.reservation == reservation);
+  }
+
+  private void grantRequests() {
+    isPolling = true;
+    while (!waiters.isEmpty() && tryGrant(waiters.element())) {
+      lastGrantMillis = loop.getMonotonicMillis();
+      waiters.remove().onReserved.run();
+    }
+    isPolling = !waiters.isEmpty();
+    if (isPolling) {
+      loop.schedule(POLL_MILLIS, this::grantRequests);
+    }
+  }
+
+  private boolean tryGrant(Waiter waiter) {
+    if (waiter.reservation.tryReserveBytes(waiter.byteCount)) {
+      return true;
+    }
+    if (loop.getMonotonicMillis() - lastGrantMillis < MAX_GRANT_INTERVAL_MILLIS) {
+      return false;
+    }
+    waiter.reservation.setReservedBytes(waiter.reservation.getReservedBytes() + waiter.byteCount);
+    return true;
+  }
+}
