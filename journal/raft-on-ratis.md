@@ -20,9 +20,17 @@ leaders of at least that term, and votes only in later terms, for logs that reac
 same rule serves the first start and the restart of a whole cluster, because it needs no leader.
 
 That rule alone would stop two intact members of three from resuming while the third is gone. So a
-member whose directory shows no sign of replacement (`StorageMarker`: inode and change time) stops
-waiting after 5 s without a leader. One case remains unsafe, and it takes two faults: a block-level
-image is restored while the only other member with the latest entries is unreachable.
+member whose directory shows no sign of replacement (`StorageMarker`) stops waiting after 5 s without
+a leader.
+
+| Evidence in the marker | `chown -R`, as Kubernetes does at each mount | A copy in a new directory | A copy over the existing files |
+|---|---|---|---|
+| Inode and change time of a constant file (first design) | Counts as replaced; with one more member down, the group stayed down | Detected | Detected, unless the tool skips unchanged files |
+| Inode and birth time of a constant file | Intact | Detected | Missed, so it was not built |
+| Inode and birth time of the marker itself, replaced at each start and in each second with new entries (chosen) | Intact | Detected | Detected |
+
+Two cases remain unsafe, each only while the one other member with the latest entries is unreachable:
+a restored block-level image, and a copy from a member's last second that is written over its files.
 
 Peer ids are indexes in the member list, so a machine is replaced by changing its address.
 

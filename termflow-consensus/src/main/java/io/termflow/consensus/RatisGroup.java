@@ -43,6 +43,8 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
   /** Replaces the lease renewal interval while an election is imminent or in progress. */
   private static final long ELECTION_POLL_MILLIS = 10;
 
+  private static final long MARKER_RENEWAL_MILLIS = 1000;
+
   /**
    * Log followers serve reads, so they are sent the commit index unless another entry carries it
    * this soon.
@@ -159,12 +161,34 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
           .name("raft-probe-" + peerIndex)
           .start(() -> monitorPeer(peerIndex, member.getInfo()));
     }
+    if (layout.getMemberCount() > 1) {
+      Thread.ofPlatform().daemon().name("raft-marker").start(() -> renewMarker(member));
+    }
+  }
+
+  /** Replaces the storage marker after changes to the term or the log, until this member closes. */
+  private void renewMarker(RaftServer.Division member) {
+    LogPosition markedPosition = null;
+    try {
+      while (!isClosed) {
+        var position =
+            new LogPosition(member.getInfo().getCurrentTerm(), member.getRaftLog().getFlushIndex());
+        if (hasRecovered && !position.equals(markedPosition)) {
+          marker.markRecovered();
+          markedPosition = position;
+        }
+        Thread.sleep(MARKER_RENEWAL_MILLIS);
+      }
+    } catch (IOException | InterruptedException | RuntimeException failure) {
+      handleFailure(failure);
+    }
   }
 
   synchronized void close() {
     isClosed = true;
     stateMachine.detachFromLoop();
     submitter.shutdown();
+    marker.close();
     RaftServer.Division member = division;
     try {
       transport.close();

@@ -8,24 +8,32 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Records that a member has recovered on this very directory.
  *
- * <p>The marker holds the inode number and change time of a file that is never modified. No copy of
- * the directory preserves both, so a directory that was restored from a copy is not intact. A
- * restored image of the whole block device is indistinguishable from the original.
+ * <p>The marker holds its own inode number and birth time, which a change of owner or mode
+ * preserves and a copy does not. A running member keeps replacing it, so an older marker that is
+ * copied over the current one does not match either. A restored image of the whole block device is
+ * indistinguishable from the original.
  */
 final class StorageMarker {
   private static final Pattern VERSION_PATTERN = Pattern.compile("format (\\d{1,9})");
   private static final String IDENTITY_PATH = "raft-identity";
   private static final String RECOVERED_PATH = "raft-recovered";
+  private static final String TEMPORARY_PATH = RECOVERED_PATH + ".tmp";
+  private static final FileTime UNIX_EPOCH = FileTime.fromMillis(0);
+  private static final Logger LOGGER = LoggerFactory.getLogger(StorageMarker.class);
 
   private final Disk disk;
   private final Path dataDirectory;
   private final GroupLayout layout;
+  private boolean isClosed;
 
   /** Refuses a directory of another format, group or member index. */
   StorageMarker(Disk disk, Path dataDirectory, GroupLayout layout) {
@@ -69,25 +77,65 @@ final class StorageMarker {
    * Returns whether the storage is intact; otherwise removes the marker until the next recovery.
    */
   boolean verifyStorage() throws IOException {
-    if (disk.exists(RECOVERED_PATH)
-        && Files.isDirectory(getGroupDirectory())
-        && readText(RECOVERED_PATH).equals(computeFingerprint())) {
-      return true;
+    if (disk.exists(RECOVERED_PATH)) {
+      String stored = readText(RECOVERED_PATH);
+      if (Files.isDirectory(getGroupDirectory())
+          && (stored.equals(computeFingerprint(RECOVERED_PATH))
+              || stored.equals(computeChangeTimeFingerprint()))) {
+        return true;
+      }
+      LOGGER.warn(
+          "The Raft storage in {} was copied or restored: {} does not match its files. This member does not vote until it has caught up",
+          dataDirectory,
+          RECOVERED_PATH);
     }
     disk.deleteFile(RECOVERED_PATH);
     disk.syncDirectory("");
     return false;
   }
 
-  void markRecovered() throws IOException {
-    disk.replaceFile(RECOVERED_PATH, computeFingerprint().getBytes(StandardCharsets.UTF_8));
+  /** Replaces the marker with a new file, which invalidates every earlier copy of it. */
+  synchronized void markRecovered() throws IOException {
+    if (isClosed) {
+      return;
+    }
+    disk.deleteFile(TEMPORARY_PATH);
+    try (Disk.File file = disk.openFile(TEMPORARY_PATH)) {
+      // Without birth times in the file system, Java reports the modification time instead.
+      Path path = Files.setLastModifiedTime(dataDirectory.resolve(TEMPORARY_PATH), UNIX_EPOCH);
+      String fingerprint =
+          Files.getAttribute(path, "creationTime").equals(UNIX_EPOCH)
+              ? computeChangeTimeFingerprint()
+              : computeFingerprint(TEMPORARY_PATH);
+      byte[] content = fingerprint.getBytes(StandardCharsets.UTF_8);
+      file.write(0, content, 0, content.length);
+      file.sync();
+    }
+    disk.renameFile(TEMPORARY_PATH, RECOVERED_PATH);
+    disk.syncDirectory("");
+  }
+
+  /** Waits for a {@link #markRecovered} in progress, and disables later ones. */
+  synchronized void close() {
+    isClosed = true;
   }
 
   Path getGroupDirectory() {
     return getRaftDirectory().resolve(layout.groupId().toString());
   }
 
-  private String computeFingerprint() throws IOException {
+  private String computeFingerprint(String markerPath) throws IOException {
+    Path markerFile = dataDirectory.resolve(markerPath);
+    return "marker %s %s, group %s %s"
+        .formatted(
+            Files.getAttribute(markerFile, "unix:ino"),
+            Files.getAttribute(markerFile, "creationTime"),
+            Files.getAttribute(getGroupDirectory(), "unix:ino"),
+            Files.getAttribute(getGroupDirectory(), "creationTime"));
+  }
+
+  /** The marker of the first release, and of file systems without birth times. */
+  private String computeChangeTimeFingerprint() throws IOException {
     Path identityFile = dataDirectory.resolve(IDENTITY_PATH);
     return Files.getAttribute(identityFile, "unix:ino")
         + " "

@@ -4,14 +4,10 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.core.TermflowException;
-import io.termflow.protocol.runtime.Address;
-import io.termflow.protocol.runtime.NodeConfig;
-import io.termflow.protocol.system.FileSystemDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.junit.jupiter.api.Test;
@@ -24,23 +20,7 @@ class RaftFormatTest {
   @Test
   void refusesNewerStorage() throws IOException {
     Files.writeString(directory.resolve("raft-identity"), "format 99");
-    Address address = new Address("127.0.0.1", 1);
-    GroupLayout layout =
-        GroupLayout.create(
-            new NodeConfig(
-                "cluster",
-                "node",
-                NodeConfig.Role.LOG,
-                "host",
-                directory,
-                address,
-                address.host(),
-                null,
-                List.of(),
-                List.of(address),
-                false),
-            List.of(address));
-    assertRefused(() -> new StorageMarker(new FileSystemDisk(directory), directory, layout));
+    assertRefused(() -> StorageMarkerTest.openMarker(directory));
   }
 
   @Test
