@@ -20,17 +20,26 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
 
-/** The committed data directories: their archive, and the SQL that wrote and that checks them. */
+/** One release's stored data: its archive, and the SQL that wrote and that checks it. */
 final class Fixture {
   static final Path DIRECTORY =
       Path.of(System.getProperty("termflow.root"), "termflow-testkit/src/test/resources/fixture");
-  static final Path ARCHIVE = DIRECTORY.resolve("1c89524/data.zip");
+  static final String CREATE_EVENTS =
+      "CREATE TABLE events (id integer NOT NULL, k integer, v bigint, price numeric(10, 2), weight double precision, duration interval, note text, t timestamptz) WITH (partitions = 2)";
   static final int ROWS_PER_ROUND = 60;
   static final int STORED_ROUND_COUNT = 6;
 
   record View(String name, String query) {}
 
-  private Fixture() {}
+  private final Path releaseDirectory;
+
+  Fixture(Path releaseDirectory) {
+    this.releaseDirectory = releaseDirectory;
+  }
+
+  Path getArchive() {
+    return releaseDirectory.resolve("data.zip");
+  }
 
   static List<Path> listReleaseDirectories() throws IOException {
     try (Stream<Path> paths = Files.list(DIRECTORY)) {
@@ -43,8 +52,8 @@ final class Fixture {
     return name.equals("single") ? new ClusterSize(2, 2, 1, 1, 1) : new ClusterSize(1, 1, 3, 3, 1);
   }
 
-  static List<View> listViews() throws IOException {
-    return Files.readAllLines(DIRECTORY.resolve("1c89524/views.sql")).stream()
+  List<View> listViews() throws IOException {
+    return Files.readAllLines(releaseDirectory.resolve("views.sql")).stream()
         .map(
             line ->
                 new View(
@@ -54,8 +63,7 @@ final class Fixture {
   }
 
   static void createTables(SqlClient client) {
-    client.execute(
-        "CREATE TABLE events (id integer NOT NULL, k integer, v bigint, price numeric(10, 2), weight double precision, duration interval, note text, t timestamptz) WITH (partitions = 2)");
+    client.execute(CREATE_EVENTS);
     client.execute("CREATE TABLE labels (k integer PRIMARY KEY, label integer, name text)");
   }
 
@@ -91,7 +99,7 @@ final class Fixture {
   }
 
   /** Checks the tables against the rounds that wrote them, and each view against its query. */
-  static void checkContent(SqlClient client, int roundCount) throws IOException {
+  void checkContent(SqlClient client, int roundCount) throws IOException {
     assertEquals(
         queryLines(client, selectEvents(0, roundCount)), queryLines(client, "TABLE events"));
     assertEquals(
@@ -105,10 +113,11 @@ final class Fixture {
       assertFalse(expected.isEmpty(), view.name());
       assertEquals(expected, queryLines(client, "TABLE " + view.name()), view.name());
     }
-    assertEquals(
-        List.of(),
-        queryLines(
-            client, "SELECT view_name, last_error FROM termflow.views WHERE state = 'SUSPENDED'"));
+  }
+
+  static List<String> listSuspendedViews(SqlClient client) {
+    return queryLines(
+        client, "SELECT view_name, last_error FROM termflow.views WHERE state = 'SUSPENDED'");
   }
 
   static List<String> queryLines(SqlClient client, String sql) {
@@ -122,8 +131,8 @@ final class Fixture {
         "--frontend=" + cluster.getLayout().getSqlAddresses().getFirst());
   }
 
-  static void writeArchive(Path directory, List<Path> files) throws IOException {
-    try (var archive = new ZipOutputStream(Files.newOutputStream(ARCHIVE))) {
+  void writeArchive(Path directory, List<Path> files) throws IOException {
+    try (var archive = new ZipOutputStream(Files.newOutputStream(getArchive()))) {
       archive.setLevel(9);
       for (Path file : files) {
         archive.putNextEntry(new ZipEntry(directory.relativize(file).toString()));
@@ -132,8 +141,8 @@ final class Fixture {
     }
   }
 
-  static void extractArchive(Path directory) throws IOException {
-    try (var archive = new ZipInputStream(Files.newInputStream(ARCHIVE))) {
+  void extractArchive(Path directory) throws IOException {
+    try (var archive = new ZipInputStream(Files.newInputStream(getArchive()))) {
       for (ZipEntry entry; (entry = archive.getNextEntry()) != null; ) {
         Path file = directory.resolve(entry.getName());
         Files.createDirectories(file.getParent());

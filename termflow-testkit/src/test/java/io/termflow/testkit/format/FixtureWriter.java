@@ -1,6 +1,7 @@
 package io.termflow.testkit.format;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.benchmark.client.SqlClient;
@@ -45,10 +46,14 @@ public final class FixtureWriter {
   private FixtureWriter() {}
 
   public static void main(String[] arguments) throws Exception {
+    Path releaseDirectory = Fixture.DIRECTORY.resolve(arguments[0]);
+    Fixture fixture = new Fixture(releaseDirectory);
+    assertFalse(Files.exists(fixture.getArchive()), fixture.getArchive() + " already exists");
+    Files.write(releaseDirectory.resolve("schema.txt"), StoredRoots.describeSchema().formatLines());
     Path directory = Files.createTempDirectory("termflow-fixture");
     try {
-      writeCluster(directory, "single");
-      writeCluster(directory, "replicated");
+      writeCluster(fixture, directory, "single");
+      writeCluster(fixture, directory, "replicated");
       Files.write(directory.resolve("versions"), Fixture.listVersions());
       List<Path> files;
       try (Stream<Path> paths = Files.walk(directory)) {
@@ -69,14 +74,15 @@ public final class FixtureWriter {
             files.stream().anyMatch(file -> directory.relativize(file).toString().matches(pattern)),
             "no file matches " + pattern);
       }
-      Fixture.writeArchive(directory, files);
-      System.out.println("Wrote " + Files.size(Fixture.ARCHIVE) + " bytes to " + Fixture.ARCHIVE);
+      fixture.writeArchive(directory, files);
+      System.out.println(
+          "Wrote " + Files.size(fixture.getArchive()) + " bytes to " + fixture.getArchive());
     } finally {
       Directories.deleteTree(directory);
     }
   }
 
-  private static void writeCluster(Path directory, String name) throws Exception {
+  private static void writeCluster(Fixture fixture, Path directory, String name) throws Exception {
     LocalCluster cluster =
         LocalCluster.start(
             directory.resolve(name),
@@ -84,7 +90,7 @@ public final class FixtureWriter {
     try (var client = new SqlClient(cluster.getLayout().getSqlAddresses(), 0)) {
       Fixture.createTables(client);
       StringBuilder plans = new StringBuilder();
-      for (Fixture.View view : Fixture.listViews()) {
+      for (Fixture.View view : fixture.listViews()) {
         String definition = "CREATE MATERIALIZED VIEW " + view.name() + " AS " + view.query();
         plans.append(Fixture.queryLines(client, "EXPLAIN " + definition));
         client.execute(definition);
@@ -95,11 +101,12 @@ public final class FixtureWriter {
       for (int round = 0; round < Fixture.STORED_ROUND_COUNT; round++) {
         Fixture.writeRound(client, round);
       }
-      Fixture.checkContent(client, Fixture.STORED_ROUND_COUNT);
+      fixture.checkContent(client, Fixture.STORED_ROUND_COUNT);
       if (name.equals("single")) {
         assertEquals(
             0, Fixture.runCommand(new BackupCommand(), directory.resolve("backup"), cluster));
       }
+      new TruncatedInput(client, fixture.listViews()).createContent();
     } finally {
       cluster.killAll();
     }
