@@ -16,6 +16,11 @@
     </dependency>
     <dependency>
       <groupId>io.termflow</groupId>
+      <artifactId>termflow-log-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.termflow</groupId>
       <artifactId>termflow-simulation</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

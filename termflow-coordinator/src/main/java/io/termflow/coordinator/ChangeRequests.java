@@ -7,20 +7,19 @@ import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.Proposer;
 import io.termflow.coordinator.state.RetainedEpochs;
 import io.termflow.coordinator.state.RetainedEpochs.PinnedEpoch;
+import io.termflow.coordinator.state.ViewInputs;
 import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.protocol.message.ChangeMessage.AwaitNextEpoch;
 import io.termflow.protocol.message.ChangeMessage.EpochSteps;
-import io.termflow.protocol.message.ChangeMessage.PinInputs;
+import io.termflow.protocol.message.ChangeMessage.GetInputSteps;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.EpochStep;
 import io.termflow.protocol.model.ViewState;
-import io.termflow.protocol.model.WorkerEndpoint;
 import io.termflow.protocol.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -47,16 +46,6 @@ final class ChangeRequests {
     this.state = state;
     this.proposer = proposer;
     retained = state.getRetainedEpochs();
-  }
-
-  CompletableFuture<EpochSteps> pinInputs(PinInputs request) {
-    ViewRecord view = state.findView(request.viewId());
-    CompletableFuture<?> pinned =
-        view != null && retained.findInputs(view, request.epoch()) != null
-            ? proposer.confirmLeadership()
-            : proposeChange(
-                new Change.PinInputEpochs(request.viewId(), request.term(), request.epoch()));
-    return pinned.thenApply(_ -> getPinnedSteps(request));
   }
 
   CompletableFuture<EpochSteps> awaitNextEpoch(AwaitNextEpoch request) {
@@ -103,18 +92,14 @@ final class ChangeRequests {
         });
   }
 
-  private EpochSteps getPinnedSteps(PinInputs request) {
+  EpochSteps getInputSteps(GetInputSteps request) {
     ViewRecord view = state.findView(request.viewId());
     if (view == null || view.term() != request.term()) {
       return NO_STEPS;
     }
     List<PinnedEpoch> targets = retained.findInputs(view, request.epoch());
     List<PinnedEpoch> sources = retained.findInputs(view, request.epoch() - 1);
-    if (targets == null) {
-      state.listInputViews(view.viewId()).stream()
-          .filter(input -> input.committed() == null)
-          .forEach(this::checkNotSuspended);
-    }
+
     if (targets == null || (sources == null && request.epoch() > 1)) {
       return NO_STEPS;
     }
@@ -122,10 +107,8 @@ final class ChangeRequests {
     for (int index = 0; index < targets.size(); index++) {
       PinnedEpoch target = targets.get(index);
       PinnedEpoch source = sources == null ? null : sources.get(index);
-      if (request.isRetry()) {
-        checkNotLost(target);
-        checkNotLost(source == null ? target : source);
-      }
+      checkNotLost(target);
+      checkNotLost(source == null ? target : source);
       steps.add(
           new EpochStep(
               target.viewId(),
@@ -207,14 +190,7 @@ final class ChangeRequests {
   }
 
   private EpochSteps createResponse(List<EpochStep> steps) {
-    Map<String, WorkerEndpoint> workers = new LinkedHashMap<>();
-    for (EpochStep step : steps) {
-      state.getNodes().collectLiveEndpoints(step.to(), workers);
-      if (step.from() != null) {
-        state.getNodes().collectLiveEndpoints(step.from(), workers);
-      }
-    }
-    return new EpochSteps(steps, List.copyOf(workers.values()));
+    return new EpochSteps(steps, ViewInputs.listLiveWorkers(state, steps));
   }
 
   private String getName(long viewId) {

@@ -1,5 +1,6 @@
 package io.termflow.coordinator;
 
+import io.termflow.coordinator.cut.CutPlanner;
 import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.RetainedEpochs;
 import io.termflow.coordinator.state.ViewRecord;
@@ -27,8 +28,10 @@ final class ChunkRequests {
 
   private final ClusterState state;
   private final RetainedEpochs retained;
+  private final CutPlanner cuts;
 
-  ChunkRequests(ClusterState state) {
+  ChunkRequests(ClusterState state, CutPlanner cuts) {
+    this.cuts = cuts;
     this.state = state;
     retained = state.getRetainedEpochs();
   }
@@ -56,6 +59,7 @@ final class ChunkRequests {
       ViewRecord view = state.findView(viewId);
       if (view != null) {
         List<CommittedEpoch> epochs = retained.listEpochs(viewId);
+        epochs.addAll(cuts.listCandidateEpochs(viewId));
         if (view.committed() != null) {
           epochs.add(view.committed());
         }

@@ -7,10 +7,13 @@ import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.LogEntry;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.log.client.LogClient;
+import io.termflow.log.client.RemoteLogClient;
 import io.termflow.protocol.client.NodeSession;
 import io.termflow.protocol.message.MembershipMessage.GetLeader;
 import io.termflow.protocol.message.MembershipMessage.Heartbeat;
 import io.termflow.protocol.message.MembershipMessage.LeaderStatus;
+import io.termflow.protocol.message.MembershipMessage.LogServers;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Request;
 import io.termflow.protocol.runtime.Address;
@@ -41,6 +44,7 @@ public final class CoordinatorNode {
   private final NodeEnvironment environment;
   private final List<EventLoop> socketLoops = new ArrayList<>();
   private final EventLoop loop;
+  private final LogClient log;
 
   /** The connections that the current leader has served. */
   private final Set<Connection> leaderConnections = new LinkedHashSet<>();
@@ -55,6 +59,12 @@ public final class CoordinatorNode {
   private CoordinatorNode(NodeEnvironment environment) {
     this.environment = environment;
     loop = environment.createEventLoop("coordinator");
+    log =
+        new RemoteLogClient(
+            loop,
+            () ->
+                CompletableFuture.completedFuture(
+                    new LogServers(state.getNodes().getLogServers())));
   }
 
   /** Starts listening and joins the coordinators' group. Call it outside any event loop. */
@@ -121,7 +131,7 @@ public final class CoordinatorNode {
     @Override
     public void handleLeadership(long term) {
       handleStepDown();
-      Leader started = new Leader(environment, loop, state, requireNonNull(group), term);
+      Leader started = new Leader(environment, loop, state, requireNonNull(group), log, term);
       leader = started;
       started.start();
       List.copyOf(subscribers).forEach(connection -> connection.send(new LeaderStatus(true, term)));

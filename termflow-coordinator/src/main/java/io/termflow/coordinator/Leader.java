@@ -15,6 +15,7 @@ import io.termflow.coordinator.view.LeaderContext;
 import io.termflow.coordinator.view.ViewRegistry;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.log.client.LogClient;
 import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.message.CatalogMessage.AwaitOffsets;
 import io.termflow.protocol.message.CatalogMessage.CatalogChanged;
@@ -29,8 +30,8 @@ import io.termflow.protocol.message.CatalogMessage.RenewEpochLease;
 import io.termflow.protocol.message.CatalogMessage.ViewPlan;
 import io.termflow.protocol.message.ChangeMessage.AwaitNextEpoch;
 import io.termflow.protocol.message.ChangeMessage.GetHolders;
+import io.termflow.protocol.message.ChangeMessage.GetInputSteps;
 import io.termflow.protocol.message.ChangeMessage.GetNeededChunks;
-import io.termflow.protocol.message.ChangeMessage.PinInputs;
 import io.termflow.protocol.message.KafkaMessage.GetKafkaTables;
 import io.termflow.protocol.message.MembershipMessage.AdmitLogServer;
 import io.termflow.protocol.message.MembershipMessage.GetClusterStatus;
@@ -84,6 +85,7 @@ final class Leader {
       EventLoop loop,
       ClusterState state,
       ConsensusGroup group,
+      LogClient log,
       long term) {
     config = environment.getConfig();
     this.loop = loop;
@@ -95,7 +97,6 @@ final class Leader {
     membership = new Membership(loop, state, proposer, clock, term);
     waiters = new OffsetWaiters(loop, state);
     changes = new ChangeRequests(loop, state, proposer);
-    chunks = new ChunkRequests(state);
     storageCheck = new StorageCheck(environment, state, proposer, membership, clock);
     views =
         new ViewRegistry(
@@ -108,7 +109,9 @@ final class Leader {
                 new BrokenLinks(),
                 environment.getStandbyThresholdBytes(),
                 environment.getSchedulingSettings()),
+            log,
             this::handleViewChange);
+    chunks = new ChunkRequests(state, views.getCutPlanner());
     queries = new StateQueries(state, membership, views);
     membership.setListener(views);
   }
@@ -202,7 +205,7 @@ final class Leader {
           proposer
               .confirmLeadership()
               .thenCompose(_ -> waiters.awaitOffsets(await, views::requestEpoch));
-      case PinInputs pin -> changes.pinInputs(pin);
+      case GetInputSteps steps -> readState(() -> changes.getInputSteps(steps));
       case AwaitNextEpoch await -> changes.awaitNextEpoch(await);
       case GetNeededChunks(List<Long> viewIds) -> readState(() -> chunks.getNeededChunks(viewIds));
       case GetHolders holders -> readState(() -> chunks.getHolders(holders));

@@ -1,6 +1,7 @@
 package io.termflow.coordinator;
 
 import io.termflow.coordinator.state.ClusterState;
+import io.termflow.coordinator.state.ViewInputs;
 import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.protocol.message.CatalogMessage.AwaitOffsets;
 import io.termflow.protocol.message.CatalogMessage.PendingViews;
@@ -71,6 +72,9 @@ final class OffsetWaiters {
       return true;
     }
     CommittedEpoch committed = view.committed();
+    if (committed != null && ViewInputs.findSuspendedInput(state, viewId) != null) {
+      return true;
+    }
     return committed != null
         && committed.offsets().stream()
             .noneMatch(

@@ -3,6 +3,7 @@ package io.termflow.coordinator;
 import io.termflow.coordinator.membership.Membership;
 import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.NodeRecord;
+import io.termflow.coordinator.state.ViewInputs;
 import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.coordinator.view.ViewRegistry;
 import io.termflow.protocol.message.CatalogMessage.Retention;
@@ -23,7 +24,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 
 /** Builds the responses of the requests that only read. */
 final class StateQueries {
@@ -49,8 +49,9 @@ final class StateQueries {
     }
     for (ViewRecord view : state.getViews()) {
       boolean isActive =
-          view.state() != ViewState.SUSPENDED
-              && views.getIdleMillis(view.viewId()) < STALLED_MILLIS;
+          isCommitting(view)
+              && ViewInputs.listUpstreamViews(state, view.viewId()).stream()
+                  .allMatch(this::isCommitting);
       for (PartitionRange range : listCommittedOffsets(view)) {
         TableRetention table = tables.get(range.relationId());
         if (table != null) {
@@ -68,15 +69,17 @@ final class StateQueries {
   }
 
   private List<PartitionRange> listCommittedOffsets(ViewRecord view) {
-    if (view.committed() != null) {
-      return view.committed().offsets();
-    }
-    return state.getCatalog().listInputTables(view.viewId()).stream()
-        .flatMap(
-            table ->
-                IntStream.range(0, table.partitionCount())
-                    .mapToObj(partition -> new PartitionRange(table.id(), partition, 0, 0)))
-        .toList();
+    Relation.View definition = state.getCatalog().getView(view.viewId());
+    return view.committed() == null
+        ? state.getCatalog().listZeroOffsets(view.viewId())
+        : view.committed().offsets().stream()
+            .filter(range -> definition.hasSource(range.relationId()))
+            .toList();
+  }
+
+  private boolean isCommitting(ViewRecord view) {
+    return view.state() != ViewState.SUSPENDED
+        && views.getIdleMillis(view.viewId()) < STALLED_MILLIS;
   }
 
   ClusterStatus getClusterStatus(String leaderId, long wallMicros) {
@@ -102,7 +105,7 @@ final class StateQueries {
                         view.getCommittedEpoch(),
                         Math.max(0, wallMicros - views.getFreshMicros(view.viewId())) / 1000,
                         view.getStateBytes(),
-                        view.lastError(),
+                        ViewInputs.findError(state, view),
                         view.getMemberIds()))
             .toList();
     return new ClusterStatus(nodes, viewStatuses, state.listResets());

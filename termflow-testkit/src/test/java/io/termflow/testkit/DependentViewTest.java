@@ -168,6 +168,10 @@ final class DependentViewTest {
     assertEquals(
         List.of("buckets,0", "totals,0"),
         queryLines("SELECT input_name, partition_id FROM termflow.get_epoch('largest')"));
+    assertEquals(
+        List.of("sales,54000"),
+        queryLines(
+            "SELECT input_name, sum(end_offset) FROM termflow.get_prefix('largest') GROUP BY 1"));
     assertSqlState("2BP01", "DROP MATERIALIZED VIEW totals");
     client.execute("DROP TABLE sales CASCADE");
     assertSqlState("42P01", "SELECT * FROM largest");
@@ -200,6 +204,61 @@ final class DependentViewTest {
       assertEquals(List.of("20"), queryLines("SELECT * FROM quotient_sum"));
       assertEquals(List.of("-1,1,25", "1,1,20"), subscriber.receiveUntilLatestEpoch());
     }
+  }
+
+  @Test
+  void allPathsToATableHaveOnePrefix() throws Exception {
+    client.execute("CREATE TABLE orders (id integer) WITH (partitions = 3)");
+    client.execute("CREATE MATERIALIZED VIEW order_ids AS SELECT DISTINCT id FROM orders");
+    client.execute("CREATE MATERIALIZED VIEW order_count AS SELECT count(*) FROM orders");
+    client.execute(
+        "CREATE MATERIALIZED VIEW missing_ids AS SELECT id FROM orders EXCEPT SELECT id FROM order_ids");
+    client.execute(
+        "CREATE MATERIALIZED VIEW miscount AS SELECT count FROM order_count EXCEPT SELECT count(*) FROM order_ids");
+    for (int id = 0; id < 100; id++) {
+      client.execute("INSERT INTO orders VALUES (" + id + ")");
+      if (id % 10 == 0) {
+        client.execute("FLUSH");
+      }
+      assertEquals(
+          List.of(), queryLines("SELECT id FROM missing_ids UNION ALL SELECT count FROM miscount"));
+      Thread.sleep(15);
+    }
+    client.execute("FLUSH");
+    assertEquals(
+        List.of("100"), queryLines("SELECT sum(end_offset) FROM termflow.get_prefix('miscount')"));
+  }
+
+  @Test
+  void dependentsOfASuspendedViewKeepItsTimeAndReportItsError() throws Exception {
+    client.execute("CREATE TABLE reports (divisor integer, reported_at timestamptz)");
+    client.execute(
+        "CREATE MATERIALIZED VIEW last_report AS SELECT max(reported_at), sum(1 / divisor) FROM reports");
+    client.execute("CREATE MATERIALIZED VIEW report_count AS SELECT count(*) FROM reports");
+    client.execute(
+        "CREATE MATERIALIZED VIEW silent AS SELECT max FROM last_report WHERE max < now() - INTERVAL '1 hour'");
+    client.execute("CREATE MATERIALIZED VIEW silent_count AS SELECT count(*) FROM silent");
+    assertEquals(List.of("0"), queryLines("SELECT * FROM silent_count"));
+    client.execute("INSERT INTO reports VALUES (0, now())");
+    client.execute("FLUSH");
+    try (Statement statement = client.getConnection().createStatement()) {
+      statement.execute("SELECT * FROM silent_count");
+      String warning = statement.getWarnings().getMessage();
+      assertTrue(
+          warning.contains("input view \"last_report\" is suspended: division by zero"), warning);
+    }
+    Thread.sleep(3000);
+    assertEquals(
+        List.of("silent", "silent_count"),
+        queryLines(
+            "SELECT view_name FROM termflow.views WHERE state = 'RUNNING' AND staleness_ms >= 3000 AND last_error LIKE '%last_report%division by zero%'"));
+    assertEquals(
+        List.of("0"),
+        queryLines(
+            "SELECT count(*) FROM termflow.get_epoch('silent_count') a, termflow.get_epoch('last_report') b WHERE a.epoch_time > b.epoch_time"));
+    assertSqlState(
+        "55000",
+        "CREATE MATERIALIZED VIEW both_reports AS SELECT * FROM last_report, report_count");
   }
 
   @Test

@@ -44,9 +44,7 @@ public sealed interface Change {
       @Nullable String error)
       implements Change {}
 
-  /**
-   * Requires that {@code term} is current, and that {@code epoch} is its next one without a pin.
-   */
+  /** Pins the inputs' latest epochs. Only logs of release 1c89524 contain it. */
   @StoredName("PinInputEpochs")
   record PinInputEpochs(long viewId, long term, long epoch) implements Change {}
 
@@ -88,4 +86,12 @@ public sealed interface Change {
   /** Requires that no table exists, or that {@code entryCount} reaches the recorded progress. */
   @StoredName("AdmitLog")
   record AdmitLog(String nodeId, long entryCount) implements Change {}
+
+  /**
+   * Retains the epochs of its input views that {@code epoch} contains. Requires that {@code term}
+   * is current, and that the previous epoch is pinned or committed.
+   */
+  @StoredName("PinEpochs")
+  record PinEpochs(long viewId, long term, long epoch, List<RetainedEpochs.PinnedEpoch> inputs)
+      implements Change {}
 }

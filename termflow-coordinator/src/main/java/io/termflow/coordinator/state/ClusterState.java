@@ -116,8 +116,8 @@ public final class ClusterState {
                 viewId,
                 view.state(),
                 view.term(),
-                view.lastError(),
-                view.errorState(),
+                ViewInputs.findError(this, view),
+                ViewInputs.findErrorState(this, view),
                 view.committed()));
         if (view.committed() != null) {
           nodes.collectLiveEndpoints(view.committed(), workers);
@@ -166,6 +166,7 @@ public final class ClusterState {
             case Change.SuspendView suspension -> suspendView(suspension, wallMicros);
             case Change.AddHolder addition -> addHolder(addition, index);
             case Change.PinInputEpochs pin -> pinInputs(pin);
+            case Change.PinEpochs pin -> pinEpochs(pin);
             case Change.RetainHistory(long viewId) -> {
               retainedEpochs.startHistory(getView(viewId).viewId());
               yield true;
@@ -227,22 +228,23 @@ public final class ClusterState {
     return true;
   }
 
-  /** Checks that readers see neither the time nor an offset decrease. Offsets are sorted. */
+  /**
+   * Checks that readers see neither the time nor an offset decrease. Offsets are sorted. Partitions
+   * are added once, to the epochs that release 1c89524 committed for views on views.
+   */
   private static boolean continuesEpoch(CommittedEpoch previous, Change.CommitEpoch commit) {
-    if (commit.timeMicros() < previous.timeMicros()
-        || commit.offsets().size() != previous.offsets().size()) {
-      return false;
-    }
-    for (int index = 0; index < commit.offsets().size(); index++) {
-      PartitionRange before = previous.offsets().get(index);
-      PartitionRange after = commit.offsets().get(index);
-      if (after.relationId() != before.relationId()
-          || after.partition() != before.partition()
-          || after.endOffset() < before.endOffset()) {
-        return false;
+    int index = 0;
+    for (PartitionRange after : commit.offsets()) {
+      PartitionRange before =
+          index < previous.offsets().size() ? previous.offsets().get(index) : null;
+      if (before != null
+          && after.relationId() == before.relationId()
+          && after.partition() == before.partition()
+          && after.endOffset() >= before.endOffset()) {
+        index++;
       }
     }
-    return true;
+    return index == previous.offsets().size() && commit.timeMicros() >= previous.timeMicros();
   }
 
   private boolean addHolder(Change.AddHolder addition, long index) {
@@ -264,7 +266,12 @@ public final class ClusterState {
   private boolean pinInputs(Change.PinInputEpochs pin) {
     ViewRecord view = findActiveView(pin.viewId(), pin.term());
     return view != null
-        && retainedEpochs.pinInputs(view, pin.epoch(), listInputViews(view.viewId()));
+        && retainedEpochs.pinLatestEpochs(view, pin.epoch(), listInputViews(view.viewId()));
+  }
+
+  private boolean pinEpochs(Change.PinEpochs pin) {
+    ViewRecord view = findActiveView(pin.viewId(), pin.term());
+    return view != null && retainedEpochs.pinEpochs(view, pin.epoch(), pin.inputs());
   }
 
   private boolean placeView(Change.PlaceView placement, long wallMicros) {

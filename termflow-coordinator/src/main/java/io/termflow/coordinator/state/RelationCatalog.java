@@ -5,6 +5,7 @@ import io.termflow.core.TermflowException;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.model.KafkaSource;
+import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.SqlRole;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The replicated tables, views and roles. A method that throws has changed nothing. */
@@ -55,6 +57,16 @@ public final class RelationCatalog {
   /** Returns the tables that the view reads, in the order of their first source. */
   public List<Relation.Table> listInputTables(long viewId) {
     return selectTables(listInputIds(getView(viewId)).stream().map(this::getRelation));
+  }
+
+  /** Returns the empty prefix of each partition of the tables that the view reads. */
+  public List<PartitionRange> listZeroOffsets(long viewId) {
+    return listInputTables(viewId).stream()
+        .flatMap(
+            table ->
+                IntStream.range(0, table.partitionCount())
+                    .mapToObj(partition -> new PartitionRange(table.id(), partition, 0, 0)))
+        .toList();
   }
 
   private static List<Relation.Table> selectTables(Stream<Relation> candidates) {

@@ -1,16 +1,16 @@
 package io.termflow.coordinator.state;
 
-import static java.util.Objects.requireNonNull;
-
 import io.termflow.protocol.model.CommittedEpoch;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,30 +104,42 @@ public final class RetainedEpochs {
   }
 
   /** Pins the latest epochs of {@code inputs}, if {@code epoch} is the next one without a pin. */
-  boolean pinInputs(ViewRecord view, long epoch, List<ViewRecord> inputs) {
-    boolean isNext =
-        epoch == view.getCommittedEpoch() + 1
-            || (epoch > view.getCommittedEpoch() && findInputs(view, epoch - 1) != null);
-    if (!isNext
-        || findInputs(view, epoch) != null
-        || inputs.stream().anyMatch(input -> input.committed() == null)) {
+  boolean pinLatestEpochs(ViewRecord view, long epoch, List<ViewRecord> inputs) {
+    List<PinnedEpoch> latest =
+        inputs.stream().map(ViewInputs::findServedEpoch).filter(Objects::nonNull).toList();
+    return findInputs(view, epoch) == null
+        && latest.size() == inputs.size()
+        && pinEpochs(view, epoch, latest);
+  }
+
+  /** Replaces a pin of other epochs, whose barrier reached no task before its leader failed. */
+  boolean pinEpochs(ViewRecord view, long epoch, List<PinnedEpoch> inputs) {
+    List<PinnedEpoch> previous = findInputs(view, epoch - 1);
+    if (epoch <= view.getCommittedEpoch() || (previous == null && epoch > 1)) {
       return false;
     }
-    NavigableMap<Long, Pin> viewPins = pins.computeIfAbsent(view.viewId(), _ -> new TreeMap<>());
-    viewPins.tailMap(epoch).clear();
-    viewPins.put(
-        epoch,
-        new Pin(
-            view.viewId(),
-            view.term(),
-            epoch,
-            inputs.stream()
-                .map(
-                    input ->
-                        new PinnedEpoch(
-                            input.viewId(), requireNonNull(input.committed()), input.holderIndex()))
-                .toList()));
+    List<PinnedEpoch> current = findInputs(view, epoch);
+    List<PinnedEpoch> pinned = keepHolders(keepHolders(inputs, previous), current);
+    if (!pinned.equals(current)) {
+      NavigableMap<Long, Pin> viewPins = pins.computeIfAbsent(view.viewId(), _ -> new TreeMap<>());
+      viewPins.tailMap(epoch).clear();
+      viewPins.put(epoch, new Pin(view.viewId(), view.term(), epoch, pinned));
+    }
     return true;
+  }
+
+  /** An epoch that is {@code pinned} already may have gained holders. */
+  private static List<PinnedEpoch> keepHolders(
+      List<PinnedEpoch> inputs, @Nullable List<PinnedEpoch> pinned) {
+    return pinned == null
+        ? inputs
+        : IntStream.range(0, inputs.size())
+            .mapToObj(
+                index ->
+                    pinned.get(index).epoch().epoch() == inputs.get(index).epoch().epoch()
+                        ? pinned.get(index)
+                        : inputs.get(index))
+            .toList();
   }
 
   void startHistory(long viewId) {

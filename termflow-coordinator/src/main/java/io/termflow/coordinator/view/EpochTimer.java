@@ -7,9 +7,9 @@ import java.util.random.RandomGenerator;
  * commits are slow gets longer epochs: on a saturated machine that frees the CPU that the views
  * compete for.
  */
-final class EpochTimer {
+public final class EpochTimer {
   static final long MIN_INTERVAL_MILLIS = 300;
-  static final long MAX_INTERVAL_MILLIS = 600;
+  public static final long MAX_INTERVAL_MILLIS = 600;
 
   private final int fixedIntervalMillis;
   private long dueMillis;
@@ -18,13 +18,13 @@ final class EpochTimer {
    * The random phase spreads the epochs of all views over the interval. A {@code
    * fixedIntervalMillis} of 0 lets the interval vary.
    */
-  EpochTimer(long nowMillis, RandomGenerator random, int fixedIntervalMillis) {
+  public EpochTimer(long nowMillis, RandomGenerator random, int fixedIntervalMillis) {
     this.fixedIntervalMillis = fixedIntervalMillis;
     dueMillis = nowMillis + random.nextLong(Math.max(MIN_INTERVAL_MILLIS, fixedIntervalMillis));
   }
 
   /** Returns whether an epoch is due, and if so schedules the next. */
-  boolean pollDue(long nowMillis, long latencyMillis) {
+  public boolean pollDue(long nowMillis, long latencyMillis) {
     if (nowMillis < dueMillis) {
       return false;
     }

@@ -19,6 +19,11 @@ public record LeaderContext(
     BrokenLinks brokenLinks,
     long standbyThresholdBytes,
     SchedulingSettings schedulingSettings) {
+  public EpochTimer createEpochTimer() {
+    return new EpochTimer(
+        clock.getMillis(), loop.getRandom(), schedulingSettings.fixedEpochMillis());
+  }
+
   /** Returns whether the worker should get neither tasks nor checkpoint copies. */
   boolean isDeprioritized(NodeRecord worker) {
     return worker.isDraining() || membership.isQuarantined(worker);

@@ -1,5 +1,6 @@
 package io.termflow.coordinator.view;
 
+import io.termflow.coordinator.cut.EpochPlan;
 import io.termflow.protocol.message.TaskMessage.Acknowledge;
 import java.util.Arrays;
 
@@ -45,16 +46,14 @@ final class LoadMeter {
     recentMaxBusyFraction +=
         (1 - Math.exp(-elapsedMillis / RECENT_SMOOTHING_MILLIS))
             * (maxBusyMicros / 1000.0 / elapsedMillis - recentMaxBusyFraction);
-    boolean hasBacklog = false;
     for (int taskIndex = 0; taskIndex < busyFractions.length; taskIndex++) {
       Acknowledge acknowledgement = epoch.acknowledgements().get(taskIndex);
       busyFractions[taskIndex] +=
           weight
               * (acknowledgement.busyMicros() / 1000.0 / elapsedMillis - busyFractions[taskIndex]);
-      hasBacklog |= acknowledgement.hasBacklog();
     }
-    if (!hasBacklog) {
-      freshMicros = epoch.startMicros();
+    if (!epoch.hasBacklog() && epoch.plan().freshMicros() != EpochPlan.UNCHANGED) {
+      freshMicros = epoch.plan().freshMicros();
     }
   }
 

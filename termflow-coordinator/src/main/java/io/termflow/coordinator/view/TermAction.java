@@ -1,5 +1,6 @@
 package io.termflow.coordinator.view;
 
+import io.termflow.coordinator.cut.EpochPlan;
 import io.termflow.coordinator.state.Change;
 import io.termflow.protocol.message.TaskMessage.Acknowledge;
 import io.termflow.protocol.message.TaskMessage.Barrier;
@@ -13,14 +14,24 @@ sealed interface TermAction {
 
   record SendBarrier(Barrier barrier) implements TermAction {}
 
+  /** Precedes the commit of an epoch that reads other views. */
+  record ProposePin(Change.PinEpochs pin) implements TermAction {}
+
   /**
    * Every task has acknowledged the epoch.
    *
    * @param startMicros the wall time at which its barrier was sent
    */
   record ProposeCommit(
-      Change.CommitEpoch commit, List<Acknowledge> acknowledgements, long startMicros)
-      implements TermAction {}
+      Change.CommitEpoch commit,
+      List<Acknowledge> acknowledgements,
+      long startMicros,
+      EpochPlan plan)
+      implements TermAction {
+    boolean hasBacklog() {
+      return acknowledgements.stream().anyMatch(Acknowledge::hasBacklog);
+    }
+  }
 
   /**
    * The last action of a term.

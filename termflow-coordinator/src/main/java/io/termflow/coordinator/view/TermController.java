@@ -2,11 +2,14 @@ package io.termflow.coordinator.view;
 
 import static java.util.Objects.requireNonNull;
 
+import io.termflow.coordinator.cut.EpochPlan;
 import io.termflow.coordinator.state.Change;
 import io.termflow.coordinator.state.ViewRecord;
+import io.termflow.core.TermflowException;
 import io.termflow.protocol.message.StatusMessage.OpenBarrier;
 import io.termflow.protocol.message.TaskMessage.Acknowledge;
 import io.termflow.protocol.message.TaskMessage.Barrier;
+import io.termflow.protocol.message.TaskMessage.FailureKind;
 import io.termflow.protocol.message.TaskMessage.RunningTask;
 import io.termflow.protocol.message.TaskMessage.TaskFailed;
 import io.termflow.protocol.message.TaskMessage.TaskId;
@@ -19,7 +22,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TermController {
   static final int MAX_OPEN_EPOCHS = 2;
-  private static final long MICROS_PER_SECOND = 1_000_000;
+
   private static final Comparator<PartitionRange> PARTITION_ORDER =
       Comparator.comparingLong(PartitionRange::relationId)
           .thenComparingInt(PartitionRange::partition);
@@ -49,13 +54,23 @@ final class TermController {
     ENDED
   }
 
+  /** Plans the term's epochs. */
+  interface Planner {
+    /**
+     * Returns the epoch after {@code openEpoch} or the committed one, or null if it cannot start
+     * yet. A {@link TermflowException} suspends the view.
+     */
+    @Nullable EpochPlan planEpoch(@Nullable EpochPlan openEpoch);
+  }
+
   private record OpenEpoch(
-      long timeMicros, long startMicros, Map<Integer, Acknowledge> acknowledgements) {}
+      EpochPlan plan, long startMicros, Map<Integer, Acknowledge> acknowledgements) {}
 
   private final long viewId;
   private final long term;
   private final int taskCount;
   private final long progressTimeoutMillis;
+  private final Planner planner;
   private final BitSet reportedTasks = new BitSet();
   private final NavigableMap<Long, OpenEpoch> openEpochs = new TreeMap<>();
   private Phase phase = Phase.ADOPTING;
@@ -66,7 +81,8 @@ final class TermController {
   private boolean hasTermCommitted;
   private boolean isEpochDue = true;
 
-  TermController(ViewRecord view, long progressTimeoutMillis) {
+  TermController(ViewRecord view, long progressTimeoutMillis, Planner planner) {
+    this.planner = planner;
     this.progressTimeoutMillis = progressTimeoutMillis;
     viewId = view.viewId();
     term = view.term();
@@ -84,6 +100,10 @@ final class TermController {
     return phase;
   }
 
+  boolean canOpenEpoch() {
+    return phase == Phase.RUNNING && openEpochs.size() < MAX_OPEN_EPOCHS;
+  }
+
   @Nullable OpenBarrier findOpenBarrier() {
     Map.Entry<Long, OpenEpoch> oldest = openEpochs.firstEntry();
     if (oldest == null) {
@@ -99,7 +119,9 @@ final class TermController {
             .toList());
   }
 
-  /** {@code activeMillis} measures deadlines; {@code wallMicros} becomes the time of new epochs. */
+  /**
+   * {@code activeMillis} measures deadlines; {@code wallMicros} dates the barriers of new epochs.
+   */
   List<TermAction> handleEvent(TermEvent event, long activeMillis, long wallMicros) {
     List<TermAction> actions = new ArrayList<>();
     if (phase == Phase.ENDED) {
@@ -133,7 +155,7 @@ final class TermController {
       case TermEvent.ResetRequired(String cause) ->
           endTerm(new TermAction.EndTerm(cause, null, false), actions);
     }
-    if (phase == Phase.RUNNING && isEpochDue && openEpochs.size() < MAX_OPEN_EPOCHS) {
+    if (isEpochDue && canOpenEpoch()) {
       startEpoch(activeMillis, wallMicros, actions);
     }
     return actions;
@@ -155,7 +177,7 @@ final class TermController {
         return;
       }
       actions.add(new TermAction.DeployTask(report.taskIndex()));
-    } else if (!adoptBarriers(task.openBarriers())) {
+    } else if (!adoptBarriers(task.openBarriers(), actions)) {
       endWithFault(
           "task " + report.taskIndex() + " reported a barrier that contradicts another", actions);
       return;
@@ -170,23 +192,27 @@ final class TermController {
     }
   }
 
-  /** Returns false if the barriers do not continue the known epochs with the same times. */
-  private boolean adoptBarriers(List<Barrier> barriers) {
+  /**
+   * Returns false if the barriers do not continue the known epochs with the same times and inputs.
+   */
+  private boolean adoptBarriers(List<Barrier> barriers, List<TermAction> actions) {
     for (Barrier barrier :
         barriers.stream().sorted(Comparator.comparingLong(Barrier::epoch)).toList()) {
       OpenEpoch known = openEpochs.get(barrier.epoch());
       if (known != null) {
-        if (known.timeMicros() != barrier.timeMicros()) {
+        if (known.plan().timeMicros() != barrier.timeMicros()
+            || !known.plan().input().equals(barrier.input())) {
           return false;
         }
       } else if (barrier.epoch() > committedEpoch) {
         if (barrier.epoch() != getNextEpoch()) {
           return false;
         }
-        openEpochs.put(
-            barrier.epoch(),
-            new OpenEpoch(barrier.timeMicros(), barrier.timeMicros(), new TreeMap<>()));
-        latestTimeMicros = Math.max(latestTimeMicros, barrier.timeMicros());
+        // The previous leader may have failed before its pin was appended.
+        openEpoch(
+            new EpochPlan(barrier.timeMicros(), barrier.timeMicros(), barrier.input()),
+            barrier.timeMicros(),
+            actions);
       }
     }
     return true;
@@ -197,15 +223,45 @@ final class TermController {
   }
 
   private void startEpoch(long activeMillis, long wallMicros, List<TermAction> actions) {
+    EpochPlan plan;
+    try {
+      plan =
+          planner.planEpoch(openEpochs.isEmpty() ? null : openEpochs.lastEntry().getValue().plan());
+    } catch (TermflowException error) {
+      TaskFailed failure =
+          new TaskFailed(
+              new TaskId(viewId, term, 0),
+              FailureKind.QUERY,
+              error.getSqlState(),
+              error.getMessage(),
+              null);
+      endTerm(new TermAction.EndTerm(error.getMessage(), failure, true), actions);
+      return;
+    }
+    if (plan == null) {
+      return;
+    }
     isEpochDue = false;
     if (openEpochs.isEmpty()) {
       lastProgressMillis = activeMillis;
     }
-    latestTimeMicros =
-        Math.max(latestTimeMicros, wallMicros - Math.floorMod(wallMicros, MICROS_PER_SECOND));
+    openEpoch(
+        new EpochPlan(
+            Math.max(latestTimeMicros, plan.timeMicros()), plan.freshMicros(), plan.input()),
+        wallMicros,
+        actions);
+    broadcastBarrier(openEpochs.lastKey(), actions);
+  }
+
+  private void openEpoch(EpochPlan plan, long startMicros, List<TermAction> actions) {
     long epoch = getNextEpoch();
-    openEpochs.put(epoch, new OpenEpoch(latestTimeMicros, wallMicros, new TreeMap<>()));
-    broadcastBarrier(epoch, actions);
+    openEpochs.put(epoch, new OpenEpoch(plan, startMicros, new TreeMap<>()));
+    latestTimeMicros = Math.max(latestTimeMicros, plan.timeMicros());
+    if (!plan.input().views().isEmpty()) {
+      actions.add(
+          new TermAction.ProposePin(
+              new Change.PinEpochs(viewId, term, epoch, plan.listInputEpochs())));
+    }
   }
 
   private void broadcastBarrier(long epoch, List<TermAction> actions) {
@@ -215,10 +271,15 @@ final class TermController {
   }
 
   private void sendBarrier(long epoch, int taskIndex, List<TermAction> actions) {
-    long timeMicros = requireNonNull(openEpochs.get(epoch)).timeMicros();
+    EpochPlan plan = requireNonNull(openEpochs.get(epoch)).plan();
     actions.add(
         new TermAction.SendBarrier(
-            new Barrier(new TaskId(viewId, term, taskIndex), epoch, timeMicros, committedEpoch)));
+            new Barrier(
+                new TaskId(viewId, term, taskIndex),
+                epoch,
+                plan.timeMicros(),
+                committedEpoch,
+                plan.input())));
   }
 
   private void collectAcknowledgement(
@@ -227,7 +288,7 @@ final class TermController {
     if (!isOwnTask(acknowledgement.task()) || epoch == null) {
       return;
     }
-    if (acknowledgement.timeMicros() != epoch.timeMicros()) {
+    if (acknowledgement.timeMicros() != epoch.plan().timeMicros()) {
       endWithFault(
           "task "
               + acknowledgement.task().taskIndex()
@@ -252,17 +313,20 @@ final class TermController {
 
   private TermAction createCommit(long epoch, OpenEpoch open) {
     List<Acknowledge> acknowledgements = List.copyOf(open.acknowledgements().values());
-    List<PartitionRange> offsets = new ArrayList<>();
+    Set<PartitionRange> offsets = new TreeSet<>(PARTITION_ORDER);
     List<Checkpoint> checkpoints = new ArrayList<>();
     for (Acknowledge acknowledgement : acknowledgements) {
       offsets.addAll(acknowledgement.offsets());
       checkpoints.add(acknowledgement.checkpoint());
     }
-    offsets.sort(PARTITION_ORDER);
+    // This adds only the partitions that no task reads.
+    offsets.addAll(open.plan().input().requiredOffsets());
     return new TermAction.ProposeCommit(
-        new Change.CommitEpoch(viewId, term, epoch, open.timeMicros(), offsets, checkpoints),
+        new Change.CommitEpoch(
+            viewId, term, epoch, open.plan().timeMicros(), List.copyOf(offsets), checkpoints),
         acknowledgements,
-        open.startMicros());
+        open.startMicros(),
+        open.plan());
   }
 
   private void finishEpoch(boolean isAccepted, long activeMillis, List<TermAction> actions) {

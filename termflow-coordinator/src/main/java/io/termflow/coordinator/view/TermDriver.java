@@ -2,6 +2,9 @@ package io.termflow.coordinator.view;
 
 import static java.util.Objects.requireNonNull;
 
+import io.termflow.coordinator.cut.CutPlanner;
+import io.termflow.coordinator.cut.EpochPlan;
+import io.termflow.coordinator.state.Change;
 import io.termflow.coordinator.state.Member;
 import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.NodeTable;
@@ -76,7 +79,21 @@ final class TermDriver {
             && context.state().listInputViews(view.viewId()).isEmpty();
     unfinishedReset = context.state().findResetInProgress(view.viewId());
     urgentCommitEndMillis = context.clock().getMillis() + URGENT_COMMIT_PERIOD_MILLIS;
-    controller = new TermController(view, progressTimeoutMillis);
+    controller = new TermController(view, progressTimeoutMillis, this::planEpoch);
+    services.getCutPlanner().handleTermStart(view.viewId());
+  }
+
+  private @Nullable EpochPlan planEpoch(@Nullable EpochPlan openEpoch) {
+    ViewRecord view = requireNonNull(context.state().findView(initialView.viewId()));
+    boolean isFirstEpoch =
+        openEpoch == null && view.getCommittedEpoch() == initialView.getCommittedEpoch();
+    return services
+        .getCutPlanner()
+        .planEpoch(new CutPlanner.Request(view.viewId(), openEpoch, isRebuilding && isFirstEpoch));
+  }
+
+  boolean canOpenEpoch() {
+    return controller.canOpenEpoch();
   }
 
   long getTerm() {
@@ -87,13 +104,14 @@ final class TermDriver {
     return initialView.members();
   }
 
-  ViewProgress describeProgress(Map<Long, Long> committedOffsets) {
+  ViewProgress describeProgress(Map<Long, Long> committedOffsets, @Nullable String laggingInput) {
     return new ViewProgress(
         commitMicros,
         meter.getMaxBusyFraction(),
         meter.getTotalBusyFraction(),
         committedOffsets,
-        controller.findOpenBarrier());
+        controller.findOpenBarrier(),
+        laggingInput);
   }
 
   boolean isActive() {
@@ -111,10 +129,9 @@ final class TermDriver {
     handleEvent(new TermEvent.MemberReported(taskIndex, task));
   }
 
-  /** Starts an epoch for a waiting client. */
-  void requestEpoch() {
+  /** Speeds up the next commits for a waiting client. */
+  void expediteCommits() {
     urgentCommitEndMillis = context.clock().getMillis() + URGENT_COMMIT_PERIOD_MILLIS;
-    handleEvent(new TermEvent.EpochDue());
   }
 
   void handleEvent(TermEvent event) {
@@ -153,6 +170,7 @@ final class TermDriver {
           sendToTask(barrier.task().taskIndex(), barrier);
       case TermAction.DeployTask(int taskIndex) -> deployTask(taskIndex);
       case TermAction.EndTerm end -> endHandler.accept(end);
+      case TermAction.ProposePin(Change.PinEpochs pin) -> proposePin(pin);
       case TermAction.ProposeCommit proposal ->
           context
               .proposer()
@@ -167,11 +185,30 @@ final class TermDriver {
                           Math.max(0, context.loop().getWallMicros() - proposal.startMicros());
                       standbys.handleCommit(initialView.viewId(), sentPolicies);
                       logResetEnd(proposal, eventMicros);
+                      services
+                          .getCutPlanner()
+                          .handleCommit(
+                              initialView.viewId(), proposal.plan(), proposal.hasBacklog());
                       services.handleViewChange(initialView.viewId());
                     }
                     handleEvent(new TermEvent.CommitDecided(outcome.isApplied()));
                   });
     }
+  }
+
+  private void proposePin(Change.PinEpochs pin) {
+    context
+        .proposer()
+        .proposeChange(
+            pin,
+            false,
+            outcome -> {
+              if (!outcome.isApplied()) {
+                handleEvent(
+                    new TermEvent.ResetRequired(
+                        "the inputs of epoch " + pin.epoch() + " cannot be pinned"));
+              }
+            });
   }
 
   private void logResetEnd(TermAction.ProposeCommit proposal, long proposalMicros) {

@@ -2,12 +2,15 @@ package io.termflow.coordinator.view;
 
 import static java.util.Objects.requireNonNull;
 
+import io.termflow.coordinator.cut.CutPlanner;
 import io.termflow.coordinator.membership.Membership;
 import io.termflow.coordinator.placement.HolderSelector;
 import io.termflow.coordinator.placement.Placer;
 import io.termflow.coordinator.state.Member;
 import io.termflow.coordinator.state.NodeRecord;
+import io.termflow.coordinator.state.ViewInputs;
 import io.termflow.coordinator.state.ViewRecord;
+import io.termflow.log.client.LogClient;
 import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.message.CatalogMessage.AttachKafkaSource;
 import io.termflow.protocol.message.CatalogMessage.CatalogChange;
@@ -51,6 +54,8 @@ public final class ViewRegistry implements Membership.Listener {
   interface Services {
     HolderSelector getHolderSelector();
 
+    CutPlanner getCutPlanner();
+
     void addDriver(TermDriver driver);
 
     void removeDriver(TermDriver driver);
@@ -76,6 +81,7 @@ public final class ViewRegistry implements Membership.Listener {
 
   private final Services services = new RegistryServices();
   private final TaskMover mover;
+  private final CutPlanner cuts;
   private final IdleCheckpointRepair idleRepair;
   private @Nullable HolderSelector holderSelector;
   private boolean areHoldersOutdated;
@@ -86,16 +92,23 @@ public final class ViewRegistry implements Membership.Listener {
   /**
    * {@code changeListener} receives the id of a view that committed, or was suspended or dropped.
    */
-  public ViewRegistry(LeaderContext context, Consumer<Long> changeListener) {
+  public ViewRegistry(LeaderContext context, LogClient log, Consumer<Long> changeListener) {
     this.context = context;
     this.changeListener = changeListener;
     idleRepair = new IdleCheckpointRepair(context, services);
     mover = new TaskMover(context, supervisors, this::createPlacer);
+    cuts = new CutPlanner(context, log, new PlannedViews());
+  }
+
+  public CutPlanner getCutPlanner() {
+    return cuts;
   }
 
   /** Takes over the views from the previous leader, whose workers still run their terms. */
   public void adoptViews() {
-    context.state().getViews().forEach(view -> addSupervisor(view).synchronizeWithRecord(false));
+    context.state().getViews().forEach(this::addSupervisor);
+    cuts.synchronizeWithCatalog();
+    supervisors.values().forEach(supervisor -> supervisor.synchronizeWithRecord(false));
   }
 
   /** Ends the use of the replicated state, which another leader changes from now on. */
@@ -116,13 +129,17 @@ public final class ViewRegistry implements Membership.Listener {
       case CreateRelation _ -> {
         ViewRecord view = context.state().findView(createdId);
         if (view != null) {
-          addSupervisor(view).synchronizeWithRecord(true);
+          ViewSupervisor supervisor = addSupervisor(view);
+          cuts.synchronizeWithCatalog();
+          supervisor.synchronizeWithRecord(true);
         }
       }
-      case DropRelations _ ->
-          List.copyOf(supervisors.keySet()).stream()
-              .filter(id -> context.state().findView(id) == null)
-              .forEach(this::removeSupervisor);
+      case DropRelations _ -> {
+        List.copyOf(supervisors.keySet()).stream()
+            .filter(id -> context.state().findView(id) == null)
+            .forEach(this::removeSupervisor);
+        cuts.synchronizeWithCatalog();
+      }
       case ResetView(long viewId) ->
           requireNonNull(supervisors.get(viewId)).synchronizeWithRecord(true);
       case SetParallelism(long viewId, _) ->
@@ -173,7 +190,8 @@ public final class ViewRegistry implements Membership.Listener {
   public void requestEpoch(long viewId) {
     TermDriver driver = requireNonNull(supervisors.get(viewId)).findActiveDriver();
     if (driver != null) {
-      driver.requestEpoch();
+      driver.expediteCommits();
+      cuts.requestEpoch(viewId);
     }
   }
 
@@ -190,9 +208,20 @@ public final class ViewRegistry implements Membership.Listener {
           .forEach(range -> offsets.merge(range.relationId(), range.endOffset(), Long::sum));
     }
     TermDriver driver = requireNonNull(supervisors.get(view.viewId())).findActiveDriver();
+    String laggingInput = findLaggingInput(view.viewId());
     return driver == null
-        ? new ViewProgress(0, 0, 0, offsets, null)
-        : driver.describeProgress(offsets);
+        ? new ViewProgress(0, 0, 0, offsets, null, laggingInput)
+        : driver.describeProgress(offsets, laggingInput);
+  }
+
+  /** Returns the name of the first upstream view that is at least half as stale as the view. */
+  private @Nullable String findLaggingInput(long viewId) {
+    long thresholdMicros = (getFreshMicros(viewId) + context.loop().getWallMicros()) / 2;
+    return ViewInputs.listUpstreamViews(context.state(), viewId).stream()
+        .filter(input -> getFreshMicros(input.viewId()) <= thresholdMicros)
+        .map(input -> context.state().getCatalog().getView(input.viewId()).name())
+        .findFirst()
+        .orElse(null);
   }
 
   /**
@@ -277,12 +306,15 @@ public final class ViewRegistry implements Membership.Listener {
     long nowMillis = context.clock().getMillis();
     for (ViewSupervisor supervisor : supervisors.values()) {
       if (supervisor.getTimer().pollDue(nowMillis, supervisor.getMeter().getLatencyMillis())) {
-        supervisor.handleEvent(new TermEvent.EpochDue());
+        if (!cuts.isPacingView(supervisor.getView().viewId())) {
+          supervisor.handleEvent(new TermEvent.EpochDue());
+        }
         if (supervisor.needsPlacement()) {
           services.schedulePlacement();
         }
       }
     }
+    cuts.handleTick();
     for (int count = 0; count < MAX_HOLDER_UPDATES_PER_TICK && !holderUpdates.isEmpty(); count++) {
       holderUpdates.remove().run();
     }
@@ -332,7 +364,43 @@ public final class ViewRegistry implements Membership.Listener {
     return placer;
   }
 
+  private final class PlannedViews implements CutPlanner.Views {
+    @Override
+    public long getEpochTimeMicros() {
+      long wallMicros = context.loop().getWallMicros();
+      return wallMicros - Math.floorMod(wallMicros, 1_000_000L);
+    }
+
+    @Override
+    public long getFreshMicros(long viewId) {
+      return ViewRegistry.this.getFreshMicros(viewId);
+    }
+
+    @Override
+    public long getLatencyMillis(long viewId) {
+      return requireNonNull(supervisors.get(viewId)).getMeter().getLatencyMillis();
+    }
+
+    @Override
+    public boolean canOpenEpoch(long viewId) {
+      TermDriver driver = requireNonNull(supervisors.get(viewId)).findActiveDriver();
+      return driver != null && driver.canOpenEpoch();
+    }
+
+    @Override
+    public void openEpoch(long viewId) {
+      if (!isStopped) {
+        requireNonNull(supervisors.get(viewId)).handleEvent(new TermEvent.EpochDue());
+      }
+    }
+  }
+
   private final class RegistryServices implements Services {
+    @Override
+    public CutPlanner getCutPlanner() {
+      return cuts;
+    }
+
     @Override
     public HolderSelector getHolderSelector() {
       if (holderSelector == null) {

@@ -68,11 +68,7 @@ final class ViewSupervisor {
     this.context = context;
     this.services = services;
     viewId = view.viewId();
-    timer =
-        new EpochTimer(
-            context.clock().getMillis(),
-            context.loop().getRandom(),
-            context.schedulingSettings().fixedEpochMillis());
+    timer = context.createEpochTimer();
     standbys = new StandbyAssignments(context);
     loggedTerm = view.term();
     CommittedEpoch committed = view.committed();

@@ -3,6 +3,7 @@ package io.termflow.coordinator.view;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
+import io.termflow.coordinator.cut.EpochPlan;
 import io.termflow.coordinator.state.Member;
 import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.core.SqlState;
@@ -13,6 +14,7 @@ import io.termflow.protocol.message.TaskMessage.RunningTask;
 import io.termflow.protocol.message.TaskMessage.TaskFailed;
 import io.termflow.protocol.message.TaskMessage.TaskId;
 import io.termflow.protocol.model.Checkpoint;
+import io.termflow.protocol.model.EpochInput;
 import io.termflow.protocol.model.ViewState;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,7 +32,8 @@ class TermControllerTest {
         new TermController(
             new ViewRecord(
                 VIEW_ID, ViewState.RESETTING, TERM, members, 2, false, null, null, null, 0),
-            10_000);
+            10_000,
+            _ -> new EpochPlan(9_000_000, 9_000_000, EpochInput.UNBOUNDED));
     sendEvent(controller, new TermEvent.MemberReported(0, createRunningTask(0, TIME_MICROS)));
     switch (phase) {
       case ADOPTING -> {}
@@ -43,7 +46,8 @@ class TermControllerTest {
 
   private static RunningTask createRunningTask(int taskIndex, long timeMicros) {
     TaskId task = new TaskId(VIEW_ID, TERM, taskIndex);
-    return new RunningTask(task, List.of(new Barrier(task, 1, timeMicros, 0)));
+    return new RunningTask(
+        task, List.of(new Barrier(task, 1, timeMicros, 0, EpochInput.UNBOUNDED)));
   }
 
   private static List<TermAction> sendEvent(TermController controller, TermEvent event) {

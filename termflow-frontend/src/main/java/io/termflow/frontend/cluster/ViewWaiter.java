@@ -7,7 +7,6 @@ import io.termflow.protocol.message.CatalogMessage.Epochs;
 import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
-import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.read.EpochClient;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,40 +18,30 @@ public final class ViewWaiter {
   private final ClusterGateway cluster;
   private final CatalogVersion catalog;
   private final Cancellation cancellation;
-  private final boolean skipsSuspendedInputs;
 
   /** The views to wait for, with the length of their longest chain of upstream views. */
   private final Map<Long, Integer> viewDepths = new TreeMap<>();
 
   private final Map<Long, Relation.Table> tables = new TreeMap<>();
 
-  private ViewWaiter(
-      ClusterGateway cluster,
-      CatalogVersion catalog,
-      Cancellation cancellation,
-      boolean skipsSuspendedInputs) {
-    this.skipsSuspendedInputs = skipsSuspendedInputs;
+  private ViewWaiter(ClusterGateway cluster, CatalogVersion catalog, Cancellation cancellation) {
     this.cluster = cluster;
     this.catalog = catalog;
     this.cancellation = cancellation;
   }
 
-  /** Does not wait for suspended or dropped views, nor for their dependents. */
+  /**
+   * Does not wait for suspended or dropped views; a dependent of a suspended view needs only its
+   * first commit.
+   */
   public static void awaitViews(
       ClusterGateway cluster,
       CatalogVersion catalog,
       List<Long> viewIds,
       Cancellation cancellation) {
-    ViewWaiter waiter = new ViewWaiter(cluster, catalog, cancellation, true);
+    ViewWaiter waiter = new ViewWaiter(cluster, catalog, cancellation);
     int maxDepth = viewIds.stream().mapToInt(waiter::addRelation).max().orElse(-1);
     waiter.awaitDepths(maxDepth);
-  }
-
-  /** Also waits until the view contains the last epoch of each suspended view that it reads. */
-  public static void awaitNewView(
-      ClusterGateway cluster, CatalogVersion catalog, long viewId, Cancellation cancellation) {
-    ViewWaiter waiter = new ViewWaiter(cluster, catalog, cancellation, false);
-    waiter.awaitDepths(waiter.addRelation(viewId));
   }
 
   /** Adds a relation and its inputs, and returns its depth; -1 for a table. */
@@ -93,7 +82,7 @@ public final class ViewWaiter {
           if (view != null && view.committed() != null) {
             offsets.add(new PartitionRange(viewId, 0, 0, view.committed().epoch()));
           }
-          if (view == null || (view.state() == ViewState.SUSPENDED && skipsSuspendedInputs)) {
+          if (view == null) {
             removeDependents(viewId);
           }
         }

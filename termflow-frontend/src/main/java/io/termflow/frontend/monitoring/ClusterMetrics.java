@@ -102,6 +102,11 @@ final class ClusterMetrics {
         view.stalenessMillis() / 1e3,
         labels);
     metrics.addGauge(
+        "view_has_error",
+        "1 if the view or one of its upstream views has an error",
+        view.lastError() == null ? 0 : 1,
+        labels);
+    metrics.addGauge(
         "view_state_bytes",
         "Memory of the view's committed state",
         (double) view.stateBytes(),

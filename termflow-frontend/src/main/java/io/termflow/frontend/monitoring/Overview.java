@@ -5,6 +5,7 @@ import io.termflow.protocol.message.MembershipMessage.NodeState;
 import io.termflow.protocol.message.MembershipMessage.ViewStatus;
 import io.termflow.protocol.message.StatusMessage.ClusterProgress;
 import io.termflow.protocol.message.StatusMessage.OpenBarrier;
+import io.termflow.protocol.message.StatusMessage.ViewProgress;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.runtime.NodeConfig;
 import java.util.ArrayList;
@@ -60,7 +61,7 @@ record Overview(
               view.taskNodeIds(),
               explainStaleness(
                   view,
-                  progress.views().get(index).barrier(),
+                  progress.views().get(index),
                   resetCauses.get(view.name()),
                   progress.wallMicros())));
     }
@@ -83,8 +84,9 @@ record Overview(
   }
 
   private static @Nullable String explainStaleness(
-      ViewStatus view, @Nullable OpenBarrier barrier, @Nullable String resetCause, long nowMicros) {
-    if (view.state() != ViewState.RUNNING) {
+      ViewStatus view, ViewProgress progress, @Nullable String resetCause, long nowMicros) {
+    OpenBarrier barrier = progress.barrier();
+    if (view.state() != ViewState.RUNNING || view.lastError() != null) {
       String reason =
           Stream.of(resetCause, view.lastError())
               .filter(text -> text != null && !text.isEmpty())
@@ -93,6 +95,8 @@ record Overview(
       return reason.isEmpty() ? "no epoch has committed in this term" : reason;
     } else if (view.stalenessMillis() < STALE_MILLIS) {
       return null;
+    } else if (progress.laggingInput() != null) {
+      return "it waits for its input view " + progress.laggingInput();
     } else if (barrier == null || nowMicros - barrier.startMicros() < STALE_MILLIS * 1000 / 2) {
       return "it commits, but has a backlog of input";
     } else if (barrier.pendingTasks().isEmpty()) {

@@ -219,10 +219,10 @@ final class CatalogExecutor {
     List<Long> viewIds = List.of(created.relationId());
     session.client.flush();
     try {
-      ViewWaiter.awaitNewView(
+      ViewWaiter.awaitViews(
           cluster,
           session.services.catalogCache().getAtLeast(created.version(), execution.cancellation),
-          created.relationId(),
+          viewIds,
           execution.cancellation);
       ViewEpoch view =
           EpochClient.findView(

@@ -182,6 +182,10 @@ final class QueryExecutor {
                 + requireNonNull(epoch.committed()).epoch()
                 + ": "
                 + epoch.lastError());
+      } else if (epoch.errorState() != null) {
+        session.client.sendWarning(
+            SqlState.WARNING,
+            "materialized view \"" + view.name() + "\" is stale: " + epoch.lastError());
       }
     }
   }
@@ -206,7 +210,10 @@ final class QueryExecutor {
             view == null
                 ? SystemTables.computeRows(id, getSystemSnapshot())
                 : EpochTable.computeRows(
-                    requireNonNull(execution.getEpoch(view).committed()), execution.plan.catalog());
+                    id,
+                    view,
+                    requireNonNull(execution.getEpoch(view).committed()),
+                    execution.plan.catalog());
         opened.add(BatchSource.fromBatches(List.of(rows)).applyScan(source.scan()));
       }
     }

@@ -44,14 +44,14 @@ final class RemovedRowsCheck {
       CommittedEpoch committed = epoch.committed();
       // The start of a view without a commit is unknown, so it counts as affected.
       boolean isAffected =
-          committed == null
-              ? view.plan().sources().stream().anyMatch(source -> source.relationId() == table.id())
-              : committed.offsets().stream()
-                  .anyMatch(
-                      input ->
-                          input.relationId() == table.id()
-                              && input.partition() == range.partition()
-                              && input.startOffset() < startOffset);
+          view.hasSource(table.id())
+              && (committed == null
+                  || committed.offsets().stream()
+                      .anyMatch(
+                          input ->
+                              input.relationId() == table.id()
+                                  && input.partition() == range.partition()
+                                  && input.startOffset() < startOffset));
       if (isAffected) {
         affectedViews.computeIfAbsent(table.name(), _ -> new TreeSet<>()).add(view.name());
       }

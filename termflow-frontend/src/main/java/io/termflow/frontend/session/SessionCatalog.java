@@ -64,10 +64,10 @@ final class SessionCatalog implements Catalog {
 
   @Override
   public @Nullable Relation findTableFunction(QualifiedName name, List<Expression> arguments) {
-    if (!name.equals(QualifiedName.of("termflow", "get_epoch")) || arguments.size() != 1) {
+    Relation relation = EpochTable.createRelation(name, epochArguments.size());
+    if (relation == null || arguments.size() != 1) {
       return null;
     }
-    Relation relation = EpochTable.createRelation(epochArguments.size());
     epochArguments.put(
         relation.id(),
         new FunctionResolver(settings.getZone())

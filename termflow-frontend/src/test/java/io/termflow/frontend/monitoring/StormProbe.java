@@ -114,7 +114,8 @@ final class StormProbe implements ClusterProbe {
               Map.of(9000L, 700L),
               id == STALLED_VIEW_ID
                   ? new OpenBarrier(501, NOW_MICROS - 19_000_000, List.of(0, 1))
-                  : null));
+                  : null,
+              null));
       if (isReset) {
         long startMicros = NOW_MICROS - 10_000_000 + worker * 1000L;
         resets.add(

@@ -1,10 +1,10 @@
 package io.termflow.log.client;
 
 import io.termflow.core.TermflowException;
-import io.termflow.protocol.client.CoordinatorClient;
 import io.termflow.protocol.message.LogMessage.EncodedPartitionData;
 import io.termflow.protocol.message.LogMessage.FetchedPartitions;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
+import io.termflow.protocol.message.MembershipMessage.LogServers;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Request;
 import io.termflow.protocol.model.LogGroups;
@@ -17,20 +17,21 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Directs each operation to the log groups that store its partitions. */
 final class GroupRouter {
   private final EventLoop loop;
-  private final CoordinatorClient coordinator;
+  private final Supplier<CompletableFuture<LogServers>> serverLookup;
   private final Map<Integer, ServerDirectory> directories = new HashMap<>();
 
   /** 0 until the coordinator has answered. */
   private int groupCount;
 
-  GroupRouter(EventLoop loop, CoordinatorClient coordinator) {
+  GroupRouter(EventLoop loop, Supplier<CompletableFuture<LogServers>> serverLookup) {
     this.loop = loop;
-    this.coordinator = coordinator;
+    this.serverLookup = serverLookup;
   }
 
   CompletableFuture<Integer> findGroupCount() {
@@ -128,6 +129,6 @@ final class GroupRouter {
 
   private ServerDirectory getDirectory(int group) {
     return directories.computeIfAbsent(
-        group, _ -> new ServerDirectory(loop, coordinator, group, count -> groupCount = count));
+        group, _ -> new ServerDirectory(loop, serverLookup, group, count -> groupCount = count));
   }
 }

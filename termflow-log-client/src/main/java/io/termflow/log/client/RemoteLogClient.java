@@ -18,6 +18,8 @@ import io.termflow.protocol.message.LogMessage.PartitionData;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.message.LogMessage.WriteResult;
+import io.termflow.protocol.message.MembershipMessage.GetLogServers;
+import io.termflow.protocol.message.MembershipMessage.LogServers;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Request;
 import io.termflow.protocol.model.LogGroups;
@@ -33,6 +35,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,8 +57,13 @@ public final class RemoteLogClient implements LogClient {
   private final Map<Long, Integer> lastPartitions = new HashMap<>();
 
   public RemoteLogClient(EventLoop loop, CoordinatorClient coordinator) {
+    this(loop, () -> coordinator.call(new GetLogServers(), ServerDirectory.LOOKUP_TIMEOUT_MILLIS));
+  }
+
+  /** {@code serverLookup} returns the current list of log servers. */
+  public RemoteLogClient(EventLoop loop, Supplier<CompletableFuture<LogServers>> serverLookup) {
     this.loop = loop;
-    router = new GroupRouter(loop, coordinator);
+    router = new GroupRouter(loop, serverLookup);
     window = new WriteWindow(loop);
   }
 

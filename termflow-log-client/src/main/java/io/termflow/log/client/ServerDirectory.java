@@ -2,10 +2,9 @@ package io.termflow.log.client;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
-import io.termflow.protocol.client.CoordinatorClient;
 import io.termflow.protocol.message.LogMessage.FetchPartitions;
 import io.termflow.protocol.message.LogMessage.GetLogProgress;
-import io.termflow.protocol.message.MembershipMessage.GetLogServers;
+import io.termflow.protocol.message.MembershipMessage.LogServers;
 import io.termflow.protocol.message.Message.Ping;
 import io.termflow.protocol.model.LogGroups;
 import io.termflow.protocol.runtime.Address;
@@ -17,13 +16,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Knows the servers of one log group, which of them leads, and which one this client reads from.
  */
 final class ServerDirectory {
-  private static final long LOOKUP_TIMEOUT_MILLIS = 5_000;
+  static final long LOOKUP_TIMEOUT_MILLIS = 5_000;
   private static final long REFRESH_INTERVAL_MILLIS = 1_000;
   private static final long DISCOVERY_INTERVAL_MILLIS = 50;
   private static final long LATE_RESPONSE_MILLIS = 300;
@@ -34,7 +34,7 @@ final class ServerDirectory {
   private static final long MIN_IMPROVEMENT_MILLIS = 2;
 
   private final EventLoop loop;
-  private final CoordinatorClient coordinator;
+  private final Supplier<CompletableFuture<LogServers>> serverLookup;
   private final ConnectionPool readConnections;
   private final ConnectionPool leaderConnections;
   private final int group;
@@ -56,11 +56,14 @@ final class ServerDirectory {
   private long nextSuccessorCheckMillis = Long.MIN_VALUE;
 
   ServerDirectory(
-      EventLoop loop, CoordinatorClient coordinator, int group, IntConsumer groupCountListener) {
+      EventLoop loop,
+      Supplier<CompletableFuture<LogServers>> serverLookup,
+      int group,
+      IntConsumer groupCountListener) {
     this.group = group;
     this.groupCountListener = groupCountListener;
     this.loop = loop;
-    this.coordinator = coordinator;
+    this.serverLookup = serverLookup;
     readConnections = new ConnectionPool(loop, Connection.Handler.NONE);
     leaderConnections = new ConnectionPool(loop, Connection.Handler.NONE);
     replicaIndex = loop.getRandom().nextInt(1 << 16);
@@ -266,8 +269,8 @@ final class ServerDirectory {
 
   private CompletableFuture<?> lookUpAddresses() {
     nextRefreshMillis = loop.getMonotonicMillis() + REFRESH_INTERVAL_MILLIS;
-    return coordinator
-        .call(new GetLogServers(), LOOKUP_TIMEOUT_MILLIS)
+    return serverLookup
+        .get()
         .thenAccept(
             servers -> {
               if (servers.addresses().isEmpty()) {

@@ -7,6 +7,7 @@ import io.termflow.log.client.EncodedBatches;
 import io.termflow.log.storage.PartitionId;
 import io.termflow.log.storage.SegmentStore;
 import io.termflow.protocol.message.LogMessage.EncodedBatch;
+import io.termflow.protocol.message.LogMessage.PartitionRead;
 import io.termflow.protocol.message.LogMessage.StoredBlock;
 import java.util.ArrayList;
 import java.util.List;
@@ -97,6 +98,9 @@ public final class Partition {
   public synchronized ReadPlan planRead(long fromOffset, long toOffset) {
     checkRange(bounds.id(), fromOffset, toOffset, bounds.endOffset());
     long stop = toOffset < 0 ? bounds.endOffset() : toOffset;
+    if (fromOffset == PartitionRead.END) {
+      return new ReadPlan(stop, stop, stop, bounds.endOffset(), List.of(), null);
+    }
     long start =
         fromOffset >= 0
             ? fromOffset

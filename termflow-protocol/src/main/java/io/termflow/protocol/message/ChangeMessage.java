@@ -9,13 +9,10 @@ import java.util.List;
 public sealed interface ChangeMessage extends Message {
   /**
    * Returns a step for each view that {@code viewId} reads: from what its previous epoch contains
-   * to what {@code epoch} contains. The first request of a term for {@code epoch} pins the inputs'
-   * latest epochs in the replicated state, so all tasks get the same steps, and the chunks of both
-   * ends are retained.
-   *
-   * @param isRetry whether a read of these steps has failed; a lost checkpoint is then an error
+   * to what {@code epoch} contains. A task asks after a failed read, to learn the live workers; a
+   * lost checkpoint is an error.
    */
-  record PinInputs(long viewId, long term, long epoch, boolean isRetry)
+  record GetInputSteps(long viewId, long term, long epoch)
       implements ChangeMessage, Request<EpochSteps> {}
 
   /**

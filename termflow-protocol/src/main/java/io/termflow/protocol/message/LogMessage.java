@@ -85,7 +85,10 @@ public sealed interface LogMessage extends Message {
    * @param toOffset the end of a statement, or -1 for the committed end
    */
   record PartitionRead(
-      long tableId, int partition, long fromOffset, long toOffset, List<ScanSpec> scans) {}
+      long tableId, int partition, long fromOffset, long toOffset, List<ScanSpec> scans) {
+    /** As {@code fromOffset}: reads no rows, and only reports the committed end. */
+    public static final long END = -2;
+  }
 
   /**
    * The committed rows {@code [startOffset, nextOffset)}; a size limit can end them anywhere. A

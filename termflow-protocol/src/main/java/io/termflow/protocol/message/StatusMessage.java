@@ -25,13 +25,15 @@ public sealed interface StatusMessage extends Message {
    * @param busyFraction the share of time in which the busiest task computes
    * @param busyCores the sum of that share over all tasks
    * @param committedOffsets by input, the sum of the committed end offsets of its partitions
+   * @param laggingInput the upstream view that accounts for most of the staleness
    */
   record ViewProgress(
       long commitMicros,
       double busyFraction,
       double busyCores,
       Map<Long, Long> committedOffsets,
-      @Nullable OpenBarrier barrier) {}
+      @Nullable OpenBarrier barrier,
+      @Nullable String laggingInput) {}
 
   /** The oldest uncommitted epoch; {@code pendingTasks} have not acknowledged it. */
   record OpenBarrier(long epoch, long startMicros, List<Integer> pendingTasks) {}

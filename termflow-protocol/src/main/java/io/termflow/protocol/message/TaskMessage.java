@@ -4,6 +4,7 @@ import io.termflow.core.SqlState;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.model.EpochInput;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.WorkerEndpoint;
@@ -83,10 +84,10 @@ public sealed interface TaskMessage extends Message {
   record FenceView(long viewId, long term) implements TaskMessage {}
 
   /**
-   * Starts an epoch: the task reads its partitions to their current end, and then emits the
-   * barrier. Epochs are consecutive, and at most two are uncommitted.
+   * Starts an epoch: the task reads {@code input}, and then emits the barrier. Epochs are
+   * consecutive, and at most two are uncommitted.
    */
-  record Barrier(TaskId task, long epoch, long timeMicros, long committedEpoch)
+  record Barrier(TaskId task, long epoch, long timeMicros, long committedEpoch, EpochInput input)
       implements TaskMessage {}
 
   /**
@@ -153,7 +154,7 @@ public sealed interface TaskMessage extends Message {
 
   /**
    * Part of a registration. A new leader repeats open barriers unchanged, so that one epoch never
-   * has two times.
+   * has two times or inputs.
    *
    * @param openBarriers the received barriers that the worker does not know to be committed
    */

@@ -6,7 +6,8 @@ import java.util.List;
  * One committed epoch of a view. The first is epoch 1.
  *
  * @param term the term that committed it
- * @param offsets the input that it contains, for every partition of every input
+ * @param offsets the input that it contains, for every partition of every input, and of the tables
+ *     that its input views read
  * @param checkpoints by task index
  * @param owners the id of the worker that ran each task
  */

@@ -86,6 +86,11 @@ public sealed interface Relation {
       this(id, name, columns, query, plan, List.of());
     }
 
+    /** Returns whether {@code plan} scans the relation itself, and not only through other views. */
+    public boolean hasSource(long relationId) {
+      return plan.sources().stream().anyMatch(source -> source.relationId() == relationId);
+    }
+
     public View withId(long newId) {
       return new View(newId, name, columns, query, plan, dependencyIds);
     }

@@ -53,14 +53,23 @@ final class History {
   /** Every epoch of the views that others read, also those that no client has received. */
   private final Map<Long, Map<Long, CommittedEpoch>> upstreamCommits = new HashMap<>();
 
-  private final Map<Long, Workload.Shape> upstreamShapes = new HashMap<>();
-
-  void addUpstreamView(long viewId, Workload.Shape shape) {
-    upstreamShapes.put(viewId, shape);
+  void addUpstreamView(long viewId) {
     upstreamCommits.put(viewId, new HashMap<>());
   }
 
   void addCommit(long viewId, CommittedEpoch epoch) {
+    for (PartitionRange range : epoch.offsets()) {
+      CommittedEpoch upstream = findUpstreamEpoch(range);
+      assertTrue(
+          upstream == null
+              || (upstream.timeMicros() == epoch.timeMicros()
+                  && upstream.offsets().stream()
+                      .allMatch(
+                          inherited ->
+                              findUpstreamEpoch(inherited) != null
+                                  || epoch.offsets().contains(inherited))),
+          () -> "P1: view " + viewId + " commits " + epoch + " with an input at " + upstream);
+    }
     if (upstreamCommits.containsKey(viewId)) {
       upstreamCommits.get(viewId).put(epoch.epoch(), epoch);
     }
@@ -216,17 +225,12 @@ final class History {
                     && write.result().partition() == range.partition());
   }
 
+  /** The model of a view on views evaluates its expanded query on this one input. */
   private Workload.Input getInput(CommittedEpoch epoch) {
     List<Event> events = new ArrayList<>();
     Map<Long, Long> labels = new HashMap<>();
-    Map<Long, List<List<Long>>> viewRows = new HashMap<>();
+
     for (PartitionRange range : epoch.offsets()) {
-      CommittedEpoch upstream = findUpstreamEpoch(range);
-      if (upstream != null) {
-        viewRows.put(
-            range.relationId(),
-            upstreamShapes.get(range.relationId()).model().apply(getInput(upstream)).toList());
-      }
 
       listWrites(range)
           .filter(write -> write.result().endOffset() <= range.endOffset())
@@ -238,7 +242,7 @@ final class History {
                 }
               });
     }
-    return new Workload.Input(events, labels, viewRows, epoch.timeMicros());
+    return new Workload.Input(events, labels, epoch.timeMicros());
   }
 
   private static Map<List<Long>, Long> countRows(Stream<List<Long>> rows) {

@@ -160,7 +160,7 @@ final class Simulation {
     assertEquals(Workload.LABELS.id(), createRelation(Workload.LABELS, 0));
     for (Workload.Shape shape :
         hasDependentViews ? Workload.UPSTREAM_SHAPES : List.<Workload.Shape>of()) {
-      history.addUpstreamView(shape.view().id(), shape);
+      history.addUpstreamView(shape.view().id());
       views.add(
           new History.View(createRelation(shape.view(), random.nextInt(4)), shape.view(), shape));
       assertEquals(shape.view().id(), views.getLast().id());

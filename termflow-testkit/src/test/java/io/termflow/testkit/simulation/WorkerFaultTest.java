@@ -371,7 +371,7 @@ class WorkerFaultTest {
     startEmptyCluster(4);
     writer.writeEvents("producer", 1, 200, false);
     Workload.Shape input = Workload.UPSTREAM_SHAPES.getFirst();
-    history.addUpstreamView(input.view().id(), input);
+    history.addUpstreamView(input.view().id());
     cluster.await(administrator.changeCatalog(new CreateRelation(input.view(), 1)), TIMEOUT_MILLIS);
     administrator.createView(Workload.DEPENDENT_SHAPES.get(3), 2, views::add);
     cluster.runFor(5000);

@@ -36,16 +36,12 @@ final class Workload {
 
   record Event(long key, long value, long timeMicros, int paddingLength) {}
 
-  /** The inputs' content at one epoch; {@code viewRows} is by view id. */
-  record Input(
-      List<Event> events,
-      Map<Long, Long> labels,
-      Map<Long, List<List<Long>>> viewRows,
-      long nowMicros) {
-    /** Returns the first two columns of an input view's rows as keys and values. */
+  /** The tables' content at one epoch. */
+  record Input(List<Event> events, Map<Long, Long> labels, long nowMicros) {
+
+    /** Evaluates an input view's query, and returns its first two columns as keys and values. */
     Stream<Event> getPairs(Shape upstream) {
-      return viewRows.get(upstream.view().id()).stream()
-          .map(row -> new Event(row.get(0), row.get(1), 0, 0));
+      return upstream.model().apply(this).map(row -> new Event(row.get(0), row.get(1), 0, 0));
     }
 
     Stream<Event> getRecentEvents() {
@@ -164,6 +160,38 @@ final class Workload {
                   summarize(input.getPairs(RECENT), Event::value)
                       .map(group -> List.of(group.getKey(), group.getValue().getCount()))));
 
+  private static final Shape TOTALS = addUpstreamShape("totals", findShape("count(*), sum(v)"));
+
+  /** Reads a view and a table, and is an input of views that reach both by other paths too. */
+  private static final Shape LABELLED =
+      addUpstreamShape(
+          "labelled",
+          createShape(
+              "SELECT k, count + label AS total FROM totals JOIN labels USING (k)",
+              false,
+              input ->
+                  input
+                      .getPairs(TOTALS)
+                      .filter(pair -> input.labels().containsKey(pair.key()))
+                      .map(
+                          pair ->
+                              List.of(pair.key(), pair.value() + input.labels().get(pair.key())))));
+
+  /** A diamond that is one side of further diamonds. */
+  private static final Shape EXPIRED =
+      addUpstreamShape(
+          "expired",
+          createShape(
+              "SELECT k, totals.count - recent.count AS count FROM totals JOIN recent USING (k)",
+              false,
+              input -> subtractValues(input.getPairs(TOTALS), input.getPairs(RECENT))));
+
+  static final Shape NESTED_DIAMOND_SHAPE =
+      createShape(
+          "SELECT k, total - count FROM labelled JOIN expired USING (k)",
+          false,
+          input -> subtractValues(input.getPairs(LABELLED), input.getPairs(EXPIRED)));
+
   static final List<Shape> DEPENDENT_SHAPES =
       List.of(
           createShape(
@@ -202,9 +230,26 @@ final class Workload {
               false,
               input ->
                   joinPairs(
-                      input.getPairs(RECENT), input.getPairs(HISTOGRAM).toList(), Event::value)));
+                      input.getPairs(RECENT), input.getPairs(HISTOGRAM).toList(), Event::value)),
+          createShape("SELECT k FROM events EXCEPT SELECT k FROM totals", false, _ -> Stream.of()),
+          createShape(
+              "SELECT k, count(*) FROM events WHERE t > now() - INTERVAL '3 seconds' GROUP BY k EXCEPT SELECT k, count FROM recent",
+              false,
+              _ -> Stream.of()),
+          NESTED_DIAMOND_SHAPE,
+          createShape(
+              "SELECT k, total - count - label FROM labelled JOIN totals USING (k) JOIN labels USING (k)",
+              false,
+              input -> input.getPairs(LABELLED).map(pair -> List.of(pair.key(), 0L))));
 
   private Workload() {}
+
+  /** Subtracts the values of equal keys. */
+  private static Stream<List<Long>> subtractValues(Stream<Event> left, Stream<Event> right) {
+    Map<Long, Long> values = right.collect(Collectors.toMap(Event::key, Event::value));
+    return left.filter(pair -> values.containsKey(pair.key()))
+        .map(pair -> List.of(pair.key(), pair.value() - values.get(pair.key())));
+  }
 
   /** Joins the left values with the right keys. */
   private static Stream<List<Long>> joinPairs(

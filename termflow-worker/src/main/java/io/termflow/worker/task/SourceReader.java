@@ -1,5 +1,7 @@
 package io.termflow.worker.task;
 
+import static java.util.Objects.requireNonNull;
+
 import io.termflow.core.Checks;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
@@ -10,6 +12,7 @@ import io.termflow.log.client.LogClient;
 import io.termflow.protocol.message.LogMessage.PartitionData;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
 import io.termflow.protocol.message.TaskMessage.Deploy;
+import io.termflow.protocol.model.EpochInput;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.runtime.EventLoop;
@@ -20,10 +23,12 @@ import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a task's partitions. An epoch takes each up to the committed end that its first fetch
- * reports; over a backlog it ends earlier, between statements, so that commits keep coming.
+ * Reads a task's partitions. An epoch takes each up to the offset in its barrier, or else to the
+ * committed end that its first fetch reports. Over a backlog it ends earlier, between statements,
+ * so that commits keep coming, unless the barrier requires the offset.
  */
 final class SourceReader {
   private static final long FIRST_EPOCH_MILLIS = 125;
@@ -41,8 +46,8 @@ final class SourceReader {
     long offset = -1;
     long targetOffset;
 
-    /** The end of the restored epoch, before which no epoch may end. */
-    long committedOffset;
+    /** No epoch may end before this: the end of the restored epoch, or a required offset. */
+    long minOffset;
 
     boolean isStatementEnd = true;
 
@@ -52,6 +57,27 @@ final class SourceReader {
       this.index = index;
       this.sourceIndexes = sourceIndexes;
       this.scans = scans;
+    }
+
+    @Nullable PartitionRange findRange(List<PartitionRange> ranges) {
+      for (PartitionRange range : ranges) {
+        if (range.relationId() == tableId && range.partition() == index) {
+          return range;
+        }
+      }
+      return null;
+    }
+
+    void setTarget(EpochInput input) {
+      PartitionRange required = findRange(input.requiredOffsets());
+      if (required != null) {
+        Checks.checkState(
+            Math.max(offset, minOffset) <= required.endOffset(),
+            "the task has read beyond the offset that its barrier requires");
+        minOffset = required.endOffset();
+      }
+      PartitionRange limit = required != null ? required : findRange(input.maxOffsets());
+      targetOffset = limit == null ? -1 : Math.max(minOffset, limit.endOffset());
     }
 
     boolean hasReachedTarget() {
@@ -121,16 +147,9 @@ final class SourceReader {
 
   private void rewindOffsets(List<PartitionRange> offsets, boolean isStateEmpty) {
     for (Partition partition : partitions) {
-      PartitionRange range =
-          offsets.stream()
-              .filter(
-                  committed ->
-                      committed.relationId() == partition.tableId
-                          && committed.partition() == partition.index)
-              .findFirst()
-              .orElseThrow();
+      PartitionRange range = requireNonNull(partition.findRange(offsets));
       partition.startOffset = range.startOffset();
-      partition.committedOffset = range.endOffset();
+      partition.minOffset = range.endOffset();
       // Compaction keeps the rows of a table with a primary key, whatever its oldest offset is.
       long rebuildOffset = partition.hasPrimaryKey ? -1 : range.startOffset();
       partition.offset = isStateEmpty ? rebuildOffset : range.endOffset();
@@ -138,14 +157,14 @@ final class SourceReader {
   }
 
   /** Starts the fetch of the first epoch, whose barrier has arrived, while the task restores. */
-  void prefetchEpoch() {
+  void prefetchEpoch(EpochInput input) {
     if (!isPrefetched && memory.canFetchAhead()) {
-      beginEpoch();
+      beginEpoch(input);
       isPrefetched = true;
     }
   }
 
-  void beginEpoch() {
+  void beginEpoch(EpochInput input) {
     epochStartMillis = loop.getMonotonicMillis();
     if (isPrefetched) {
       isPrefetched = false;
@@ -154,7 +173,7 @@ final class SourceReader {
     epochMillis = Math.min(MAX_EPOCH_MILLIS, 2 * epochMillis);
     finishedSourceCount = 0;
     isEpochFetched = false;
-    partitions.forEach(partition -> partition.targetOffset = -1);
+    partitions.forEach(partition -> partition.setTarget(input));
     fetchAhead();
   }
 
@@ -237,9 +256,7 @@ final class SourceReader {
     for (int position = 0; position < partitions.size(); position++) {
       Partition partition = partitions.get(Math.floorMod(position + fetchCount, partitions.size()));
       if (!partition.hasReachedTarget()
-          && !(isOverdue
-              && partition.isStatementEnd
-              && partition.offset >= partition.committedOffset)) {
+          && !(isOverdue && partition.isStatementEnd && partition.offset >= partition.minOffset)) {
         unfinished.add(partition);
         reads.add(
             new PartitionRead(

@@ -213,7 +213,7 @@ final class Task implements Scheduler.Job {
       openBarriers.add(barrier);
       waitingBarriers.add(barrier);
       if (!isStopped && !restorer.isFinished()) {
-        sources.prefetchEpoch();
+        sources.prefetchEpoch(barrier.input());
       }
       services.scheduler().wakeJob(this);
     }
@@ -324,8 +324,8 @@ final class Task implements Scheduler.Job {
       return false;
     }
     runningBarrier = barrier;
-    sources.beginEpoch();
-    viewSources.beginEpoch(barrier.epoch());
+    sources.beginEpoch(barrier.input());
+    viewSources.beginEpoch(barrier);
     channels.beginEpoch(barrier.epoch());
     state.releaseOldEpochs(committedEpoch);
     state.getProgram().beginEpoch(barrier.epoch(), barrier.timeMicros());

@@ -6,8 +6,10 @@ import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.task.TaskProgram;
 import io.termflow.protocol.message.ChangeMessage.EpochSteps;
-import io.termflow.protocol.message.ChangeMessage.PinInputs;
+import io.termflow.protocol.message.ChangeMessage.GetInputSteps;
+import io.termflow.protocol.message.TaskMessage.Barrier;
 import io.termflow.protocol.message.TaskMessage.Deploy;
+import io.termflow.protocol.model.EpochInput;
 import io.termflow.protocol.model.EpochStep;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.read.ChangeReader;
@@ -23,9 +25,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads the changes of the views among a task's inputs. The coordinator fixes each epoch's steps
- * for all tasks. Task {@code t} of an input is read by task {@code t % members.size()}, and task 0
- * reports the offsets.
+ * Reads the changes of the views among a task's inputs. Each barrier has the same steps for all
+ * tasks. Task {@code t} of an input is read by task {@code t % members.size()}, and task 0 reports
+ * the offsets.
  *
  * <p>An unavailable input only delays the epoch, so no failure of an input view fails this task.
  */
@@ -43,7 +45,6 @@ final class ViewSourceReader {
   private final Deploy deployment;
   private final Runnable onReady;
   private final Consumer<TermflowException> onFailure;
-  private final boolean hasViewSources;
   private final Queue<Source> sources = new ArrayDeque<>();
   private final Queue<Input> inputs = new ArrayDeque<>();
   private List<EpochStep> steps = List.of();
@@ -62,21 +63,14 @@ final class ViewSourceReader {
     this.deployment = deployment;
     this.onReady = onReady;
     this.onFailure = onFailure;
-    hasViewSources =
-        deployment.plan().sources().stream()
-            .anyMatch(
-                source ->
-                    deployment.tables().stream()
-                        .noneMatch(table -> table.id() == source.relationId()));
   }
 
-  void beginEpoch(long newEpoch) {
-    if (hasViewSources) {
-      epoch = newEpoch;
-      steps = List.of();
-      isFetching = true;
-      requestSteps();
-    }
+  void beginEpoch(Barrier barrier) {
+    epoch = barrier.epoch();
+    steps = barrier.input().views().stream().map(EpochInput.ViewInput::step).toList();
+    services.views().addWorkers(barrier.input().workers());
+    steps.forEach(this::addSources);
+    readAhead();
   }
 
   /** Passes one batch to the program; false if there is none. */
@@ -122,9 +116,8 @@ final class ViewSourceReader {
     if (isClosed) {
       return;
     }
-    PinInputs request =
-        new PinInputs(
-            deployment.task().viewId(), deployment.task().term(), epoch, !steps.isEmpty());
+    GetInputSteps request =
+        new GetInputSteps(deployment.task().viewId(), deployment.task().term(), epoch);
     services
         .loop()
         .observe(
@@ -134,15 +127,7 @@ final class ViewSourceReader {
   }
 
   private void handleSteps(EpochSteps response) {
-    if (response.steps().isEmpty()) {
-      services.loop().schedule(RETRY_MILLIS, this::requestSteps);
-      return;
-    }
     services.views().addWorkers(response.workers());
-    if (steps.isEmpty()) {
-      steps = response.steps();
-      steps.forEach(this::addSources);
-    }
     continueReading();
   }
 

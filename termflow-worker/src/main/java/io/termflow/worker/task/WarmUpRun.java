@@ -6,6 +6,7 @@ import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.task.TaskProgram;
 import io.termflow.protocol.message.TaskMessage.Deploy;
 import io.termflow.protocol.message.TaskMessage.WarmUpView;
+import io.termflow.protocol.model.EpochInput;
 import io.termflow.worker.runtime.Scheduler;
 
 /**
@@ -118,7 +119,7 @@ final class WarmUpRun implements Scheduler.Job, TaskProgram.ExchangeOutput {
     }
     isEpochDue = false;
     isInEpoch = true;
-    sources.beginEpoch();
+    sources.beginEpoch(EpochInput.UNBOUNDED);
     program.beginEpoch(++epoch, services.loop().getWallMicros() / 1_000_000 * 1_000_000);
     return true;
   }

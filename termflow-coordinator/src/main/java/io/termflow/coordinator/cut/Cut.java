@@ -1,0 +1,59 @@
+package io.termflow.coordinator.cut;
+
+import io.termflow.coordinator.state.ClusterState;
+import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.model.PartitionRange;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * A value of now(), and a prefix of some table partitions.
+ *
+ * @param freshMicros the wall time up to which the prefix contains all writes
+ */
+record Cut(long timeMicros, long freshMicros, Map<Cut.Partition, PartitionRange> ranges) {
+  record Partition(long tableId, int index) {}
+
+  /** Keeps the range with the highest end of each partition. */
+  static Cut create(long timeMicros, long freshMicros, Stream<PartitionRange> offsets) {
+    Map<Partition, PartitionRange> ranges = new LinkedHashMap<>();
+    offsets.forEach(
+        range ->
+            ranges.merge(
+                new Partition(range.relationId(), range.partition()),
+                range,
+                (first, second) -> second.endOffset() > first.endOffset() ? second : first));
+    return new Cut(timeMicros, freshMicros, ranges);
+  }
+
+  static Cut fromEpoch(ClusterState state, CommittedEpoch epoch, long freshMicros) {
+    return create(
+        epoch.timeMicros(),
+        freshMicros,
+        epoch.offsets().stream().filter(range -> state.findView(range.relationId()) == null));
+  }
+
+  List<PartitionRange> listOffsets() {
+    return List.copyOf(ranges.values());
+  }
+
+  /** Returns whether the time, or the end of a partition that both have, is after the other's. */
+  boolean exceedsCut(Cut other) {
+    if (timeMicros > other.timeMicros) {
+      return true;
+    }
+    for (Map.Entry<Partition, PartitionRange> entry : ranges.entrySet()) {
+      PartitionRange otherRange = other.ranges.get(entry.getKey());
+      if (otherRange != null && entry.getValue().endOffset() > otherRange.endOffset()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  boolean matchesCut(Cut other) {
+    return !exceedsCut(other) && !other.exceedsCut(this);
+  }
+}

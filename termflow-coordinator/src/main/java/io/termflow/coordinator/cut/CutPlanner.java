@@ -1,0 +1,287 @@
+package io.termflow.coordinator.cut;
+
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.coordinator.state.ClusterState;
+import io.termflow.coordinator.state.RetainedEpochs.PinnedEpoch;
+import io.termflow.coordinator.state.ViewInputs;
+import io.termflow.coordinator.state.ViewRecord;
+import io.termflow.coordinator.view.EpochTimer;
+import io.termflow.coordinator.view.LeaderContext;
+import io.termflow.log.client.LogClient;
+import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.model.EpochInput;
+import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.ViewState;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when the epochs of views on views, and of their inputs, start and where they end. All of
+ * its state belongs to one leader; the next one starts from the committed epochs.
+ */
+public final class CutPlanner {
+  /** A dependent repeats its epoch only after inputs with the longest interval would have one. */
+  private static final long INPUT_TIMEOUT_MILLIS = EpochTimer.MAX_INTERVAL_MILLIS + 50;
+
+  /** The leader's running views. */
+  public interface Views {
+    /** Returns the time for a new epoch. */
+    long getEpochTimeMicros();
+
+    /** Returns the wall time up to which the view's committed epoch contains all input. */
+    long getFreshMicros(long viewId);
+
+    long getLatencyMillis(long viewId);
+
+    /** Returns whether {@link #openEpoch} would send a barrier at once. */
+    boolean canOpenEpoch(long viewId);
+
+    /** Starts an epoch as soon as possible; does nothing if the view is not running. */
+    void openEpoch(long viewId);
+  }
+
+  /**
+   * A term's request for the plan of its next epoch.
+   *
+   * @param openEpoch the last uncommitted epoch
+   * @param isRebuilding whether the epoch starts from an empty state, although one has committed
+   */
+  public record Request(long viewId, @Nullable EpochPlan openEpoch, boolean isRebuilding) {}
+
+  private final LeaderContext context;
+  private final ClusterState state;
+  private final LogClient log;
+  private final Views views;
+  private final Map<Long, DependentPlanner> dependents = new HashMap<>();
+
+  /** By input view. */
+  private final Map<Long, List<Long>> dependentIds = new HashMap<>();
+
+  /** By the id of each member, and of each dependent for which the group exists. */
+  private final Map<Long, CutGroup> groupsByView = new HashMap<>();
+
+  /** By dependent, when its inputs last started one of its epochs. */
+  private final Map<Long, Long> inputMillis = new HashMap<>();
+
+  private final Set<Long> backloggedIds = new HashSet<>();
+  private List<CutGroup> groups = List.of();
+
+  public CutPlanner(LeaderContext context, LogClient log, Views views) {
+    this.context = context;
+    state = context.state();
+    this.log = log;
+    this.views = views;
+  }
+
+  /** Follows the creation or drop of views, before any of them starts a term. */
+  public void synchronizeWithCatalog() {
+    for (Set<Long> viewIds : List.of(dependents.keySet(), inputMillis.keySet(), backloggedIds)) {
+      viewIds.removeIf(viewId -> state.findView(viewId) == null);
+    }
+    dependentIds.clear();
+    for (ViewRecord view : state.getViews()) {
+      List<ViewRecord> inputs = state.listInputViews(view.viewId());
+      inputs.forEach(
+          input ->
+              dependentIds
+                  .computeIfAbsent(input.viewId(), _ -> new ArrayList<>())
+                  .add(view.viewId()));
+      if (!inputs.isEmpty() && !dependents.containsKey(view.viewId())) {
+        addDependent(view.viewId(), inputs);
+      }
+    }
+    groups = partitionViews().stream().map(this::getOrCreateGroup).toList();
+    groupsByView.clear();
+    for (CutGroup group : groups) {
+      group.getMemberIds().forEach(id -> groupsByView.put(id, group));
+      group.getUpstreamIds().keySet().forEach(id -> groupsByView.put(id, group));
+    }
+  }
+
+  private void addDependent(long viewId, List<ViewRecord> inputs) {
+    DependentPlanner dependent = new DependentPlanner(state, viewId, views.getFreshMicros(viewId));
+    dependents.put(viewId, dependent);
+    for (ViewRecord input : inputs) {
+      Candidate candidate = findCandidate(input);
+      if (candidate != null) {
+        dependent.getCandidates().addCandidate(candidate, _ -> false);
+      }
+    }
+  }
+
+  /** Returns, for each group, the upstream views of its dependents with several input views. */
+  private List<Map<Long, Set<Long>>> partitionViews() {
+    List<Map<Long, Set<Long>>> partitions = new ArrayList<>();
+    for (ViewRecord view : state.getViews()) {
+      if (state.listInputViews(view.viewId()).size() < 2) {
+        continue;
+      }
+      Set<Long> upstreamIds = new TreeSet<>();
+      ViewInputs.listUpstreamViews(state, view.viewId())
+          .forEach(upstream -> upstreamIds.add(upstream.viewId()));
+      Map<Long, Set<Long>> merged = new TreeMap<>(Map.of(view.viewId(), upstreamIds));
+      for (var iterator = partitions.iterator(); iterator.hasNext(); ) {
+        Map<Long, Set<Long>> other = iterator.next();
+        if (other.values().stream().anyMatch(ids -> !Collections.disjoint(ids, upstreamIds))) {
+          merged.putAll(other);
+          iterator.remove();
+        }
+      }
+      partitions.add(merged);
+    }
+    return partitions;
+  }
+
+  private CutGroup getOrCreateGroup(Map<Long, Set<Long>> upstreamIds) {
+    for (CutGroup group : groups) {
+      if (group.getUpstreamIds().equals(upstreamIds)) {
+        return group;
+      }
+    }
+    CutGroup group = new CutGroup(context, log, views, upstreamIds);
+    context.loop().execute(group::requestCut);
+    return group;
+  }
+
+  /**
+   * Returns null without an epoch that states its whole cut. Release 1c89524 did not record the
+   * offsets of the tables that a view reads through other views.
+   */
+  private @Nullable Candidate findCandidate(ViewRecord view) {
+    PinnedEpoch served = ViewInputs.findServedEpoch(view);
+    if (served == null) {
+      return null;
+    }
+    Cut cut = Cut.fromEpoch(state, served.epoch(), views.getFreshMicros(view.viewId()));
+    int partitionCount =
+        ViewInputs.listBaseTables(state, view.viewId()).stream()
+            .mapToInt(Relation.Table::partitionCount)
+            .sum();
+    return cut.ranges().size() == partitionCount ? new Candidate(served, cut) : null;
+  }
+
+  public void handleTick() {
+    groups.forEach(group -> group.handleTick(context.clock().getMillis()));
+  }
+
+  /**
+   * Returns whether cuts or commits of its inputs start the view's epochs, instead of its timer.
+   */
+  public boolean isPacingView(long viewId) {
+    if (!dependents.containsKey(viewId)) {
+      return groupsByView.containsKey(viewId);
+    }
+    Long lastMillis = inputMillis.get(viewId);
+    return lastMillis != null && context.clock().getMillis() - lastMillis < INPUT_TIMEOUT_MILLIS;
+  }
+
+  /** Starts an epoch with the current input. That of a dependent follows those of its inputs. */
+  public void requestEpoch(long viewId) {
+    CutGroup group = groupsByView.get(viewId);
+    if (group != null) {
+      group.requestCut();
+    } else if (dependents.containsKey(viewId)) {
+      state.listInputViews(viewId).forEach(input -> requestEpoch(input.viewId()));
+    } else {
+      views.openEpoch(viewId);
+    }
+  }
+
+  public void handleTermStart(long viewId) {
+    DependentPlanner dependent = dependents.get(viewId);
+    CutGroup group = groupsByView.get(viewId);
+    if (dependent != null) {
+      dependent.startTerm(views.getFreshMicros(viewId));
+    }
+    if (group != null) {
+      group.discardTargets(viewId);
+    }
+  }
+
+  /** Offers the view's new epoch to its dependents, and starts those that can use it. */
+  public void handleCommit(long viewId, EpochPlan plan, boolean hasBacklog) {
+    if (!dependents.containsKey(viewId) && !dependentIds.containsKey(viewId)) {
+      return;
+    }
+    if (hasBacklog) {
+      backloggedIds.add(viewId);
+    } else if (plan.freshMicros() != EpochPlan.UNCHANGED) {
+      backloggedIds.remove(viewId);
+    }
+    ViewRecord view = requireNonNull(state.findView(viewId));
+    CutGroup group = groupsByView.get(viewId);
+    Candidate candidate = view.state() == ViewState.SUSPENDED ? null : findCandidate(view);
+    if (candidate == null) {
+      if (group != null) {
+        group.discardTargets(viewId);
+      }
+      return;
+    }
+    if (group != null) {
+      group.recordCommit(candidate);
+    }
+    for (long dependentId : dependentIds.getOrDefault(viewId, List.of())) {
+      DependentPlanner dependent = requireNonNull(dependents.get(dependentId));
+      dependent
+          .getCandidates()
+          .addCandidate(candidate, older -> group != null && group.isTargetEpoch(older));
+      if (dependent.hasNewInput(findTargetCut(dependentId))) {
+        inputMillis.put(dependentId, context.clock().getMillis());
+        views.openEpoch(dependentId);
+      }
+    }
+  }
+
+  private @Nullable Cut findTargetCut(long viewId) {
+    CutGroup group = groupsByView.get(viewId);
+    return group == null ? null : group.findTargetCut(viewId, backloggedIds.contains(viewId));
+  }
+
+  /**
+   * Returns null while a dependent view waits for its first input epochs, and throws {@link
+   * TermflowException} if a suspended input rules them out.
+   */
+  public @Nullable EpochPlan planEpoch(Request request) {
+    long viewId = request.viewId();
+    boolean hasBacklog = backloggedIds.contains(viewId);
+    DependentPlanner dependent = dependents.get(viewId);
+    CutGroup group = groupsByView.get(viewId);
+    Cut cut = group == null ? null : group.findNextCut(viewId, hasBacklog);
+    EpochPlan plan;
+    if (dependent != null) {
+      plan = dependent.planEpoch(request, hasBacklog, findTargetCut(viewId), cut);
+    } else if (cut != null) {
+      plan =
+          new EpochPlan(
+              cut.timeMicros(), cut.freshMicros(), EpochInput.createBounded(cut.listOffsets()));
+    } else {
+      plan =
+          new EpochPlan(
+              views.getEpochTimeMicros(), context.loop().getWallMicros(), EpochInput.UNBOUNDED);
+    }
+    if (group != null
+        && cut != null
+        && plan != null
+        && Cut.create(plan.timeMicros(), 0, plan.input().requiredOffsets().stream())
+            .matchesCut(cut)) {
+      group.recordBarrier(viewId, cut);
+    }
+    return plan;
+  }
+
+  /** Returns the epochs of the view that a dependent may yet choose; an epoch may repeat. */
+  public List<CommittedEpoch> listCandidateEpochs(long viewId) {
+    return dependentIds.getOrDefault(viewId, List.of()).stream()
+        .flatMap(id -> requireNonNull(dependents.get(id)).getCandidates().streamEpochs(viewId))
+        .toList();
+  }
+}

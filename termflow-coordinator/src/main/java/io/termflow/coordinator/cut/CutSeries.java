@@ -1,0 +1,124 @@
+package io.termflow.coordinator.cut;
+
+import io.termflow.log.client.LogClient;
+import io.termflow.protocol.message.LogMessage.PartitionData;
+import io.termflow.protocol.message.LogMessage.PartitionRead;
+import io.termflow.protocol.model.PartitionRange;
+import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Produces the ascending cuts of one {@link CutGroup}, from the current ends of its tables. */
+final class CutSeries {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CutSeries.class);
+  private static final long MIN_TIMEOUT_MILLIS = 100;
+  private static final long MAX_TIMEOUT_MILLIS = 1000;
+
+  private final EventLoop loop;
+  private final LogClient log;
+  private final LongSupplier timeSource;
+  private final Consumer<Cut> onCut;
+  private final List<PartitionRead> reads = new ArrayList<>();
+  private List<PartitionRange> knownEnds = List.of();
+  private long timeoutMillis = MIN_TIMEOUT_MILLIS;
+  private boolean isFetching;
+  private boolean isOverdue;
+  private boolean isNextCutRequested;
+
+  CutSeries(
+      EventLoop loop,
+      LogClient log,
+      List<Relation.Table> tables,
+      LongSupplier timeSource,
+      Consumer<Cut> onCut) {
+    this.loop = loop;
+    this.log = log;
+    this.timeSource = timeSource;
+    this.onCut = onCut;
+    for (Relation.Table table : tables) {
+      for (int partition = 0; partition < table.partitionCount(); partition++) {
+        reads.add(new PartitionRead(table.id(), partition, PartitionRead.END, -1, List.of()));
+      }
+    }
+  }
+
+  /**
+   * Publishes a cut of the ends that the log reports after this call. While the log does not
+   * answer, cuts have a time but no offsets, so that no view waits for the sake of its dependents.
+   */
+  void requestCut() {
+    if (isOverdue || reads.isEmpty()) {
+      publishUnboundedCut();
+    } else if (isFetching) {
+      isNextCutRequested = true;
+    } else {
+      fetchEnds();
+    }
+  }
+
+  private void fetchEnds() {
+    isFetching = true;
+    long startMillis = loop.getMonotonicMillis();
+    long freshMicros = loop.getWallMicros();
+    EventLoop.Timer timeout =
+        loop.schedule(
+            timeoutMillis,
+            () -> {
+              isOverdue = true;
+              publishUnboundedCut();
+            });
+    Runnable finishFetch =
+        () -> {
+          timeout.cancel();
+          timeoutMillis =
+              Math.clamp(
+                  2 * (loop.getMonotonicMillis() - startMillis),
+                  MIN_TIMEOUT_MILLIS,
+                  MAX_TIMEOUT_MILLIS);
+          isFetching = false;
+          isOverdue = false;
+          if (isNextCutRequested) {
+            isNextCutRequested = false;
+            fetchEnds();
+          }
+        };
+    loop.observe(
+        log.fetch(reads),
+        response -> {
+          // After an unbounded cut, the views may have read beyond these ends.
+          if (!isOverdue) {
+            publishCut(response, freshMicros);
+          }
+          finishFetch.run();
+        },
+        failure -> {
+          LOGGER.warn("cannot read the end offsets for a cut: {}", failure.getMessage());
+          publishUnboundedCut();
+          finishFetch.run();
+        });
+  }
+
+  private void publishCut(List<PartitionData> response, long freshMicros) {
+    // Another replica may have reported later ends.
+    List<PartitionRange> ends = new ArrayList<>(knownEnds);
+    for (int index = 0; index < reads.size(); index++) {
+      PartitionRead read = reads.get(index);
+      ends.add(
+          new PartitionRange(read.tableId(), read.partition(), 0, response.get(index).endOffset()));
+    }
+    Cut cut = Cut.create(timeSource.getAsLong(), freshMicros, ends.stream());
+    knownEnds = cut.listOffsets();
+    onCut.accept(cut);
+  }
+
+  private void publishUnboundedCut() {
+    isNextCutRequested = false;
+    onCut.accept(new Cut(timeSource.getAsLong(), loop.getWallMicros(), Map.of()));
+  }
+}
