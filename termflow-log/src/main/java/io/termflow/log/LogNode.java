@@ -2,8 +2,9 @@ package io.termflow.log;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
-import io.termflow.log.client.RemoteLogClient;
+import io.termflow.core.budget.Budget;
 import io.termflow.log.limits.LogLimits;
+import io.termflow.log.limits.StatementMemory;
 import io.termflow.log.scan.FetchService;
 import io.termflow.log.scan.FilterRegistry;
 import io.termflow.log.state.BacklogCache;
@@ -20,7 +21,6 @@ import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeEnvironment;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** Starts a log server: one loop that orders the writes, and several that serve connections. */
 public final class LogNode {
@@ -88,10 +88,8 @@ public final class LogNode {
       LogLimits limits) {
     FilterRegistry filters = new FilterRegistry();
     BacklogCache backlog = new BacklogCache(limits.cacheBytes() / 2);
-    UploadBuffer.Budget uploadBudget =
-        new UploadBuffer.Budget(
-            Math.max(RemoteLogClient.MAX_STATEMENT_BYTES, environment.getMemoryBytes() / 8),
-            new AtomicLong());
+    Budget budget = environment.getMemoryBudget();
+    budget.createReservation("block_caches").setReservedBytes(limits.getBlockCacheBytes());
     List<NodeEnvironment.Acceptor> acceptors = new ArrayList<>();
     int loopCount = Math.clamp(environment.getProcessorCount() / 2, 2, MAX_REQUEST_LOOP_COUNT);
     for (int index = 0; index < loopCount; index++) {
@@ -103,7 +101,7 @@ public final class LogNode {
                   requestLoop,
                   replica,
                   new FetchService(requestLoop, replica.getState(), filters, backlog),
-                  uploadBudget)));
+                  new UploadBuffer(() -> new StatementMemory(budget, limits)))));
     }
     Address address = environment.listen(acceptors);
     loop.execute(() -> replica.joinGroup(consensus, address));

@@ -13,6 +13,7 @@ import io.termflow.log.state.LogState;
 import io.termflow.log.state.PartitionBounds;
 import io.termflow.log.storage.LocalJournal;
 import io.termflow.log.storage.SegmentStores;
+import io.termflow.log.table.PageCache;
 import io.termflow.protocol.client.CoordinatorClient;
 import io.termflow.protocol.message.LogMessage.GetLogProgress;
 import io.termflow.protocol.message.LogMessage.LogProgress;
@@ -63,6 +64,7 @@ final class LogReplica implements ConsensusGroup.StateMachine {
   private final LogState state;
   private final ReadLease lease;
   private final DiskSpace diskSpace;
+  private final PageCache pageCache;
   private List<Address> peers = List.of();
   private LogState.StoreRecovery recovery = this::verifyStore;
   private volatile @Nullable ConsensusGroup group;
@@ -86,6 +88,9 @@ final class LogReplica implements ConsensusGroup.StateMachine {
     state = new LogState(stores, limits.cacheBytes());
     lease = new ReadLease(loop, state);
     diskSpace = new DiskSpace(loop, environment.getDisk(), limits);
+    pageCache =
+        new PageCache(
+            environment.getDisk(), environment.getMemoryBudget(), limits.keyedTableBytes());
   }
 
   /** Starts recovery. {@code address} is this server's entry in the configured log servers. */
@@ -214,7 +219,8 @@ final class LogReplica implements ConsensusGroup.StateMachine {
     handleStepDown();
     leaderTerm = term;
     leader =
-        new LogLeader(loop, requireNonNull(group), term, state, coordinator, diskSpace, limits);
+        new LogLeader(
+            loop, requireNonNull(group), term, state, coordinator, diskSpace, pageCache, limits);
     if (peers.isEmpty()) {
       lease.grantPermanently();
     }

@@ -5,7 +5,6 @@ import io.termflow.core.TermflowException;
 import io.termflow.log.leader.LogLeader;
 import io.termflow.log.leader.Statement;
 import io.termflow.log.scan.FetchService;
-import io.termflow.log.state.LogState;
 import io.termflow.log.state.ReadPlan;
 import io.termflow.protocol.message.LogMessage.CopyBlocks;
 import io.termflow.protocol.message.LogMessage.FetchPartitions;
@@ -36,12 +35,11 @@ final class RequestHandler implements Connection.Handler {
   private final FetchService fetches;
   private final UploadBuffer uploads;
 
-  RequestHandler(
-      EventLoop loop, LogReplica replica, FetchService fetches, UploadBuffer.Budget uploadBudget) {
+  RequestHandler(EventLoop loop, LogReplica replica, FetchService fetches, UploadBuffer uploads) {
     this.loop = loop;
     this.replica = replica;
     this.fetches = fetches;
-    uploads = new UploadBuffer(uploadBudget);
+    this.uploads = uploads;
   }
 
   @Override
@@ -55,7 +53,7 @@ final class RequestHandler implements Connection.Handler {
                       new FetchedPartitions(fetched.partitions(), replica.getReadPenaltyMillis()));
       case WriteStatement write -> writeStatement(connection, write);
       case UploadPiece piece -> {
-        uploads.addPiece(connection, piece);
+        uploads.addPiece(connection, piece.uploadId(), piece.bytes());
         yield CompletableFuture.completedFuture(Message.DONE);
       }
       case GetLogOffsets offsets ->
@@ -109,17 +107,18 @@ final class RequestHandler implements Connection.Handler {
 
   private CompletableFuture<WriteResult> writeStatement(
       Connection connection, WriteStatement request) {
-    List<byte[]> pieces = uploads.removePieces(connection, request.uploadId());
-    if (pieces == null) {
-      return submitStatement(Statement.validateRequest(request, request.lastPiece()));
-    }
-    long byteCount = UploadBuffer.countBytes(pieces);
-    return loop.runBlocking(
-            () ->
-                Statement.validateRequest(
-                    request, LogState.joinPieces(pieces, request.lastPiece())))
+    UploadBuffer.Upload upload =
+        uploads.finishUpload(connection, request.uploadId(), request.lastPiece());
+    CompletableFuture<Statement> validated =
+        upload.pieces().size() == 1
+            ? CompletableFuture.completedFuture(upload)
+                .thenApply(
+                    _ -> Statement.validateRequest(request, upload.pieces(), upload.memory()))
+            : loop.runBlocking(
+                () -> Statement.validateRequest(request, upload.pieces(), upload.memory()));
+    return validated
         .thenCompose(this::submitStatement)
-        .whenComplete((_, _) -> uploads.releaseBytes(byteCount));
+        .whenComplete((_, _) -> upload.memory().close());
   }
 
   private CompletableFuture<WriteResult> submitStatement(Statement statement) {

@@ -1,65 +1,53 @@
 package io.termflow.log;
 
-import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
-import io.termflow.protocol.message.LogMessage.UploadPiece;
+import io.termflow.log.limits.StatementMemory;
 import io.termflow.protocol.runtime.Connection;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 
 /** The pieces of large statements that the connections of one loop have sent so far. */
 final class UploadBuffer {
-  /** Bounds the uploads of all loops together. */
-  record Budget(long capacityBytes, AtomicLong usedBytes) {}
+  record Upload(List<byte[]> pieces, StatementMemory memory) {}
 
-  private final Budget budget;
-  private final IdentityHashMap<Connection, Map<Long, List<byte[]>>> uploads =
-      new IdentityHashMap<>();
+  private final Supplier<StatementMemory> memoryFactory;
+  private final IdentityHashMap<Connection, Map<Long, Upload>> uploads = new IdentityHashMap<>();
 
-  UploadBuffer(Budget budget) {
-    this.budget = budget;
+  UploadBuffer(Supplier<StatementMemory> memoryFactory) {
+    this.memoryFactory = memoryFactory;
   }
 
   /** A refusal discards the whole upload. */
-  void addPiece(Connection connection, UploadPiece piece) {
-    List<byte[]> pieces =
-        uploads
-            .computeIfAbsent(connection, _ -> new HashMap<>())
-            .computeIfAbsent(piece.uploadId(), _ -> new ArrayList<>());
-    pieces.add(piece.bytes());
-    if (budget.usedBytes().addAndGet(piece.bytes().length) > budget.capacityBytes()) {
-      releaseBytes(countBytes(removePieces(connection, piece.uploadId())));
-      throw new TermflowException(
-          SqlState.CANNOT_CONNECT_NOW,
-          "large statements in progress fill the log server's buffer of "
-              + budget.capacityBytes()
-              + " bytes");
-    }
+  void addPiece(Connection connection, long uploadId, byte[] piece) {
+    Upload upload = finishUpload(connection, uploadId, piece);
+    uploads.computeIfAbsent(connection, _ -> new HashMap<>()).put(uploadId, upload);
   }
 
-  /** Returns null if nothing was uploaded. The caller releases the bytes of the pieces. */
-  @Nullable List<byte[]> removePieces(Connection connection, long uploadId) {
-    Map<Long, List<byte[]>> connectionUploads = uploads.get(connection);
-    return connectionUploads == null ? null : connectionUploads.remove(uploadId);
+  /** Returns the pieces so far, if any, and {@code lastPiece}. The caller closes their memory. */
+  Upload finishUpload(Connection connection, long uploadId, byte[] lastPiece) {
+    Map<Long, Upload> connectionUploads = uploads.get(connection);
+    Upload upload = connectionUploads == null ? null : connectionUploads.remove(uploadId);
+    if (upload == null) {
+      upload = new Upload(new ArrayList<>(), memoryFactory.get());
+    }
+    try {
+      upload.memory().reserveRows(lastPiece.length);
+    } catch (TermflowException refusal) {
+      upload.memory().close();
+      throw refusal;
+    }
+    upload.pieces().add(lastPiece);
+    return upload;
   }
 
   void discardUploads(Connection connection) {
-    Map<Long, List<byte[]>> connectionUploads = uploads.remove(connection);
+    Map<Long, Upload> connectionUploads = uploads.remove(connection);
     if (connectionUploads != null) {
-      connectionUploads.values().forEach(pieces -> releaseBytes(countBytes(pieces)));
+      connectionUploads.values().forEach(upload -> upload.memory().close());
     }
-  }
-
-  void releaseBytes(long byteCount) {
-    budget.usedBytes().addAndGet(-byteCount);
-  }
-
-  static long countBytes(@Nullable List<byte[]> pieces) {
-    return pieces == null ? 0 : pieces.stream().mapToLong(piece -> piece.length).sum();
   }
 }

@@ -27,6 +27,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -128,6 +129,51 @@ class KeyedTableTest {
     assertEquals(
         toWeights(Map.of(1L, 600L)),
         SimulatedLog.sumWeights(new HashMap<>(), log.fetchPartition(TABLE, 0)));
+  }
+
+  @Test
+  void keepsRowsThatExceedItsMemoryOnDisk() {
+    SimulatedLog log = new SimulatedLog(1, 1);
+    Map<Long, Long> expected = new HashMap<>();
+    for (long firstId = 0; firstId < 10; firstId++) {
+      List<Long> ids = LongStream.iterate(firstId, id -> id + 10).limit(2_000).boxed().toList();
+      log.await(log.client.write(TABLE, createInsert(ids, 5, null), null));
+      ids.forEach(id -> expected.put(id, id > 9_999 ? 6L : 5L));
+    }
+    assertEquals(1, log.servers.getFirst().getDisk().listFiles("pages").size());
+    assertEquals(
+        SqlState.UNIQUE_VIOLATION,
+        log.awaitError(log.client.write(TABLE, createInsert(List.of(3L), 5, null), null)));
+    log.restartAfterPowerLoss();
+    Mutation update =
+        new UpdateRows(ScanTest.compare(">", ID, 9_999), List.of(ID, LABEL, add(AMOUNT, 1)), "UTC");
+    assertEquals(10_000, log.await(log.client.write(TABLE, update, null)).rowCount());
+    Mutation delete = new DeleteRows(ScanTest.compare("<", ID, 5_000), "UTC");
+    assertEquals(5_000, log.await(log.client.write(TABLE, delete, null)).rowCount());
+    expected.keySet().removeIf(id -> id < 5_000);
+    assertEquals(
+        toWeights(expected),
+        SimulatedLog.sumWeights(new HashMap<>(), log.fetchPartition(TABLE, 0)));
+  }
+
+  @Test
+  void refusesAnUpdateThatExceedsTheMemoryBudget() {
+    SimulatedLog log = new SimulatedLog(1, 3);
+    log.servers.forEach(server -> server.setMemoryBytes(24 << 20));
+    log.restartAfterPowerLoss();
+    log.insertRows(TABLE, 0, 10_000);
+    Expression largeLabel = new Expression.Literal(Value.of("x".repeat(3_000)), DataType.TEXT);
+    for (int attempt = 0; attempt < 3; attempt++) {
+      assertEquals(
+          SqlState.OUT_OF_MEMORY,
+          log.awaitError(
+              log.client.write(
+                  TABLE, new UpdateRows(null, List.of(ID, largeLabel, AMOUNT), "UTC"), null)));
+    }
+    assertEquals(
+        SimulatedLog.createRows(0, 10_000), SimulatedLog.listRows(log.fetchPartition(TABLE, 0)));
+    assertEquals(
+        10_000, log.await(log.client.write(TABLE, new DeleteRows(null, "UTC"), null)).rowCount());
   }
 
   private static void checkHistory(long seed, int serverCount) {

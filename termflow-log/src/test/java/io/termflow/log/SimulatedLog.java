@@ -44,7 +44,7 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedLog implements CoordinatorClient {
   static final long TIMEOUT_MILLIS = 120_000;
   static final LogLimits SMALL_LIMITS =
-      new LogLimits(8 << 10, 16 << 10, 300 << 10, 4 << 10, 40, 1 << 24, 1 << 20, 2 << 20, 500);
+      new LogLimits(8 << 10, 16 << 10, 300 << 10, 4 << 10, 40, 64 << 10, 1 << 20, 2 << 20, 500);
 
   final SimulatedCluster cluster;
   final List<SimulatedMachine> servers = new ArrayList<>();

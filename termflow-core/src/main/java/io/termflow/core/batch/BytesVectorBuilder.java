@@ -1,5 +1,6 @@
 package io.termflow.core.batch;
 
+import io.termflow.core.budget.TemporaryMemory;
 import java.util.Arrays;
 
 /**
@@ -94,7 +95,9 @@ public final class BytesVectorBuilder extends VectorBuilder {
     }
     int dataEnd = Math.addExact(offsets[entryCount], end - start);
     if (dataEnd > data.length) {
-      data = Arrays.copyOf(data, Math.max(dataEnd, data.length * 2));
+      int capacity = Math.max(dataEnd, data.length * 2);
+      TemporaryMemory.reserveBytes(capacity);
+      data = Arrays.copyOf(data, capacity);
     }
     if (entryCount + 1 == offsets.length) {
       offsets = Arrays.copyOf(offsets, offsets.length * 2);

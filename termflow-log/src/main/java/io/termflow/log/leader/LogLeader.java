@@ -7,6 +7,7 @@ import io.termflow.log.state.LogCommand;
 import io.termflow.log.state.LogState;
 import io.termflow.log.state.PartitionBounds;
 import io.termflow.log.storage.PartitionId;
+import io.termflow.log.table.PageCache;
 import io.termflow.protocol.client.CoordinatorClient;
 import io.termflow.protocol.message.LogMessage.GetLogOffsets;
 import io.termflow.protocol.message.LogMessage.LogOffsets;
@@ -47,6 +48,7 @@ public final class LogLeader {
       LogState state,
       CoordinatorClient coordinator,
       DiskSpace diskSpace,
+      PageCache pageCache,
       LogLimits limits) {
     this.loop = loop;
     this.group = group;
@@ -54,7 +56,7 @@ public final class LogLeader {
     this.state = state;
     this.limits = limits;
     appender = new CommandAppender(loop, group, term);
-    writer = new StatementWriter(loop, state, appender, diskSpace, limits);
+    writer = new StatementWriter(loop, state, appender, diskSpace, pageCache, limits);
     retention = new RetentionPlanner(loop, state, coordinator, diskSpace);
     var _ = appender.submitCommand(new LogCommand.DiscardPieces());
     loop.schedule(limits.retentionIntervalMillis(), this::applyRetention);
@@ -62,6 +64,7 @@ public final class LogLeader {
 
   public void stopLeading() {
     isStopped = true;
+    writer.removeTables();
   }
 
   public CompletableFuture<WriteResult> writeStatement(Statement statement) {

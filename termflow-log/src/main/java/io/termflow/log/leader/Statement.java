@@ -3,7 +3,9 @@ package io.termflow.log.leader;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.log.client.EncodedBatches;
+import io.termflow.log.limits.StatementMemory;
 import io.termflow.log.state.LogCommand.ProducerKey;
+import io.termflow.log.state.LogState;
 import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import io.termflow.protocol.message.LogMessage.InsertRows;
 import io.termflow.protocol.message.LogMessage.RecordWriteId;
@@ -11,12 +13,21 @@ import io.termflow.protocol.message.LogMessage.WriteStatement;
 import io.termflow.protocol.model.Relation;
 import java.util.List;
 
-/** A write request with its whole payload, checked against the table's definition. */
-public record Statement(WriteStatement request, byte[] payload, List<EncodedBatch> input) {
+/**
+ * A write request with its whole payload, checked against the table's definition.
+ *
+ * @param rowCount the number of rows in {@code payload}
+ */
+public record Statement(
+    WriteStatement request, byte[] payload, long rowCount, StatementMemory memory) {
   private static final int MAX_PRODUCER_LENGTH = 256;
 
-  /** Refuses anything that could not be applied once it is committed. */
-  public static Statement validateRequest(WriteStatement request, byte[] payload) {
+  /** Refuses anything that could not be applied once it is committed. It empties {@code pieces}. */
+  public static Statement validateRequest(
+      WriteStatement request, List<byte[]> pieces, StatementMemory memory) {
+    byte[] lastPiece = pieces.removeLast();
+    byte[] payload = LogState.joinPieces(pieces.isEmpty() ? null : pieces, lastPiece);
+    pieces.clear();
     Relation.Table table = request.table();
     int partitionCount = table.primaryKey().isEmpty() ? table.partitionCount() : 1;
     if (request.partition() < 0 || request.partition() >= partitionCount) {
@@ -55,7 +66,8 @@ public record Statement(WriteStatement request, byte[] payload, List<EncodedBatc
                 + "\"");
       }
     }
-    return new Statement(request, payload, input);
+    return new Statement(
+        request, payload, input.stream().mapToLong(EncodedBatch::rowCount).sum(), memory);
   }
 
   Relation.Table getTable() {

@@ -9,8 +9,8 @@ import io.termflow.log.state.LogState;
 import io.termflow.log.state.ProducerTable;
 import io.termflow.log.storage.PartitionId;
 import io.termflow.log.table.KeyedTable;
+import io.termflow.log.table.PageCache;
 import io.termflow.protocol.message.LogMessage.Continuation;
-import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import io.termflow.protocol.message.LogMessage.Mutation;
 import io.termflow.protocol.message.LogMessage.RecordWriteId;
 import io.termflow.protocol.message.LogMessage.WriteId;
@@ -22,8 +22,11 @@ import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.runtime.EventLoop;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +50,7 @@ final class StatementWriter {
   private final LogState state;
   private final CommandAppender appender;
   private final DiskSpace diskSpace;
+  private final PageCache pageCache;
   private final LogLimits limits;
   private final Map<ProducerKey, CompletableFuture<Done>> writesInProgress = new HashMap<>();
   private final Map<Long, TableQueue> tableQueues = new HashMap<>();
@@ -57,11 +61,13 @@ final class StatementWriter {
       LogState state,
       CommandAppender appender,
       DiskSpace diskSpace,
+      PageCache pageCache,
       LogLimits limits) {
     this.loop = loop;
     this.state = state;
     this.appender = appender;
     this.diskSpace = diskSpace;
+    this.pageCache = pageCache;
     this.limits = limits;
   }
 
@@ -85,7 +91,20 @@ final class StatementWriter {
   }
 
   void removeTable(long tableId) {
-    tableQueues.remove(tableId);
+    TableQueue queue = tableQueues.remove(tableId);
+    if (queue != null) {
+      var _ =
+          queue.lastSubmitted.thenRun(
+              () -> {
+                if (queue.table != null) {
+                  var _ = loop.runBlocking(Executors.callable(queue.table::close, Message.DONE));
+                }
+              });
+    }
+  }
+
+  void removeTables() {
+    List.copyOf(tableQueues.keySet()).forEach(this::removeTable);
   }
 
   private CompletableFuture<WriteResult> startStatement(Statement statement) {
@@ -103,10 +122,9 @@ final class StatementWriter {
     CompletableFuture<Submission> submitted;
     if (statement.getTable().primaryKey().isEmpty()) {
       long rowCount =
-          statement.request().mutation() instanceof RecordWriteId id ? id.rowCount() : 0;
-      for (EncodedBatch batch : statement.input()) {
-        rowCount += batch.rowCount();
-      }
+          statement.request().mutation() instanceof RecordWriteId id
+              ? id.rowCount()
+              : statement.rowCount();
       submitted =
           submitPieces(
               statement,
@@ -227,8 +245,14 @@ final class StatementWriter {
   private CompletableFuture<KeyedTable.Outcome> executeKeyedStatement(
       TableQueue queue, Statement statement) {
     KeyedTable table = queue.table;
-    if (table == null) {
-      return loop.runBlocking(() -> new KeyedTable(statement.getTable(), state, limits))
+    if (table == null || table.isClosed()) {
+      // The table is loaded from the log, so the statements before this one must be applied.
+      return appender
+          .submitCommand(new LogCommand.NoOperation())
+          .thenCompose(
+              _ ->
+                  loop.runBlocking(
+                      () -> new KeyedTable(statement.getTable(), state, pageCache, limits)))
           .thenCompose(
               loaded -> {
                 queue.table = loaded;
@@ -236,9 +260,12 @@ final class StatementWriter {
               });
     }
     Mutation mutation = statement.request().mutation();
-    return table.isQuick(mutation, statement.input())
-        ? CompletableFuture.completedFuture(table.executeStatement(mutation, statement.input()))
-        : loop.runBlocking(() -> table.executeStatement(mutation, statement.input()));
+    Supplier<KeyedTable.Outcome> execution =
+        () -> table.executeStatement(mutation, statement.payload(), statement.memory());
+    KeyedTable.Outcome outcome = table.runIfQuick(mutation, statement.rowCount(), execution);
+    return outcome != null
+        ? CompletableFuture.completedFuture(outcome)
+        : loop.runBlocking(execution::get);
   }
 
   /** An error can depend on uncommitted rows, so it is reported only once those are committed. */

@@ -11,7 +11,8 @@ import io.termflow.protocol.runtime.ConsensusGroup;
  * @param pieceBytes a larger statement is journaled in several entries
  * @param minCompactionRowCount a table with a primary key is compacted after at least this many
  *     changes
- * @param keyedTableBytes the memory for the rows of one table with a primary key
+ * @param keyedTableBytes the memory for the rows of all tables with a primary key; the rest is on
+ *     disk
  * @param reservedDiskBytes with less free space, writes are refused
  * @param shortDiskBytes with less free space, retention ignores suspended and stalled views
  */
@@ -30,12 +31,17 @@ public record LogLimits(
     return new LogLimits(
         32 << 20,
         ConsensusGroup.SNAPSHOT_INTERVAL_BYTES,
-        Math.min(memoryBytes / 6, 384 << 20),
+        Math.min(memoryBytes / 8, 384 << 20),
         1 << 20,
         1 << 16,
-        Math.min(memoryBytes / 4, 1 << 30),
+        memoryBytes / 8,
         512 << 20,
         2L << 30,
         2_000);
+  }
+
+  /** Returns the memory for recent blocks and for those read from disk. */
+  public long getBlockCacheBytes() {
+    return cacheBytes + cacheBytes / 2;
   }
 }

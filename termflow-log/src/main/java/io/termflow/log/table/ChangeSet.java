@@ -5,6 +5,7 @@ import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Value;
 import io.termflow.core.batch.Vector;
+import io.termflow.core.budget.TemporaryMemory;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.CompiledExpression;
 import io.termflow.dataflow.expression.CompiledPredicate;
@@ -12,6 +13,7 @@ import io.termflow.dataflow.expression.ExpressionCompiler;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.value.ValueFormat;
 import io.termflow.log.client.EncodedBatches;
+import io.termflow.log.limits.StatementMemory;
 import io.termflow.protocol.message.LogMessage.ConflictAction;
 import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import io.termflow.protocol.model.Relation;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.StringJoiner;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,11 +36,13 @@ final class ChangeSet {
   private final KeyedRows rows;
   private final Relation.Table table;
   private final ZoneId zone;
+  private final StatementMemory memory;
   private final NavigableSet<Value[]> removed;
   private final NavigableSet<Value[]> added;
   private long affectedRowCount;
 
-  ChangeSet(KeyedRows rows, String timeZone) {
+  ChangeSet(KeyedRows rows, String timeZone, StatementMemory memory) {
+    this.memory = memory;
     this.rows = rows;
     table = rows.getTable();
     zone = ZoneId.of(timeZone);
@@ -71,7 +76,7 @@ final class ChangeSet {
         checkNotNull(row);
         Value[] existing = removed.contains(row) ? null : rows.findRow(row);
         if (onConflict == null || (existing == null && !added.contains(row))) {
-          addRow(row);
+          addRow(reserveRow(row));
           affectedRowCount++;
         } else if (!newValues.isEmpty()) {
           if (existing == null) {
@@ -86,9 +91,9 @@ final class ChangeSet {
           List<Value> pair = new ArrayList<>(Arrays.asList(existing));
           pair.addAll(Arrays.asList(row));
           Batch input = Batch.fromRows(pairTypes, List.of(pair));
-          if (filter == null || filter.selectRows(input, 0, new int[1]) == 1) {
-            removed.add(existing);
-            addRow(KeyedRows.copyRow(evaluateValues(newValues, input), 0));
+          if (filter == null || selectRows(filter, input, new int[1]) == 1) {
+            removed.add(reserveRow(existing));
+            addRow(reserveRow(KeyedRows.copyRow(evaluateValues(newValues, input), 0)));
             affectedRowCount++;
           }
         }
@@ -101,27 +106,31 @@ final class ChangeSet {
    */
   void replaceRows(@Nullable Expression filter, List<Expression> newValues) {
     List<Value[]> keys = KeyLookup.findKeys(table, filter);
-    Collection<Value[]> candidates = rows.getRows();
+    Consumer<Consumer<Value[]>> candidates = rows::forEachRow;
     if (keys != null) {
-      candidates = rows.createKeySet();
-      keys.stream().map(rows::findRow).filter(Objects::nonNull).forEach(candidates::add);
+      Collection<Value[]> matches = rows.createKeySet();
+      keys.stream()
+          .map(rows::findRow)
+          .filter(Objects::nonNull)
+          .map(this::reserveRow)
+          .forEach(matches::add);
+      candidates = matches::forEach;
     }
     CompiledPredicate predicate = compileFilter(filter);
     List<CompiledExpression> evaluators = compileValues(newValues);
     List<Value[]> replacements = new ArrayList<>();
-    KeyedRows.forEachBatch(
+    RowBatcher.forEachBatch(
+        table,
         candidates,
-        table.getColumnTypes(),
         (batch, batchRows) -> {
           int[] selected = IntStream.range(0, batch.rowCount()).toArray();
-          int count =
-              predicate == null ? selected.length : predicate.selectRows(batch, 0, selected);
+          int count = predicate == null ? selected.length : selectRows(predicate, batch, selected);
           List<Vector> columns =
               count == 0 ? List.of() : evaluateValues(evaluators, batch.gather(selected, count));
           for (int index = 0; index < count; index++) {
-            removed.add(batchRows.get(selected[index]));
+            removed.add(reserveRow(batchRows.get(selected[index])));
             if (!columns.isEmpty()) {
-              replacements.add(KeyedRows.copyRow(columns, index));
+              replacements.add(reserveRow(KeyedRows.copyRow(columns, index)));
             }
           }
         });
@@ -183,7 +192,19 @@ final class ChangeSet {
     return values.stream().map(value -> ExpressionCompiler.compile(value, zone)).toList();
   }
 
-  private static List<Vector> evaluateValues(List<CompiledExpression> evaluators, Batch input) {
-    return evaluators.stream().map(evaluator -> evaluator.evaluate(input, 0)).toList();
+  private Value[] reserveRow(Value[] row) {
+    memory.reserveBytes(KeyedRows.estimateBytes(row));
+    return row;
+  }
+
+  private int selectRows(CompiledPredicate predicate, Batch input, int[] selectedRows) {
+    return TemporaryMemory.runStep(
+        memory::reserveBytes, () -> predicate.selectRows(input, 0, selectedRows));
+  }
+
+  private List<Vector> evaluateValues(List<CompiledExpression> evaluators, Batch input) {
+    return TemporaryMemory.runStep(
+        memory::reserveBytes,
+        () -> evaluators.stream().map(evaluator -> evaluator.evaluate(input, 0)).toList());
   }
 }

@@ -1,56 +1,110 @@
 package io.termflow.log.table;
 
+import static java.util.Objects.requireNonNull;
+
 import io.termflow.core.Checks;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Value;
 import io.termflow.core.batch.Vector;
-import io.termflow.core.type.DataType;
+import io.termflow.core.codec.BatchCodec;
+import io.termflow.core.codec.ByteReader;
+import io.termflow.core.codec.ByteWriter;
 import io.termflow.dataflow.value.ValueOrder;
 import io.termflow.protocol.model.Relation;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
-import java.util.Iterator;
+import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BiConsumer;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The current rows of a table with a primary key, ordered by SQL comparison of that key. */
+/**
+ * The current rows of a table with a primary key, ordered by SQL comparison of that key. They are
+ * in pages of consecutive keys, and the least recently used pages go to a {@link PageFile}. Only
+ * the lowest key of each page stays in memory. Callers hold {@link #lock}.
+ */
 final class KeyedRows {
+  private static final long MAX_PAGE_BYTES = 16 << 10;
+
+  /**
+   * It has {@code rows} while it is in memory, and a {@code slot} while the file's copy is valid.
+   */
+  private static final class Page {
+    @Nullable List<Value[]> rows;
+    PageFile.@Nullable Slot slot;
+    long byteCount;
+
+    Page(List<Value[]> rows) {
+      this.rows = rows;
+      rows.forEach(row -> byteCount += estimateBytes(row));
+    }
+  }
+
+  /** Excludes the threads of other tables, which evict this table's pages. */
+  final ReentrantLock lock = new ReentrantLock();
+
   private final Relation.Table table;
   private final int[] keyColumns;
   private final ValueOrder[] keyOrders;
-  private final NavigableMap<Value[], Value[]> rows = new TreeMap<>(this::compareKeys);
-  private long byteCount;
+  private final PageCache cache;
+  private final PageFile file;
 
-  KeyedRows(Relation.Table table) {
+  /** Holds the keys below those of {@code pagesByLowestKey}. */
+  private final Page firstPage = new Page(new ArrayList<>());
+
+  private final NavigableMap<Value[], Page> pagesByLowestKey = new TreeMap<>(this::compareKeys);
+  private final LinkedHashSet<Page> residentPages = new LinkedHashSet<>(List.of(firstPage));
+  private long rowCount;
+
+  /** Other threads read it without the lock, only to choose a table to evict from. */
+  private long residentBytes;
+
+  KeyedRows(Relation.Table table, PageCache cache) {
     this.table = table;
+    this.cache = cache;
     keyColumns = table.primaryKey().stream().mapToInt(Integer::intValue).toArray();
     keyOrders =
         table.primaryKey().stream()
             .map(column -> ValueOrder.of(table.columns().get(column).type()))
             .toArray(ValueOrder[]::new);
+    file = cache.addTable(this);
   }
 
   Relation.Table getTable() {
     return table;
   }
 
-  long getByteCount() {
-    return byteCount;
+  long getRowCount() {
+    return rowCount;
   }
 
-  Collection<Value[]> getRows() {
-    return rows.values();
+  long getResidentBytes() {
+    return residentBytes;
+  }
+
+  /** Returns whether every row is in memory, with room for more. */
+  boolean isResident() {
+    return residentPages.size() > pagesByLowestKey.size() && !cache.isFull();
+  }
+
+  /** Visits the rows in key order. {@code consumer} must not change the table. */
+  void forEachRow(Consumer<Value[]> consumer) {
+    loadRows(firstPage).forEach(consumer);
+    pagesByLowestKey.values().forEach(page -> loadRows(page).forEach(consumer));
   }
 
   /** Returns the row that has the key of {@code probe}, whose other columns are ignored. */
   Value @Nullable [] findRow(Value[] probe) {
-    return rows.get(probe);
+    List<Value[]> rows = loadRows(findPage(probe));
+    int index = Collections.binarySearch(rows, probe, this::compareKeys);
+    return index < 0 ? null : rows.get(index);
   }
 
   /** Returns an empty set in which rows with equal keys are equal. */
@@ -59,14 +113,62 @@ final class KeyedRows {
   }
 
   void addRow(Value[] row) {
-    Checks.checkState(rows.put(row, row) == null, "the log adds a primary key that exists");
-    byteCount += estimateBytes(row);
+    Page page = findPage(row);
+    List<Value[]> rows = loadRows(page);
+    int index = -1 - Collections.binarySearch(rows, row, this::compareKeys);
+    Checks.checkState(index >= 0, "the log adds a primary key that exists");
+    rows.add(index, row);
+    rowCount++;
+    recordChange(page, estimateBytes(row));
+    if (page.byteCount > MAX_PAGE_BYTES && rows.size() > 1) {
+      splitPage(page, rows);
+    }
   }
 
   void removeRow(Value[] row) {
-    Checks.checkState(
-        rows.remove(row) != null, "the log removes a primary key that does not exist");
-    byteCount -= estimateBytes(row);
+    Page page = findPage(row);
+    List<Value[]> rows = loadRows(page);
+    int index = Collections.binarySearch(rows, row, this::compareKeys);
+    Checks.checkState(index >= 0, "the log removes a primary key that does not exist");
+    rowCount--;
+    recordChange(page, -estimateBytes(rows.remove(index)));
+    if (rows.isEmpty() && page != firstPage) {
+      pagesByLowestKey.remove(pagesByLowestKey.floorKey(row));
+      residentPages.remove(page);
+    }
+  }
+
+  /** May be called from any thread. The most recently used page always stays. */
+  boolean tryEvictPage() {
+    if (!lock.tryLock()) {
+      return false;
+    }
+    try {
+      if (residentPages.size() <= 1) {
+        return false;
+      }
+      Page page = residentPages.getFirst();
+      if (page.slot == null) {
+        ByteWriter output = new ByteWriter((int) page.byteCount);
+        BatchCodec.writeBatch(output, RowBatcher.createBatch(table, requireNonNull(page.rows)));
+        page.slot = file.writePage(output);
+      }
+      residentPages.remove(page);
+      page.rows = null;
+      addResidentBytes(-page.byteCount);
+      return true;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Releases the memory and deletes the file. */
+  void discardRows() {
+    cache.removeTable(this);
+    addResidentBytes(-residentBytes);
+    residentPages.clear();
+    pagesByLowestKey.clear();
+    file.deleteFile();
   }
 
   static long estimateBytes(Value[] row) {
@@ -83,16 +185,53 @@ final class KeyedRows {
     return values;
   }
 
-  /** Converts {@code source} to batches, and passes each with its rows to {@code consumer}. */
-  static void forEachBatch(
-      Collection<Value[]> source, List<DataType> types, BiConsumer<Batch, List<Value[]>> consumer) {
-    for (Iterator<Value[]> iterator = source.iterator(); iterator.hasNext(); ) {
-      List<Value[]> chunk = new ArrayList<>();
-      while (iterator.hasNext() && chunk.size() < Batch.TARGET_ROW_COUNT) {
-        chunk.add(iterator.next());
+  private Page findPage(Value[] probe) {
+    Map.Entry<Value[], Page> entry = pagesByLowestKey.floorEntry(probe);
+    return entry == null ? firstPage : entry.getValue();
+  }
+
+  /** The page stays in memory until the next call. */
+  private List<Value[]> loadRows(Page page) {
+    List<Value[]> rows = page.rows;
+    if (rows == null) {
+      Batch batch = BatchCodec.readBatch(new ByteReader(file.readPage(requireNonNull(page.slot))));
+      rows = new ArrayList<>(batch.rowCount());
+      for (int row = 0; row < batch.rowCount(); row++) {
+        rows.add(copyRow(batch.columns(), row));
       }
-      consumer.accept(Batch.fromRows(types, chunk.stream().map(Arrays::asList).toList()), chunk);
+      page.rows = rows;
+      addResidentBytes(page.byteCount);
     }
+    residentPages.addLast(page);
+    cache.evictExcess(this);
+    return rows;
+  }
+
+  private void recordChange(Page page, long byteCount) {
+    if (page.slot != null) {
+      file.releaseSlot(page.slot);
+      page.slot = null;
+    }
+    page.byteCount += byteCount;
+    addResidentBytes(byteCount);
+  }
+
+  private void splitPage(Page page, List<Value[]> rows) {
+    List<Value[]> upperRows = rows.subList(rows.size() / 2, rows.size());
+    Value[] lowestKey = new Value[table.columns().size()];
+    for (int column : keyColumns) {
+      lowestKey[column] = upperRows.getFirst()[column];
+    }
+    Page upper = new Page(new ArrayList<>(upperRows));
+    upperRows.clear();
+    page.byteCount -= upper.byteCount;
+    pagesByLowestKey.put(lowestKey, upper);
+    residentPages.addLast(upper);
+  }
+
+  private void addResidentBytes(long byteCount) {
+    residentBytes += byteCount;
+    cache.addResidentBytes(byteCount);
   }
 
   private int compareKeys(Value[] left, Value[] right) {

@@ -6,6 +6,7 @@ import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Value;
 import io.termflow.log.client.EncodedBatches;
 import io.termflow.log.limits.LogLimits;
+import io.termflow.log.limits.StatementMemory;
 import io.termflow.log.state.Block;
 import io.termflow.log.state.LogState;
 import io.termflow.log.state.PartitionBounds;
@@ -20,14 +21,19 @@ import io.termflow.protocol.message.LogMessage.UpdateRows;
 import io.termflow.protocol.model.Relation;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Executes statements on a table with a primary key, on one thread at a time. Only the leader has
  * one: it is built from the log, and runs ahead of it by the statements that are not committed yet.
  */
 public final class KeyedTable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(KeyedTable.class);
   private static final int MAX_QUICK_ROW_COUNT = 256;
   private static final long LOAD_STEP_BYTES = 8 << 20;
 
@@ -38,12 +44,46 @@ public final class KeyedTable {
   private final Relation.Table table;
   private final LogLimits limits;
   private long changeCountSinceBase;
+  private volatile boolean isClosed;
 
   /** Reads the rows from the log, which blocks. No statement on the table may be in progress. */
-  public KeyedTable(Relation.Table table, LogState state, LogLimits limits) {
+  public KeyedTable(Relation.Table table, LogState state, PageCache cache, LogLimits limits) {
     this.table = table;
     this.limits = limits;
-    rows = new KeyedRows(table);
+    rows = new KeyedRows(table, cache);
+    changeRows(() -> loadRows(state));
+  }
+
+  /** Returns whether the rows were discarded, so that the table must be loaded again. */
+  public boolean isClosed() {
+    return isClosed;
+  }
+
+  /** Discards the rows, which blocks. */
+  public void close() {
+    rows.lock.lock();
+    try {
+      isClosed = true;
+      rows.discardRows();
+    } finally {
+      rows.lock.unlock();
+    }
+  }
+
+  /** A failure of the page file leaves the change incomplete, so it closes the table. */
+  private void changeRows(Runnable change) {
+    rows.lock.lock();
+    try {
+      change.run();
+    } catch (RuntimeException | Error failure) {
+      close();
+      throw failure;
+    } finally {
+      rows.lock.unlock();
+    }
+  }
+
+  private void loadRows(LogState state) {
     PartitionId id = new PartitionId(table.id(), 0);
     PartitionBounds bounds = state.getBounds(id);
     changeCountSinceBase =
@@ -63,25 +103,48 @@ public final class KeyedTable {
     }
   }
 
-  /** Returns whether the statement touches so few rows that it can run on an event loop. */
-  public boolean isQuick(Mutation mutation, List<EncodedBatch> input) {
-    return !isCompactionDue()
-        && switch (mutation) {
-          case InsertRows _ ->
-              input.stream().mapToLong(EncodedBatch::rowCount).sum() <= MAX_QUICK_ROW_COUNT;
-          case UpdateRows update -> KeyLookup.findKeys(table, update.filter()) != null;
-          case DeleteRows delete -> KeyLookup.findKeys(table, delete.filter()) != null;
-          case RecordWriteId _ -> true;
-          case CheckedMutation checked -> isQuick(checked.mutation(), input);
-        };
+  /**
+   * Runs {@code execution} of the statement if it touches few rows and no disk, as an event loop
+   * requires. Otherwise it returns null.
+   */
+  public @Nullable Outcome runIfQuick(
+      Mutation mutation, long inputRowCount, Supplier<Outcome> execution) {
+    if (!isQuick(mutation, inputRowCount) || !rows.lock.tryLock()) {
+      return null;
+    }
+    try {
+      return rows.isResident() && !isCompactionDue() ? execution.get() : null;
+    } finally {
+      rows.lock.unlock();
+    }
+  }
+
+  private boolean isQuick(Mutation mutation, long inputRowCount) {
+    return switch (mutation) {
+      case InsertRows _ -> inputRowCount <= MAX_QUICK_ROW_COUNT;
+      case UpdateRows update -> KeyLookup.findKeys(table, update.filter()) != null;
+      case DeleteRows delete -> KeyLookup.findKeys(table, delete.filter()) != null;
+      case RecordWriteId _ -> true;
+      case CheckedMutation checked -> isQuick(checked.mutation(), inputRowCount);
+    };
   }
 
   /**
-   * Applies a statement whose inserted rows are {@code input}. If it fails, nothing has changed.
+   * Applies a statement whose inserted rows are {@code payload}. If it fails, nothing has changed.
    */
-  public Outcome executeStatement(Mutation mutation, List<EncodedBatch> input) {
-    ChangeSet changes = computeChanges(mutation, input);
-    checkMemory(changes);
+  public Outcome executeStatement(Mutation mutation, byte[] payload, StatementMemory memory) {
+    rows.lock.lock();
+    try {
+      return applyChanges(
+          mutation,
+          computeChanges(mutation, EncodedBatches.decodePayload(payload), memory),
+          memory);
+    } finally {
+      rows.lock.unlock();
+    }
+  }
+
+  private Outcome applyChanges(Mutation mutation, ChangeSet changes, StatementMemory memory) {
     if (mutation instanceof CheckedMutation(_, long expectedRowCount)) {
       if (expectedRowCount == CheckedMutation.DRY_RUN) {
         return new Outcome(
@@ -99,87 +162,78 @@ public final class KeyedTable {
       }
     }
     List<Batch> batches = new ArrayList<>();
-    appendBatches(changes.getRemoved(), -1, batches);
-    appendBatches(changes.getAdded(), 1, batches);
-    boolean isCompacting = !batches.isEmpty() && isCompactionDue();
-    changes.getRemoved().forEach(rows::removeRow);
-    changes.getAdded().forEach(rows::addRow);
+    appendBatches(changes.getRemoved()::forEach, -1, batches, memory);
+    appendBatches(changes.getAdded()::forEach, 1, batches, memory);
+    boolean isCompactionDue = !batches.isEmpty() && isCompactionDue();
+    changeRows(
+        () -> {
+          changes.getRemoved().forEach(rows::removeRow);
+          changes.getAdded().forEach(rows::addRow);
+        });
     changeCountSinceBase += (long) changes.getRemoved().size() + changes.getAdded().size();
-    if (isCompacting) {
-      // Any row can fill the offset before the base, because no reader receives it.
-      batches.add(batches.getLast().slice(0, 1));
-      appendBatches(rows.getRows(), 1, batches);
-      changeCountSinceBase = 0;
-    }
+    boolean isCompacting = isCompactionDue && tryAppendBase(batches, memory);
     return new Outcome(
         EncodedBatches.encodePayload(batches),
         mutation instanceof RecordWriteId(long rowCount) ? rowCount : changes.getAffectedRowCount(),
-        isCompacting ? rows.getRows().size() : -1);
+        isCompacting ? rows.getRowCount() : -1);
+  }
+
+  /** The table has already changed, so a failure only postpones the compaction. */
+  private boolean tryAppendBase(List<Batch> batches, StatementMemory memory) {
+    changeCountSinceBase = 0;
+    // Any row can fill the offset before the base, because no reader receives it.
+    List<Batch> base = new ArrayList<>(List.of(batches.getLast().slice(0, 1)));
+    try {
+      appendBatches(rows::forEachRow, 1, base, memory);
+    } catch (TermflowException failure) {
+      LOGGER.warn("Table {} is not compacted: {}", table.name(), failure.getMessage());
+      return false;
+    }
+    batches.addAll(base);
+    return true;
   }
 
   private boolean isCompactionDue() {
     return changeCountSinceBase
-        >= Math.max(limits.minCompactionRowCount(), 2L * rows.getRows().size());
+        >= Math.max(limits.minCompactionRowCount(), 2L * rows.getRowCount());
   }
 
-  private ChangeSet computeChanges(Mutation mutation, List<EncodedBatch> input) {
+  private ChangeSet computeChanges(
+      Mutation mutation, List<EncodedBatch> input, StatementMemory memory) {
     ChangeSet changes;
     switch (mutation) {
       case InsertRows insert -> {
-        changes = new ChangeSet(rows, insert.timeZone());
-        checkInputSize(input);
+        changes = new ChangeSet(rows, insert.timeZone(), memory);
+
         changes.insertRows(input, insert.onConflict());
       }
       case UpdateRows update -> {
-        changes = new ChangeSet(rows, update.timeZone());
+        changes = new ChangeSet(rows, update.timeZone(), memory);
         changes.replaceRows(update.filter(), update.newValues());
       }
       case DeleteRows delete -> {
-        changes = new ChangeSet(rows, delete.timeZone());
+        changes = new ChangeSet(rows, delete.timeZone(), memory);
         changes.replaceRows(delete.filter(), List.of());
       }
-      case RecordWriteId _ -> changes = new ChangeSet(rows, "Z");
+      case RecordWriteId _ -> changes = new ChangeSet(rows, "Z", memory);
       case CheckedMutation checked -> {
-        return computeChanges(checked.mutation(), input);
+        return computeChanges(checked.mutation(), input, memory);
       }
     }
     changes.removeUnchangedRows();
     return changes;
   }
 
-  /** Refuses a statement whose rows alone could not be held, before they are decoded. */
-  private void checkInputSize(List<EncodedBatch> input) {
-    long rowBytes = KeyedRows.estimateBytes(new Value[table.columns().size()]);
-    checkByteCount(input.stream().mapToLong(batch -> batch.rowCount() * rowBytes).sum());
-  }
-
-  private void checkMemory(ChangeSet changes) {
-    long growth =
-        changes.getAdded().stream().mapToLong(KeyedRows::estimateBytes).sum()
-            - changes.getRemoved().stream().mapToLong(KeyedRows::estimateBytes).sum();
-    if (growth > 0) {
-      checkByteCount(rows.getByteCount() + growth);
-    }
-  }
-
-  private void checkByteCount(long byteCount) {
-    if (byteCount > limits.keyedTableBytes()) {
-      throw new TermflowException(
-          SqlState.OUT_OF_MEMORY,
-          "the rows of table \""
-              + table.name()
-              + "\" would take "
-              + byteCount
-              + " bytes of the log server's memory, and the limit for a table with a primary key is "
-              + limits.keyedTableBytes());
-    }
-  }
-
-  private void appendBatches(Collection<Value[]> source, long weight, List<Batch> batches) {
-    KeyedRows.forEachBatch(
+  private void appendBatches(
+      Consumer<Consumer<Value[]>> source,
+      long weight,
+      List<Batch> batches,
+      StatementMemory memory) {
+    RowBatcher.forEachBatch(
+        table,
         source,
-        table.getColumnTypes(),
         (batch, _) -> {
+          memory.reserveRows(batch.estimateBytes());
           long[] weights = null;
           if (weight != 1) {
             weights = new long[batch.rowCount()];

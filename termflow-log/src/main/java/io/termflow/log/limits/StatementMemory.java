@@ -1,0 +1,49 @@
+package io.termflow.log.limits;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.core.budget.Budget;
+import io.termflow.core.budget.Reservation;
+
+/** What one write statement has reserved from the log server's budget. It is thread-safe. */
+public final class StatementMemory implements AutoCloseable {
+  /** The leader holds the input, the journaled pieces and the blocks that they are decoded to. */
+  private static final int ROW_COPY_COUNT = 3;
+
+  private final Reservation reservation;
+  private final long limitBytes;
+
+  public StatementMemory(Budget budget, LogLimits limits) {
+    reservation = budget.createReservation("statements");
+    limitBytes = budget.getCapacityBytes() - limits.getBlockCacheBytes() - limits.keyedTableBytes();
+  }
+
+  /** Reserves what it takes to log {@code encodedBytes} of rows. */
+  public void reserveRows(long encodedBytes) {
+    reserveBytes(ROW_COPY_COUNT * encodedBytes);
+  }
+
+  /**
+   * Fails with 53200 if the statement could never fit, and with 57P03, which clients retry, if
+   * other statements hold the memory. A negative {@code byteCount} releases.
+   */
+  public void reserveBytes(long byteCount) {
+    if (reservation.getReservedBytes() + byteCount > limitBytes) {
+      throw new TermflowException(
+          SqlState.OUT_OF_MEMORY,
+          "statement exceeds its memory limit of "
+              + (limitBytes >> 20)
+              + " MiB on the log server; split it into statements of fewer rows");
+    }
+    if (!reservation.tryReserveBytes(byteCount)) {
+      throw new TermflowException(
+          SqlState.CANNOT_CONNECT_NOW,
+          "concurrent statements fill the log server's " + (limitBytes >> 20) + " MiB for writes");
+    }
+  }
+
+  @Override
+  public void close() {
+    reservation.close();
+  }
+}
