@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.sql.BatchUpdateException;
 import java.sql.Connection;
 import java.sql.DatabaseMetaData;
+import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -98,6 +99,41 @@ class JdbcClientTest {
 
   private CopyManager getCopyManager() throws SQLException {
     return connection.unwrap(PGConnection.class).getCopyAPI();
+  }
+
+  @Test
+  void writeIdNeverOutlivesItsWrite() throws SQLException {
+    String setId = "SET termflow.write_id = 'p:1'";
+    for (String mode : List.of("extended", "simple")) {
+      connection.close();
+      connection =
+          DriverManager.getConnection(
+              "jdbc:postgresql://127.0.0.1:"
+                  + frontend.getPort()
+                  + "/termflow?user=termflow&preferQueryMode="
+                  + mode);
+      for (String failing :
+          List.of(
+              "INSERT INTO u VALUES ('x')",
+              "INSERT INTO missing VALUES (1)",
+              "INSERT u",
+              "DELETE FROM u",
+              "TRUNCATE u",
+              "SELECT 1 / 0; INSERT INTO u VALUES (1)")) {
+        execute(setId);
+        assertThrows(SQLException.class, () -> execute(failing));
+        assertEquals("", query("SHOW termflow.write_id"), failing);
+      }
+      for (String block :
+          List.of(setId + "; ROLLBACK", "SET LOCAL termflow.write_id = 'p:1'; COMMIT")) {
+        execute("BEGIN; " + block);
+        assertEquals("", query("SHOW termflow.write_id"), block);
+      }
+      execute(setId);
+      assertFails("22012", "SELECT 1 / 0");
+      execute("INSERT INTO u VALUES (1)");
+      assertEquals("p:1", frontend.getLog().writeIds.getLast());
+    }
   }
 
   @Test

@@ -95,6 +95,26 @@ final class ClientCompatibilityTest {
   }
 
   @Test
+  void repeatedWriteIdInBlockReportsOriginalRowCount() throws SQLException {
+    try (Connection connection = openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute(
+          "CREATE TABLE balances (id int PRIMARY KEY, amount int); INSERT INTO balances VALUES (1, 100)");
+      connection.setAutoCommit(false);
+      List<String> changes = List.of("- 80 WHERE amount >= 80", "+ 2000000000");
+      for (int attempt = 0; attempt < 4; attempt++) {
+        statement.execute("SET termflow.write_id = 'p:" + attempt / 2 + "'");
+        assertEquals(
+            1,
+            statement.executeUpdate(
+                "UPDATE balances SET amount = amount " + changes.get(attempt / 2)));
+        connection.commit();
+      }
+      assertTrue(statement.executeQuery("SELECT 1 FROM balances WHERE amount = 2000000020").next());
+    }
+  }
+
+  @Test
   void plainViewsExpandInQueriesAndMaterializedViews() throws SQLException {
     try (Connection connection = openConnection();
         Statement statement = connection.createStatement()) {

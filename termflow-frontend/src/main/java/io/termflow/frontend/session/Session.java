@@ -7,7 +7,6 @@ import io.termflow.core.TermflowException;
 import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.memory.MemoryPool;
 import io.termflow.frontend.security.Privileges;
-import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.sql.ast.StatementNode;
 import io.termflow.sql.ast.UtilityStatement;
 import java.time.ZoneId;
@@ -20,9 +19,6 @@ public final class Session implements AutoCloseable {
   final ClientChannel client;
   @Nullable Transaction transaction;
 
-  /** The value of termflow.write_id, which the next write statement consumes. */
-  @Nullable WriteId nextWriteId;
-
   /** A connection's COPY statements tend to have similar sizes. */
   long lastCopyRowCount;
 
@@ -31,6 +27,7 @@ public final class Session implements AutoCloseable {
   private final Settings settings;
   private final Cancellation cancellation;
   private final StatementBinder binder;
+  private final PendingWriteId pendingWriteId = new PendingWriteId();
   private final PreparedStatements preparedStatements = new PreparedStatements();
 
   public Session(
@@ -56,6 +53,10 @@ public final class Session implements AutoCloseable {
 
   public PreparedStatements getPreparedStatements() {
     return preparedStatements;
+  }
+
+  public PendingWriteId getPendingWriteId() {
+    return pendingWriteId;
   }
 
   public boolean isInTransaction() {
@@ -86,9 +87,9 @@ public final class Session implements AutoCloseable {
 
   /** Parses a simple query. Each statement is bound when it runs. */
   public List<PreparedStatement> parseScript(String sql) {
-    return services.statementCache().parseStatements(sql).stream()
-        .map(parsed -> new PreparedStatement(parsed, List.of()))
-        .toList();
+    List<StatementCache.ParsedStatement> script = services.statementCache().parseStatements(sql);
+    script.forEach(parsed -> pendingWriteId.recordStatement(parsed.node));
+    return script.stream().map(parsed -> new PreparedStatement(parsed, List.of())).toList();
   }
 
   public void prepareStatement(String name, String sql, List<Integer> parameterOids) {
@@ -230,6 +231,7 @@ public final class Session implements AutoCloseable {
   private void beginStatement(PreparedStatement statement) {
     resumeStatement();
     StatementNode node = statement.parsed.node;
+    pendingWriteId.recordStatement(node);
     if (isTransactionFailed()
         && node != null
         && !(node instanceof UtilityStatement.Commit

@@ -1,14 +1,12 @@
 package io.termflow.frontend.session;
 
 import io.termflow.core.SqlState;
-import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.cluster.ClusterGateway;
 import io.termflow.frontend.cluster.ViewWaiter;
 import io.termflow.protocol.message.LogMessage.InsertRows;
-import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.ast.UtilityStatement;
 import java.util.List;
@@ -17,8 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the statements that name no relation: settings, transaction control and FLUSH. */
 final class UtilityExecutor {
-  private static final String WRITE_ID = "termflow.write_id";
-  private static final int MAX_PRODUCER_LENGTH = 200;
 
   private final Session session;
   private final Settings settings;
@@ -62,55 +58,30 @@ final class UtilityExecutor {
     if (isLocal && !session.isInTransaction()) {
       session.client.sendWarning(
           SqlState.NO_ACTIVE_SQL_TRANSACTION, "SET LOCAL can only be used in transaction blocks");
-    } else if (name.equals(WRITE_ID)) {
-      session.nextWriteId = null;
-      session.nextWriteId = value == null || value.isEmpty() ? null : parseWriteId(value);
+    } else if (name.equals(PendingWriteId.SETTING_NAME)) {
+      session.getPendingWriteId().setValue(value, isLocal, session.isInTransaction());
     } else {
       settings.setValue(name, value, isLocal);
     }
     return Result.fromTag(tag);
   }
 
-  private static WriteId parseWriteId(String value) {
-    int separator = value.lastIndexOf(':');
-    if (separator >= 1
-        && separator <= MAX_PRODUCER_LENGTH
-        && value.substring(separator + 1).matches("\\d{1,19}")) {
-      long sequence = Long.parseUnsignedLong(value.substring(separator + 1));
-      if (sequence >= 0) {
-        return new WriteId(value.substring(0, separator), sequence);
-      }
-    }
-    throw new TermflowException(
-        SqlState.INVALID_PARAMETER_VALUE,
-        "invalid value for parameter \""
-            + WRITE_ID
-            + "\": \""
-            + value
-            + "\"; expected PRODUCER:SEQUENCE with a producer of at most "
-            + MAX_PRODUCER_LENGTH
-            + " characters and a non-negative bigint");
-  }
-
   private Result resetAll(String tag) {
     settings.resetAll();
-    session.nextWriteId = null;
+    session.getPendingWriteId().discardId();
     return Result.fromTag(tag);
   }
 
   private Result showVariable(String name) {
-    WriteId writeId = session.nextWriteId;
+
     List<List<Value>> rows =
         switch (name) {
           case "all" ->
               settings.getAllValues().entrySet().stream()
                   .map(entry -> List.of(Value.of(entry.getKey()), Value.of(entry.getValue())))
                   .toList();
-          case WRITE_ID ->
-              List.of(
-                  List.of(
-                      Value.of(
-                          writeId == null ? "" : writeId.producer() + ":" + writeId.sequence())));
+          case PendingWriteId.SETTING_NAME ->
+              List.of(List.of(Value.of(session.getPendingWriteId().formatValue())));
           default -> List.of(List.of(Value.of(settings.getValue(name))));
         };
     return Result.fromRows("SHOW", getShowColumns(name), rows);
@@ -165,6 +136,7 @@ final class UtilityExecutor {
         isCommitted = isCommit;
       } finally {
         settings.finishTransaction(isCommitted);
+        session.getPendingWriteId().finishTransaction(isCommitted);
       }
     }
     return Result.fromTag(isCommit ? "COMMIT" : "ROLLBACK");

@@ -16,6 +16,7 @@ import io.termflow.protocol.message.LogMessage.ConflictAction;
 import io.termflow.protocol.message.LogMessage.DeleteRows;
 import io.termflow.protocol.message.LogMessage.InsertRows;
 import io.termflow.protocol.message.LogMessage.Mutation;
+import io.termflow.protocol.message.LogMessage.ProducerPosition;
 import io.termflow.protocol.message.LogMessage.UpdateRows;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.message.LogMessage.WriteResult;
@@ -25,6 +26,7 @@ import io.termflow.sql.binder.CopyOptions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Runs INSERT, UPDATE, DELETE and COPY FROM. Each sends one mutation, after all rows are valid. */
@@ -41,8 +43,7 @@ final class WriteExecutor {
     this.execution = execution;
     session = execution.session;
     timeZone = session.getZone().getId();
-    writeId = session.nextWriteId;
-    session.nextWriteId = null;
+    writeId = session.getPendingWriteId().takeId();
   }
 
   Result executeInsert(BoundStatement.Insert insert) {
@@ -184,14 +185,41 @@ final class WriteExecutor {
       return writeMutation(table, mutation);
     }
     transaction.checkDeferrable(command, session.getSettings());
-    long rowCount =
-        execution
-            .cluster
-            .write(table, new CheckedMutation(mutation, CheckedMutation.DRY_RUN), null)
-            .rowCount();
+    long rowCount = predictRowCount(table, mutation);
     transaction.deferStatement(
         command, rowBytes, () -> writeMutation(table, new CheckedMutation(mutation, rowCount)));
     return rowCount;
+  }
+
+  /**
+   * A repeat reports its original's count, because its dry run sees the original's changes. The id
+   * is looked up last, so that an original which commits meanwhile is found too.
+   */
+  private long predictRowCount(Relation.Table table, Mutation mutation) {
+    long rowCount;
+    try {
+      rowCount =
+          execution
+              .cluster
+              .write(table, new CheckedMutation(mutation, CheckedMutation.DRY_RUN), null)
+              .rowCount();
+    } catch (TermflowException failure) {
+      return findOriginalRowCount(table).orElseThrow(() -> failure);
+    }
+    return findOriginalRowCount(table).orElse(rowCount);
+  }
+
+  private Optional<Long> findOriginalRowCount(Relation.Table table) {
+    if (writeId != null) {
+      for (ProducerPosition position :
+          execution.cluster.getPositions(List.of(table), execution.cancellation).producers()) {
+        if (position.producer().equals(writeId.producer())
+            && position.sequence() == writeId.sequence()) {
+          return Optional.of(position.rowCount());
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   private long writeMutation(Relation.Table table, Mutation mutation) {

@@ -26,6 +26,9 @@ final class QueryProtocol implements AutoCloseable {
   /** After an error in the extended protocol, messages are ignored up to the next Sync. */
   private boolean isSkippingToSync;
 
+  /** Whether the next skipped Execute belongs to the statement that failed. */
+  private boolean isFailedExecutePending;
+
   QueryProtocol(MessageReader reader, MessageWriter writer, Session session) {
     this.reader = reader;
     this.writer = writer;
@@ -47,6 +50,12 @@ final class QueryProtocol implements AutoCloseable {
         sendReadyForQuery();
       } else if (!isSkippingToSync) {
         serveMessage(type);
+      } else if (type == 'E') {
+        if (!isFailedExecutePending) {
+          // The skipped statement can be a write.
+          session.getPendingWriteId().discardId();
+        }
+        isFailedExecutePending = false;
       }
     }
   }
@@ -54,6 +63,7 @@ final class QueryProtocol implements AutoCloseable {
   private void serveMessage(char type) {
     boolean isSimple = type == 'Q' || type == 'F';
     session.setInPipeline(!isSimple);
+    session.getPendingWriteId().beginMessage();
     try {
       handleMessage(type);
     } catch (FatalException fatal) {
@@ -65,6 +75,7 @@ final class QueryProtocol implements AutoCloseable {
         reportError(failure);
       }
       isSkippingToSync = !isSimple;
+      isFailedExecutePending = type != 'E';
     }
     if (isSimple) {
       sendReadyForQuery();
@@ -236,11 +247,13 @@ final class QueryProtocol implements AutoCloseable {
       LOGGER.error("statement failed with an internal error", error);
     }
     session.abortTransaction();
+    session.getPendingWriteId().handleError();
     closePortals();
     writer.sendError("ERROR", error);
   }
 
   private void sendReadyForQuery() {
+    session.getPendingWriteId().finishBatch();
     if (!session.isInTransaction()) {
       closePortals();
     }
