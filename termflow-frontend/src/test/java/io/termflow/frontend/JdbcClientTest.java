@@ -1,5 +1,6 @@
 package io.termflow.frontend;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -16,10 +17,12 @@ import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.protocol.system.Credentials;
+import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
 import java.io.StringReader;
 import java.io.StringWriter;
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.BatchUpdateException;
 import java.sql.Connection;
@@ -134,6 +137,14 @@ class JdbcClientTest {
       execute("INSERT INTO u VALUES (1)");
       assertEquals("p:1", frontend.getLog().writeIds.getLast());
     }
+  }
+
+  @Test
+  void copyToWritesOneByteOrderMark() throws Exception {
+    execute("INSERT INTO u VALUES (1), (2)");
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    getCopyManager().copyOut("COPY u TO STDOUT (FORMAT csv, HEADER, ENCODING 'UTF-16')", output);
+    assertArrayEquals("a\n1\n2\n".getBytes(StandardCharsets.UTF_16), output.toByteArray());
   }
 
   @Test

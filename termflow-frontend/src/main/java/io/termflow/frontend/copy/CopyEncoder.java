@@ -9,8 +9,7 @@ import io.termflow.dataflow.value.ValueFormat;
 import io.termflow.sql.binder.CopyOptions;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
-import java.nio.charset.CharacterCodingException;
-import java.nio.charset.Charset;
+import java.nio.charset.CharsetEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.util.Arrays;
@@ -24,7 +23,10 @@ public final class CopyEncoder {
   private final List<String> columnNames;
   private final CopyOptions options;
   private final List<ValueFormat> valueFormats;
-  private final Charset encoding;
+
+  /** One encoder for all lines, so that a byte-order mark is written once. */
+  private final CharsetEncoder encoder;
+
   private final byte[] nullText;
   private final boolean[] forceQuote;
   private final ByteWriter field = new ByteWriter(64);
@@ -33,7 +35,7 @@ public final class CopyEncoder {
       List<String> columnNames, List<DataType> types, CopyOptions options, ZoneId zone) {
     this.columnNames = columnNames;
     this.options = options;
-    encoding = Encodings.findEncoding(options.encoding());
+    encoder = Encodings.findEncoding(options.encoding()).newEncoder();
     valueFormats = types.stream().map(type -> ValueFormat.create(type, zone)).toList();
     nullText = options.nullText().getBytes(StandardCharsets.UTF_8);
     forceQuote = new boolean[types.size()];
@@ -126,20 +128,19 @@ public final class CopyEncoder {
 
   private void finishLine(int start, ByteWriter output) {
     output.writeByte('\n');
-    if (encoding.equals(StandardCharsets.UTF_8)) {
+    if (encoder.charset().equals(StandardCharsets.UTF_8)) {
       return;
     }
     String line =
         new String(output.getBuffer(), start, output.getLength() - start, StandardCharsets.UTF_8);
-    try {
-      ByteBuffer encoded = encoding.newEncoder().encode(CharBuffer.wrap(line));
-      output.truncate(start);
-      output.writeRaw(encoded.array(), encoded.arrayOffset(), encoded.limit());
-    } catch (CharacterCodingException failure) {
+    ByteBuffer encoded =
+        ByteBuffer.allocate((int) Math.ceil(encoder.maxBytesPerChar()) * (line.length() + 1));
+    if (!encoder.encode(CharBuffer.wrap(line), encoded, false).isUnderflow()) {
       throw new TermflowException(
           SqlState.CHARACTER_NOT_IN_REPERTOIRE,
-          "row has a character with no equivalent in encoding \"" + encoding + "\"",
-          failure);
+          "row has a character with no equivalent in encoding \"" + encoder.charset() + "\"");
     }
+    output.truncate(start);
+    output.writeRaw(encoded.array(), 0, encoded.position());
   }
 }

@@ -15,13 +15,15 @@ import io.termflow.dataflow.value.Utf8;
 import io.termflow.protocol.model.Relation;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
- * Maps the members of a JSON object to the columns of the same name. A flat, valid object without
- * escapes is scanned in place; Jackson handles, or refuses, everything else.
+ * Maps the members of a JSON object to the columns of the same name, or else of the name that it
+ * has as an unquoted identifier. A flat, valid object without escapes is scanned in place; Jackson
+ * handles, or refuses, everything else.
  */
 final class JsonRecordSplitter extends RecordSplitter {
   private static final int NO_MATCH = -1;
@@ -65,15 +67,23 @@ final class JsonRecordSplitter extends RecordSplitter {
   boolean scanObject(byte[] data, int start, int end) {
     Arrays.fill(fieldStarts, RowSplitter.NULL_FIELD);
     fieldData = data;
+    Arrays.fill(fieldEnds, NO_MATCH);
     int position = skipWhitespace(data, start, end);
     int nextColumn = 0;
     for (byte separator = '{'; position < end && data[position] == separator; separator = ',') {
       position = skipWhitespace(data, position + 1, end);
       int column = findColumn(data, position, end, nextColumn);
+      int nameStart = position;
       position =
           column == NO_MATCH
               ? skipString(data, position, end)
               : position + quotedNames[column].length;
+      if (column == NO_MATCH && position != NO_MATCH) {
+        column = findFoldedColumn(data, nameStart, position);
+        if (column != NO_MATCH && fieldEnds[column] != NO_MATCH) {
+          return false;
+        }
+      }
       if (position == NO_MATCH
           || (position = skipWhitespace(data, position, end)) == end
           || data[position] != ':') {
@@ -93,7 +103,7 @@ final class JsonRecordSplitter extends RecordSplitter {
       }
       position = skipWhitespace(data, valueEnd, end);
       if (position < end && data[position] == '}') {
-        return skipWhitespace(data, position + 1, end) == end;
+        return nextColumn > 0 && skipWhitespace(data, position + 1, end) == end;
       }
     }
     return false;
@@ -110,6 +120,27 @@ final class JsonRecordSplitter extends RecordSplitter {
       }
     }
     return NO_MATCH;
+  }
+
+  /** Finds the column whose quoted name is the given bytes with ASCII letters in lower case. */
+  private int findFoldedColumn(byte[] data, int start, int end) {
+    for (int column = 0; column < quotedNames.length; column++) {
+      byte[] name = quotedNames[column];
+      if (name.length == end - start) {
+        int index = 0;
+        while (index < name.length && name[index] == foldCase(data[start + index])) {
+          index++;
+        }
+        if (index == name.length) {
+          return column;
+        }
+      }
+    }
+    return NO_MATCH;
+  }
+
+  private static int foldCase(byte character) {
+    return character >= 'A' && character <= 'Z' ? character | 0x20 : character;
   }
 
   private static int skipScalar(byte[] data, int position, int end) {
@@ -216,6 +247,8 @@ final class JsonRecordSplitter extends RecordSplitter {
   void parseObject(byte[] data, int start, int end) {
     Arrays.fill(fieldStarts, RowSplitter.NULL_FIELD);
     decoded.truncate(0);
+    BitSet exactColumns = new BitSet();
+    boolean hasMatch = false;
     Utf8.validate(data, start, end);
     try (JsonParser parser = JSON.createParser(data, start, end - start)) {
       if (parser.nextToken() != JsonToken.START_OBJECT) {
@@ -224,10 +257,17 @@ final class JsonRecordSplitter extends RecordSplitter {
       for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
         JsonToken token = parser.nextToken();
         Integer column = columnsByName.get(name);
-        if (column == null) {
-          parser.skipChildren();
-          continue;
+        if (column != null) {
+          exactColumns.set(column);
+        } else {
+          byte[] quotedName = Utf8.encode('"' + name + '"');
+          column = findFoldedColumn(quotedName, 0, quotedName.length);
+          if (column == NO_MATCH || exactColumns.get(column)) {
+            parser.skipChildren();
+            continue;
+          }
         }
+        hasMatch = true;
         fieldStarts[column] =
             token == JsonToken.VALUE_NULL ? RowSplitter.NULL_FIELD : decoded.getLength();
         if (token.isStructStart() || (token == JsonToken.VALUE_STRING && isJsonb[column])) {
@@ -250,6 +290,11 @@ final class JsonRecordSplitter extends RecordSplitter {
           failure instanceof JsonProcessingException syntax
               ? syntax.getOriginalMessage()
               : failure.toString());
+    }
+    if (!hasMatch) {
+      throw new TermflowException(
+          SqlState.INVALID_TEXT_REPRESENTATION,
+          "no member of the JSON object has the name of a column");
     }
     fieldData = decoded.getBuffer();
   }

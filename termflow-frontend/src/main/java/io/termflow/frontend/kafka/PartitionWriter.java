@@ -143,14 +143,14 @@ final class PartitionWriter {
         .join();
   }
 
-  /** Stores a report about the whole topic as the only write of {@code producer}. */
-  static void storeTopicError(
-      ClusterGateway cluster, Relation.Table table, KafkaError error, String producer) {
+  /** Stores reports about the whole topic as the only write of {@code producer}. */
+  static void storeTopicErrors(
+      ClusterGateway cluster, Relation.Table table, List<KafkaError> errors, String producer) {
     writeErrors(
             cluster,
             table,
             1,
-            List.of(error),
+            errors,
             new WriteId(producer, 1, new Continuation(0, table.partitionCount())))
         .join();
   }

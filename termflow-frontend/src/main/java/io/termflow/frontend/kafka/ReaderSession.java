@@ -117,7 +117,8 @@ final class ReaderSession {
   private void applyMetadata(TopicDescription topic) {
     if (!topicId.isEmpty() && !topicId.equals(topic.topicId().toString())) {
       throw new TermflowException(
-          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "the topic was deleted and created again");
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "the topic id changed from " + topicId + " to " + topic.topicId());
     }
     topicId = topic.topicId().toString();
     consumer.resume(consumer.paused());
@@ -131,13 +132,19 @@ final class ReaderSession {
       return;
     }
     Map<String, Long> sequences = cluster.getSequences(table);
-    reportReplacedTopic(sequences.keySet());
+    String storedId = TopicIdentity.chooseStoredId(topicId, sequences.keySet());
+    if (storedId.equals(topicId)) {
+      reportReplacedTopic(sequences.keySet());
+    } else if (storedId.equals(TopicIdentity.UNKNOWN)) {
+      PartitionWriter.storeTopicErrors(
+          cluster, table, List.of(), TopicIdentity.ALIAS_PRODUCER_PREFIX + topicId);
+    }
     added.forEach(
         partition ->
             writers.put(
                 partition,
                 new PartitionWriter(
-                    cluster, table, topicId, partition.partition(), sequences, errorCount)));
+                    cluster, table, storedId, partition.partition(), sequences, errorCount)));
     consumer.assign(writers.keySet());
     added.forEach(partition -> consumer.seek(partition, getWriter(partition).getReadOffset()));
   }
@@ -145,11 +152,7 @@ final class ReaderSession {
   private void reportReplacedTopic(Set<String> producers) {
     String report = "kafka-topic/" + topicId;
     if (!producers.contains(report)
-        && producers.stream()
-            .anyMatch(
-                producer ->
-                    producer.startsWith(PartitionWriter.ROW_PRODUCER_PREFIX)
-                        && !producer.contains(topicId))) {
+        && !TopicIdentity.listStoredIds(producers).stream().allMatch(topicId::equals)) {
       KafkaError error =
           new KafkaError(
               KafkaError.Kind.TOPIC_REPLACED,
@@ -161,7 +164,7 @@ final class ReaderSession {
                   + "\" was deleted and created again; unread records of the old one are lost, and the new one is read from its start",
               null,
               cluster.getWallMicros());
-      PartitionWriter.storeTopicError(cluster, table, error, report);
+      PartitionWriter.storeTopicErrors(cluster, table, List.of(error), report);
       errorCount.incrementAndGet();
     }
   }
@@ -207,7 +210,7 @@ final class ReaderSession {
     for (ConsumerRecord<ByteBuffer, ByteBuffer> record : records) {
       ByteBuffer value = record.value();
       if (value == null) {
-        malformed.add(createMalformed(record, "the record has no value", null));
+        // A tombstone has no row to append.
         continue;
       }
       ByteBuffer bytes =

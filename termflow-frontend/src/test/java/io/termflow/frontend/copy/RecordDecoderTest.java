@@ -3,6 +3,7 @@ package io.termflow.frontend.copy;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.core.SqlState;
@@ -44,6 +45,31 @@ final class RecordDecoderTest {
             "{\"id\":3,\"note\":null,\"idx\":7}",
             "{\"id\":4,\"note\":[1, 2],\"extra\":\"x\\ty\"}",
             "{\"id\":5,\"id\":6,\"note\":true,\"extra\":-1.5e1}"));
+  }
+
+  @Test
+  void memberNamesFoldLikeUnquotedIdentifiers() {
+    assertEquals(
+        List.of("1|a|null", "2|null|[]", "3|null|null", "4|null|null"),
+        decodeRecords(
+            KafkaSource.Format.JSON,
+            0,
+            "{\"Id\":1,\"NOTE\":\"a\"}",
+            "{\"iD\":2,\"Extra\":[]}",
+            "{\"id\":3,\"note\":null,\"Note\":\"x\"}",
+            "{\"ID\":0,\"id\":4}"));
+  }
+
+  @Test
+  void recordWithoutAnyColumnIsMalformed() {
+    for (String text :
+        List.of("{}", "{\"other\":1}", "{\"before\":null,\"after\":{\"id\":1},\"op\":\"c\"}")) {
+      byte[] data = Utf8.encode(text);
+      assertThrows(
+          TermflowException.class,
+          () -> new JsonRecordSplitter(COLUMNS).splitRecord(data, 0, data.length),
+          text);
+    }
   }
 
   @Test
