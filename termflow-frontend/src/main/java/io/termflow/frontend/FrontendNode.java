@@ -16,6 +16,7 @@ import io.termflow.protocol.runtime.NodeEnvironment;
 import io.termflow.protocol.system.Credentials;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,6 +49,7 @@ public final class FrontendNode {
       Credentials.checkListenAddress(environment.getConfig(), httpAddress);
       MonitoringServer.start(
           httpAddress,
+          Objects.requireNonNull(environment.getConfig().sqlAddress()),
           services,
           isServing::get,
           metrics -> {

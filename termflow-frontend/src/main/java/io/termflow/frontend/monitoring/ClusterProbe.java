@@ -16,6 +16,9 @@ interface ClusterProbe {
   /** {@code endOffset} is the sum over the table's partitions. */
   record TableEnd(long tableId, String name, long endOffset) {}
 
+  /** Returns the address at which this frontend serves SQL. */
+  Address getSqlAddress();
+
   /** Fails unless a coordinator leader answers. */
   void checkCoordinator();
 

@@ -18,8 +18,14 @@ import java.util.Optional;
 import java.util.function.IntFunction;
 
 /** Probes the cluster over the frontend's own connections. */
-record GatewayProbe(ClusterGateway cluster, CatalogCache catalogCache) implements ClusterProbe {
+record GatewayProbe(ClusterGateway cluster, CatalogCache catalogCache, Address sqlAddress)
+    implements ClusterProbe {
   private static final long TIMEOUT_MILLIS = 3000;
+
+  @Override
+  public Address getSqlAddress() {
+    return sqlAddress;
+  }
 
   @Override
   public void checkCoordinator() {

@@ -90,7 +90,9 @@ public final class MonitoringServer implements AutoCloseable {
     this.passwordCheck = passwordCheck;
     progress = new CachedValue<>(STATUS_LIFETIME, probe::getProgress);
     overview =
-        new CachedValue<>(STATUS_LIFETIME, () -> encodeJson(Overview.create(progress.getValue())));
+        new CachedValue<>(
+            STATUS_LIFETIME,
+            () -> encodeJson(Overview.create(progress.getValue(), probe.getSqlAddress())));
     ClusterMetrics clusterMetrics = new ClusterMetrics(probe, progress);
     metrics =
         new CachedValue<>(
@@ -119,6 +121,7 @@ public final class MonitoringServer implements AutoCloseable {
    */
   public static MonitoringServer start(
       Address address,
+      Address sqlAddress,
       Services services,
       BooleanSupplier isServingSql,
       Consumer<MetricSet> localMetrics) {
@@ -152,7 +155,7 @@ public final class MonitoringServer implements AutoCloseable {
     LOGGER.info("serving the dashboard on {}", address);
     return new MonitoringServer(
         server,
-        new GatewayProbe(services.cluster(), services.catalogCache()),
+        new GatewayProbe(services.cluster(), services.catalogCache(), sqlAddress),
         security == null ? null : services.accessControl()::checkPassword,
         isServingSql,
         localMetrics);
@@ -205,7 +208,13 @@ public final class MonitoringServer implements AutoCloseable {
     return switch (path) {
       case "/" -> readAsset("index.html", "text/html");
       case "/dashboard.css" -> readAsset("dashboard.css", "text/css");
-      case "/dashboard.js", "/detail.js", "/elements.js" ->
+      case "/dashboard.js",
+          "/detail.js",
+          "/elements.js",
+          "/navigation.js",
+          "/requests.js",
+          "/resets.js",
+          "/views.js" ->
           readAsset(path.substring(1), "text/javascript");
       case "/metrics" -> metrics.getValue();
       case "/api/overview" -> overview.getValue();

@@ -2,11 +2,14 @@ package io.termflow.frontend.monitoring;
 
 import io.termflow.protocol.message.MembershipMessage.ClusterStatus;
 import io.termflow.protocol.message.MembershipMessage.NodeState;
+import io.termflow.protocol.message.MembershipMessage.NodeStatus;
 import io.termflow.protocol.message.MembershipMessage.ViewStatus;
 import io.termflow.protocol.message.StatusMessage.ClusterProgress;
 import io.termflow.protocol.message.StatusMessage.OpenBarrier;
 import io.termflow.protocol.message.StatusMessage.ViewProgress;
+import io.termflow.protocol.model.LogGroups;
 import io.termflow.protocol.model.ViewState;
+import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.NodeConfig;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,7 +25,9 @@ record Overview(
     List<View> views,
     List<Node> nodes,
     List<ResetTimeline.Group> resets,
-    ResetTimeline.@Nullable Incident incident) {
+    ResetTimeline.@Nullable Incident incident,
+    @Nullable String logOutage,
+    Address sqlAddress) {
   /** Healthy views commit every second. */
   static final long STALE_MILLIS = 3000;
 
@@ -40,8 +45,9 @@ record Overview(
 
   record Node(String id, NodeConfig.Role role, String host, NodeState state, boolean isLeader) {}
 
-  static Overview create(ClusterProgress progress) {
+  static Overview create(ClusterProgress progress, Address sqlAddress) {
     ClusterStatus status = progress.status();
+    String logOutage = describeLogOutage(status.nodes());
     Map<String, String> resetCauses = new HashMap<>();
     status.resets().stream()
         .filter(reset -> reset.finishedMicros() == null)
@@ -63,6 +69,7 @@ record Overview(
                   view,
                   progress.views().get(index),
                   resetCauses.get(view.name()),
+                  logOutage,
                   progress.wallMicros())));
     }
     ResetTimeline timeline = new ResetTimeline(status.resets(), progress.wallMicros());
@@ -80,11 +87,37 @@ record Overview(
                         node.isLeader()))
             .toList(),
         timeline.listGroups(),
-        timeline.findLatestIncident());
+        timeline.findLatestIncident(),
+        logOutage,
+        sqlAddress);
+  }
+
+  /** Returns null unless a log group has no leader because of dead servers. */
+  private static @Nullable String describeLogOutage(List<NodeStatus> nodes) {
+    List<NodeStatus> servers =
+        nodes.stream().filter(node -> node.node().role() == NodeConfig.Role.LOG).toList();
+    List<String> deadIds =
+        servers.stream()
+            .filter(server -> server.state() == NodeState.DEAD)
+            .map(server -> server.node().nodeId())
+            .toList();
+    long leaderCount =
+        servers.stream()
+            .filter(server -> server.isLeader() && server.state() != NodeState.DEAD)
+            .count();
+    int groupCount =
+        LogGroups.countGroups(servers.stream().map(server -> server.node().address()).toList());
+    return deadIds.isEmpty() || leaderCount >= groupCount
+        ? null
+        : "dead log servers: " + String.join(", ", deadIds);
   }
 
   private static @Nullable String explainStaleness(
-      ViewStatus view, ViewProgress progress, @Nullable String resetCause, long nowMicros) {
+      ViewStatus view,
+      ViewProgress progress,
+      @Nullable String resetCause,
+      @Nullable String logOutage,
+      long nowMicros) {
     OpenBarrier barrier = progress.barrier();
     if (view.state() != ViewState.RUNNING || view.lastError() != null) {
       String reason =
@@ -101,6 +134,8 @@ record Overview(
       return "it commits, but has a backlog of input";
     } else if (barrier.pendingTasks().isEmpty()) {
       return "epoch " + barrier.epoch() + " waits for the coordinator's log";
+    } else if (logOutage != null) {
+      return "epoch " + barrier.epoch() + " waits for the log; " + logOutage;
     }
     return "epoch "
         + barrier.epoch()

@@ -15,7 +15,6 @@ final class ResetTimeline {
   private static final long GAP_MICROS = 10_000_000;
 
   private static final int MAX_GROUP_COUNT = 100;
-  private static final int MAX_NAME_COUNT = 5;
 
   /** Resets with one cause. {@code endMillis} is the present while some are in progress. */
   record Group(
@@ -24,7 +23,7 @@ final class ResetTimeline {
       long endMillis,
       int resetCount,
       int inProgressCount,
-      List<String> firstViewNames) {}
+      List<String> viewNames) {}
 
   /** The latest series of resets without a gap; {@code first} is its earliest. */
   record Incident(
@@ -90,7 +89,7 @@ final class ResetTimeline {
         group.stream().mapToLong(this::getEndMicros).max().orElseThrow() / 1000,
         group.size(),
         countInProgress(group),
-        group.stream().map(ResetStatus::viewName).distinct().limit(MAX_NAME_COUNT).toList());
+        group.stream().map(ResetStatus::viewName).distinct().toList());
   }
 
   private static int countInProgress(List<ResetStatus> resets) {

@@ -3,12 +3,20 @@
 import {
   createBadge, createRow, createShape, formatDuration, formatTime, getElement, setText, updateChildren,
 } from './elements.js';
+import {formatLink, getParameter} from './navigation.js';
+import {fetchJson} from './requests.js';
+import {getViewTone} from './views.js';
 
 const BOX_WIDTH = 220;
 const BOX_HEIGHT = 36;
 const COLUMN_WIDTH = BOX_WIDTH + 10;
 const ROW_HEIGHT = BOX_HEIGHT + 14;
 const MAX_ARGUMENT_LENGTH = 34;
+
+// The latest response, with its view's id and either its detail or its error.
+let latest = {};
+// One request per view is in flight, because a worker that does not answer delays it by a second.
+const loadingViewIds = new Set();
 
 // Returns each operator's top center. Rows flow down, and each leaf has its own column.
 function layOutOperators(operators) {
@@ -41,26 +49,54 @@ function createGraph(operators, isStale) {
       createShape('text', {x: node.x, y: node.y + 29, class: 'muted'},
           node.arguments.length > MAX_ARGUMENT_LENGTH
               ? `${node.arguments.slice(0, MAX_ARGUMENT_LENGTH - 1)}…` : node.arguments)));
-  return createShape('svg', {width, height, role: 'img', 'aria-label': 'Operator graph'}, ...edges, ...boxes);
+  return createShape('svg', {width, viewBox: `0 0 ${width} ${height}`, role: 'img', 'aria-label': 'Operator graph'},
+      ...edges, ...boxes);
 }
 
-// view is the entry of the overview, and tone is its color class.
-export function renderDetail(view, tone, detail) {
-  setText('detail-name', view.name);
-  setText('detail-status', `${view.state}, term ${view.term}, epoch ${view.epoch}, `
-      + `staleness ${formatDuration(view.stalenessMillis)}`);
-  const cause = view.state === 'RUNNING' && detail.blocker ? null : view.reason;
-  setText('detail-blocker', [detail.blocker, cause && `Cause: ${cause}`].filter(Boolean).join(' ')
-      || 'No barrier is open.');
-  getElement('detail-blocker').className = `banner ${tone}`;
+function renderPlanAndTasks(view, detail) {
+  const tone = getViewTone(view);
   updateChildren(getElement('detail-graph'), [createGraph(detail.operators, view.reason !== null)]);
   updateChildren(getElement('detail-tasks'), detail.tasks.map((task, index) => createRow(
       index, task.worker, task.host, task.isPending ? createBadge(tone, task.activity) : task.activity)));
-  const resets = detail.resets.map((reset) => createRow(
+  const resets = detail.resets.map((reset, index) => createRow(
       formatTime(reset.startedMicros / 1000), `term\u00a0${reset.term}`, reset.cause,
-      reset.outcome === 'FINISHED'
+      index === 0 && view.state === 'SUSPENDED' ? createBadge(tone, 'now suspended')
+      : reset.outcome === 'FINISHED'
           ? formatDuration((reset.finishedMicros - reset.startedMicros) / 1000)
           : reset.outcome.toLowerCase().replace('_', ' ')));
   updateChildren(getElement('detail-resets'), resets.length ? resets : [createRow('None')]);
   setText('detail-query', detail.query);
+}
+
+// view is the entry of the overview, or undefined if the selected view does not exist.
+function renderPanel(view) {
+  const {detail, error} = view && latest.id === view.id ? latest : {};
+  setText('detail-name', view?.name ?? 'Unknown view');
+  setText('detail-status', view
+      ? `${view.state}, term ${view.term}, epoch ${view.epoch}, staleness ${formatDuration(view.stalenessMillis)}` : '');
+  const cause = view?.state === 'RUNNING' && detail?.blocker ? null : view?.reason;
+  const messages = view
+      ? [detail?.blocker, cause && `Cause: ${cause}.`, error && `Cannot update this view: ${error.message}.`]
+      : ['The view of this link does not exist. It was dropped, or belongs to another cluster.'];
+  setText('detail-blocker', messages.filter(Boolean).join(' ') || (detail ? 'No barrier is open.' : 'Loading.'));
+  getElement('detail-blocker').className = `banner ${view ? getViewTone(view) : 'failed'}`;
+  getElement('detail-advice').hidden = view?.state !== 'SUSPENDED';
+  getElement('detail-body').hidden = !detail;
+  if (detail) renderPlanAndTasks(view, detail);
+}
+
+export async function renderDetail(overview) {
+  const isSelected = (view) => `${view.id}` === getParameter('view');
+  const view = overview.views.find(isSelected);
+  getElement('detail').hidden = !getParameter('view');
+  getElement('close-detail').href = formatLink({view: ''});
+  renderPanel(view);
+  if (!view || loadingViewIds.has(view.id)) return;
+  loadingViewIds.add(view.id);
+  const response = await fetchJson(`api/views/${view.id}`).then((detail) => ({detail}), (error) => ({error}));
+  loadingViewIds.delete(view.id);
+  if (isSelected(view)) {
+    latest = {id: view.id, ...response};
+    renderPanel(view);
+  }
 }

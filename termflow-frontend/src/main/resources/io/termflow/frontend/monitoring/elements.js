@@ -2,6 +2,8 @@
 
 export const getElement = (id) => document.getElementById(id);
 
+export const compareNames = new Intl.Collator('en', {numeric: true}).compare;
+
 function fillElement(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) {
     element.setAttribute(name, value);

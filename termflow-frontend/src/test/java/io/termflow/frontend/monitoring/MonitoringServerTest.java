@@ -3,12 +3,10 @@ package io.termflow.frontend.monitoring;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.net.httpserver.HttpServer;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
-import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -20,53 +18,22 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
-import java.util.Optional;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(180)
 final class MonitoringServerTest {
   private final StormProbe probe = new StormProbe();
-  @TempDir Path directory;
   private MonitoringServer server;
   private int port;
 
   @AfterEach
   void stopServer() {
     server.close();
-  }
-
-  @Test
-  void browserShowsStormAndUntrustedTextWithoutMarkup() throws Exception {
-    startServer(null);
-    String page = renderPage("/#view=" + StormProbe.STALLED_VIEW_ID);
-    for (String expected :
-        List.of(
-            "of 3,000 views",
-            "1 suspended",
-            "10 dead of 400 nodes",
-            "with: </span><strong>worker worker-7 failed",
-            "75 resets of 75 views, 25 still in progress",
-            "epoch 501 waits for worker-2, worker-4",
-            "task 1 on worker-4 waits at an exchange for the barrier of task 0 on worker-2",
-            "<g class=\"failed\"><title>Exchange keys=[b]",
-            "&lt;img src=x onerror=alert(1)&gt;",
-            "&lt;script&gt;",
-            "<title>Termflow</title>")) {
-      assertTrue(page.contains(expected), expected);
-    }
-    String markup = page.replaceAll("title=\"[^\"]*\"", "");
-    assertFalse(markup.contains("<img") || markup.contains("<script>"));
-    assertEquals(
-        StormProbe.VIEW_COUNT + 25,
-        Pattern.compile("href=\"#view=").matcher(page).results().count());
   }
 
   @Test
@@ -115,7 +82,6 @@ final class MonitoringServerTest {
     assertEquals(200, sendRequest("GET", "/healthz").statusCode());
     assertEquals(503, sendRequest("GET", "/readyz").statusCode());
     assertTrue(sendRequest("GET", "/metrics").body().contains("termflow_coordinator_up 0.0"));
-    assertTrue(renderPage("/").contains("Cannot update: no coordinator leader answers."));
   }
 
   @Test
@@ -198,51 +164,5 @@ final class MonitoringServerTest {
           (headers.length == 0 ? request : request.headers(headers)).build(),
           HttpResponse.BodyHandlers.ofString());
     }
-  }
-
-  /**
-   * Returns the DOM after the scripts have run, and leaves a screenshot in target/dashboard.png.
-   */
-  private String renderPage(String path) throws Exception {
-    Optional<Path> browser =
-        Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
-            .map(entry -> Path.of(entry, "chromium"))
-            .filter(Files::isExecutable)
-            .findFirst();
-    assumeTrue(browser.isPresent(), "chromium is not on PATH");
-    List<String> command =
-        new ArrayList<>(
-            List.of(
-                browser.get().toString(),
-                "--headless",
-                "--disable-gpu",
-                "--disable-quic",
-                "--no-first-run",
-                "--disable-background-networking",
-                "--disable-component-update",
-                "--disable-sync",
-                "--user-data-dir=" + Files.createTempDirectory(directory, "profile"),
-                "--window-size=1500,1300",
-                "--virtual-time-budget=2500",
-                "--dump-dom"));
-    if (probe.isCoordinatorUp) {
-      command.add("--screenshot=" + Path.of("target/dashboard.png").toAbsolutePath());
-    }
-    if (System.getProperty("user.name").equals("root")) {
-      command.add("--no-sandbox");
-    }
-    command.add("http://127.0.0.1:" + port + path);
-    Path output = directory.resolve("page.html");
-    Process process =
-        new ProcessBuilder(command)
-            .redirectOutput(output.toFile())
-            .redirectError(ProcessBuilder.Redirect.DISCARD)
-            .start();
-    try {
-      assertEquals(0, process.waitFor());
-    } finally {
-      process.destroyForcibly();
-    }
-    return Files.readString(output);
   }
 }

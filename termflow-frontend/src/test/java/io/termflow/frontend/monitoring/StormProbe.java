@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
@@ -45,6 +46,14 @@ final class StormProbe implements ClusterProbe {
 
   volatile boolean isCoordinatorUp = true;
   volatile boolean isLogUp = true;
+  volatile boolean hasFailedReset;
+  volatile int firstViewId = 1;
+  volatile CompletableFuture<Void> responseGate = CompletableFuture.completedFuture(null);
+
+  @Override
+  public Address getSqlAddress() {
+    return new Address("127.0.0.1", 4566);
+  }
 
   @Override
   public void checkCoordinator() {
@@ -56,14 +65,15 @@ final class StormProbe implements ClusterProbe {
   @Override
   public ClusterProgress getProgress() {
     checkCoordinator();
+    responseGate.join();
     List<NodeStatus> nodes =
-        IntStream.range(0, WORKER_COUNT)
+        IntStream.rangeClosed(0, WORKER_COUNT)
             .mapToObj(
                 index ->
                     new NodeStatus(
                         new NodeInfo(
-                            "worker-" + index,
-                            NodeConfig.Role.WORKER,
+                            index < WORKER_COUNT ? "worker-" + index : "log-0",
+                            index < WORKER_COUNT ? NodeConfig.Role.WORKER : NodeConfig.Role.LOG,
                             "host-" + index % 40,
                             new Address("127.0.0.1", 1 + index),
                             index,
@@ -71,7 +81,9 @@ final class StormProbe implements ClusterProbe {
                             0,
                             0,
                             0),
-                        index % 40 == 7 ? NodeState.DEAD : NodeState.ALIVE,
+                        index % 40 == 7 || (index == WORKER_COUNT && !isLogUp)
+                            ? NodeState.DEAD
+                            : NodeState.ALIVE,
                         false))
             .toList();
     List<ViewStatus> views = new ArrayList<>();
@@ -86,7 +98,17 @@ final class StormProbe implements ClusterProbe {
                     NOW_MICROS - 90_000_000,
                     NOW_MICROS - 89_000_000,
                     ResetOutcome.FINISHED)));
-    for (int id = 1; id <= VIEW_COUNT; id++) {
+    if (hasFailedReset) {
+      resets.add(
+          new ResetStatus(
+              UNTRUSTED_NAME,
+              2,
+              "requested",
+              NOW_MICROS - 2000,
+              NOW_MICROS - 1000,
+              ResetOutcome.SUPERSEDED));
+    }
+    for (int id = firstViewId; id <= VIEW_COUNT; id++) {
       int worker = id % WORKER_COUNT;
       boolean isReset = worker % 40 == 7;
       boolean isResetting = isReset && id % 3 == 0;
@@ -103,9 +125,7 @@ final class StormProbe implements ClusterProbe {
               id == 1 ? 60_000 : id == STALLED_VIEW_ID ? 20_000 : isResetting ? 10_000 : 400,
               id * 4096L,
               id == 1 ? UNTRUSTED_ERROR : null,
-              id == 1
-                  ? List.of()
-                  : List.of("worker-" + worker, "worker-" + (worker + 2) % WORKER_COUNT)));
+              id == 1 ? List.of() : List.of(getLiveWorker(worker), getLiveWorker(worker + 2))));
       progress.add(
           new ViewProgress(
               25_000,
@@ -129,6 +149,10 @@ final class StormProbe implements ClusterProbe {
       }
     }
     return new ClusterProgress(NOW_MICROS, 1, new ClusterStatus(nodes, views, resets), progress);
+  }
+
+  private static String getLiveWorker(int index) {
+    return "worker-" + (index % 40 == 7 ? index + 1 : index % WORKER_COUNT);
   }
 
   @Override

@@ -1,0 +1,230 @@
+package io.termflow.frontend.monitoring;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.OutputType;
+
+/** Drives the dashboard in a browser. */
+@Timeout(180)
+final class DashboardTest {
+  @AutoClose private static Browser browser;
+
+  private final StormProbe probe = new StormProbe();
+  private MonitoringServer server;
+  private String address;
+
+  @BeforeAll
+  static void startBrowser() {
+    browser = new Browser();
+  }
+
+  @BeforeEach
+  void startServer() throws IOException {
+    HttpServer http =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    address = "127.0.0.1:" + http.getAddress().getPort();
+    server = new MonitoringServer(http, probe, null, () -> true, _ -> {});
+    browser.setWidth(1500);
+  }
+
+  @AfterEach
+  void stopServer() {
+    probe.responseGate.complete(null);
+    server.close();
+  }
+
+  @Test
+  void stormAndUntrustedTextAreShownWithoutMarkup() {
+    openPage("#view=" + StormProbe.STALLED_VIEW_ID);
+    browser.waitForText(
+        "#detail-blocker",
+        "task 1 on worker-4 waits at an exchange for the barrier of task 0 on worker-2");
+    String page = browser.driver.getPageSource();
+    for (String expected :
+        List.of(
+            "of 3,000 views",
+            "1 suspended",
+            "10 dead of 401 nodes",
+            "with: </span><strong>worker worker-7 failed",
+            "75 resets of 75 views, 25 still in progress",
+            "epoch 501 waits for worker-2, worker-4",
+            "<g class=\"failed\"><title>Exchange keys=[b]",
+            "&lt;img src=x onerror=alert(1)&gt;",
+            "&lt;script&gt;",
+            "<title>Termflow</title>")) {
+      assertTrue(page.contains(expected), expected);
+    }
+    String markup = page.replaceAll("title=\"[^\"]*\"", "");
+    assertFalse(markup.contains("<img") || markup.contains("<script>"));
+    assertEquals(
+        StormProbe.VIEW_COUNT + 25,
+        Pattern.compile("href=\"#view=\\d+\"").matcher(page).results().count());
+  }
+
+  @Test
+  void incidentAndDeadWorkerListTheViewsThatReset() {
+    openPage("");
+    browser.waitForText("#incident", "List 75 views; 2,925 untouched.");
+    browser.findElement("#incident a").click();
+    browser.waitForText("#page-range", "1 to 25 of 75 views");
+    browser.findElement("#timeline a").click();
+    browser.waitForText("#selection", "with: worker worker-367 failed. 2,993 views did not.");
+    browser.findElement("#node-worker-7").click();
+    browser.waitForText("#page-range", "1 to 8 of 8 views");
+    browser.waitForText("#view-rows", "view_2807");
+  }
+
+  @Test
+  void suspendedViewShowsTheNextStepAndItsFailedReset() {
+    probe.hasFailedReset = true;
+    openPage("#view=1");
+    browser.waitForText("#detail-advice", "resumes by itself");
+    browser.waitForText("#detail-resets", "now suspended");
+    browser.waitForText("#incident", "1 now suspended");
+  }
+
+  @Test
+  void deadLogServerIsNamedInsteadOfWorkers() {
+    probe.isLogUp = false;
+    openPage("");
+    browser.waitForText("#log-outage", "log-0");
+    browser.waitForText("#view-rows", "epoch 501 waits for the log; dead log servers: log-0");
+  }
+
+  @Test
+  void stoppedFrontendMarksOldDataAndNeverShowsAnotherView() {
+    openPage("#view=2");
+    browser.waitForText("#detail-tasks", "worker-4");
+    server.close();
+    browser.waitForText(
+        "#connection",
+        "the frontend at " + address + " is down or unreachable. This is the state of");
+    assertEquals("grayscale(1)", browser.findElement("#summary").getCssValue("filter"));
+    browser.findElement("#view-87").click();
+    browser.waitForText("#detail-name", "view_87");
+    assertFalse(browser.findElement("#detail-tasks").isDisplayed());
+  }
+
+  @Test
+  void frozenFrontendIsReportedUntilItAnswers() {
+    openPage("");
+    probe.responseGate = new CompletableFuture<>();
+    browser.waitForText("#connection", "has not answered");
+    probe.responseGate.complete(null);
+    browser.waitUntil(() -> !browser.findElement("#connection").isDisplayed());
+  }
+
+  @Test
+  void returnToHiddenTabMarksOldDataBeforeAnyResponse() {
+    openPage("");
+    Object isMarked =
+        browser.driver.executeAsyncScript(
+            """
+        Object.defineProperty(document, 'hidden', {value: true, configurable: true});
+        const timer = setInterval(() => {
+          if (!document.body.classList.contains('outdated')) return;
+          clearInterval(timer);
+          delete document.hidden;
+          document.dispatchEvent(new Event('visibilitychange'));
+          arguments[0](document.body.classList.contains('outdated'));
+        }, 100);
+        """);
+    assertEquals(true, isMarked);
+    browser.waitUntil(() -> browser.findElement("#summary").getCssValue("filter").equals("none"));
+  }
+
+  @Test
+  void pagesAreDisabledBeforeTheFirstData() {
+    probe.isCoordinatorUp = false;
+    browser.driver.get("http://" + address);
+    browser.waitForText("#connection", "Cannot update: no coordinator leader answers.");
+    assertFalse(browser.findElement("#previous-page").isEnabled());
+    assertFalse(browser.findElement("#next-page").isEnabled());
+  }
+
+  @Test
+  void filterAndPageSurviveReloadAndBack() {
+    openPage("#page=-3");
+    browser.findElement("#filter").sendKeys("view_12");
+    browser.waitForText("#page-range", "1 to 25 of 111 views");
+    browser.findElement("#next-page").click();
+    browser.driver.navigate().refresh();
+    browser.waitForText("#page-range", "26 to 50 of 111 views");
+    assertEquals("view_12", browser.findElement("#filter").getDomProperty("value"));
+    browser.driver.navigate().back();
+    browser.waitForText("#page-range", "1 to 25 of 111 views");
+    browser.driver.navigate().back();
+    browser.waitForText("#page-range", "1 to 25 of 3,000 views");
+    browser.findElement("#filter").sendKeys("stale");
+    browser.waitForText("#page-range", "1 to 1 of 1 view");
+  }
+
+  @Test
+  void linkToDroppedViewSaysSoAndEscapeClosesThePanel() {
+    openPage("#view=99999");
+    browser.waitForText("#detail", "It was dropped");
+    browser.findElement("body").sendKeys(Keys.ESCAPE);
+    browser.waitUntil(() -> !browser.findElement("#detail").isDisplayed());
+  }
+
+  @Test
+  void focusFollowsItsViewWhenRowsReorder() {
+    openPage("");
+    browser.driver.executeScript("document.getElementById('view-87').focus()");
+    probe.firstViewId = 3;
+    browser.waitForText("#page-range", "of 2,998 views");
+    assertEquals("view_87", browser.driver.switchTo().activeElement().getText());
+  }
+
+  @Test
+  void emptyClusterShowsHowToConnect() {
+    probe.firstViewId = StormProbe.VIEW_COUNT + 1;
+    openPage("");
+    browser.waitForText("#empty-cluster", "psql -h 127.0.0.1 -p 4566 -U termflow termflow");
+  }
+
+  /** Leaves a screenshot in target/. */
+  @ParameterizedTest
+  @ValueSource(ints = {390, 1280})
+  void nothingIsClipped(int width) throws IOException {
+    browser.setWidth(width);
+    openPage("#view=2");
+    browser.waitForText("#detail-tasks", "worker-4");
+    Files.write(
+        Path.of("target/dashboard-" + width + ".png"),
+        browser.driver.getScreenshotAs(OutputType.BYTES));
+    assertEquals(
+        List.of(),
+        browser.driver.executeScript(
+            """
+        return [...document.querySelectorAll('html, section, #views td, .graph')]
+            .filter((element) => element.scrollWidth > element.clientWidth)
+            .map((element) => element.outerHTML.slice(0, 80));
+        """));
+  }
+
+  private void openPage(String fragment) {
+    browser.driver.get("http://" + address + "/" + fragment);
+    browser.waitForText("#summary", "fresh of");
+  }
+}
