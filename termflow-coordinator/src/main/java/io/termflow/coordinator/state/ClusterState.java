@@ -38,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -333,8 +334,13 @@ public final class ClusterState {
         }
         return relationId;
       }
-      case DropRelations(List<Long> relationIds, boolean isCascade) ->
-          catalog.dropRelations(relationIds, isCascade).forEach(id -> removeView(id, wallMicros));
+      case DropRelations(List<Long> relationIds, boolean isCascade) -> {
+        catalog.dropRelations(relationIds, isCascade).forEach(id -> removeView(id, wallMicros));
+        resets.retainViews(
+            views.keySet().stream()
+                .map(id -> catalog.getView(id).name())
+                .collect(Collectors.toSet()));
+      }
       case SetRetention(long tableId, long retentionMillis) ->
           catalog.setRetention(tableId, retentionMillis);
       case ReplacePlainView(long viewId, Relation.PlainView view) ->

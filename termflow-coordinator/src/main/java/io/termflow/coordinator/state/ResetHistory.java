@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,11 @@ final class ResetHistory {
         ended.remove();
       }
     }
+  }
+
+  /** Removes the ended resets of dropped views, which a new view of the same name would inherit. */
+  void retainViews(Set<String> viewNames) {
+    ended.removeIf(reset -> !viewNames.contains(reset.viewName()));
   }
 
   @Nullable ResetStatus findResetInProgress(long viewId) {

@@ -195,7 +195,10 @@ final class ViewSupervisor {
   void checkMember(String nodeId) {
     for (Member member : driver == null ? List.<Member>of() : driver.getMembers()) {
       if (member.nodeId().equals(nodeId) && !context.state().getNodes().isAlive(member)) {
-        handleEvent(new TermEvent.ResetRequired("worker " + nodeId + " failed"));
+        boolean hasRestarted = context.state().getNodes().getNode(nodeId).isAlive();
+        handleEvent(
+            new TermEvent.ResetRequired(
+                "worker " + nodeId + (hasRestarted ? " restarted" : " failed")));
       }
     }
   }
