@@ -136,7 +136,8 @@ public final class AnswerChecker {
 
   /**
    * Replaces each input view by the tables that it reads. Returns null if the epoch of an input
-   * view is unknown, or if the inputs do not share one time and one prefix of each table.
+   * view is unknown, or if the inputs do not share one time and one prefix of each table, which is
+   * a wrong answer.
    */
   private @Nullable Epoch resolveInputViews(String view, Epoch epoch) {
     Set<Epoch.Position> positions = new LinkedHashSet<>();
@@ -168,6 +169,7 @@ public final class AnswerChecker {
                         == resolved.getEndOffset(position.input(), position.partition()))) {
       return resolved;
     }
+    history.addWrongAnswer(view + " has inputs at different times or prefixes in " + epoch);
     return null;
   }
 
