@@ -1,5 +1,6 @@
 package io.termflow.coordinator.view;
 
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.coordinator.placement.Placer;
@@ -19,7 +20,7 @@ import java.util.function.Supplier;
 
 /**
  * Starts the resets that no failure causes, a few views at a time: to drain workers, to rebalance
- * on request, and to raise the parallelism of views that have outgrown it.
+ * on request or onto workers that have joined, and to raise the parallelism of views that have outgrown it.
  */
 final class TaskMover {
   private static final int MAX_CONCURRENT_MOVES = 4;
@@ -31,7 +32,8 @@ final class TaskMover {
   private final Map<Long, ViewSupervisor> supervisors;
   private final Supplier<Placer> placerFactory;
   private final ParallelismPolicy parallelismPolicy = new ParallelismPolicy();
-  private final Map<Long, Long> moveStartMillis = new HashMap<>();
+  private final JoinedWorkers joinedWorkers;
+ private final Map<Long, Long> moveStartMillis = new HashMap<>();
 
   /** Moving each view at most once makes a rebalance finish. */
   private final Set<Long> rebalancedViewIds = new HashSet<>();
@@ -42,7 +44,7 @@ final class TaskMover {
       Supplier<Placer> placerFactory) {
     this.context = context;
     this.supervisors = supervisors;
-    this.placerFactory = placerFactory;
+    this.placerFactory = placerFactory; joinedWorkers = new JoinedWorkers(context);
   }
 
   /** Called once a second. */
@@ -62,9 +64,8 @@ final class TaskMover {
     if (context.state().getNodes().getNodes().stream().anyMatch(NodeRecord::isDraining)) {
       drainWorkers(runningViews);
     }
-    if (context.state().isRebalancing()) {
-      rebalanceViews(runningViews);
-    }
+    Set<String> joinedIds = joinedWorkers.pollTargetIds();
+ if (context.state().isRebalancing() || !joinedIds.isEmpty()) { rebalanceViews(runningViews, joinedIds); }
     raiseParallelism(runningViews, nowMillis);
   }
 
@@ -98,8 +99,11 @@ final class TaskMover {
     }
   }
 
-  private void rebalanceViews(List<ViewSupervisor> runningViews) {
-    Map<String, Integer> taskCounts = placerFactory.get().getTaskCounts();
+  private void rebalanceViews(List<ViewSupervisor> runningViews, Set<String> joinedIds) {
+    Placer placer = placerFactory.get();
+    Map<String, Integer> taskCounts = placer.getTaskCounts();
+    boolean isRequested = context.state().isRebalancing();
+    double fairCount = Math.max(1, Math.floor(placer.getMeanTaskCount()));
     if (taskCounts.isEmpty()) {
       return;
     }
@@ -114,12 +118,18 @@ final class TaskMover {
             .toList();
     for (ViewSupervisor supervisor : orderedViews) {
       if (canMove(supervisor) && !rebalancedViewIds.contains(supervisor.getView().viewId())) {
-        rebalanceView(supervisor, taskCounts);
+        ViewRecord view = supervisor.getView();
+        boolean lacksTasks = view.members().size() < view.parallelism();
+        long taskBytes = view.getStateBytes() / view.members().size();
+        rebalanceView(supervisor, taskCounts,
+            nodeId -> (isRequested || (joinedIds.contains(nodeId) && (lacksTasks || taskCounts.getOrDefault(nodeId, 0) < fairCount))) && placer.canAdmitTask(nodeId, taskBytes));
       }
     }
     if (moveStartMillis.isEmpty()) {
       rebalancedViewIds.clear();
-      context.proposer().proposeChange(new Change.FinishRebalance(), _ -> {});
+      // A quarantined or draining worker gets its share later.
+      joinedWorkers.removeWorkers(taskCounts.keySet());
+      if (isRequested) { context.proposer().proposeChange(new Change.FinishRebalance(), _ -> {}); }
     }
   }
 
@@ -128,12 +138,12 @@ final class TaskMover {
         view.getMemberIds(), Comparator.comparingInt(id -> taskCounts.getOrDefault(id, 0)));
   }
 
-  private void rebalanceView(ViewSupervisor supervisor, Map<String, Integer> taskCounts) {
+  private void rebalanceView(ViewSupervisor supervisor, Map<String, Integer> taskCounts, Predicate<String> isTarget) {
     ViewRecord view = supervisor.getView();
     List<String> memberIds = view.getMemberIds();
     Map.Entry<String, Integer> target =
         taskCounts.entrySet().stream()
-            .filter(entry -> !memberIds.contains(entry.getKey()))
+            .filter(entry -> !memberIds.contains(entry.getKey()) && isTarget.test(entry.getKey()))
             .min(Map.Entry.comparingByValue())
             .orElse(null);
     if (target == null) {

@@ -1,0 +1,75 @@
+package io.termflow.coordinator;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import io.termflow.protocol.message.MembershipMessage.ViewStatus;
+import io.termflow.protocol.model.ViewState;
+import org.junit.jupiter.api.Test;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+/** Placement under memory limits. Each worker has 1 GiB, of which 665 MiB are for state. */
+class CapacityTest {
+  @Test
+  void tasksAreNotMergedIntoFewerThatDoNotFit() {
+    TestCluster cluster = new TestCluster(1, 1, 3, 3, 0);
+    cluster.script.stateBytes = 1500 << 20;
+    long viewId = cluster.createView(3);
+    cluster.waitUntilRunning();
+    cluster.getMachine("worker-0").killProcess();
+    cluster.simulation.runFor(2000);
+    assertEquals(ViewState.SUSPENDED, cluster.getView(viewId).state());
+    assertEquals(1, cluster.getView(viewId).term());
+    cluster.startNode("worker-0");
+    cluster.simulation.runFor(3000);
+    assertEquals(ViewState.RUNNING, cluster.getView(viewId).state());
+    assertEquals(3, cluster.getView(viewId).taskNodeIds().size());
+  }
+
+  @Test
+  void onlyViewsOfLostWorkersWaitForMemory() {
+    TestCluster cluster = new TestCluster(1, 3, 6, 6, 30);
+    cluster.script.stateBytes = 106 << 20;
+    cluster.simulation.runFor(2000);
+    List<String> lostIds = List.of("worker-0", "worker-1");
+    List<ViewStatus> otherViews = cluster.getStatus().views().stream().filter(view -> Collections.disjoint(view.taskNodeIds(), lostIds)).toList();
+    lostIds.forEach(nodeId -> cluster.getMachine(nodeId).killProcess());
+    cluster.simulation.runFor(20_000);
+    assertTrue(Collections.max(cluster.countTasksByWorker().values()) * 53 <= 665);
+    assertTrue(cluster.getStatus().views().stream().filter(view -> view.state() == ViewState.RUNNING).count() >= 21);
+    otherViews.forEach(view -> assertEquals(view.taskNodeIds(), cluster.getView(view.viewId()).taskNodeIds()));
+    lostIds.forEach(cluster::startNode);
+    cluster.waitUntilRunning();
+    otherViews.forEach(view -> assertEquals(1, cluster.getView(view.viewId()).term()));
+  }
+
+  @Test
+  void returnedAndNewWorkersGetTheirShareOnceTheClusterIsStable() {
+    TestCluster cluster = new TestCluster(1, 1, 5, 5, 30);
+    cluster.getMachine("worker-0").killProcess();
+    cluster.simulation.runFor(3000);
+    cluster.startNode("worker-0");
+    Map<Long, Long> terms = cluster.getTerms();
+    cluster.simulation.runFor(25_000);
+    cluster.addWorker("host-5");
+    cluster.simulation.runFor(25_000);
+    assertEquals(terms, cluster.getTerms());
+    cluster.simulation.runFor(30_000);
+    Map<String, Long> taskCounts = cluster.countTasksByWorker();
+    assertEquals(6, taskCounts.size());
+    assertTrue(Collections.min(taskCounts.values()) >= 9, taskCounts::toString);
+    terms = cluster.getTerms();
+    cluster.simulation.runFor(300_000);
+    assertEquals(terms, cluster.getTerms());
+  }
+
+  @Test
+  void viewRegainsItsParallelism() {
+    TestCluster cluster = new TestCluster(1, 1, 2, 2, 1);
+    cluster.getMachine("worker-0").killProcess();
+    cluster.simulation.runFor(3000);
+    cluster.startNode("worker-0");
+    cluster.simulation.runFor(40_000);
+    assertEquals(2, cluster.getView(cluster.viewIds.getFirst()).taskNodeIds().size());
+  }
+}
