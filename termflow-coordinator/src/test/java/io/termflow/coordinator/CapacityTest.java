@@ -1,13 +1,15 @@
 package io.termflow.coordinator;
 
-import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import io.termflow.protocol.message.MembershipMessage.ViewStatus;
 import io.termflow.protocol.model.ViewState;
-import org.junit.jupiter.api.Test;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
+
 /** Placement under memory limits. Each worker has 1 GiB, of which 665 MiB are for state. */
 class CapacityTest {
   @Test
@@ -32,12 +34,20 @@ class CapacityTest {
     cluster.script.stateBytes = 106 << 20;
     cluster.simulation.runFor(2000);
     List<String> lostIds = List.of("worker-0", "worker-1");
-    List<ViewStatus> otherViews = cluster.getStatus().views().stream().filter(view -> Collections.disjoint(view.taskNodeIds(), lostIds)).toList();
+    List<ViewStatus> otherViews =
+        cluster.getStatus().views().stream()
+            .filter(view -> Collections.disjoint(view.taskNodeIds(), lostIds))
+            .toList();
     lostIds.forEach(nodeId -> cluster.getMachine(nodeId).killProcess());
     cluster.simulation.runFor(20_000);
     assertTrue(Collections.max(cluster.countTasksByWorker().values()) * 53 <= 665);
-    assertTrue(cluster.getStatus().views().stream().filter(view -> view.state() == ViewState.RUNNING).count() >= 21);
-    otherViews.forEach(view -> assertEquals(view.taskNodeIds(), cluster.getView(view.viewId()).taskNodeIds()));
+    assertTrue(
+        cluster.getStatus().views().stream()
+                .filter(view -> view.state() == ViewState.RUNNING)
+                .count()
+            >= 21);
+    otherViews.forEach(
+        view -> assertEquals(view.taskNodeIds(), cluster.getView(view.viewId()).taskNodeIds()));
     lostIds.forEach(cluster::startNode);
     cluster.waitUntilRunning();
     otherViews.forEach(view -> assertEquals(1, cluster.getView(view.viewId()).term()));

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.protocol.client.NodeSession;
 import io.termflow.protocol.message.CatalogMessage.HoldChannels;
+import io.termflow.protocol.message.CheckpointMessage.CopyChunks;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Request;
 import io.termflow.protocol.message.TaskMessage;
@@ -92,7 +93,9 @@ final class ScriptedWorker implements NodeSession.Listener {
     if (request instanceof TaskMessage.AdvanceStandby) {
       return CompletableFuture.completedFuture(new TaskMessage.StandbyStatus(true));
     }
-    channelHolds.add((HoldChannels) request);
+    if (!(request instanceof CopyChunks)) {
+      channelHolds.add((HoldChannels) request);
+    }
     return CompletableFuture.completedFuture(Message.DONE);
   }
 

@@ -73,7 +73,7 @@ public final class SimulatedMachine {
     disk = newDisk;
   }
 
-  /** Sets the heap size that later processes report; it is not enforced. */
+  /** Sets the memory of later processes. One whose consumers hold more than that halts. */
   public void setMemoryBytes(long byteCount) {
     memoryBytes = byteCount;
   }

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One life of a node. All of its event loops share the cluster's thread and queue. */
 public final class SimulatedProcess implements NodeEnvironment, EventLoop {
+  /** Messages have their real sizes, so a smaller heap would not hold a few of them. */
+  private static final long MIN_HEAP_BYTES = 64 << 20;
+
   private final SimulatedCluster cluster;
   private final SimulatedMachine machine;
   private final Budget memoryBudget;
@@ -261,6 +264,9 @@ public final class SimulatedProcess implements NodeEnvironment, EventLoop {
     try {
       if (isAlive) {
         action.run();
+        if (memoryBudget.getUsedBytes() > Math.max(MIN_HEAP_BYTES, getMemoryBytes())) {
+          halt(new OutOfMemoryError("consumers hold " + memoryBudget.getUsedBytesByConsumer()));
+        }
       }
     } catch (RuntimeException unexpected) {
       halt(unexpected);

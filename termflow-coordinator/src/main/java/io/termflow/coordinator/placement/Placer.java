@@ -1,6 +1,7 @@
 package io.termflow.coordinator.placement;
 
 import static java.util.Objects.requireNonNull;
+
 import io.termflow.coordinator.state.Member;
 import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.protocol.runtime.MemoryShares;
@@ -112,7 +113,9 @@ public final class Placer {
 
   /** Returns whether the worker has the memory for another task of {@code stateBytes}. */
   public boolean canAdmitTask(String nodeId, long stateBytes) {
-    return requireNonNull(candidates.get(nodeId)).canHold(new PlacementRequest.Task(List.of(), List.of(), null, new TaskLoad(0, stateBytes)));
+    return requireNonNull(candidates.get(nodeId))
+        .canHold(
+            new PlacementRequest.Task(List.of(), List.of(), null, new TaskLoad(0, stateBytes)));
   }
 
   public boolean hasWorkers() {

@@ -1,12 +1,13 @@
 package io.termflow.coordinator.view;
 
-import java.util.TreeSet;
-import io.termflow.coordinator.state.Member;
-import java.util.Set;
-import java.util.HashSet;
 import io.termflow.coordinator.state.ClusterState;
+import io.termflow.coordinator.state.Member;
 import io.termflow.coordinator.state.NodeRecord;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The workers that returned or joined while views were running, and have yet to get their share of
  * the tasks. Views move to them only once the cluster has had no fault for a while, so that a fault
@@ -40,7 +41,8 @@ final class JoinedWorkers {
       }
     }
     long nowMillis = context.clock().getMillis();
-    if (!currentNodes.equals(liveNodes) || state.getChannelHolds().values().stream().anyMatch(term -> term > 0)) {
+    if (!currentNodes.equals(liveNodes)
+        || state.getChannelHolds().values().stream().anyMatch(term -> term > 0)) {
       lastFaultMillis = nowMillis;
     }
     liveNodes = currentNodes;
@@ -57,6 +59,7 @@ final class JoinedWorkers {
     return liveNodes != null
         ? !liveNodes.contains(worker.toMember())
         : worker.incarnation() > 1
-            && context.state().getViews().stream().noneMatch(view -> view.members().contains(worker.toMember()));
+            && context.state().getViews().stream()
+                .noneMatch(view -> view.members().contains(worker.toMember()));
   }
 }

@@ -1,6 +1,5 @@
 package io.termflow.coordinator.view;
 
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.coordinator.placement.Placer;
@@ -16,11 +15,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
  * Starts the resets that no failure causes, a few views at a time: to drain workers, to rebalance
- * on request or onto workers that have joined, and to raise the parallelism of views that have outgrown it.
+ * on request or onto workers that have joined, and to raise the parallelism of views that have
+ * outgrown it.
  */
 final class TaskMover {
   private static final int MAX_CONCURRENT_MOVES = 4;
@@ -33,7 +34,7 @@ final class TaskMover {
   private final Supplier<Placer> placerFactory;
   private final ParallelismPolicy parallelismPolicy = new ParallelismPolicy();
   private final JoinedWorkers joinedWorkers;
- private final Map<Long, Long> moveStartMillis = new HashMap<>();
+  private final Map<Long, Long> moveStartMillis = new HashMap<>();
 
   /** Moving each view at most once makes a rebalance finish. */
   private final Set<Long> rebalancedViewIds = new HashSet<>();
@@ -44,7 +45,8 @@ final class TaskMover {
       Supplier<Placer> placerFactory) {
     this.context = context;
     this.supervisors = supervisors;
-    this.placerFactory = placerFactory; joinedWorkers = new JoinedWorkers(context);
+    this.placerFactory = placerFactory;
+    joinedWorkers = new JoinedWorkers(context);
   }
 
   /** Called once a second. */
@@ -65,7 +67,9 @@ final class TaskMover {
       drainWorkers(runningViews);
     }
     Set<String> joinedIds = joinedWorkers.pollTargetIds();
- if (context.state().isRebalancing() || !joinedIds.isEmpty()) { rebalanceViews(runningViews, joinedIds); }
+    if (context.state().isRebalancing() || !joinedIds.isEmpty()) {
+      rebalanceViews(runningViews, joinedIds);
+    }
     raiseParallelism(runningViews, nowMillis);
   }
 
@@ -121,15 +125,23 @@ final class TaskMover {
         ViewRecord view = supervisor.getView();
         boolean lacksTasks = view.members().size() < view.parallelism();
         long taskBytes = view.getStateBytes() / view.members().size();
-        rebalanceView(supervisor, taskCounts,
-            nodeId -> (isRequested || (joinedIds.contains(nodeId) && (lacksTasks || taskCounts.getOrDefault(nodeId, 0) < fairCount))) && placer.canAdmitTask(nodeId, taskBytes));
+        rebalanceView(
+            supervisor,
+            taskCounts,
+            nodeId ->
+                (isRequested
+                        || (joinedIds.contains(nodeId)
+                            && (lacksTasks || taskCounts.getOrDefault(nodeId, 0) < fairCount)))
+                    && placer.canAdmitTask(nodeId, taskBytes));
       }
     }
     if (moveStartMillis.isEmpty()) {
       rebalancedViewIds.clear();
       // A quarantined or draining worker gets its share later.
       joinedWorkers.removeWorkers(taskCounts.keySet());
-      if (isRequested) { context.proposer().proposeChange(new Change.FinishRebalance(), _ -> {}); }
+      if (isRequested) {
+        context.proposer().proposeChange(new Change.FinishRebalance(), _ -> {});
+      }
     }
   }
 
@@ -138,7 +150,8 @@ final class TaskMover {
         view.getMemberIds(), Comparator.comparingInt(id -> taskCounts.getOrDefault(id, 0)));
   }
 
-  private void rebalanceView(ViewSupervisor supervisor, Map<String, Integer> taskCounts, Predicate<String> isTarget) {
+  private void rebalanceView(
+      ViewSupervisor supervisor, Map<String, Integer> taskCounts, Predicate<String> isTarget) {
     ViewRecord view = supervisor.getView();
     List<String> memberIds = view.getMemberIds();
     Map.Entry<String, Integer> target =
