@@ -46,6 +46,7 @@ public final class SimulatedDisk implements Disk {
   private final List<DirectoryChange> unsyncedChanges = new ArrayList<>();
   private long capacityBytes = 1L << 40;
   private @Nullable String failingSuffix;
+  private @Nullable String fullPath;
 
   /** Returns an independent disk with the current content, like a backup. */
   public SimulatedDisk copyDisk() {
@@ -65,6 +66,11 @@ public final class SimulatedDisk implements Disk {
   /** Writes that would exceed the capacity fail with {@code DISK_FULL}. */
   public void setCapacityBytes(long newCapacityBytes) {
     capacityBytes = newCapacityBytes;
+  }
+
+  /** Writes to the file {@code path}, if not null, fail with {@code DISK_FULL}. */
+  public void setFullPath(@Nullable String path) {
+    fullPath = path;
   }
 
   @Override
@@ -163,6 +169,9 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public void write(long position, byte[] bytes, int start, int length) {
+      if (fullPath != null && files.get(fullPath) == this) {
+        throw new TermflowException(SqlState.DISK_FULL, "No space left on device");
+      }
       if (capacityBytes < 1L << 40 && position + length - getSize() > getFreeBytes()) {
         // As with write(2), the bytes that fit are written.
         int writtenLength = (int) Math.max(0, getSize() + getFreeBytes() - position);

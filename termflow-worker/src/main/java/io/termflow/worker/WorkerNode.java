@@ -40,6 +40,7 @@ import io.termflow.worker.channel.ChannelGate;
 import io.termflow.worker.channel.ChannelHold;
 import io.termflow.worker.checkpoint.ChunkCopier;
 import io.termflow.worker.read.ResultServer;
+import io.termflow.worker.runtime.DiskSpillFile;
 import io.termflow.worker.runtime.Peers;
 import io.termflow.worker.runtime.Scheduler;
 import io.termflow.worker.runtime.WorkerMemory;
@@ -73,11 +74,17 @@ public final class WorkerNode {
     CoordinatorClient coordinator = new LeaderClient(loop, config.coordinators());
     PeerHandler peerHandler = new PeerHandler();
     Peers peers = new Peers(loop, config.nodeId(), peerHandler);
+    // The identity is checked first, so that the files of another node are never touched.
+    NodeIdentity.loadNodeInfo(environment, environment.getSeedSource(), config.listenAddress());
     services =
         new WorkerServices(
             loop,
             new Scheduler(loop),
-            new WorkerMemory(loop, environment.getMemoryBudget(), environment.getMemoryBytes()),
+            new WorkerMemory(
+                loop,
+                environment.getMemoryBudget(),
+                environment.getMemoryBytes(),
+                new DiskSpillFile(environment.getDisk())),
             peers,
             new RemoteLogClient(loop, coordinator),
             coordinator,
@@ -86,8 +93,6 @@ public final class WorkerNode {
             message -> requireNonNull(session).send(message),
             environment.getStandbyThresholdBytes());
     gate = new ChannelGate(loop);
-    // The identity is checked first, so that the files of another node are never touched.
-    NodeIdentity.loadNodeInfo(environment, environment.getSeedSource(), config.listenAddress());
     store = new ChunkStore(loop, environment.getDisk());
     tasks = new TaskManager(services, gate);
     results = new ResultServer(services, tasks, coordinator);

@@ -33,7 +33,7 @@ public final class NetChanges {
   }
 
   public long getMemoryBytes() {
-    return state.getMemoryBytes();
+    return state.getStateBytes();
   }
 
   /** Passes each row whose weight is not 0 to {@code consumer} once, the retractions first. */

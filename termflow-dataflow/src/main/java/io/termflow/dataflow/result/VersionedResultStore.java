@@ -124,12 +124,14 @@ public final class VersionedResultStore implements ResultStore {
         new ResultCursor(
             result, version, scan, slice, rows, firstRowsCache, () -> closeCursor(version));
     cursorCountsByVersion.merge(version, 1, Integer::sum);
+    result.table().getSpace().retainSpace();
     return cursor;
   }
 
   private void closeCursor(long version) {
     cursorCountsByVersion.computeIfPresent(version, (_, count) -> count == 1 ? null : count - 1);
     releaseVersions();
+    result.table().getSpace().releaseSpace();
   }
 
   private void releaseVersions() {

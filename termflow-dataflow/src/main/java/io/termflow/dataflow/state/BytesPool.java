@@ -4,6 +4,9 @@ import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.BytesDictionary;
 import io.termflow.core.batch.BytesVector;
 import io.termflow.core.batch.Hashing;
+import io.termflow.dataflow.paging.BytePages;
+import io.termflow.dataflow.paging.PageSpace;
+import io.termflow.dataflow.paging.PagedLongArray;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -18,26 +21,27 @@ public final class BytesPool {
   private static final int CODE_CACHE_SIZE = 1024;
   private static final int FREE = -1;
   private static final int WINDOW_SIZE = 128;
-  private static final byte[] FREE_PAGE = {};
 
-  private final HashIndex index = new HashIndex();
-  private final IntList freeIds = new IntList();
-  private final IntList unreferencedIds = new IntList();
+  /** The space of the pool's pages, and of those of the tables that use it. */
+  final PageSpace space;
+
+  /** Two words per id: its page index and start, and its reference count and length. */
+  private final PagedLongArray entries;
+
+  private final BytePages pages;
+  private final HashIndex index;
+  private final PagedIntStack freeIds;
+  private final PagedIntStack unreferencedIds;
+  private final PagedIntStack.Storage idStorage;
   private final int[] cachedCodes = new int[CODE_CACHE_SIZE];
   private final int[] windowHashes = new int[WINDOW_SIZE];
   private final int[] windowIds = new int[WINDOW_SIZE];
   private final IntList freePageIndexes = new IntList();
-  private byte[][] pages = {new byte[MIN_PAGE_BYTES]};
   private int[] pageLiveBytes = new int[1];
   private int pageLimit = 1;
-  private int[] pageIndexes = new int[16];
-  private int[] starts = new int[16];
-  private int[] lengths = new int[16];
-  private int[] referenceCounts = new int[16];
   private int idLimit;
   private int activePageIndex;
   private int activePageLength;
-  private long pageBytes = MIN_PAGE_BYTES;
 
   /** The ids below this one have yet to be moved out of sparse pages. */
   private int uncompactedIdLimit;
@@ -49,9 +53,22 @@ public final class BytesPool {
   @SuppressWarnings("unused")
   private int prefetchChecksum;
 
-  /** Returns the array that holds a value until the next {@link #collectGarbage}. */
+  BytesPool(PageSpace space) {
+    this.space = space;
+    index = new HashIndex(space);
+    entries = new PagedLongArray(space);
+    idStorage = new PagedIntStack.Storage(space);
+    freeIds = new PagedIntStack(idStorage);
+    unreferencedIds = new PagedIntStack(idStorage);
+    pages = new BytePages(space);
+    pages.allocatePage(0, MIN_PAGE_BYTES / Long.BYTES);
+  }
+
+  /** Returns an array that has the value at {@link #getStart}; that index is valid for one step. */
   public byte[] getData(long id) {
-    return pages[pageIndexes[(int) id]];
+    long location = getLocation(id);
+    byte[] page = pages.getResidentPage(getPageIndex(location));
+    return page != null ? page : copySpilledValue(id, location);
   }
 
   /** Returns the length of the longest value that was ever interned. */
@@ -60,11 +77,12 @@ public final class BytesPool {
   }
 
   public int getStart(long id) {
-    return starts[(int) id];
+    long location = getLocation(id);
+    return pages.getResidentPage(getPageIndex(location)) != null ? (int) location : 0;
   }
 
   public int getEnd(long id) {
-    return starts[(int) id] + lengths[(int) id];
+    return getStart(id) + getLength(id);
   }
 
   /** Returns the id of a dictionary entry; -1 if it has none and {@code shouldIntern} is false. */
@@ -81,7 +99,7 @@ public final class BytesPool {
 
   private int findId(byte[] data, int start, int end, int hash, boolean shouldIntern) {
     int id = index.findFirst(hash);
-    while (id >= 0 && !Arrays.equals(getData(id), starts[id], getEnd(id), data, start, end)) {
+    while (id >= 0 && !hasValue(id, data, start, end)) {
       id = index.findNext(hash, id);
     }
     return id >= 0 || !shouldIntern ? id : addValue(data, start, end, hash);
@@ -130,7 +148,7 @@ public final class BytesPool {
         if (code >= entryCount || entryIds[code] != id) {
           code = entryCount++;
           entryIds[code] = id;
-          offsets[entryCount] = offsets[code] + lengths[id];
+          offsets[entryCount] = offsets[code] + getLength(id);
           cachedCodes[id & (CODE_CACHE_SIZE - 1)] = code;
         }
         codes[row] = code;
@@ -138,8 +156,13 @@ public final class BytesPool {
     }
     byte[] data = new byte[offsets[entryCount]];
     for (int code = 0; code < entryCount; code++) {
-      int id = entryIds[code];
-      System.arraycopy(getData(id), starts[id], data, offsets[code], lengths[id]);
+      long location = getLocation(entryIds[code]);
+      pages.readBytes(
+          getPageIndex(location),
+          (int) location,
+          data,
+          offsets[code],
+          offsets[code + 1] - offsets[code]);
     }
     return new BytesVector(
         codes, new BytesDictionary(data, offsets, Math.max(1, entryCount)), nulls);
@@ -147,12 +170,12 @@ public final class BytesPool {
 
   void retainId(long id) {
     if (id != RowStore.NULL_WORD) {
-      referenceCounts[(int) id]++;
+      addReferences((int) id, 1);
     }
   }
 
   void releaseId(long id) {
-    if (id != RowStore.NULL_WORD && --referenceCounts[(int) id] == 0) {
+    if (id != RowStore.NULL_WORD && addReferences((int) id, -1) == 0) {
       unreferencedIds.add((int) id);
     }
   }
@@ -161,19 +184,60 @@ public final class BytesPool {
   boolean collectGarbage() {
     for (int step = 0; step < 4 * Batch.TARGET_ROW_COUNT && !unreferencedIds.isEmpty(); step++) {
       int id = unreferencedIds.removeLast();
-      if (referenceCounts[id] == 0) {
-        index.removeId((int) Hashing.hashBytes(getData(id), starts[id], getEnd(id)), id);
-        referenceCounts[id] = FREE;
-        liveBytes -= lengths[id];
+      if (getReferenceCount(id) == 0) {
+        index.removeId((int) Hashing.hashBytes(getData(id), getStart(id), getEnd(id)), id);
+        addReferences(id, FREE);
+        liveBytes -= getLength(id);
         freeIds.add(id);
-        releaseBytes(pageIndexes[id], lengths[id]);
+        releaseBytes(getPageIndex(getLocation(id)), getLength(id));
       }
     }
     return unreferencedIds.isEmpty() && compactPages();
   }
 
-  long getMemoryBytes() {
-    return pageBytes + 4L * Integer.BYTES * starts.length + index.getMemoryBytes();
+  void freePages() {
+    index.freePages();
+    entries.freePages();
+    idStorage.freePages();
+    pages.freeAllPages();
+  }
+
+  private long getLocation(long id) {
+    return entries.getWord(2 * (int) id);
+  }
+
+  private static int getPageIndex(long location) {
+    return (int) (location >>> Integer.SIZE);
+  }
+
+  private int getLength(long id) {
+    return (int) entries.getWord(2 * (int) id + 1);
+  }
+
+  private int getReferenceCount(int id) {
+    return (int) (entries.getWord(2 * id + 1) >> Integer.SIZE);
+  }
+
+  /** Returns the new reference count. */
+  private int addReferences(int id, long count) {
+    return (int) (entries.addToWord(2 * id + 1, count << Integer.SIZE) >> Integer.SIZE);
+  }
+
+  private int getPageLength(int pageIndex) {
+    return pages.getWordCount(pageIndex) * Long.BYTES;
+  }
+
+  private byte[] copySpilledValue(long id, long location) {
+    return pages.copySpilledBytes(getPageIndex(location), (int) location, getLength(id));
+  }
+
+  private boolean hasValue(int id, byte[] data, int start, int end) {
+    long location = getLocation(id);
+    int length = getLength(id);
+    byte[] page = pages.getResidentPage(getPageIndex(location));
+    return page != null
+        ? Arrays.equals(page, (int) location, (int) location + length, data, start, end)
+        : Arrays.equals(copySpilledValue(id, location), 0, length, data, start, end);
   }
 
   /** Returns the id of each code. It loads what a window of them needs first, so misses overlap. */
@@ -195,7 +259,7 @@ public final class BytesPool {
         int end = dictionary.getEnd(codes[first + offset]);
         int id = windowIds[offset];
         ids[first + offset] =
-            id >= 0 && Arrays.equals(getData(id), starts[id], getEnd(id), data, start, end)
+            id >= 0 && hasValue(id, data, start, end)
                 ? id
                 : findId(data, start, end, windowHashes[offset], shouldIntern);
       }
@@ -207,8 +271,10 @@ public final class BytesPool {
     int checksum = 0;
     for (int offset = 0; offset < count; offset++) {
       int id = windowIds[offset];
-      if (id >= 0 && lengths[id] > 0) {
-        checksum += getData(id)[starts[id]];
+      if (id >= 0) {
+        long location = getLocation(id);
+        byte[] page = pages.getResidentPage(getPageIndex(location));
+        checksum += page != null ? page[(int) location] : 0;
       }
     }
     prefetchChecksum = checksum;
@@ -216,16 +282,11 @@ public final class BytesPool {
 
   private int addValue(byte[] data, int start, int end, int hash) {
     int id = freeIds.isEmpty() ? idLimit++ : freeIds.removeLast();
-    if (id == starts.length) {
-      pageIndexes = Arrays.copyOf(pageIndexes, id * 2);
-      starts = Arrays.copyOf(starts, id * 2);
-      lengths = Arrays.copyOf(lengths, id * 2);
-      referenceCounts = Arrays.copyOf(referenceCounts, id * 2);
-    }
-    lengths[id] = end - start;
-    maxLength = Math.max(maxLength, lengths[id]);
-    referenceCounts[id] = 0;
-    liveBytes += lengths[id];
+    entries.ensureCapacity(2L * idLimit);
+    int length = end - start;
+    entries.setWord(2 * id + 1, length);
+    maxLength = Math.max(maxLength, length);
+    liveBytes += length;
     storeValue(id, data, start);
     index.insertId(hash, id);
     unreferencedIds.add(id);
@@ -233,14 +294,14 @@ public final class BytesPool {
   }
 
   private void storeValue(int id, byte[] data, int start) {
-    int length = lengths[id];
-    if (length > pages[activePageIndex].length - activePageLength) {
+    int length = getLength(id);
+    if (length > getPageLength(activePageIndex) - activePageLength) {
       addPage(length);
     }
-    System.arraycopy(data, start, pages[activePageIndex], activePageLength, length);
-    pageIndexes[id] = activePageIndex;
+    pages.writeBytes(activePageIndex, activePageLength, data, start, length);
     // The page of an empty value can be freed, and its index reused.
-    starts[id] = length == 0 ? 0 : activePageLength;
+    entries.setWord(
+        2 * id, (long) activePageIndex << Integer.SIZE | (length == 0 ? 0 : activePageLength));
     activePageLength += length;
     pageLiveBytes[activePageIndex] += length;
   }
@@ -248,13 +309,11 @@ public final class BytesPool {
   private void addPage(int minimumBytes) {
     int previousIndex = activePageIndex;
     activePageIndex = freePageIndexes.isEmpty() ? pageLimit++ : freePageIndexes.removeLast();
-    if (activePageIndex == pages.length) {
-      pages = Arrays.copyOf(pages, 2 * pages.length);
-      pageLiveBytes = Arrays.copyOf(pageLiveBytes, pages.length);
+    if (activePageIndex == pageLiveBytes.length) {
+      pageLiveBytes = Arrays.copyOf(pageLiveBytes, 2 * activePageIndex);
     }
-    pages[activePageIndex] =
-        new byte[Math.max(minimumBytes, Math.clamp(liveBytes / 4, MIN_PAGE_BYTES, MAX_PAGE_BYTES))];
-    pageBytes += pages[activePageIndex].length;
+    int length = Math.max(minimumBytes, Math.clamp(liveBytes / 4, MIN_PAGE_BYTES, MAX_PAGE_BYTES));
+    pages.allocatePage(activePageIndex, Math.ceilDiv(length, Long.BYTES));
     activePageLength = 0;
     freePageIfEmpty(previousIndex);
   }
@@ -268,8 +327,7 @@ public final class BytesPool {
 
   private void freePageIfEmpty(int pageIndex) {
     if (pageLiveBytes[pageIndex] == 0 && pageIndex != activePageIndex) {
-      pageBytes -= pages[pageIndex].length;
-      pages[pageIndex] = FREE_PAGE;
+      pages.freePage(pageIndex);
       freePageIndexes.add(pageIndex);
     }
   }
@@ -280,18 +338,19 @@ public final class BytesPool {
    */
   private boolean compactPages() {
     if (uncompactedIdLimit == 0
-        && pageBytes - pages[activePageIndex].length > 5 * liveBytes / 2 + 4L * idLimit) {
+        && pages.getByteCount() - getPageLength(activePageIndex)
+            > 5 * liveBytes / 2 + 4L * idLimit) {
       uncompactedIdLimit = idLimit;
     }
     for (long budget = MAX_PAGE_BYTES; budget > 0 && uncompactedIdLimit > 0; budget -= 32) {
       int id = --uncompactedIdLimit;
-      int pageIndex = pageIndexes[id];
-      if (referenceCounts[id] != FREE
+      int pageIndex = getPageIndex(getLocation(id));
+      if (getReferenceCount(id) != FREE
           && pageIndex != activePageIndex
-          && pageLiveBytes[pageIndex] < pages[pageIndex].length / 2) {
-        storeValue(id, pages[pageIndex], starts[id]);
-        releaseBytes(pageIndex, lengths[id]);
-        budget -= lengths[id];
+          && pageLiveBytes[pageIndex] < getPageLength(pageIndex) / 2) {
+        storeValue(id, getData(id), getStart(id));
+        releaseBytes(pageIndex, getLength(id));
+        budget -= getLength(id);
       }
     }
     return uncompactedIdLimit == 0;

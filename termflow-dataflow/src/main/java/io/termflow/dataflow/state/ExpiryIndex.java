@@ -13,15 +13,16 @@ final class ExpiryIndex {
 
   private final StateTable table;
   private final int column;
-  private final TreeMap<Long, IntList> buckets = new TreeMap<>();
+  private final TreeMap<Long, PagedIntStack> buckets = new TreeMap<>();
   private final long[] cachedSeconds = new long[CACHE_SIZE];
-  private final @Nullable IntList[] cachedBuckets = new IntList[CACHE_SIZE];
+  private final @Nullable PagedIntStack[] cachedBuckets = new PagedIntStack[CACHE_SIZE];
   private final RowSet polledRows = new RowSet();
-  private long entryCount;
+  private final PagedIntStack.Storage storage;
 
   ExpiryIndex(StateTable table, int column) {
     this.table = table;
     this.column = column;
+    storage = new PagedIntStack.Storage(table.pool.space);
   }
 
   void scheduleRow(int row) {
@@ -30,13 +31,13 @@ final class ExpiryIndex {
       return;
     }
     int slot = (int) second & (CACHE_SIZE - 1);
-    IntList bucket = cachedBuckets[slot];
+    PagedIntStack bucket = cachedBuckets[slot];
     if (bucket == null || cachedSeconds[slot] != second) {
-      bucket = cachedBuckets[slot] = buckets.computeIfAbsent(second, _ -> new IntList());
+      bucket =
+          cachedBuckets[slot] = buckets.computeIfAbsent(second, _ -> new PagedIntStack(storage));
       cachedSeconds[slot] = second;
     }
     bucket.add(row);
-    entryCount++;
   }
 
   boolean hasDueBucket(long second) {
@@ -47,8 +48,8 @@ final class ExpiryIndex {
     int count = 0;
     int budget = Batch.TARGET_ROW_COUNT;
     while (budget > 0 && hasDueBucket(second)) {
-      IntList bucket = buckets.firstEntry().getValue();
-      for (; budget > 0 && !bucket.isEmpty(); budget--, entryCount--) {
+      PagedIntStack bucket = buckets.firstEntry().getValue();
+      for (; budget > 0 && !bucket.isEmpty(); budget--) {
         int row = bucket.removeLast();
         if (!table.isLive(row) || polledRows.contains(row)) {
           continue;
@@ -61,6 +62,7 @@ final class ExpiryIndex {
         }
       }
       if (bucket.isEmpty()) {
+        bucket.releaseMemory();
         cachedBuckets[(int) (buckets.pollFirstEntry().getKey() & (CACHE_SIZE - 1))] = null;
       }
     }
@@ -82,7 +84,11 @@ final class ExpiryIndex {
     return count > 0 || !hasDueBucket(second);
   }
 
-  long getMemoryBytes() {
-    return 6 * entryCount + 128L * buckets.size();
+  void freePages() {
+    storage.freePages();
+  }
+
+  long getUnpagedBytes() {
+    return storage.getUnpagedBytes() + 128L * buckets.size();
   }
 }

@@ -3,6 +3,7 @@ package io.termflow.dataflow.state;
 import io.termflow.core.Checks;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.LongVector;
+import io.termflow.dataflow.paging.PageSpace;
 import java.util.Arrays;
 import java.util.List;
 
@@ -13,15 +14,21 @@ final class ForeignChain {
   private final List<TableCheckpoint> targets;
   private final int taskIndex;
   private final int taskCount;
+  private final BytesPool pool;
   private int tableIndex;
   private int nextRow;
 
-  ForeignChain(int writerIndex, List<TableCheckpoint> targets, int taskIndex, int taskCount) {
+  ForeignChain(
+      int writerIndex,
+      List<TableCheckpoint> targets,
+      int taskIndex,
+      int taskCount,
+      PageSpace space) {
     this.writerIndex = writerIndex;
     this.targets = targets;
     this.taskIndex = taskIndex;
     this.taskCount = taskCount;
-    BytesPool pool = new BytesPool();
+    pool = new BytesPool(space);
     KeyBatch keys = new KeyBatch();
     for (TableCheckpoint target : targets) {
       chain.tables.add(new TableCheckpoint(new StateTable(target.table.spec, pool, keys)));
@@ -41,6 +48,11 @@ final class ForeignChain {
       }
     }
     return true;
+  }
+
+  void freePages() {
+    chain.tables.forEach(checkpoint -> checkpoint.table.freePages());
+    pool.freePages();
   }
 
   private void insertOwnedRows(StateTable target, Batch batch, int[] rows) {

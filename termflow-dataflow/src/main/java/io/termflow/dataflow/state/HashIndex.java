@@ -1,7 +1,11 @@
 package io.termflow.dataflow.state;
 
 import io.termflow.core.Checks;
+import io.termflow.dataflow.paging.PageSet;
+import io.termflow.dataflow.paging.PageSpace;
+import io.termflow.dataflow.paging.WordPages;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An open-addressing multimap from 32-bit hashes to non-negative ids; the caller compares the keys.
@@ -14,25 +18,37 @@ final class HashIndex {
   /** The pages of this many slots stay in the TLB between their prefetch and their use. */
   private static final int WINDOW_SIZE = 128;
 
+  /** The id of a probe that its first two slots did not decide. */
+  private static final int UNRESOLVED = -2;
+
   private static final int MIN_SLOT_COUNT = 64;
   private static final int SLOTS_PER_STEP = 1 << 17;
   private static final int MAX_UNSEGMENTED_ENTRY_COUNT = 1 << 15;
 
-  /** A slot holds the hash in its high half and the id plus 1 in its low half, or 0. */
-  private long[][] segments = {new long[MIN_SLOT_COUNT]};
+  /**
+   * One page per segment. A slot has the hash in its high half and the id plus 1 below, or is 0.
+   */
+  private final WordPages pages;
 
+  /** The directory of {@code pages}, in which a spilled segment is null. */
+  private long[] @Nullable [] segments = {};
+
+  private int segmentMask;
   private int[] segmentSizes = new int[1];
   private int entryCount;
-  private long slotCount = MIN_SLOT_COUNT;
 
   /** Keeps the compiler from eliminating the loads of {@link #prefetchSlots}. */
   @SuppressWarnings("unused")
   private long prefetchChecksum;
 
+  HashIndex(PageSpace space) {
+    pages = new WordPages(space, PageSet.Access.UNIFORM, 1);
+    replaceSegments(1, MIN_SLOT_COUNT);
+  }
+
   /** Returns the first id with {@code hash}, or -1. */
   int findFirst(int hash) {
-    long[] slots = segments[hash & (segments.length - 1)];
-    return findFrom(slots, hash >>> SEGMENT_BITS, hash);
+    return findFrom(hash >>> SEGMENT_BITS, hash);
   }
 
   /**
@@ -42,7 +58,7 @@ final class HashIndex {
   void findFirstIds(int[] hashes, int count, int[] ids) {
     for (int start = 0; start < count; start += WINDOW_SIZE) {
       int end = Math.min(count, start + WINDOW_SIZE);
-      if (segments.length > 1) {
+      if (segmentMask > 0) {
         loadSlots(hashes, start, end);
       }
       probeWindow(hashes, start, end, ids);
@@ -50,17 +66,22 @@ final class HashIndex {
   }
 
   private void probeWindow(int[] hashes, int start, int end, int[] ids) {
-    long[][] allSlots = segments;
+    long[] @Nullable [] allSlots = segments;
+    int mask = segmentMask;
     for (int index = start; index < end; index++) {
       int hash = hashes[index];
-      long[] slots = allSlots[hash & (allSlots.length - 1)];
+      long[] slots = allSlots[hash & mask];
+      if (slots == null) {
+        ids[index] = UNRESOLVED;
+        continue;
+      }
       long first = slots[(hash >>> SEGMENT_BITS) & (slots.length - 1)];
       long second = slots[((hash >>> SEGMENT_BITS) + 1) & (slots.length - 1)];
       long entry = first ^ ((first ^ second) & getCollisionMask(first, hash));
       ids[index] = ((int) entry | (int) getCollisionMask(entry, hash)) - 1;
     }
     for (int index = start; index < end; index++) {
-      if (ids[index] < -1) {
+      if (ids[index] == UNRESOLVED) {
         ids[index] = findFirst(hashes[index]);
       }
     }
@@ -68,8 +89,7 @@ final class HashIndex {
 
   /** Returns the id with {@code hash} that follows {@code id}, or -1. */
   int findNext(int hash, int id) {
-    long[] slots = segments[hash & (segments.length - 1)];
-    return findFrom(slots, findSlot(slots, hash, id) + 1, hash);
+    return findFrom(findSlot(hash, id) + 1, hash);
   }
 
   /**
@@ -83,36 +103,40 @@ final class HashIndex {
   }
 
   void insertId(int hash, int id) {
-    if (++entryCount > MAX_UNSEGMENTED_ENTRY_COUNT && segments.length == 1) {
+    if (++entryCount > MAX_UNSEGMENTED_ENTRY_COUNT && segmentMask == 0) {
       reserveEntries(entryCount);
     }
-    int segment = hash & (segments.length - 1);
-    long[] slots = segments[segment];
-    if (++segmentSizes[segment] > getCapacity(slots.length, segment)) {
-      slots = growSegment(segment, slots.length * 2);
+    int segment = hash & segmentMask;
+    int length = getLength(segments[segment], segment);
+    if (++segmentSizes[segment] > getCapacity(length, segment)) {
+      growSegment(segment, length * 2);
     }
-    storeEntry(slots, createEntry(hash, id));
+    storeEntry(segment, createEntry(hash, id));
   }
 
   void replaceId(int hash, int oldId, int newId) {
-    long[] slots = segments[hash & (segments.length - 1)];
-    slots[findSlot(slots, hash, oldId)] = createEntry(hash, newId);
+    int segment = hash & segmentMask;
+    setSlot(segments[segment], segment, findSlot(hash, oldId), createEntry(hash, newId));
   }
 
   /** Removes an entry and shifts its successors back, so that no tombstones accumulate. */
   void removeId(int hash, int id) {
-    int segment = hash & (segments.length - 1);
+    int segment = hash & segmentMask;
     long[] slots = segments[segment];
-    int mask = slots.length - 1;
-    int gap = findSlot(slots, hash, id);
-    for (int slot = (gap + 1) & mask; slots[slot] != 0; slot = (slot + 1) & mask) {
-      int homeSlot = (int) (slots[slot] >>> (Integer.SIZE + SEGMENT_BITS));
+    int mask = getLength(slots, segment) - 1;
+    int gap = findSlot(hash, id);
+    for (int slot = (gap + 1) & mask; ; slot = (slot + 1) & mask) {
+      long entry = getSlot(slots, segment, slot);
+      if (entry == 0) {
+        break;
+      }
+      int homeSlot = (int) (entry >>> (Integer.SIZE + SEGMENT_BITS));
       if (((slot - homeSlot) & mask) >= ((slot - gap) & mask)) {
-        slots[gap] = slots[slot];
+        setSlot(slots, segment, gap, entry);
         gap = slot;
       }
     }
-    slots[gap] = 0;
+    setSlot(slots, segment, gap, 0);
     segmentSizes[segment]--;
     entryCount--;
   }
@@ -121,17 +145,18 @@ final class HashIndex {
    * Sizes a part of an index for {@code expectedCount} entries; returns true when it is complete.
    */
   boolean reserveEntriesGradually(int expectedCount) {
-    if (segments.length == 1) {
+    if (segmentMask == 0) {
       reserveEntries(Math.min(expectedCount, 2 * MAX_UNSEGMENTED_ENTRY_COUNT));
     }
     long allocatedSlotCount = 0;
-    for (int segment = 0; segments.length > 1 && segment < segments.length; segment++) {
-      int length = findLength(expectedCount / segments.length, segment);
-      if (segments[segment].length < length) {
+    for (int segment = 0; segmentMask > 0 && segment <= segmentMask; segment++) {
+      int length = findLength(expectedCount / (segmentMask + 1), segment);
+      if (pages.getWordCount(segment) < length) {
         if (allocatedSlotCount >= SLOTS_PER_STEP) {
           return false;
         }
-        allocatedSlotCount += growSegment(segment, length).length;
+        growSegment(segment, length);
+        allocatedSlotCount += length;
       }
     }
     return true;
@@ -139,15 +164,10 @@ final class HashIndex {
 
   /** Sizes an unsegmented index for {@code expectedCount} entries. */
   private void reserveEntries(int expectedCount) {
-    long[] oldSlots = segments[0];
+    long[] oldSlots = readSegment(0);
     int segmentCount = expectedCount > MAX_UNSEGMENTED_ENTRY_COUNT ? 1 << SEGMENT_BITS : 1;
-    segments = new long[segmentCount][];
-    int length = findLength(expectedCount / segmentCount, 0);
-    for (int segment = 0; segment < segmentCount; segment++) {
-      segments[segment] = new long[length];
-    }
-    segmentSizes = new int[segmentCount];
-    slotCount = (long) segmentCount * length;
+    segmentMask = segmentCount - 1;
+    replaceSegments(segmentCount, findLength(expectedCount / segmentCount, 0));
     for (long entry : oldSlots) {
       if (entry != 0) {
         entryCount--;
@@ -158,20 +178,23 @@ final class HashIndex {
 
   /** Removes all entries, and releases the slots if they were mostly unused. */
   void clear() {
-    if (entryCount < slotCount / 64) {
-      segments = new long[][] {new long[MIN_SLOT_COUNT]};
-      segmentSizes = new int[1];
-      slotCount = MIN_SLOT_COUNT;
+    if (entryCount < pages.getByteCount() / Long.BYTES / 64) {
+      replaceSegments(1, MIN_SLOT_COUNT);
     }
-    for (long[] slots : segments) {
-      Arrays.fill(slots, 0);
+    for (int segment = 0; segment <= segmentMask; segment++) {
+      long[] slots = segments[segment];
+      if (slots == null) {
+        pages.allocatePage(segment, pages.getWordCount(segment));
+      } else {
+        Arrays.fill(slots, 0);
+      }
     }
     Arrays.fill(segmentSizes, 0);
     entryCount = 0;
   }
 
-  long getMemoryBytes() {
-    return slotCount * Long.BYTES;
+  void freePages() {
+    pages.freeAllPages();
   }
 
   /**
@@ -180,7 +203,7 @@ final class HashIndex {
    * epoch.
    */
   private int getCapacity(int length, int segment) {
-    if (segments.length == 1) {
+    if (segmentMask == 0) {
       return length <= 1 << 14 ? length / 4 : length / 8 * 5;
     }
     return length / 2 + (int) (((long) length * segment) >> (SEGMENT_BITS + 2));
@@ -194,25 +217,47 @@ final class HashIndex {
     return length;
   }
 
-  private long[] growSegment(int segment, int length) {
-    long[] grown = new long[length];
-    for (long entry : segments[segment]) {
+  private void replaceSegments(int segmentCount, int length) {
+    pages.freeAllPages();
+    for (int segment = segmentCount - 1; segment >= 0; segment--) {
+      pages.allocatePage(segment, length);
+    }
+    segments = pages.getResidentPages();
+    segmentMask = segmentCount - 1;
+    segmentSizes = new int[segmentCount];
+  }
+
+  private void growSegment(int segment, int length) {
+    long[] oldSlots = readSegment(segment);
+    pages.allocatePage(segment, length);
+    for (long entry : oldSlots) {
       if (entry != 0) {
-        storeEntry(grown, entry);
+        storeEntry(segment, entry);
       }
     }
-    slotCount += length - segments[segment].length;
-    segments[segment] = grown;
-    return grown;
+  }
+
+  /** Returns the array of a resident segment, or a copy of a spilled one. */
+  private long[] readSegment(int segment) {
+    long[] slots = segments[segment];
+    if (slots == null) {
+      slots = new long[pages.getWordCount(segment)];
+      Arrays.setAll(slots, slot -> pages.getSpilledWord(segment, slot));
+    }
+    return slots;
   }
 
   /** Also loads a slot a few positions on, as probes often continue into the next cache line. */
   private void loadSlots(int[] hashes, int start, int end) {
-    long[][] allSlots = segments;
+    long[] @Nullable [] allSlots = segments;
+    int mask = segmentMask;
     long checksum = 0;
     for (int index = start; index < end; index++) {
       int hash = hashes[index];
-      long[] slots = allSlots[hash & (allSlots.length - 1)];
+      long[] slots = allSlots[hash & mask];
+      if (slots == null) {
+        continue;
+      }
       checksum +=
           slots[(hash >>> SEGMENT_BITS) & (slots.length - 1)]
               + slots[((hash >>> SEGMENT_BITS) + 4) & (slots.length - 1)];
@@ -229,30 +274,55 @@ final class HashIndex {
     return (long) hash << Integer.SIZE | (id + 1);
   }
 
-  private static int findFrom(long[] slots, int startSlot, int hash) {
+  private int findFrom(int startSlot, int hash) {
+    int segment = hash & segmentMask;
+    long[] slots = segments[segment];
+    int mask = getLength(slots, segment) - 1;
     for (int slot = startSlot; ; slot++) {
-      long entry = slots[slot & (slots.length - 1)];
+      long entry = getSlot(slots, segment, slot & mask);
       if ((int) (entry >>> Integer.SIZE) == hash || entry == 0) {
         return (int) entry - 1;
       }
     }
   }
 
-  private static int findSlot(long[] slots, int hash, int id) {
-    long entry = createEntry(hash, id);
-    int mask = slots.length - 1;
-    int slot = (hash >>> SEGMENT_BITS) & mask;
-    for (; slots[slot] != entry; slot = (slot + 1) & mask) {
-      Checks.checkState(slots[slot] != 0, "the hash index lacks the entry of a live row");
+  private int findSlot(int hash, int id) {
+    int segment = hash & segmentMask;
+    long[] slots = segments[segment];
+    int mask = getLength(slots, segment) - 1;
+    long expectedEntry = createEntry(hash, id);
+    for (int slot = (hash >>> SEGMENT_BITS) & mask; ; slot = (slot + 1) & mask) {
+      long entry = getSlot(slots, segment, slot);
+      if (entry == expectedEntry) {
+        return slot;
+      }
+      Checks.checkState(entry != 0, "the hash index lacks the entry of a live row");
     }
-    return slot;
   }
 
-  private static void storeEntry(long[] slots, long entry) {
+  private void storeEntry(int segment, long entry) {
+    long[] slots = segments[segment];
+    int mask = getLength(slots, segment) - 1;
     int slot = (int) (entry >>> (Integer.SIZE + SEGMENT_BITS));
-    while (slots[slot & (slots.length - 1)] != 0) {
+    while (getSlot(slots, segment, slot & mask) != 0) {
       slot++;
     }
-    slots[slot & (slots.length - 1)] = entry;
+    setSlot(slots, segment, slot & mask, entry);
+  }
+
+  private int getLength(long @Nullable [] slots, int segment) {
+    return slots != null ? slots.length : pages.getWordCount(segment);
+  }
+
+  private long getSlot(long @Nullable [] slots, int segment, int slot) {
+    return slots != null ? slots[slot] : pages.getSpilledWord(segment, slot);
+  }
+
+  private void setSlot(long @Nullable [] slots, int segment, int slot, long entry) {
+    if (slots != null) {
+      slots[slot] = entry;
+    } else {
+      pages.setSpilledWord(segment, slot, entry);
+    }
   }
 }

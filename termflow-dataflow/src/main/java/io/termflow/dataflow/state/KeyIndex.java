@@ -2,7 +2,7 @@ package io.termflow.dataflow.state;
 
 /** Maps the values of some columns of a table to one row that has them. */
 final class KeyIndex {
-  final HashIndex hashIndex = new HashIndex();
+  final HashIndex hashIndex;
   final int[] columns;
   final DirectKeyCache cache;
   private final RowStore store;
@@ -10,6 +10,7 @@ final class KeyIndex {
   KeyIndex(RowStore store, int[] columns) {
     this.store = store;
     this.columns = columns;
+    hashIndex = new HashIndex(store.pool.space);
     cache = new DirectKeyCache(columns.length);
   }
 
@@ -47,10 +48,6 @@ final class KeyIndex {
   void loadKeys(KeyBatch keys, int[] rows, int count) {
     keys.loadRows(store, columns, rows, count);
     keys.computeHashes();
-  }
-
-  long getMemoryBytes() {
-    return hashIndex.getMemoryBytes() + cache.getMemoryBytes();
   }
 
   private boolean hasKey(int row, KeyBatch keys, int index) {

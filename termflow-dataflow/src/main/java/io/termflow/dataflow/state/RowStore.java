@@ -6,6 +6,9 @@ import io.termflow.core.batch.BytesVector;
 import io.termflow.core.batch.LongVector;
 import io.termflow.core.batch.Vector;
 import io.termflow.core.type.DataType;
+import io.termflow.dataflow.paging.PageSet;
+import io.termflow.dataflow.paging.PageSpace;
+import io.termflow.dataflow.paging.WordPages;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -34,7 +37,11 @@ public sealed class RowStore permits StateTable {
   private final boolean[] isNullable;
   private final long[] initialWords;
   private final Set<Long> literalCells = new HashSet<>();
-  private long[][] pages = new long[4][];
+  private final WordPages storage;
+
+  /** The directory of {@code storage}, in which a spilled page is null. */
+  private long[] @Nullable [] pages = {};
+
   private int pageCount;
   private boolean hasLiteralCells;
 
@@ -46,6 +53,7 @@ public sealed class RowStore permits StateTable {
     this.types = types;
     this.pool = pool;
     stride = types.size() + derivedWordCount;
+    storage = new WordPages(pool.space, PageSet.Access.CLUSTERED, Math.max(1, stride));
     isBytes = new boolean[stride];
     isNullable = new boolean[stride];
     initialWords = new long[stride];
@@ -61,26 +69,43 @@ public sealed class RowStore permits StateTable {
     return types;
   }
 
+  public final PageSpace getSpace() {
+    return pool.space;
+  }
+
   public final BytesPool getPool() {
     return pool;
   }
 
-  /** Returns the array in which the row's words start at {@link #getOffset}. */
+  /**
+   * Returns the array in which the row's words start at {@link #getOffset}. It is valid until the
+   * step ends, and for at most three further calls of this method on any store.
+   */
   public final long[] getPage(int row) {
-    return pages[row >>> PAGE_BITS];
+    long[] page = pages[row >>> PAGE_BITS];
+    return page != null ? page : pinBlock(row);
   }
 
   public final int getOffset(int row) {
-    return (row & (PAGE_ROW_COUNT - 1)) * stride;
+    return pages[row >>> PAGE_BITS] != null ? getPageOffset(row) : getBlockOffset(row);
   }
 
   public final long getWord(int row, int column) {
-    return getPage(row)[getOffset(row) + column];
+    long[] page = pages[row >>> PAGE_BITS];
+    if (page != null) {
+      return page[getPageOffset(row) + column];
+    }
+    return getSpilledWord(row, column);
   }
 
   /** Sets a derived word or a column of type {@link TableSpec#WORD}. */
   public final void setWord(int row, int column, long word) {
-    getPage(row)[getOffset(row) + column] = word;
+    long[] page = pages[row >>> PAGE_BITS];
+    if (page != null) {
+      page[getPageOffset(row) + column] = word;
+    } else {
+      setSpilledWord(row, column, word);
+    }
   }
 
   public final boolean isNull(int row, int column) {
@@ -177,11 +202,15 @@ public sealed class RowStore permits StateTable {
   /** Copies one word of each of {@code rows[0..count)} to {@code words}. */
   public final void gatherWords(int column, int[] rows, int count, long[] words) {
     // The quick compiler would load the fields again for each row.
-    long[][] allPages = pages;
+    long[] @Nullable [] allPages = pages;
     int rowWords = stride;
     for (int index = 0; index < count; index++) {
       int row = rows[index];
-      words[index] = allPages[row >>> PAGE_BITS][(row & (PAGE_ROW_COUNT - 1)) * rowWords + column];
+      long[] page = allPages[row >>> PAGE_BITS];
+      words[index] =
+          page != null
+              ? page[(row & (PAGE_ROW_COUNT - 1)) * rowWords + column]
+              : getSpilledWord(row, column);
     }
   }
 
@@ -233,14 +262,16 @@ public sealed class RowStore permits StateTable {
     if (stride == 0) {
       return;
     }
-    long[][] allPages = pages;
+    long[] @Nullable [] allPages = pages;
     int rowWords = stride;
     long checksum = 0;
     for (int index = 0; index < count; index++) {
       int row = rows[index];
       long[] page = allPages[row >>> PAGE_BITS];
       int offset = (row & (PAGE_ROW_COUNT - 1)) * rowWords;
-      checksum += page[offset] + page[offset + rowWords - 1];
+      if (page != null) {
+        checksum += page[offset] + page[offset + rowWords - 1];
+      }
     }
     prefetchChecksum = checksum;
   }
@@ -341,22 +372,17 @@ public sealed class RowStore permits StateTable {
   /** Allocates the pages of all row ids below {@code rowLimit}. */
   final void reserveRows(int rowLimit) {
     while ((long) pageCount << PAGE_BITS < rowLimit) {
-      if (pageCount == pages.length) {
-        pages = Arrays.copyOf(pages, pageCount * 2);
-      }
-      pages[pageCount++] = new long[stride << PAGE_BITS];
+      storage.allocatePage(pageCount++, stride << PAGE_BITS);
+      pages = storage.getResidentPages();
     }
   }
 
   /** Frees the pages that hold no row id below {@code rowLimit}. */
   final void truncateRows(int rowLimit) {
-    int retainedPageCount = Math.min(pageCount, Math.ceilDiv(rowLimit, PAGE_ROW_COUNT));
-    Arrays.fill(pages, retainedPageCount, pageCount, null);
-    pageCount = retainedPageCount;
-  }
-
-  final long getPageBytes() {
-    return (long) pageCount * PAGE_ROW_COUNT * stride * Long.BYTES;
+    int retainedPageCount = Math.ceilDiv(rowLimit, PAGE_ROW_COUNT);
+    while (pageCount > retainedPageCount) {
+      storage.freePage(--pageCount);
+    }
   }
 
   /** Returns whether {@code words[0..count)} contain {@link #NULL_WORD}. */
@@ -376,6 +402,26 @@ public sealed class RowStore permits StateTable {
       }
     }
     return false;
+  }
+
+  private int getPageOffset(int row) {
+    return (row & (PAGE_ROW_COUNT - 1)) * stride;
+  }
+
+  private int getBlockOffset(int row) {
+    return storage.getBlockOffset(getPageOffset(row));
+  }
+
+  private long[] pinBlock(int row) {
+    return storage.pinBlock(row >>> PAGE_BITS, getPageOffset(row));
+  }
+
+  private long getSpilledWord(int row, int column) {
+    return storage.getSpilledWord(row >>> PAGE_BITS, getPageOffset(row) + column);
+  }
+
+  private void setSpilledWord(int row, int column, long word) {
+    storage.setSpilledWord(row >>> PAGE_BITS, getPageOffset(row) + column, word);
   }
 
   private void replaceId(int row, int column, long id) {

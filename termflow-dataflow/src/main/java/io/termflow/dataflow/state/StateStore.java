@@ -2,6 +2,7 @@ package io.termflow.dataflow.state;
 
 import io.termflow.core.Checks;
 import io.termflow.core.batch.Batch;
+import io.termflow.dataflow.paging.PageSpace;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +14,7 @@ public final class StateStore {
 
   private final int taskIndex;
   private final int taskCount;
-  private final BytesPool pool = new BytesPool();
+  private final BytesPool pool;
   private final KeyBatch keys = new KeyBatch();
   private final List<StateTable> allTables = new ArrayList<>();
   private final CheckpointChain chain = new CheckpointChain();
@@ -36,7 +37,13 @@ public final class StateStore {
   /** The rows of table {@code restoreTableIndex} while its index is sized, and otherwise -1. */
   private int loadedRowCount = -1;
 
+  /** Creates a store that is never spilled. */
   public StateStore(int taskIndex, int taskCount) {
+    this(taskIndex, taskCount, PageSpace.createResidentSpace());
+  }
+
+  public StateStore(int taskIndex, int taskCount, PageSpace space) {
+    pool = new BytesPool(space);
     this.taskIndex = taskIndex;
     this.taskCount = taskCount;
   }
@@ -69,7 +76,8 @@ public final class StateStore {
     }
     isRedistributing = true;
     if (foreignChains.isEmpty() || foreignChains.getLast().writerIndex != writerIndex) {
-      foreignChains.add(new ForeignChain(writerIndex, chain.tables, taskIndex, taskCount));
+      foreignChains.add(
+          new ForeignChain(writerIndex, chain.tables, taskIndex, taskCount, pool.space));
     }
     foreignChains.getLast().chain.applyChunk(chunk);
     for (int step = 0; step < MOVE_STEPS_PER_CHUNK && foreignChains.size() > 1; step++) {
@@ -147,7 +155,12 @@ public final class StateStore {
    */
   public void detachOperators(boolean hasDerivedWords) {
     List<StateTable> keptTables = chain.tables.stream().map(table -> table.table).toList();
-    allTables.stream().filter(table -> !keptTables.contains(table)).forEach(StateTable::clear);
+    for (StateTable table : allTables) {
+      if (!keptTables.contains(table)) {
+        table.clear();
+        table.freePages();
+      }
+    }
     allTables.retainAll(keptTables);
     createdTableCount = 0;
     if (hasDerivedWords) {
@@ -173,10 +186,20 @@ public final class StateStore {
     return chain.takeDelta();
   }
 
-  public long getMemoryBytes() {
-    long byteCount = pool.getMemoryBytes();
-    for (StateTable table : allTables) {
-      byteCount += table.getMemoryBytes();
+  /** Between steps, measures the state and spills pages as needed. */
+  public void enforceMemoryLimit() {
+    pool.space.enforceLimit(countUnpagedBytes());
+  }
+
+  /** Returns the size of the state, including its spilled pages. */
+  public long getStateBytes() {
+    return pool.space.getPageBytes() + countUnpagedBytes();
+  }
+
+  private long countUnpagedBytes() {
+    long byteCount = 0;
+    for (int index = 0; index < allTables.size(); index++) {
+      byteCount += allTables.get(index).getUnpagedBytes();
     }
     return byteCount;
   }
@@ -229,7 +252,7 @@ public final class StateStore {
 
   private void moveForeignRows() {
     if (foreignChains.getFirst().moveRows(rows)) {
-      foreignChains.removeFirst();
+      foreignChains.removeFirst().freePages();
     }
   }
 }

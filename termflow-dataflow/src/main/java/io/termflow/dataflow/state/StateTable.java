@@ -446,13 +446,29 @@ public final class StateTable extends RowStore {
     }
   }
 
-  long getMemoryBytes() {
-    return getPageBytes()
-        + rowLimit
-        + (keyIndex == null ? 0 : keyIndex.getMemoryBytes())
-        + (chainIndex == null ? 0 : chainIndex.heads.getMemoryBytes())
-        + (expiryIndex == null ? 0 : expiryIndex.getMemoryBytes())
-        + (undoLog == null ? 0 : undoLog.getMemoryBytes());
+  /** The eight bitmaps of a table and its checkpoint take one byte per row id. */
+  long getUnpagedBytes() {
+    return rowLimit
+        + (keyIndex == null ? 0 : keyIndex.cache.getMemoryBytes())
+        + (chainIndex == null ? 0 : chainIndex.heads.cache.getMemoryBytes())
+        + (expiryIndex == null ? 0 : expiryIndex.getUnpagedBytes());
+  }
+
+  /** Frees the pages of a table that is not used again. */
+  void freePages() {
+    truncateRows(0);
+    if (keyIndex != null) {
+      keyIndex.hashIndex.freePages();
+    }
+    if (chainIndex != null) {
+      chainIndex.heads.hashIndex.freePages();
+    }
+    if (expiryIndex != null) {
+      expiryIndex.freePages();
+    }
+    if (undoLog != null) {
+      undoLog.freePages();
+    }
   }
 
   /**

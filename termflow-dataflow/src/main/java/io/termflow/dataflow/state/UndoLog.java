@@ -1,5 +1,6 @@
 package io.termflow.dataflow.state;
 
+import io.termflow.dataflow.paging.PagedLongArray;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 
@@ -14,6 +15,8 @@ public final class UndoLog {
 
   /** The result of {@link #findVersion} if the row id was unused. */
   public static final int ABSENT = -2;
+
+  private static final long SEQUENCE_MASK = 0xFFFF_FFFFL;
 
   /** The changes of one epoch. */
   private static final class Segment {
@@ -49,9 +52,10 @@ public final class UndoLog {
   private int nextImage;
 
   /**
-   * With versions, the sequence of each row id's last insertion; 0 or missing for a restored row.
+   * With versions, the sequence of each row id's last insertion, two per word; 0 or missing for a
+   * restored row.
    */
-  private int[] insertionSequences = {};
+  private final PagedLongArray insertionSequences;
 
   private long lastInsertionSequence;
 
@@ -65,6 +69,7 @@ public final class UndoLog {
     this.table = table;
     this.versionWord = versionWord;
     rowWord = table.stride;
+    insertionSequences = new PagedLongArray(table.pool.space);
     images = new RowStore(table.types, table.stride - table.types.size() + 1, table.pool);
   }
 
@@ -112,8 +117,9 @@ public final class UndoLog {
   }
 
   public boolean isInsertedAfter(int row, long version) {
-    return row < insertionSequences.length
-        && Integer.toUnsignedLong(insertionSequences[row]) > version;
+    return row >>> 1 < insertionSequences.getCapacity()
+        && (insertionSequences.getWord(row >>> 1) >>> getSequenceShift(row) & SEQUENCE_MASK)
+            > version;
   }
 
   /**
@@ -161,7 +167,9 @@ public final class UndoLog {
   /** Discards the images that only versions before {@code version} need. */
   public void releaseVersionsBefore(long version) {
     oldestReadVersion = version;
-    releaseSegments();
+    if (!table.getSpace().hasFailed()) {
+      releaseSegments();
+    }
   }
 
   /** Retains the images that {@link #listImagesAfter} needs for {@code version} and later ones. */
@@ -199,10 +207,11 @@ public final class UndoLog {
 
   void saveInsertion(int row) {
     if (versionWord >= 0) {
-      if (row >= insertionSequences.length) {
-        insertionSequences = Arrays.copyOf(insertionSequences, row + row / 2 + 16);
-      }
-      insertionSequences[row] = (int) current.sequence;
+      insertionSequences.ensureCapacity((row >>> 1) + 1);
+      int shift = getSequenceShift(row);
+      long otherHalf = insertionSequences.getWord(row >>> 1) & ~(SEQUENCE_MASK << shift);
+      insertionSequences.setWord(
+          row >>> 1, otherHalf | (current.sequence & SEQUENCE_MASK) << shift);
       lastInsertionSequence = current.sequence;
     }
   }
@@ -239,8 +248,13 @@ public final class UndoLog {
     current = new Segment(current.sequence + 1);
   }
 
-  long getMemoryBytes() {
-    return images.getPageBytes() + (long) Integer.BYTES * insertionSequences.length;
+  void freePages() {
+    images.truncateRows(0);
+    insertionSequences.freePages();
+  }
+
+  private static int getSequenceShift(int row) {
+    return (row & 1) * Integer.SIZE;
   }
 
   private void allocatePage() {

@@ -63,11 +63,13 @@ final class OperatorProgram implements TaskProgram {
   public void restoreChunk(int writerIndex, int writerCount, byte[] chunk) {
     checkPhase(Phase.RESTORING, "restoreChunk");
     state.restoreChunk(writerIndex, writerCount, chunk);
+    state.enforceMemoryLimit();
   }
 
   @Override
   public boolean publishRestoredEpoch(long epoch, long timeMicros) {
     checkPhase(Phase.RESTORING, "publishRestoredEpoch");
+    state.enforceMemoryLimit();
     boolean isFinished = state.finishVersion(OperatorContext.getEpochSecond(timeMicros));
     if (isFinished) {
       result.publishEpoch(epoch);
@@ -113,6 +115,7 @@ final class OperatorProgram implements TaskProgram {
 
   /** Builds a part of the indexes of the restored tables; returns true when all are complete. */
   boolean restoreTables() {
+    state.enforceMemoryLimit();
     areTablesRestored = areTablesRestored || state.finishRestore();
     return areTablesRestored;
   }
@@ -164,6 +167,7 @@ final class OperatorProgram implements TaskProgram {
 
   @Override
   public boolean runStep() {
+    state.enforceMemoryLimit();
     if (phase == Phase.CHECKPOINTING) {
       if (state.runCheckpointStep()) {
         result.publishEpoch(currentEpoch);
@@ -201,7 +205,7 @@ final class OperatorProgram implements TaskProgram {
 
   @Override
   public long getStateBytes() {
-    return state.getMemoryBytes();
+    return state.getStateBytes();
   }
 
   @Override

@@ -16,6 +16,7 @@ import io.termflow.dataflow.operator.aggregate.AggregateOperator;
 import io.termflow.dataflow.operator.topn.FirstRowOperator;
 import io.termflow.dataflow.operator.topn.RankFilterOperator;
 import io.termflow.dataflow.operator.topn.TopNOperator;
+import io.termflow.dataflow.paging.PageSpace;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.PlanNode;
@@ -43,8 +44,12 @@ final class ProgramBuilder {
   private final List<OperatorDriver> drivers = new ArrayList<>();
 
   ProgramBuilder(
-      DataflowPlan plan, int taskIndex, int taskCount, TaskProgram.ExchangeOutput exchangeOutput) {
-    this(plan, taskIndex, taskCount, exchangeOutput, new StateStore(taskIndex, taskCount));
+      DataflowPlan plan,
+      int taskIndex,
+      int taskCount,
+      TaskProgram.ExchangeOutput exchangeOutput,
+      PageSpace space) {
+    this(plan, taskIndex, taskCount, exchangeOutput, new StateStore(taskIndex, taskCount, space));
   }
 
   private ProgramBuilder(

@@ -1,13 +1,15 @@
 package io.termflow.dataflow.task;
 
 import io.termflow.core.batch.Batch;
+import io.termflow.dataflow.paging.PageSpace;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.result.ResultStore;
 import io.termflow.dataflow.state.StateDelta;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The operators and state of one task, driven in short steps by one thread. It performs no I/O.
+ * The operators and state of one task, driven in short steps by one thread. Its only I/O is that of
+ * spilled pages.
  *
  * <p>Life cycle: {@link #restoreChunk} any number of times, {@link #finishRestore}, and then for
  * each epoch {@link #beginEpoch}, input and {@link #runStep} until {@link #isEpochComplete}, and
@@ -34,11 +36,17 @@ public interface TaskProgram {
 
   /** Creates the programs and result readers of plans. */
   interface Factory {
-    /** With {@code taskCount} 1 the program has no exchanges. */
+    /** With {@code taskCount} 1 the program has no exchanges. Its state is in {@code space}. */
     TaskProgram createProgram(
-        DataflowPlan plan, int taskIndex, int taskCount, ExchangeOutput output);
+        DataflowPlan plan, int taskIndex, int taskCount, ExchangeOutput output, PageSpace space);
 
-    ResultStore.Loader createResultLoader(DataflowPlan plan);
+    /** Creates a program whose state is never spilled. */
+    default TaskProgram createProgram(
+        DataflowPlan plan, int taskIndex, int taskCount, ExchangeOutput output) {
+      return createProgram(plan, taskIndex, taskCount, output, PageSpace.createResidentSpace());
+    }
+
+    ResultStore.Loader createResultLoader(DataflowPlan plan, PageSpace space);
   }
 
   int getExchangeCount();
@@ -98,7 +106,7 @@ public interface TaskProgram {
   /** Returns what changed in the completed epoch. */
   StateDelta takeDelta();
 
-  /** Returns the memory that state and result occupy. */
+  /** Returns the size of state and result, in memory or spilled. */
   long getStateBytes();
 
   ResultStore getResult();

@@ -1,6 +1,7 @@
 package io.termflow.dataflow.task;
 
 import io.termflow.core.batch.Batch;
+import io.termflow.dataflow.paging.PageSpace;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.result.ResultStore;
 
@@ -27,13 +28,17 @@ public final class TaskPrograms implements TaskProgram.Factory {
 
   @Override
   public TaskProgram createProgram(
-      DataflowPlan plan, int taskIndex, int taskCount, TaskProgram.ExchangeOutput output) {
-    return new ProgramBuilder(plan, taskIndex, taskCount, output).buildProgram();
+      DataflowPlan plan,
+      int taskIndex,
+      int taskCount,
+      TaskProgram.ExchangeOutput output,
+      PageSpace space) {
+    return new ProgramBuilder(plan, taskIndex, taskCount, output, space).buildProgram();
   }
 
   @Override
-  public ResultStore.Loader createResultLoader(DataflowPlan plan) {
-    OperatorProgram program = new ProgramBuilder(plan, 0, 1, NO_EXCHANGES).buildProgram();
+  public ResultStore.Loader createResultLoader(DataflowPlan plan, PageSpace space) {
+    OperatorProgram program = new ProgramBuilder(plan, 0, 1, NO_EXCHANGES, space).buildProgram();
     return new ResultStore.Loader() {
       @Override
       public void loadChunk(byte[] chunk) {

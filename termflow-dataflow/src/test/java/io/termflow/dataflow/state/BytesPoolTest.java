@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.termflow.dataflow.paging.PageSpace;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -14,7 +15,7 @@ class BytesPoolTest {
   @Test
   void keepsValuesAndBoundsMemoryWhileFewOfEachPageSurvive() {
     Random random = new Random(1);
-    BytesPool pool = new BytesPool();
+    BytesPool pool = new BytesPool(PageSpace.createResidentSpace());
     Map<Integer, byte[]> retained = new HashMap<>();
     long retainedBytes = 0;
     for (int epoch = 0; epoch < 200; epoch++) {
@@ -38,7 +39,7 @@ class BytesPoolTest {
           });
     }
     assertTrue(
-        pool.getMemoryBytes() < 4 * retainedBytes,
-        pool.getMemoryBytes() + " bytes for values of " + retainedBytes);
+        pool.space.getPageBytes() < 4 * retainedBytes,
+        pool.space.getPageBytes() + " bytes for values of " + retainedBytes);
   }
 }

@@ -3,6 +3,7 @@ package io.termflow.dataflow.state;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 
 import io.termflow.core.type.DataType;
+import io.termflow.dataflow.paging.PageSpace;
 import io.termflow.dataflow.plan.SortKey;
 import java.util.List;
 import java.util.Random;
@@ -15,7 +16,8 @@ class PairingHeapTest {
   void largeInterleavedQueuesYieldTheirRowsInOrder() {
     int rowCount = 700_000;
     List<DataType> types = List.of(DataType.BIGINT);
-    RowStore store = new RowStore(types, PairingHeap.WORD_COUNT, new BytesPool());
+    RowStore store =
+        new RowStore(types, PairingHeap.WORD_COUNT, new BytesPool(PageSpace.createResidentSpace()));
     store.reserveRows(rowCount);
     PairingHeap heap =
         new PairingHeap(

@@ -2,6 +2,7 @@ package io.termflow.dataflow.task;
 
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Hashing;
@@ -9,6 +10,9 @@ import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.operator.ColumnLists;
+import io.termflow.dataflow.paging.BufferPool;
+import io.termflow.dataflow.paging.MemorySpillFile;
+import io.termflow.dataflow.paging.PageSpace;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.ScanSpec;
@@ -24,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -36,15 +41,35 @@ class RandomPlanTest {
   @Test
   void matchesModelWithSmallEpochs() {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
-      new Scenario(seed, 60, 6).runEpochs(14);
+      new Scenario(seed, 60, 6, PageSpace::createResidentSpace).runEpochs(14);
     }
   }
 
   @Test
   void matchesModelWithSeveralBatchesAndPages() {
     for (int seed = 0; seed < SEED_COUNT / 20; seed++) {
-      new Scenario(-1 - seed, 12_000, 5_000).runEpochs(6);
+      new Scenario(-1 - seed, 12_000, 5_000, PageSpace::createResidentSpace).runEpochs(6);
     }
+  }
+
+  @Test
+  void matchesModelWhileAllPagesAreSpilled() {
+    for (int seed = 0; seed < SEED_COUNT / 4; seed++) {
+      BufferPool pool = new MemorySpillFile().createPool(0);
+      new Scenario(seed, 60, 6, pool::createSpace).runEpochs(14);
+      assertTrue(pool.getStatistics().writtenBlockCount() > 0);
+    }
+  }
+
+  @Test
+  void matchesModelWhileSomePagesAreSpilled() {
+    long readBlockCount = 0;
+    for (int seed = 0; seed < SEED_COUNT / 40; seed++) {
+      BufferPool pool = new MemorySpillFile().createPool(1L << (20 + seed % 4));
+      new Scenario(-1 - seed, 12_000, 5_000, pool::createSpace).runEpochs(6);
+      readBlockCount += pool.getStatistics().readBlockCount();
+    }
+    assertTrue(readBlockCount > 0);
   }
 
   private static final class Scenario {
@@ -61,7 +86,7 @@ class RandomPlanTest {
     private long timeMicros;
     private boolean hasOwnChain;
 
-    Scenario(int seed, int maxChangeCount, int keyCount) {
+    Scenario(int seed, int maxChangeCount, int keyCount, Supplier<PageSpace> spaceFactory) {
       this.seed = seed;
       this.maxChangeCount = maxChangeCount;
       random = new Random(Hashing.combineHash(1, seed));
@@ -69,7 +94,7 @@ class RandomPlanTest {
       generator = new RandomPlans(random, isAppendOnly, keyCount);
       plan = generator.createRandomPlan();
       fullScan = ResultReads.createScan(plan, null, List.of(), -1);
-      tasks = new TaskGroup(plan, random.nextInt(1, 5), random);
+      tasks = new TaskGroup(plan, random.nextInt(1, 5), random, spaceFactory);
       expectedRows.put(0L, List.of());
     }
 

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.core.batch.Batch;
 import io.termflow.core.codec.RecordCodec;
+import io.termflow.dataflow.paging.PageSpace;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.result.ResultStore;
 import io.termflow.dataflow.state.StateDelta;
@@ -12,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Runs all tasks of a plan on one thread, in a seeded random interleaving with backpressure. */
@@ -20,6 +22,7 @@ final class TaskGroup {
 
   private final DataflowPlan plan;
   private final Random random;
+  private final Supplier<PageSpace> spaceFactory;
   private final List<TaskProgram> programs = new ArrayList<>();
   private final List<List<StateDelta.Chunk>> chains = new ArrayList<>();
 
@@ -37,6 +40,11 @@ final class TaskGroup {
   private long deltaBytes;
 
   TaskGroup(DataflowPlan plan, int taskCount, Random random) {
+    this(plan, taskCount, random, PageSpace::createResidentSpace);
+  }
+
+  TaskGroup(DataflowPlan plan, int taskCount, Random random, Supplier<PageSpace> spaceFactory) {
+    this.spaceFactory = spaceFactory;
     this.plan = plan;
     this.random = random;
     restoreTasks(taskCount);
@@ -71,7 +79,7 @@ final class TaskGroup {
   List<ResultStore> loadResults() {
     List<ResultStore> results = new ArrayList<>();
     for (List<StateDelta.Chunk> chain : chains) {
-      ResultStore.Loader loader = new TaskPrograms().createResultLoader(plan);
+      ResultStore.Loader loader = new TaskPrograms().createResultLoader(plan, spaceFactory.get());
       chain.stream()
           .filter(StateDelta.Chunk::isResult)
           .forEach(chunk -> loader.loadChunk(chunk.bytes()));
@@ -86,7 +94,8 @@ final class TaskGroup {
     standbys.clear();
     queues.clear();
     for (int task = 0; task < taskCount; task++) {
-      TaskProgram program = new TaskPrograms().createProgram(plan, task, taskCount, new Output());
+      TaskProgram program =
+          new TaskPrograms().createProgram(plan, task, taskCount, new Output(), spaceFactory.get());
       for (int writer = 0; writer < chains.size(); writer++) {
         if (writer == task || chains.size() != taskCount) {
           for (StateDelta.Chunk chunk : chains.get(writer)) {
@@ -155,7 +164,8 @@ final class TaskGroup {
 
   private TaskProgram createStandby(int task) {
     TaskProgram standby =
-        new TaskPrograms().createProgram(plan, task, programs.size(), new Output());
+        new TaskPrograms()
+            .createProgram(plan, task, programs.size(), new Output(), spaceFactory.get());
     advanceStandby(standby, task, chains.get(task), () -> {});
     return standby;
   }

@@ -2,7 +2,22 @@ package io.termflow.protocol.runtime;
 
 /** How a node's memory setting is divided. Workers and the placement must agree on it. */
 public final class MemoryShares {
+  /** The directories and bitmaps of a spilled state take about this fraction of its size. */
+  private static final int STATE_BYTES_PER_UNPAGED_BYTE = 64;
+
   private MemoryShares() {}
+
+  /**
+   * Returns the memory that a state of {@code stateBytes} needs if all of its pages are spilled.
+   */
+  public static long getMinimumMemoryBytes(long stateBytes) {
+    return stateBytes / STATE_BYTES_PER_UNPAGED_BYTE;
+  }
+
+  /** The inverse of {@link #getMinimumMemoryBytes}. */
+  public static long getMaximumStateBytes(long memoryBytes) {
+    return memoryBytes * STATE_BYTES_PER_UNPAGED_BYTE;
+  }
 
   /** The rest is for garbage, and for objects that are too small or short-lived to reserve. */
   public static long getBudgetBytes(NodeConfig.Role role, long memoryBytes) {

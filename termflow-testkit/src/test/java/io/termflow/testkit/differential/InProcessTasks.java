@@ -5,6 +5,7 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.codec.RecordCodec;
+import io.termflow.dataflow.paging.PageSpace;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.dataflow.result.ResultStore;
@@ -168,7 +169,8 @@ final class InProcessTasks {
   }
 
   private ResultStore loadResult(List<StateDelta.Chunk> chain) {
-    ResultStore.Loader loader = new TaskPrograms().createResultLoader(plan);
+    ResultStore.Loader loader =
+        new TaskPrograms().createResultLoader(plan, PageSpace.createResidentSpace());
     chain.stream()
         .filter(StateDelta.Chunk::isResult)
         .forEach(chunk -> loader.loadChunk(chunk.bytes()));

@@ -5,6 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.coordinator.CoordinatorNode;
 import io.termflow.core.SqlState;
+import io.termflow.dataflow.paging.BufferPool;
+import io.termflow.dataflow.paging.PageSpace;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.result.ResultStore;
 import io.termflow.dataflow.task.TaskProgram;
@@ -131,7 +133,7 @@ class WorkerFaultTest {
 
   private static long measureStateBytes(WorkerNode worker) {
     return RetentionCheck.listReachableObjects(worker).stream()
-        .mapToLong(object -> object instanceof TaskProgram program ? program.getStateBytes() : 0)
+        .mapToLong(object -> object instanceof BufferPool pool ? pool.getUsedBytes() : 0)
         .sum();
   }
 
@@ -144,16 +146,20 @@ class WorkerFaultTest {
         new TaskProgram.Factory() {
           @Override
           public TaskProgram createProgram(
-              DataflowPlan plan, int taskIndex, int taskCount, TaskProgram.ExchangeOutput output) {
+              DataflowPlan plan,
+              int taskIndex,
+              int taskCount,
+              TaskProgram.ExchangeOutput output,
+              PageSpace space) {
             // Standbys and warm-up runs have no channels.
             loadCount.addAndGet(output instanceof TaskChannels ? 1 : 0);
-            return new TaskPrograms().createProgram(plan, taskIndex, taskCount, output);
+            return new TaskPrograms().createProgram(plan, taskIndex, taskCount, output, space);
           }
 
           @Override
-          public ResultStore.Loader createResultLoader(DataflowPlan plan) {
+          public ResultStore.Loader createResultLoader(DataflowPlan plan, PageSpace space) {
             loadCount.incrementAndGet();
-            return new TaskPrograms().createResultLoader(plan);
+            return new TaskPrograms().createResultLoader(plan, space);
           }
         };
     cluster.setStandbyThresholdBytes(standbyThresholdBytes);
@@ -308,15 +314,19 @@ class WorkerFaultTest {
   }
 
   @Test
-  void taskOverItsMemoryLimitIsReleasedAtOnceAndSuspendsItsView() {
+  void taskThatCannotSpillIsReleasedAtOnceAndResumesWhenItCan() {
     startCluster(3, Workload.PADDED_SHAPE);
     restartWorkers(8 << 20);
+    workers.keySet().forEach(name -> cluster.getMachine(name).getDisk().setFullPath("spill"));
     writer.setLargeStatementCount(1);
     while (getStatus().state() != ViewState.SUSPENDED) {
       cluster.runFor(50);
     }
     assertEquals(0, measureMaxStateBytes());
     assertEquals(SqlState.OUT_OF_MEMORY, getEpoch().errorState());
+    workers.keySet().forEach(name -> cluster.getMachine(name).getDisk().setFullPath(null));
+    cluster.runFor(150_000);
+    checkViewCommitsAndIsCorrect();
   }
 
   @Test
@@ -406,9 +416,13 @@ class WorkerFaultTest {
         new TaskProgram.Factory() {
           @Override
           public TaskProgram createProgram(
-              DataflowPlan plan, int taskIndex, int taskCount, TaskProgram.ExchangeOutput output) {
+              DataflowPlan plan,
+              int taskIndex,
+              int taskCount,
+              TaskProgram.ExchangeOutput output,
+              PageSpace space) {
             TaskProgram program =
-                new TaskPrograms().createProgram(plan, taskIndex, taskCount, output);
+                new TaskPrograms().createProgram(plan, taskIndex, taskCount, output, space);
             return (TaskProgram)
                 Proxy.newProxyInstance(
                     getClass().getClassLoader(),
@@ -422,8 +436,8 @@ class WorkerFaultTest {
           }
 
           @Override
-          public ResultStore.Loader createResultLoader(DataflowPlan plan) {
-            return new TaskPrograms().createResultLoader(plan);
+          public ResultStore.Loader createResultLoader(DataflowPlan plan, PageSpace space) {
+            return new TaskPrograms().createResultLoader(plan, space);
           }
         };
     restartWorkers(1 << 30);

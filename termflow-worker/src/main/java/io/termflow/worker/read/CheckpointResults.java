@@ -4,12 +4,14 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.budget.Budget;
 import io.termflow.core.budget.Reservation;
+import io.termflow.dataflow.paging.PageSpace;
 import io.termflow.dataflow.result.ResultStore;
 import io.termflow.protocol.client.CoordinatorClient;
 import io.termflow.protocol.message.CatalogMessage.GetViewPlan;
 import io.termflow.protocol.message.CatalogMessage.ViewPlan;
 import io.termflow.protocol.message.CheckpointMessage.Selection;
 import io.termflow.protocol.message.ReadMessage.ReadResult;
+import io.termflow.protocol.runtime.MemoryShares;
 import io.termflow.worker.checkpoint.ChainReader;
 import io.termflow.worker.checkpoint.ChunkFetcher;
 import io.termflow.worker.runtime.Scheduler;
@@ -39,6 +41,7 @@ final class CheckpointResults implements Budget.Reclaimer {
     final CompletableFuture<ResultStore> result = new CompletableFuture<>();
     final ReadResult read;
     ResultStore.@Nullable Loader loader;
+    @Nullable PageSpace space;
     @Nullable ChainReader reader;
     final long sequence = nextSequence++;
     final Reservation reservation =
@@ -53,6 +56,10 @@ final class CheckpointResults implements Budget.Reclaimer {
     void close(Throwable cause) {
       entries.values().remove(this);
       reservation.close();
+      if (space != null) {
+        space.releaseSpace();
+      }
+      space = null;
       loader = null;
       reader = null;
       result.completeExceptionally(cause);
@@ -65,7 +72,8 @@ final class CheckpointResults implements Budget.Reclaimer {
       ChunkFetcher fetcher =
           ChunkFetcher.createForCheckpoint(
               services.loop(), services.peers(), coordinator, read.viewId(), read.checkpoint());
-      loader = services.programs().createResultLoader(plan.plan());
+      space = services.memory().getBufferPool().createSpace();
+      loader = services.programs().createResultLoader(plan.plan(), space);
       reader =
           new ChainReader(
               services.loop(),
@@ -81,7 +89,7 @@ final class CheckpointResults implements Budget.Reclaimer {
 
     @Override
     public boolean runStep() {
-      if (result.isDone() || loader == null || reader == null) {
+      if (result.isDone() || loader == null || space == null || reader == null) {
         return false;
       }
       try {
@@ -91,11 +99,11 @@ final class CheckpointResults implements Budget.Reclaimer {
         } else if (!reader.isFinished()) {
           return false;
         } else if (loader.prepareResult()) {
-          reservation.setReservedBytes(loader.getStateBytes());
+          reservation.setReservedBytes(space.getUnpagedBytes());
           result.complete(loader.finishLoad(read.epoch()));
           return false;
         }
-        growReservation(loader.getStateBytes());
+        growReservation(space.getUnpagedBytes());
         return true;
       } catch (RuntimeException | OutOfMemoryError failure) {
         close(failure);
@@ -153,7 +161,7 @@ final class CheckpointResults implements Budget.Reclaimer {
       entry = new Entry(read);
       entry.growReservation(
           Math.min(
-              read.checkpoint().stateBytes(),
+              MemoryShares.getMinimumMemoryBytes(read.checkpoint().stateBytes()),
               Math.min(MAX_INITIAL_BYTES, memoryLimit.getAsLong())));
       entries.put(key, entry);
       services

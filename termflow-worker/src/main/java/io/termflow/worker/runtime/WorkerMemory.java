@@ -2,6 +2,8 @@ package io.termflow.worker.runtime;
 
 import io.termflow.core.budget.Budget;
 import io.termflow.core.budget.Reservation;
+import io.termflow.dataflow.paging.BufferPool;
+import io.termflow.dataflow.paging.SpillFile;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.MemoryShares;
 import java.util.ArrayDeque;
@@ -19,14 +21,24 @@ public final class WorkerMemory {
   private final EventLoop loop;
   private final Budget budget;
   private final long memoryBytes;
+  private final BufferPool bufferPool;
   private final Queue<Waiter> waiters = new ArrayDeque<>();
   private long lastGrantMillis;
   private boolean isPolling;
 
-  public WorkerMemory(EventLoop loop, Budget budget, long memoryBytes) {
+  public WorkerMemory(EventLoop loop, Budget budget, long memoryBytes, SpillFile spillFile) {
     this.loop = loop;
     this.budget = budget;
     this.memoryBytes = memoryBytes;
+    bufferPool =
+        new BufferPool(
+            spillFile,
+            MemoryShares.getAdmissionLimitBytes(memoryBytes),
+            budget.createReservation("state pages"));
+  }
+
+  public BufferPool getBufferPool() {
+    return bufferPool;
   }
 
   public Budget getBudget() {

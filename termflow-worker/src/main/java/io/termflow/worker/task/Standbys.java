@@ -5,6 +5,7 @@ import io.termflow.dataflow.task.TaskPrograms;
 import io.termflow.protocol.message.CatalogMessage.GetViewPlan;
 import io.termflow.protocol.message.TaskMessage.AdvanceStandby;
 import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.runtime.MemoryShares;
 import io.termflow.worker.checkpoint.ChunkFetcher;
 import io.termflow.worker.runtime.Scheduler;
 import java.util.LinkedHashMap;
@@ -46,7 +47,8 @@ final class Standbys {
     long countBytes() {
       return state != null && state.hasLoadedEpoch()
           ? state.getMemoryBytes()
-          : latestEpoch.checkpoints().get(key.taskIndex).stateBytes();
+          : MemoryShares.getMinimumMemoryBytes(
+              latestEpoch.checkpoints().get(key.taskIndex).stateBytes());
     }
 
     /** A waiting reader takes the standby out of the background. */
@@ -104,7 +106,7 @@ final class Standbys {
               "view {}: loaded the standby of task {}, {} MiB in {} ms",
               key.viewId,
               key.taskIndex,
-              countBytes() >> 20,
+              current.getProgram().getStateBytes() >> 20,
               services.loop().getMonotonicMillis() - startMillis);
         }
         return hasProgressed;

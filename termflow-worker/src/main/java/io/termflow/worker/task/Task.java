@@ -15,6 +15,7 @@ import io.termflow.protocol.message.TaskMessage.HolderPolicy;
 import io.termflow.protocol.message.TaskMessage.RunningTask;
 import io.termflow.protocol.message.TaskMessage.TaskFailed;
 import io.termflow.protocol.model.PartitionRange;
+import io.termflow.protocol.runtime.MemoryShares;
 import io.termflow.worker.channel.TaskChannels;
 import io.termflow.worker.checkpoint.CheckpointWriter;
 import io.termflow.worker.runtime.Scheduler;
@@ -22,7 +23,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,7 +41,7 @@ final class Task implements Scheduler.Job {
   private final WorkerServices services;
   private final Deploy deployment;
   private final Runnable onSliceEnd;
-  private final Consumer<Task> onOutOfMemory;
+  private final BiConsumer<Task, String> onOutOfMemory;
   private final TaskChannels channels;
   private final TaskState state;
   private final TaskMemory memory;
@@ -66,7 +67,7 @@ final class Task implements Scheduler.Job {
       WorkerServices services,
       Deploy deployment,
       Runnable onSliceEnd,
-      Consumer<Task> onOutOfMemory,
+      BiConsumer<Task, String> onOutOfMemory,
       Function<TaskProgram.ExchangeOutput, TaskState> stateSupplier) {
     this.onOutOfMemory = onOutOfMemory;
     this.services = services;
@@ -117,7 +118,7 @@ final class Task implements Scheduler.Job {
         new TaskMemory(
             services.loop(),
             services.memory().getBudget(),
-            deployment.estimateStateBytes(),
+            MemoryShares.getMinimumMemoryBytes(deployment.estimateStateBytes()),
             mode instanceof RestoreMode.NewView);
     wake.run();
   }
@@ -239,7 +240,7 @@ final class Task implements Scheduler.Job {
       return hasProgressed;
     } catch (OutOfMemoryError _) {
       // If the worker exited, the view would move on and end one worker after another.
-      onOutOfMemory.accept(this);
+      onOutOfMemory.accept(this, "one step of a task exhausted the heap");
       return false;
     } catch (RuntimeException | StackOverflowError thrown) {
       TermflowException error = TermflowException.from(thrown);
@@ -250,7 +251,12 @@ final class Task implements Scheduler.Job {
             deployment.task().term(),
             thrown);
       }
-      failTask(FailureKind.QUERY, error, null);
+      // The spill file is the only disk that a step uses.
+      switch (error.getSqlState()) {
+        case DISK_FULL -> onOutOfMemory.accept(this, "a task's state fills the memory and disk");
+        case IO_ERROR -> failTask(FailureKind.WORKER, error, null);
+        default -> failTask(FailureKind.QUERY, error, null);
+      }
       return false;
     }
   }

@@ -23,6 +23,7 @@ import io.termflow.protocol.message.TaskMessage.TaskId;
 import io.termflow.protocol.message.TaskMessage.UpdateHolders;
 import io.termflow.protocol.message.TaskMessage.WarmUpView;
 import io.termflow.protocol.runtime.Connection;
+import io.termflow.protocol.runtime.MemoryShares;
 import io.termflow.worker.channel.ChannelGate;
 import java.util.List;
 import java.util.Map;
@@ -174,7 +175,7 @@ public final class TaskManager {
     if (id.term() < gate.getTerm(id.viewId()) || tasks.containsKey(id.viewId())) {
       return;
     }
-    long expectedBytes = deployment.estimateStateBytes();
+    long expectedBytes = MemoryShares.getMinimumMemoryBytes(deployment.estimateStateBytes());
     if (!arbiter.canAdmitTask(expectedBytes)) {
       refuseTask(
           new TaskFailed(
@@ -268,10 +269,9 @@ public final class TaskManager {
     removedTaskFailures.put(id.viewId(), requireNonNull(task.getFailure()));
   }
 
-  private void handleOutOfMemory(Task task) {
+  private void handleOutOfMemory(Task task, String cause) {
     retiredStates.reclaimBytes(Long.MAX_VALUE);
     standbys.limitBytes(0);
-    evictTask(
-        task, "one step of a task exhausted the heap of worker " + services.peers().getOwnNodeId());
+    evictTask(task, cause + " of worker " + services.peers().getOwnNodeId());
   }
 }

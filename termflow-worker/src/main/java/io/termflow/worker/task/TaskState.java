@@ -3,6 +3,7 @@ package io.termflow.worker.task;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.TermflowException;
+import io.termflow.dataflow.paging.PageSpace;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.result.ResultStore;
 import io.termflow.dataflow.task.TaskProgram;
@@ -11,6 +12,7 @@ import io.termflow.protocol.message.ReadMessage.ReadResult;
 import io.termflow.protocol.message.TaskMessage.Deploy;
 import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.runtime.MemoryShares;
 import io.termflow.worker.checkpoint.ChainPosition;
 import io.termflow.worker.checkpoint.ChainReader;
 import io.termflow.worker.checkpoint.ChunkFetcher;
@@ -39,6 +41,7 @@ final class TaskState {
   private final long viewId;
   private final int taskIndex;
   private final int taskCount;
+  private final PageSpace space;
   private final List<Waiter> waiters = new ArrayList<>();
 
   /** Null once closed. */
@@ -77,7 +80,13 @@ final class TaskState {
     this.viewId = viewId;
     this.taskIndex = taskIndex;
     this.taskCount = taskCount;
-    currentProgram = services.programs().createProgram(plan, taskIndex, taskCount, output);
+    space = services.memory().getBufferPool().createSpace();
+    try {
+      currentProgram = services.programs().createProgram(plan, taskIndex, taskCount, output, space);
+    } catch (RuntimeException | Error failure) {
+      space.releaseSpace();
+      throw failure;
+    }
   }
 
   TaskProgram getProgram() {
@@ -91,13 +100,17 @@ final class TaskState {
 
   /** Returns the memory that the state's owner must reserve for it. */
   long getMemoryBytes() {
-    return getProgram().getStateBytes();
+    return Math.max(
+        space.getUnpagedBytes(), MemoryShares.getMinimumMemoryBytes(getProgram().getStateBytes()));
   }
 
   /**
    * Frees the memory. The last owner calls this, although callbacks may still refer to the state.
    */
   void close() {
+    if (currentProgram != null) {
+      space.releaseSpace();
+    }
     currentProgram = null;
     reader = null;
   }
@@ -195,6 +208,7 @@ final class TaskState {
   boolean takeOver(Deploy deployment, TaskProgram.ExchangeOutput output) {
     if (!(RestoreMode.selectForEmptyState(deployment)
             instanceof RestoreMode.LoadCheckpoint(CommittedEpoch restored))
+        || space.hasFailed()
         || deployment.task().taskIndex() != taskIndex
         || deployment.members().size() != taskCount) {
       return false;

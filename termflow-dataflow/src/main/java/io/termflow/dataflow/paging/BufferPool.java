@@ -1,0 +1,153 @@
+package io.termflow.dataflow.paging;
+
+import io.termflow.core.TermflowException;
+import io.termflow.core.budget.Reservation;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the state of one worker within a memory limit. One thread uses it and all of its spaces.
+ *
+ * <p>A page starts <em>resident</em>: one array, which operators access directly. Near the limit,
+ * pages of the largest space become <em>spilled</em>: they move to a file, and their blocks of 4
+ * KiB are cached separately. Pages are spilled only between steps; blocks are evicted at any time.
+ * See journal/state-larger-than-memory.md.
+ */
+public final class BufferPool {
+  private static final long MAX_HEADROOM_BYTES = 2 << 20;
+
+  /** Counts since the pool's creation, except for the current {@code fileBytes}. */
+  public record Statistics(long fileBytes, long readBlockCount, long writtenBlockCount) {}
+
+  final BlockFile file;
+  final BlockCache cache;
+  private final long limitBytes;
+
+  /** Pages are spilled above this size, so that the cache can grow during the next step. */
+  private final long spillThresholdBytes;
+
+  private final Reservation reservation;
+  private final List<PageSpace> spaces = new ArrayList<>();
+  private long residentBytes;
+  private long unpagedBytes;
+  private @Nullable TermflowException writeFailure;
+
+  /**
+   * Creates an empty pool.
+   *
+   * @param limitBytes the memory for pages, cached blocks and the spaces' unpaged bytes
+   * @param reservation is set to the size of the resident pages and cached blocks
+   */
+  public BufferPool(SpillFile spillFile, long limitBytes, Reservation reservation) {
+    file = new BlockFile(spillFile);
+    cache = new BlockCache(file);
+    this.limitBytes = limitBytes;
+    spillThresholdBytes = limitBytes - Math.min(limitBytes / 16, MAX_HEADROOM_BYTES);
+    this.reservation = reservation;
+  }
+
+  /** Returns a space that the caller must release. */
+  public PageSpace createSpace() {
+    PageSpace space = new PageSpace(this);
+    spaces.add(space);
+    return space;
+  }
+
+  public Statistics getStatistics() {
+    return new Statistics(
+        file.getFileBytes(), file.getReadBlockCount(), file.getWrittenBlockCount());
+  }
+
+  void addBytes(long residentChange, long unpagedChange) {
+    residentBytes += residentChange;
+    unpagedBytes += unpagedChange;
+  }
+
+  boolean isFull() {
+    return getUsedBytes() > spillThresholdBytes - (limitBytes - spillThresholdBytes);
+  }
+
+  /** Returns the last write error, until the pool is within its limit again. */
+  @Nullable TermflowException getWriteFailure() {
+    return writeFailure;
+  }
+
+  /** Returns how much one space may grow while the spill file cannot be written. */
+  long getMaxExcessBytes() {
+    return limitBytes / 32;
+  }
+
+  Frame loadBlock(SpilledPage page, int blockIndex) {
+    Frame evicted = null;
+    if (getUsedBytes() + BlockFile.SLOT_BYTES > limitBytes && canShrinkCache()) {
+      try {
+        evicted = cache.evictFrame();
+      } catch (TermflowException failure) {
+        // An operator cannot stop within a step, so the cache exceeds the limit until its end.
+        writeFailure = failure;
+        page.space.recordGrowth(BlockFile.SLOT_BYTES);
+      }
+    }
+    return cache.loadBlock(page, blockIndex, evicted);
+  }
+
+  /** Spills and evicts until the pool is within its limit, or a write fails. */
+  void enforceLimit() {
+    try {
+      boolean hasProgress = true;
+      while (hasProgress && getUsedBytes() > spillThresholdBytes) {
+        // Every lookup touches another block of an index, so indexes yield only to a small cache.
+        hasProgress =
+            spillPage(PageSet.Access.CLUSTERED)
+                || (cache.getByteCount() < limitBytes / 4 && spillPage(PageSet.Access.UNIFORM))
+                || (getUsedBytes() > limitBytes && canShrinkCache() && cache.evictFrame() != null);
+      }
+      writeFailure = null;
+    } catch (TermflowException failure) {
+      writeFailure = failure;
+    }
+    updateReservation();
+  }
+
+  void removeSpace(PageSpace space) {
+    spaces.remove(space);
+    updateReservation();
+    try {
+      file.truncateFile();
+    } catch (TermflowException failure) {
+      writeFailure = failure;
+    }
+  }
+
+  private void updateReservation() {
+    reservation.setReservedBytes(residentBytes + cache.getByteCount());
+  }
+
+  /** Returns the memory of all spaces. */
+  public long getUsedBytes() {
+    return residentBytes + unpagedBytes + cache.getByteCount();
+  }
+
+  /** The minimum size keeps a step from thrashing when its other allocations exceed the limit. */
+  private boolean canShrinkCache() {
+    return cache.getByteCount() > limitBytes / 16;
+  }
+
+  /** Spills a page of the largest space that has one and exceeds an equal share of the memory. */
+  private boolean spillPage(PageSet.Access access) {
+    PageSet largest = null;
+    long largestBytes = (spillThresholdBytes - unpagedBytes) / spaces.size();
+    for (PageSpace space : spaces) {
+      PageSet pages = space.getPageBytes() > largestBytes ? space.findSpillablePages(access) : null;
+      if (pages != null) {
+        largest = pages;
+        largestBytes = space.getPageBytes();
+      }
+    }
+    if (largest != null) {
+      largest.spillNextPage(this);
+    }
+    return largest != null;
+  }
+}

@@ -1,0 +1,61 @@
+package io.termflow.worker.runtime;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.dataflow.paging.SpillFile;
+import io.termflow.protocol.runtime.Disk;
+import org.jspecify.annotations.Nullable;
+
+/** A worker's spill file. It is never synced, because checkpoints hold the durable state. */
+public final class DiskSpillFile implements SpillFile {
+  private static final String PATH = "spill";
+  private static final long GROWTH_BYTES = 4 << 20;
+
+  private final Disk disk;
+  private Disk.@Nullable File file;
+  private long allowedBytes;
+
+  /** Deletes the file of the previous process. */
+  public DiskSpillFile(Disk disk) {
+    this.disk = disk;
+    disk.deleteFile(PATH);
+  }
+
+  @Override
+  public byte[] readBytes(long position, int length) {
+    return getFile().read(position, length);
+  }
+
+  @Override
+  public void writeBytes(long position, byte[] bytes, int length) {
+    if (position + length > allowedBytes) {
+      allowGrowth(position + length + GROWTH_BYTES);
+    }
+    getFile().write(position, bytes, 0, length);
+  }
+
+  @Override
+  public void truncateFile(long size) {
+    getFile().truncate(size);
+    allowedBytes = size;
+  }
+
+  /** Leaves space for the checkpoints, which grow with the state and which every view needs. */
+  private void allowGrowth(long size) {
+    long freeBytes = disk.getFreeBytes();
+    if (freeBytes < size / 2) {
+      throw new TermflowException(
+          SqlState.DISK_FULL,
+          "the state needs a spill file of %d MiB, but the worker's disk has only %d MiB free"
+              .formatted(size >> 20, freeBytes >> 20));
+    }
+    allowedBytes = size;
+  }
+
+  private Disk.File getFile() {
+    if (file == null) {
+      file = disk.openFile(PATH);
+    }
+    return file;
+  }
+}
