@@ -17,6 +17,7 @@ import io.termflow.protocol.message.MembershipMessage.LogServers;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Request;
 import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.runtime.ClusterClock;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.EventLoop;
@@ -44,6 +45,7 @@ public final class CoordinatorNode {
   private final NodeEnvironment environment;
   private final List<EventLoop> socketLoops = new ArrayList<>();
   private final EventLoop loop;
+  private final ClusterClock clock;
   private final LogClient log;
 
   /** The connections that the current leader has served. */
@@ -59,6 +61,7 @@ public final class CoordinatorNode {
   private CoordinatorNode(NodeEnvironment environment) {
     this.environment = environment;
     loop = environment.createEventLoop("coordinator");
+    clock = new ClusterClock(loop);
     log =
         new RemoteLogClient(
             loop,
@@ -80,6 +83,7 @@ public final class CoordinatorNode {
     NodeSession.start(
         environment,
         node.loop,
+        node.clock,
         address,
         new NodeSession.Listener() {
           @Override
@@ -131,7 +135,14 @@ public final class CoordinatorNode {
     @Override
     public void handleLeadership(long term) {
       handleStepDown();
-      Leader started = new Leader(environment, loop, state, requireNonNull(group), log, term);
+      Leader started =
+          new Leader(
+              environment,
+              new ClockQuorum(loop, state, clock),
+              state,
+              requireNonNull(group),
+              log,
+              term);
       leader = started;
       started.start();
       List.copyOf(subscribers).forEach(connection -> connection.send(new LeaderStatus(true, term)));

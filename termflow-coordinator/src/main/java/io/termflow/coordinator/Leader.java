@@ -65,7 +65,11 @@ final class Leader {
 
   private final NodeConfig config;
   private final StorageCheck storageCheck;
+  private final ClockQuorum clocks;
+
+  /** Its wall clock is the cluster's time. */
   private final EventLoop loop;
+
   private final ClusterState state;
   private final long term;
   private final EpochLeases leases;
@@ -82,13 +86,14 @@ final class Leader {
 
   Leader(
       NodeEnvironment environment,
-      EventLoop loop,
+      ClockQuorum clocks,
       ClusterState state,
       ConsensusGroup group,
       LogClient log,
       long term) {
     config = environment.getConfig();
-    this.loop = loop;
+    this.clocks = clocks;
+    loop = clocks.createLoop();
     this.state = state;
     this.term = term;
     leases = new EpochLeases(loop, state);
@@ -181,8 +186,11 @@ final class Leader {
       case GetEpochs(List<Long> viewIds) -> readState(() -> state.getEpochs(viewIds));
       case RenewEpochLease renewal ->
           proposer.confirmLeadership().thenCompose(_ -> leases.renewLease(renewal));
-      case Heartbeat heartbeat ->
-          CompletableFuture.completedFuture(membership.handleHeartbeat(connection, heartbeat));
+      case Heartbeat heartbeat -> {
+        clocks.recordReading(heartbeat.nodeId(), heartbeat.clock());
+        yield CompletableFuture.completedFuture(
+            membership.handleHeartbeat(connection, heartbeat, clocks.getBounds()));
+      }
       case Register registration -> registerNode(connection, registration);
       case GetCatalog _ ->
           readState(
@@ -195,7 +203,7 @@ final class Leader {
       case GetLogServers _ -> readState(() -> new LogServers(state.getNodes().getLogServers()));
       case CatalogMessage.GetMoveProgress(String target) ->
           readState(() -> new DrainTarget(state, target).computeProgress());
-      case GetRetention _ -> readState(queries::getRetention);
+      case GetRetention _ -> readState(() -> queries.getRetention(loop.getWallMicros()));
       case GetClusterStatus _ ->
           readState(() -> queries.getClusterStatus(config.nodeId(), loop.getWallMicros()));
       case GetClusterProgress _ ->
@@ -220,6 +228,7 @@ final class Leader {
   }
 
   private CompletableFuture<Registered> registerNode(Connection connection, Register request) {
+    clocks.recordReading(request.node().nodeId(), request.clock());
     CompletableFuture<Registered> response = membership.registerNode(connection, request);
     if (request.node().role() == NodeConfig.Role.WORKER) {
       // Deferred, so that the response goes first.

@@ -40,7 +40,7 @@ final class StateQueries {
     this.views = views;
   }
 
-  Retention getRetention() {
+  Retention getRetention(long wallMicros) {
     Map<Long, TableRetention> tables = new LinkedHashMap<>();
     for (Relation.Table table : state.getCatalog().listTables()) {
       long[] offsets = new long[table.partitionCount()];
@@ -65,7 +65,8 @@ final class StateQueries {
         }
       }
     }
-    return new Retention(state.getCatalog().getLastRelationId(), List.copyOf(tables.values()));
+    return new Retention(
+        state.getCatalog().getLastRelationId(), List.copyOf(tables.values()), wallMicros);
   }
 
   private List<PartitionRange> listCommittedOffsets(ViewRecord view) {

@@ -16,6 +16,7 @@ import io.termflow.protocol.client.NodeIdentity;
 import io.termflow.protocol.client.NodeSession;
 import io.termflow.protocol.message.MembershipMessage.LogStatus;
 import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.runtime.ClusterClock;
 import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeEnvironment;
@@ -42,10 +43,13 @@ public final class LogNode {
     checkServerCount(environment);
     CoordinatorWitness witness =
         new CoordinatorWitness(environment.getConfig().nodeId(), coordinator);
-    LogReplica replica = new LogReplica(environment, loop, coordinator, limits, witness);
+    ClusterClock clock = new ClusterClock(loop);
+    LogReplica replica =
+        new LogReplica(environment, clock.createLoop(), coordinator, limits, witness);
     NodeSession.start(
         environment,
         loop,
+        clock,
         serveReplica(environment, loop, consensus, replica, limits),
         new NodeSession.Listener() {
           @Override

@@ -17,6 +17,12 @@ record FixedCoordinator(List<Address> logServers, Retention retention)
   @SuppressWarnings("unchecked")
   public <R extends Message> CompletableFuture<R> call(Request<R> request, long timeoutMillis) {
     return CompletableFuture.completedFuture(
-        (R) (request instanceof GetRetention ? retention : new LogServers(logServers)));
+        (R)
+            (request instanceof GetRetention
+                ? new Retention(
+                    retention.lastRelationId(),
+                    retention.tables(),
+                    System.currentTimeMillis() * 1000)
+                : new LogServers(logServers)));
   }
 }

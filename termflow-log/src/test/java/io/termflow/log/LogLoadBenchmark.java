@@ -342,6 +342,6 @@ final class LogLoadBenchmark {
     return new FixedCoordinator(
         SERVERS,
         new Retention(
-            TABLE.id(), List.of(new TableRetention(TABLE, consumedOffsets, consumedOffsets))));
+            TABLE.id(), List.of(new TableRetention(TABLE, consumedOffsets, consumedOffsets)), 0));
   }
 }

@@ -97,7 +97,7 @@ class LogSocketTest {
   }
 
   private static CoordinatorClient startServer(SystemEnvironment environment) {
-    Retention retention = new Retention(0, List.of());
+    Retention retention = new Retention(0, List.of(), 0);
     Address address =
         LogNode.startServer(
             environment,

@@ -165,7 +165,7 @@ class LogStorageTest {
   @Test
   void deletesADroppedTable() {
     insertStatements(10);
-    log.retention = new Retention(1, List.of());
+    log.retention = new Retention(1, List.of(), 0);
     log.cluster.runFor(2_000);
     log.restartAfterPowerLoss();
     assertEquals(List.of(), listFiles(".segment"));

@@ -49,7 +49,7 @@ final class SimulatedLog implements CoordinatorClient {
   final SimulatedCluster cluster;
   final List<SimulatedMachine> servers = new ArrayList<>();
   final LogClient client;
-  Retention retention = new Retention(0, List.of());
+  Retention retention = new Retention(0, List.of(), 0);
   private final LogLimits limits;
 
   SimulatedLog(long seed, int serverCount) {
@@ -220,7 +220,8 @@ final class SimulatedLog implements CoordinatorClient {
                         .toArray(),
                     LongStream.generate(() -> activeOffset)
                         .limit(table.partitionCount())
-                        .toArray())));
+                        .toArray())),
+            0);
   }
 
   @Override
@@ -229,7 +230,8 @@ final class SimulatedLog implements CoordinatorClient {
     return CompletableFuture.completedFuture(
         (R)
             (request instanceof GetRetention
-                ? retention
+                ? new Retention(
+                    retention.lastRelationId(), retention.tables(), cluster.getWallMicros())
                 : new LogServers(servers.getFirst().getConfig().logServers())));
   }
 }

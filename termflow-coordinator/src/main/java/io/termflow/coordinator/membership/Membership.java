@@ -18,6 +18,7 @@ import io.termflow.protocol.message.MembershipMessage.Register;
 import io.termflow.protocol.message.MembershipMessage.Registered;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.TaskMessage.RunningTask;
+import io.termflow.protocol.runtime.ClusterClock;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeConfig;
@@ -226,7 +227,8 @@ public final class Membership {
     }
   }
 
-  public HeartbeatResult handleHeartbeat(Connection connection, Heartbeat heartbeat) {
+  public HeartbeatResult handleHeartbeat(
+      Connection connection, Heartbeat heartbeat, ClusterClock.Bounds time) {
     Session session = sessions.get(heartbeat.nodeId());
     boolean hasSession =
         session != null && session.member().incarnation() == heartbeat.incarnation();
@@ -245,7 +247,8 @@ public final class Membership {
     // coordinator, which a node that remembered its position would stop.
     return new HeartbeatResult(
         hasSession,
-        logSessions.isEmpty() ? CoordinatorPosition.NONE : state.getLeaders().getPosition());
+        logSessions.isEmpty() ? CoordinatorPosition.NONE : state.getLeaders().getPosition(),
+        time);
   }
 
   /**

@@ -50,7 +50,7 @@ final class RetentionPlanner {
               Map<Long, TableRetention> tables = new HashMap<>();
               retention.tables().forEach(table -> tables.put(table.table().id(), table));
               boolean isDiskShort = diskSpace.isShort();
-              long nowMicros = loop.getWallMicros();
+              long nowMicros = retention.timeMicros();
               boundsBefore.forEach(
                   (partition, bounds) -> {
                     TableRetention table = tables.get(bounds.id().tableId());

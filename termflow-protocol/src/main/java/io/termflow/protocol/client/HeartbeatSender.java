@@ -3,6 +3,7 @@ package io.termflow.protocol.client;
 import io.termflow.protocol.message.MembershipMessage.Heartbeat;
 import io.termflow.protocol.message.MembershipMessage.NodeInfo;
 import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.runtime.ClusterClock;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.ConnectionPool;
 import io.termflow.protocol.runtime.EventLoop;
@@ -35,6 +36,7 @@ final class HeartbeatSender {
   private final LongSupplier heapBytes;
   private final NodeSession.Listener listener;
   private final PositionWitness witness;
+  private final ClusterClock clock;
   private final ConnectionPool connections;
   private @Nullable Target target;
 
@@ -47,10 +49,12 @@ final class HeartbeatSender {
       NodeInfo node,
       NodeSession.Listener listener,
       PositionWitness witness,
+      ClusterClock clock,
       LongSupplier heapBytes) {
     this.heapBytes = heapBytes;
     this.listener = listener;
     this.witness = witness;
+    this.clock = clock;
     this.loop = loop;
     this.mainLoop = mainLoop;
     nodeId = node.nodeId();
@@ -92,12 +96,14 @@ final class HeartbeatSender {
                 measureStall(nowMillis),
                 listener.getLogStatus(),
                 heapBytes.getAsLong(),
-                listener.isRecovering()),
+                listener.isRecovering(),
+                clock.getLocalClock().readTime()),
             TIMEOUT_MILLIS),
         result -> {
           suspicion.cancel();
           if (result.hasSession()) {
             witness.recordPosition(result.position());
+            clock.applyBounds(result.time(), nowMillis);
           } else {
             mainLoop.execute(current.onSessionLost());
           }

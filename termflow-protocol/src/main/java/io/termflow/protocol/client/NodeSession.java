@@ -14,6 +14,7 @@ import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Request;
 import io.termflow.protocol.message.TaskMessage.RunningTask;
 import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.runtime.ClusterClock;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeEnvironment;
@@ -67,6 +68,7 @@ public final class NodeSession {
   private final EventLoop loop;
   private final NodeInfo nodeInfo;
   private final Listener listener;
+  private final ClusterClock clock;
   private final LeaderFinder finder;
   private final HeartbeatSender heartbeats;
   private final PositionWitness witness;
@@ -76,7 +78,12 @@ public final class NodeSession {
   private long incarnation;
 
   private NodeSession(
-      NodeEnvironment environment, EventLoop loop, NodeInfo nodeInfo, Listener listener) {
+      NodeEnvironment environment,
+      EventLoop loop,
+      ClusterClock clock,
+      NodeInfo nodeInfo,
+      Listener listener) {
+    this.clock = clock;
     this.environment = environment;
     this.loop = loop;
     this.nodeInfo = nodeInfo;
@@ -95,15 +102,26 @@ public final class NodeSession {
             nodeInfo,
             listener,
             witness,
+            clock,
             environment::getHeapBytes);
   }
 
   /** Checks the data directory's identity, and starts registering. Call it outside {@code loop}. */
   public static NodeSession start(
       NodeEnvironment environment, EventLoop loop, Address advertisedAddress, Listener listener) {
+    return start(environment, loop, new ClusterClock(loop), advertisedAddress, listener);
+  }
+
+  /** Starts a session that keeps {@code clock} at the cluster's time. */
+  public static NodeSession start(
+      NodeEnvironment environment,
+      EventLoop loop,
+      ClusterClock clock,
+      Address advertisedAddress,
+      Listener listener) {
     NodeInfo nodeInfo =
         NodeIdentity.loadNodeInfo(environment, environment.getSeedSource(), advertisedAddress);
-    NodeSession session = new NodeSession(environment, loop, nodeInfo, listener);
+    NodeSession session = new NodeSession(environment, loop, clock, nodeInfo, listener);
     loop.execute(
         () -> {
           session.finder.startSearch();
@@ -153,7 +171,8 @@ public final class NodeSession {
             incarnation,
             listener.getRunningTasks(),
             environment.getConfig().logServers(),
-            witness.getPosition());
+            witness.getPosition(),
+            clock.getLocalClock().readTime());
     loop.schedule(SUSPICION_MILLIS, this::searchIfUnregistered);
     loop.observe(
         target.call(request, REGISTRATION_TIMEOUT_MILLIS),

@@ -179,8 +179,13 @@ public sealed interface CatalogMessage extends Message {
   /** From a log server, every few seconds. */
   record GetRetention() implements CatalogMessage, Request<Retention> {}
 
-  /** A table that is absent and whose id is at most {@code lastRelationId} was dropped. */
-  record Retention(long lastRelationId, List<TableRetention> tables) implements CatalogMessage {}
+  /**
+   * A table that is absent and whose id is at most {@code lastRelationId} was dropped.
+   *
+   * @param timeMicros the cluster's time, against which rows expire
+   */
+  record Retention(long lastRelationId, List<TableRetention> tables, long timeMicros)
+      implements CatalogMessage {}
 
   /**
    * By partition, the lowest offset that the table's views have committed: 0 if one has no commit,

@@ -3,8 +3,10 @@ package io.termflow.protocol.message;
 import io.termflow.protocol.message.Message.Done;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.runtime.ClusterClock;
 import io.termflow.protocol.runtime.NodeConfig.Role;
 import io.termflow.protocol.runtime.ProcessState;
+import io.termflow.protocol.runtime.SteadyClock;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +57,8 @@ public sealed interface MembershipMessage extends Message {
       long incarnation,
       List<TaskMessage.RunningTask> tasks,
       List<Address> logServers,
-      CoordinatorPosition observedPosition)
+      CoordinatorPosition observedPosition,
+      SteadyClock.Reading clock)
       implements MembershipMessage, Request<Registered> {}
 
   /** The leader sends nothing on a session before this response. */
@@ -75,11 +78,12 @@ public sealed interface MembershipMessage extends Message {
       long stallMillis,
       LogStatus log,
       long heapBytes,
-      boolean isRecovering)
+      boolean isRecovering,
+      SteadyClock.Reading clock)
       implements MembershipMessage, Request<HeartbeatResult> {}
 
   /** If {@code hasSession} is false, the node must register again. */
-  record HeartbeatResult(boolean hasSession, CoordinatorPosition position)
+  record HeartbeatResult(boolean hasSession, CoordinatorPosition position, ClusterClock.Bounds time)
       implements MembershipMessage {}
 
   /** From the leader, on a session: asks for the state of a silent node on the same machine. */

@@ -19,7 +19,7 @@ public interface EventLoop extends Executor {
     void cancel();
   }
 
-  /** Returns monotonic time, for timeouts. */
+  /** Returns monotonic time, for timeouts and leases. It includes suspensions of the machine. */
   long getMonotonicMillis();
 
   /** Returns microseconds since 1970, for now(); it can jump in either direction. */

@@ -94,7 +94,7 @@ final class NettyEventLoop implements EventLoop {
 
   @Override
   public long getMonotonicMillis() {
-    return System.nanoTime() / 1_000_000;
+    return BootClock.readMillis();
   }
 
   @Override

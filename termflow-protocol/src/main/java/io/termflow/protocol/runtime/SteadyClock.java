@@ -1,0 +1,55 @@
+package io.termflow.protocol.runtime;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The machine's wall clock without its brief errors. After a step, it continues on the monotonic
+ * clock until the new setting has lasted as long as the old one, or {@link #CONFIRMATION_MILLIS}.
+ * Thread-safe.
+ */
+public final class SteadyClock {
+  /** Clocks that differ by at most this much agree, and a smaller step is followed at once. */
+  public static final long TOLERANCE_MICROS = 500_000;
+
+  public static final long CONFIRMATION_MILLIS = 300_000;
+
+  /** The clock has run without a step for {@code steadyMillis}. */
+  public record Reading(long timeMicros, long steadyMillis) {}
+
+  /**
+   * The wall clock has been {@code offsetMicros} ahead of the monotonic one since {@code
+   * startMillis}.
+   */
+  private record Setting(long offsetMicros, long startMillis) {
+    boolean agreesWith(long otherOffsetMicros) {
+      return Math.abs(otherOffsetMicros - offsetMicros) <= TOLERANCE_MICROS;
+    }
+  }
+
+  private final EventLoop loop;
+  private Setting accepted;
+  private @Nullable Setting candidate;
+
+  public SteadyClock(EventLoop loop) {
+    this.loop = loop;
+    long nowMillis = loop.getMonotonicMillis();
+    accepted = new Setting(loop.getWallMicros() - nowMillis * 1000, nowMillis);
+  }
+
+  public synchronized Reading readTime() {
+    long nowMillis = loop.getMonotonicMillis();
+    long offsetMicros = loop.getWallMicros() - nowMillis * 1000;
+    if (accepted.agreesWith(offsetMicros)) {
+      accepted = new Setting(offsetMicros, accepted.startMillis());
+      candidate = null;
+    } else if (candidate == null || !candidate.agreesWith(offsetMicros)) {
+      candidate = new Setting(offsetMicros, nowMillis);
+    } else if (nowMillis - candidate.startMillis()
+        >= Math.min(CONFIRMATION_MILLIS, candidate.startMillis() - accepted.startMillis())) {
+      accepted = candidate;
+      candidate = null;
+    }
+    return new Reading(
+        nowMillis * 1000 + accepted.offsetMicros(), nowMillis - accepted.startMillis());
+  }
+}

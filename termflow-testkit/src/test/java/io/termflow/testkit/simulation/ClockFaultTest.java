@@ -1,0 +1,195 @@
+package io.termflow.testkit.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.termflow.coordinator.CoordinatorNode;
+import io.termflow.log.LogNode;
+import io.termflow.log.client.LogClient;
+import io.termflow.log.client.RemoteLogClient;
+import io.termflow.protocol.client.LeaderClient;
+import io.termflow.protocol.message.CatalogMessage.CreateRelation;
+import io.termflow.protocol.message.CatalogMessage.Epochs;
+import io.termflow.protocol.message.CatalogMessage.GetEpochs;
+import io.termflow.protocol.model.PartitionRange;
+import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.runtime.NodeConfig.Role;
+import io.termflow.protocol.runtime.SteadyClock;
+import io.termflow.simulation.SimulatedCluster;
+import io.termflow.simulation.SimulatedMachine;
+import io.termflow.simulation.SimulatedProcess;
+import io.termflow.worker.WorkerNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Epoch time, retention and leases under clock steps, wrong clocks, suspensions and outages. */
+class ClockFaultTest {
+  private static final long TIMEOUT_MILLIS = 90_000;
+  private static final long DAY_MICROS = 86_400_000_000L;
+  private static final long RETENTION_MILLIS = 600_000;
+
+  private final History history = new History();
+  private final List<SimulatedMachine> machines = new ArrayList<>();
+  private final List<History.View> views = new ArrayList<>();
+  private SimulatedCluster cluster;
+  private CommitObserver observer;
+  private SimulatedClient client;
+  private LogClient log;
+
+  @ParameterizedTest
+  @CsvSource({"1, 1, 1", "1, 1, -1", "3, 3, 1"})
+  void briefStepOfEveryClockIsIgnoredAcrossCoordinatorRestart(
+      int replicaCount, int hostCount, int sign) {
+    startCluster(1, replicaCount, hostCount);
+    machines.forEach(machine -> machine.setClockOffsetMicros(sign * DAY_MICROS));
+    assertTimeIsCorrectAfter(5000);
+    machines.getFirst().killProcess();
+    startNode(machines.getFirst());
+    assertTimeIsCorrectAfter(10_000);
+    machines.forEach(machine -> machine.setClockOffsetMicros(0));
+    assertTimeIsCorrectAfter(20_000);
+    assertEquals(0, countRemovedRows());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 2, 1", "1, 2, -1", "1, 3, 1", "1, 3, -1", "3, 3, 1", "3, 3, -1"})
+  void wrongClockOfOneHostMovesNeitherEpochsNorRetention(
+      int replicaCount, int hostCount, int sign) {
+    startCluster(2, replicaCount, hostCount);
+    client.stop();
+    listMachines(0).forEach(machine -> machine.setClockOffsetMicros(sign * DAY_MICROS));
+    assertTimeIsCorrectAfter(SteadyClock.CONFIRMATION_MILLIS + 10_000);
+    client.writeEvents("late", 1, 10, false);
+    assertTimeIsCorrectAfter(10_000);
+    assertEquals(0, countRemovedRows());
+    assertTimeIsCorrectAfter(RETENTION_MILLIS - 30_000);
+    long rowCount = listRanges().stream().mapToLong(PartitionRange::endOffset).sum();
+    assertTrue(countRemovedRows() > 0 && countRemovedRows() < rowCount);
+    assertTimeIsCorrectAfter(30_000);
+    assertEquals(rowCount, countRemovedRows());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1, 0", "1, 2, 1", "1, 3, 1", "1, 3, -1", "3, 3, 1", "3, 3, -1"})
+  void timeIsCorrectAfterLongOutage(int replicaCount, int hostCount, int sign) {
+    startCluster(3, replicaCount, hostCount);
+    stopClusterForOneHour();
+    listMachines(0).forEach(machine -> machine.setClockOffsetMicros(sign * DAY_MICROS));
+    listMachines(0).forEach(this::startNode);
+    cluster.runFor(60_000);
+    machines.forEach(this::startNode);
+    assertTimeIsCorrectAfter(15_000);
+  }
+
+  @Test
+  void clockThatIsCorrectedSoonAfterStartIsIgnored() {
+    startCluster(4, 1, 1);
+    stopClusterForOneHour();
+    machines.forEach(machine -> machine.setClockOffsetMicros(DAY_MICROS));
+    machines.forEach(this::startNode);
+    cluster.runFor(2000);
+    machines.forEach(machine -> machine.setClockOffsetMicros(0));
+    assertTimeIsCorrectAfter(15_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void timeSurvivesRandomRestartsAndSuspensionsWithOneWrongClock(int seed) {
+    startCluster(seed, seed % 2 == 0 ? 1 : 3, 3);
+    RandomGenerator random = cluster.getRandom();
+    List<SimulatedMachine> wrongHost = listMachines(seed % 3);
+    for (int round = 0; round < 5; round++) {
+      long offsetMicros = random.nextLong(-DAY_MICROS, DAY_MICROS);
+      wrongHost.forEach(machine -> machine.setClockOffsetMicros(offsetMicros));
+      List<SimulatedMachine> stopped =
+          random.nextInt(4) == 0 ? machines : listMachines(random.nextInt(3));
+      stopped.forEach(
+          random.nextBoolean() ? SimulatedMachine::losePower : machine -> machine.setPaused(true));
+      cluster.runFor(random.nextLong(20_000));
+      stopped.forEach(machine -> machine.setPaused(false));
+      stopped.forEach(this::startNode);
+      assertTimeIsCorrectAfter(20_000);
+    }
+    assertEquals(0, countRemovedRows());
+    client.stop();
+    cluster.runUntil(client::isIdle, TIMEOUT_MILLIS);
+    history.checkHistory();
+  }
+
+  private void startCluster(long seed, int replicaCount, int hostCount) {
+    cluster = new SimulatedCluster(seed, replicaCount, replicaCount);
+    observer = new CommitObserver(cluster.getConsensus(), history);
+    for (Role role : List.of(Role.COORDINATOR, Role.LOG, Role.WORKER)) {
+      for (int index = 0; index < (role == Role.WORKER ? 3 : replicaCount); index++) {
+        machines.add(
+            cluster.addMachine(
+                role.name().toLowerCase(Locale.ROOT) + "-" + index,
+                role,
+                "host-" + index % hostCount));
+      }
+    }
+    machines.forEach(this::startNode);
+    SimulatedProcess process =
+        cluster.addMachine("client", Role.FRONTEND, "clients").startProcess();
+    client = new SimulatedClient(process, history);
+    log =
+        new RemoteLogClient(process, new LeaderClient(process, process.getConfig().coordinators()));
+    cluster.runFor(60_000);
+    for (Relation table :
+        List.of(Workload.EVENTS.withRetention(RETENTION_MILLIS), Workload.LABELS)) {
+      cluster.await(client.changeCatalog(new CreateRelation(table, 0)), TIMEOUT_MILLIS);
+    }
+    client.createView(Workload.SHAPES.getFirst(), 1, views::add);
+    client.writeEvents("producer", 1, 10, false);
+    assertTimeIsCorrectAfter(5000);
+    client.readViews(views);
+  }
+
+  private void startNode(SimulatedMachine machine) {
+    if (!machine.isRunning()) {
+      switch (machine.getConfig().role()) {
+        case COORDINATOR -> CoordinatorNode.start(machine.startProcess(), observer);
+        case LOG -> LogNode.start(machine.startProcess(), cluster.getConsensus());
+        default -> WorkerNode.start(machine.startProcess());
+      }
+    }
+  }
+
+  private void stopClusterForOneHour() {
+    client.stop();
+    cluster.runUntil(client::isIdle, TIMEOUT_MILLIS);
+    machines.forEach(SimulatedMachine::killProcess);
+    cluster.runFor(3_600_000);
+  }
+
+  private List<SimulatedMachine> listMachines(int hostIndex) {
+    return machines.stream()
+        .filter(machine -> machine.getConfig().hostId().equals("host-" + hostIndex))
+        .toList();
+  }
+
+  /** Epoch time never decreases, so this also detects an earlier step forward. */
+  private void assertTimeIsCorrectAfter(long delayMillis) {
+    cluster.runFor(delayMillis);
+    Epochs epochs =
+        cluster.await(
+            client.callCoordinator(new GetEpochs(List.of(views.getFirst().id()))), TIMEOUT_MILLIS);
+    long lagMicros = cluster.getWallMicros() - epochs.views().getFirst().committed().timeMicros();
+    assertTrue(
+        lagMicros >= 0 && lagMicros < 2_000_000, "the epoch's time lags by " + lagMicros + " us");
+  }
+
+  private List<PartitionRange> listRanges() {
+    return cluster.await(log.getOffsets(List.of(Workload.EVENTS)), TIMEOUT_MILLIS);
+  }
+
+  private long countRemovedRows() {
+    return listRanges().stream().mapToLong(PartitionRange::startOffset).sum();
+  }
+}
