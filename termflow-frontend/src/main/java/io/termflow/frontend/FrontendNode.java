@@ -40,7 +40,7 @@ public final class FrontendNode {
     Services services =
         Services.create(
             new ClusterGateway(environment, RemoteLogClient::new),
-            environment.getMemoryBytes() / 2,
+            environment.getMemoryBudget(),
             ClientSecurity.load(environment.getConfig()));
     KafkaService kafka = new KafkaService(services.cluster());
     AtomicBoolean isServing = new AtomicBoolean();

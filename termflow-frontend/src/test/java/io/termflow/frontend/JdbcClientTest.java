@@ -361,6 +361,18 @@ class JdbcClientTest {
   }
 
   @Test
+  void refusesValuesThatExceedTheMemoryBudget() throws Exception {
+    assertFails(
+        "54000",
+        "SELECT length(string_agg(repeat('x', 10000 + i % 2), ',')) FROM generate_series(1, 20000) i");
+    assertFails(
+        "53200",
+        "SELECT max(length(s)) FROM (SELECT string_agg(i::text, ',') OVER (ORDER BY i) s FROM generate_series(1, 20000) i) q");
+    assertFails("53200", "SELECT repeat('x', 15000) || i FROM generate_series(1, 4000) i");
+    assertEquals("1", query("SELECT 1"));
+  }
+
+  @Test
   void refusesWhatExceedsALimit() throws Exception {
     assertFails("54000", "SELECT '" + "x".repeat(Limits.MAX_MESSAGE_BYTES) + "'");
     getCopyManager().copyIn("COPY u FROM STDIN", new StringReader("1\n".repeat(1 << 20)));

@@ -333,6 +333,23 @@ final class KafkaInputTest {
         command);
   }
 
+  @Test
+  void readsRecordsThatAreLargeOnlyAfterDecompression() throws Exception {
+    broker.createTopic("compressed", 2);
+    try (var producer = broker.createProducer(Map.of("compression.type", "zstd"))) {
+      for (int id = 0; id < 600; id++) {
+        String padding = "x".repeat(900_000);
+        producer.send(
+            new ProducerRecord<>(
+                "compressed",
+                id % 3 == 0 ? padding + id : null,
+                "{\"id\": %d, \"padding\": \"%s\"}".formatted(id, id % 3 == 0 ? "" : padding)));
+      }
+    }
+    createTable("compressed", "id bigint NOT NULL", "json");
+    sql.waitForResult("SELECT count(*), count(DISTINCT id) FROM compressed", "600|600");
+  }
+
   private static void createTable(String name, String columns, String format) throws SQLException {
     sql.execute(
         "CREATE TABLE %1$s (%2$s) WITH (connector = 'kafka', topic = '%1$s', format = '%3$s', bootstrap_servers = '%4$s')"

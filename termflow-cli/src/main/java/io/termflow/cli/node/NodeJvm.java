@@ -93,9 +93,11 @@ public final class NodeJvm {
                 ProcessInspector.NODE_OPTION + config.nodeId(),
                 "-XX:+UseCompactObjectHeaders",
                 "-XX:-UsePerfData",
-                // A worker releases the task that exhausts its heap, and halts only on errors
-                // elsewhere.
-                "-XX:" + (role == Role.WORKER ? "-" : "+") + "ExitOnOutOfMemoryError",
+                // A worker fails the task that exhausts its heap despite the reservations, and a
+                // frontend the statement. Both halt on errors elsewhere.
+                "-XX:"
+                    + (role == Role.WORKER || role == Role.FRONTEND ? "-" : "+")
+                    + "ExitOnOutOfMemoryError",
                 "--enable-native-access=ALL-UNNAMED",
                 "-Dorg.slf4j.simpleLogger.showDateTime=true",
                 "-Dorg.slf4j.simpleLogger.dateTimeFormat=yyyy-MM-dd HH:mm:ss.SSS",

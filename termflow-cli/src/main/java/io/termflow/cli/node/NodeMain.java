@@ -34,6 +34,7 @@ public final class NodeMain {
               config.nodeId(),
               ProcessHandle.current().pid(),
               config.dataDirectory());
+      haltOnUnhandledOutOfMemory(environment);
       switch (config.role()) {
         case COORDINATOR -> CoordinatorNode.start(environment, new RatisConsensus());
         case LOG -> LogNode.start(environment, new RatisConsensus());
@@ -57,5 +58,17 @@ public final class NodeMain {
     } finally {
       Reference.reachabilityFence(environment);
     }
+  }
+
+  /** The thread could be one that the node cannot work without, such as an acceptor. */
+  private static void haltOnUnhandledOutOfMemory(SystemEnvironment environment) {
+    Thread.setDefaultUncaughtExceptionHandler(
+        (thread, failure) -> {
+          if (failure instanceof OutOfMemoryError) {
+            environment.halt(failure);
+          }
+          LoggerFactory.getLogger(NodeMain.class)
+              .error("Thread {} failed", thread.getName(), failure);
+        });
   }
 }

@@ -2,6 +2,7 @@ package io.termflow.core.budget;
 
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Charges the intermediate values of one step of a statement, such as the vectors of an expression,
@@ -26,7 +27,7 @@ public final class TemporaryMemory {
    * Runs {@code step}, and then releases what it reserved; the caller accounts for the result.
    * {@code account} receives positive and negative byte counts, and throws to refuse one.
    */
-  public static <T> T runStep(LongConsumer account, Supplier<T> step) {
+  public static <T extends @Nullable Object> T runStep(LongConsumer account, Supplier<T> step) {
     TemporaryMemory memory = new TemporaryMemory(account);
     try {
       return ScopedValue.where(CURRENT, memory).call(step::get);

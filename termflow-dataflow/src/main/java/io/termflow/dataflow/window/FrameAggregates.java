@@ -8,6 +8,7 @@ import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.plan.WindowCall;
 import io.termflow.dataflow.value.Interval;
 import io.termflow.dataflow.value.Intervals;
+import io.termflow.dataflow.value.Limits;
 import io.termflow.dataflow.value.Numerics;
 import io.termflow.dataflow.value.ValueOrder;
 import java.io.ByteArrayOutputStream;
@@ -159,6 +160,7 @@ final class FrameAggregates {
         } else if (!delimiter.isNull()) {
           text.writeBytes(delimiter.getBytes());
         }
+        Limits.checkValueLength((long) text.size() + value.getBytes().length);
         text.writeBytes(value.getBytes());
       }
     }

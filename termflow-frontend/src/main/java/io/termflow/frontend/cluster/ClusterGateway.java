@@ -2,6 +2,7 @@ package io.termflow.frontend.cluster;
 
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
+import io.termflow.core.budget.Budget;
 import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.frontend.memory.MemoryPool;
 import io.termflow.log.client.LogClient;
@@ -102,6 +103,10 @@ public final class ClusterGateway {
 
   public long getMonotonicMillis() {
     return readLoop.getMonotonicMillis();
+  }
+
+  public Budget getMemoryBudget() {
+    return environment.getMemoryBudget();
   }
 
   public NodeConfig getConfig() {

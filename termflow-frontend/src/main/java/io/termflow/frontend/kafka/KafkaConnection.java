@@ -2,6 +2,7 @@ package io.termflow.frontend.kafka;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.core.budget.Budget;
 import io.termflow.protocol.model.KafkaSource;
 import java.io.IOException;
 import java.io.Reader;
@@ -21,7 +22,6 @@ import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 
 /**
  * The client settings of one table. Secrets exist only here, read from a file of the frontend. That
@@ -41,10 +41,13 @@ final class KafkaConnection {
 
   private final KafkaSource source;
   private final Properties settings = new Properties();
-  private final MetadataObserver metadataObserver = new MetadataObserver();
+  private final PollLimiter pollLimiter;
+  private final MetadataObserver metadataObserver;
 
   /** Reads the connection file, if {@code source} names one, from {@code directory}. */
-  KafkaConnection(KafkaSource source, Path directory) {
+  KafkaConnection(KafkaSource source, Path directory, Budget budget) {
+    pollLimiter = new PollLimiter(budget.createReservation("kafka_records"));
+    metadataObserver = new MetadataObserver(pollLimiter);
     this.source = source;
     settings.putAll(
         Map.of(
@@ -94,7 +97,12 @@ final class KafkaConnection {
   }
 
   KafkaConsumer<ByteBuffer, ByteBuffer> createConsumer() {
-    return new KafkaConsumer<>(settings, metadataObserver, new ByteBufferDeserializer());
+    return new KafkaConsumer<>(settings, metadataObserver, pollLimiter);
+  }
+
+  /** See {@link PollLimiter#beginPoll}. */
+  void beginPoll(long unstoredBytes) {
+    pollLimiter.beginPoll(unstoredBytes);
   }
 
   /** Returns whether the consumer has updated its metadata since the previous call. */

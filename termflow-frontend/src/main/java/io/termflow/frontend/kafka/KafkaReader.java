@@ -104,9 +104,12 @@ final class KafkaReader {
       KafkaConnection connection = null;
       try {
         connection =
-            new KafkaConnection(Objects.requireNonNull(table.kafka()), connectionDirectory);
+            new KafkaConnection(
+                Objects.requireNonNull(table.kafka()),
+                connectionDirectory,
+                cluster.getMemoryBudget());
         runSession(connection);
-      } catch (RuntimeException | LinkageError failure) {
+      } catch (RuntimeException | LinkageError | OutOfMemoryError failure) {
         isRecovering = true;
         updateStatus(
             connection == null ? failure.getMessage() : connection.describeFailure(failure),

@@ -73,8 +73,10 @@ public final class KafkaService implements Connection.Handler {
   }
 
   /** Fails unless this frontend can reach the topic of {@code source}. */
-  public static void checkSource(NodeConfig config, KafkaSource source) {
-    KafkaConnection connection = new KafkaConnection(source, getConnectionDirectory(config));
+  public static void checkSource(ClusterGateway cluster, KafkaSource source) {
+    KafkaConnection connection =
+        new KafkaConnection(
+            source, getConnectionDirectory(cluster.getConfig()), cluster.getMemoryBudget());
     try (Admin admin = connection.createAdmin()) {
       connection.describeTopic(admin).join();
     } catch (RuntimeException failure) {

@@ -1,8 +1,10 @@
 package io.termflow.frontend.kafka;
 
+import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.common.ClusterResource;
 import org.apache.kafka.common.ClusterResourceListener;
+import org.apache.kafka.common.header.Headers;
 import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 
 /**
@@ -11,6 +13,17 @@ import org.apache.kafka.common.serialization.ByteBufferDeserializer;
  */
 final class MetadataObserver extends ByteBufferDeserializer implements ClusterResourceListener {
   private final AtomicBoolean hasUpdate = new AtomicBoolean();
+  private final PollLimiter limiter;
+
+  MetadataObserver(PollLimiter limiter) {
+    this.limiter = limiter;
+  }
+
+  @Override
+  public ByteBuffer deserialize(String topic, Headers headers, ByteBuffer key) {
+    limiter.countKey(headers, key);
+    return key;
+  }
 
   @Override
   public void onUpdate(ClusterResource cluster) {

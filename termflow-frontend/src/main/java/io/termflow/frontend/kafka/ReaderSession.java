@@ -87,8 +87,7 @@ final class ReaderSession {
       refreshMetadata();
       pollRecords();
       writers.values().forEach(PartitionWriter::submitIfDue);
-      while (writers.values().stream().mapToLong(PartitionWriter::getUnstoredBytes).sum()
-          > MAX_UNSTORED_BYTES) {
+      while (countUnstoredBytes() > MAX_UNSTORED_BYTES) {
         Collections.max(
                 writers.values(), Comparator.comparingLong(PartitionWriter::getUnstoredBytes))
             .storeRecords();
@@ -174,6 +173,7 @@ final class ReaderSession {
       LockSupport.parkNanos(IDLE_POLL_TIMEOUT.toNanos());
       return;
     }
+    connection.beginPoll(countUnstoredBytes());
     ConsumerRecords<ByteBuffer, ByteBuffer> records;
     try {
       records =
@@ -311,5 +311,9 @@ final class ReaderSession {
 
   private PartitionWriter getWriter(TopicPartition partition) {
     return Objects.requireNonNull(writers.get(partition));
+  }
+
+  private long countUnstoredBytes() {
+    return writers.values().stream().mapToLong(PartitionWriter::getUnstoredBytes).sum();
   }
 }

@@ -2,73 +2,106 @@ package io.termflow.frontend.memory;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Batch;
+import io.termflow.core.budget.Budget;
+import io.termflow.core.budget.TemporaryMemory;
 import io.termflow.protocol.read.MemoryAccount;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Bounds the memory that the statements of all connections hold together. It is thread-safe. */
+/** The part of a frontend's memory budget that statements and sessions hold. It is thread-safe. */
 public final class MemoryPool {
-  private final long capacityBytes;
-  private final AtomicLong usedBytes = new AtomicLong();
+  private static final String CONSUMER = "statements";
 
+  /** Parsed rows are in arrays of up to twice their size, and are held with their encoding. */
+  public static final int WRITTEN_ROW_COPY_COUNT = 3;
+
+  private final Budget budget;
+
+  /** Creates a pool with a budget of its own. */
   public MemoryPool(long capacityBytes) {
-    this.capacityBytes = capacityBytes;
+    this(Budget.createMemoryBudget("the frontend", capacityBytes));
+  }
+
+  public MemoryPool(Budget budget) {
+    this.budget = budget;
   }
 
   public Reservation createReservation() {
-    return new Reservation();
+    return new Reservation(CONSUMER);
+  }
+
+  /** For what a session keeps between statements; {@link #getUsedBytes} excludes it. */
+  public Reservation createSessionReservation() {
+    return new Reservation("prepared_statements");
+  }
+
+  /** Returns the memory for {@code sqlLength} characters of SQL with their syntax tree and plan. */
+  public static long estimateStatementBytes(int sqlLength) {
+    // The limit on tokens bounds the tree of a longer text.
+    return 4L * sqlLength + 64L * Math.min(sqlLength, 1 << 20);
   }
 
   public long getUsedBytes() {
-    return usedBytes.get();
+    return budget.getUsedBytesByConsumer().getOrDefault(CONSUMER, 0L);
   }
 
-  /** The share of one statement, portal or transaction: at most half of the pool. */
+  /** The share of one statement, portal or transaction: at most half of the budget. */
   public final class Reservation implements MemoryAccount, AutoCloseable {
-    private long reservedBytes;
-    private boolean isClosed;
+    private final io.termflow.core.budget.Reservation share;
 
-    private Reservation() {}
+    private Reservation(String consumer) {
+      share = budget.createReservation(consumer);
+    }
 
-    /** Adds {@code byteCount}, which is negative to release memory. Has no effect once closed. */
+    /**
+     * Adds {@code byteCount}, which is negative to release memory. A refusal changes nothing, and
+     * neither does a call after {@link #close}.
+     */
     @Override
-    public synchronized void reserveBytes(long byteCount) {
-      if (isClosed) {
+    public void reserveBytes(long byteCount) {
+      if (byteCount == 0) {
         return;
       }
-      reservedBytes += byteCount;
-      long totalBytes = usedBytes.addAndGet(byteCount);
-      if (byteCount > 0 && reservedBytes > getLimitBytes()) {
-        throw new TermflowException(
-            SqlState.OUT_OF_MEMORY,
-            "statement exceeds its memory limit of "
-                + (capacityBytes >> 21)
-                + " MiB on the frontend; add a filter or LIMIT, or create a materialized view");
+      synchronized (this) {
+        long reservedBytes = share.getReservedBytes();
+        if (byteCount > 0 && reservedBytes + byteCount > getLimitBytes()) {
+          throw new TermflowException(
+              SqlState.OUT_OF_MEMORY,
+              "statement exceeds its memory limit of "
+                  + (getLimitBytes() >> 20)
+                  + " MiB on the frontend; write fewer rows at once, add a filter or LIMIT, or create a materialized view");
+        }
+        // An abandoned read can release its rows after releaseAll.
+        share.reserveBytes(Math.max(byteCount, -reservedBytes));
       }
-      if (byteCount > 0 && totalBytes > capacityBytes) {
-        throw new TermflowException(
-            SqlState.OUT_OF_MEMORY,
-            "concurrent statements exceed the frontend's memory limit of "
-                + (capacityBytes >> 20)
-                + " MiB");
-      }
+    }
+
+    /** Reserves what it takes to hold {@code rows} and to send them to the log. */
+    public void reserveWrittenRows(Batch rows) {
+      reserveBytes(WRITTEN_ROW_COPY_COUNT * rows.estimateBytes());
+    }
+
+    /** Runs {@code step}, and holds the memory of its intermediate values meanwhile. */
+    public <T extends @Nullable Object> T runStep(Supplier<T> step) {
+      return TemporaryMemory.runStep(this::reserveBytes, step);
     }
 
     @Override
     public synchronized void close() {
-      releaseAll();
-      isClosed = true;
+      share.close();
     }
 
     public long getLimitBytes() {
-      return capacityBytes / 2;
+      return budget.getCapacityBytes() / 2;
     }
 
-    public synchronized long getReservedBytes() {
-      return reservedBytes;
+    public long getReservedBytes() {
+      return share.getReservedBytes();
     }
 
     public synchronized void releaseAll() {
-      reserveBytes(-reservedBytes);
+      share.setReservedBytes(0);
     }
   }
 }

@@ -15,6 +15,7 @@ import io.termflow.frontend.memory.MemoryPool;
 import io.termflow.sql.optimizer.QueryPlan;
 import java.time.ZoneId;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Computes the rows of one-off queries on the calling thread. */
 public final class QueryRunner {
@@ -63,7 +64,8 @@ public final class QueryRunner {
     } else {
       rows = runProgram(query.plan(), sources);
     }
-    return new ResultCollector(query, rows, memory, cancellation);
+    return new ResultCollector(
+        query, () -> memory.<@Nullable Batch>runStep(rows::readBatch), memory, cancellation);
   }
 
   /** Returns the sum of {@code changes}, whose weights can be negative. */
@@ -106,11 +108,11 @@ public final class QueryRunner {
     long stateBytes = 0;
     while (!program.isEpochComplete()) {
       cancellation.throwIfCanceled();
-      boolean hasProgress = program.runStep();
+      boolean hasProgress = memory.runStep(program::runStep);
       for (int input = 0; input < sources.size(); input++) {
         if (!isFinished[input] && program.canAcceptInput(input)) {
           hasProgress = true;
-          Batch batch = sources.get(input).readBatch();
+          Batch batch = memory.<@Nullable Batch>runStep(sources.get(input)::readBatch);
           if (batch == null) {
             isFinished[input] = true;
             program.finishInput(input);

@@ -65,7 +65,7 @@ final class CatalogExecutor {
                 .getCurrent(execution.cancellation)
                 .findRelation(create.table().name())
             == null) {
-      KafkaService.checkSource(cluster.getConfig(), kafka);
+      KafkaService.checkSource(cluster, kafka);
     }
     createRelation(create.table(), 0, create.isIfNotExists());
     return Result.fromTag("CREATE TABLE");

@@ -3,6 +3,7 @@ package io.termflow.frontend.session;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.frontend.limits.Limits;
+import io.termflow.frontend.memory.MemoryPool;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -11,7 +12,12 @@ public final class PreparedStatements {
   private record Entry(PreparedStatement statement, int sqlLength) {}
 
   private final Map<String, Entry> entries = new HashMap<>();
+  private final MemoryPool.Reservation memory;
   private long totalSqlLength;
+
+  PreparedStatements(MemoryPool.Reservation memory) {
+    this.memory = memory;
+  }
 
   public PreparedStatement getStatement(String name) {
     Entry entry = entries.get(name);
@@ -25,7 +31,10 @@ public final class PreparedStatements {
 
   public void removeStatement(String name) {
     Entry entry = entries.remove(name);
-    totalSqlLength -= entry == null ? 0 : entry.sqlLength();
+    if (entry != null) {
+      totalSqlLength -= entry.sqlLength();
+      memory.reserveBytes(-MemoryPool.estimateStatementBytes(entry.sqlLength()));
+    }
   }
 
   void addStatement(String name, PreparedStatement statement, int sqlLength) {
@@ -45,12 +54,14 @@ public final class PreparedStatements {
               + 2L * Limits.MAX_MESSAGE_BYTES
               + " characters in them");
     }
+    memory.reserveBytes(MemoryPool.estimateStatementBytes(length));
     entries.put(name, new Entry(statement, length));
     totalSqlLength += length;
   }
 
   void removeAll() {
     entries.clear();
+    memory.releaseAll();
     totalSqlLength = 0;
   }
 }

@@ -205,7 +205,7 @@ final class RestoreExecutor {
 
   private void addRows(long tableId, Batch batch) {
     checkRows(getTable(tableId), batch);
-    execution.memory.reserveBytes(batch.estimateBytes());
+    execution.memory.reserveWrittenRows(batch);
     pendingTableId = tableId;
     pendingBytes += batch.estimateBytes();
     pendingRows.add(batch);

@@ -1,5 +1,6 @@
 package io.termflow.frontend.session;
 
+import io.termflow.core.budget.Budget;
 import io.termflow.dataflow.task.TaskProgram;
 import io.termflow.dataflow.task.TaskPrograms;
 import io.termflow.frontend.cluster.CatalogCache;
@@ -23,19 +24,21 @@ public record Services(
 
   /** Creates the services of a frontend without credentials. */
   public static Services create(ClusterGateway cluster, long memoryBytes) {
-    return create(cluster, memoryBytes, null);
+    return create(cluster, Budget.createMemoryBudget("the frontend", memoryBytes), null);
   }
 
-  /** {@code memoryBytes} bounds the rows and query state of all running statements. */
+  /** {@code budget} bounds the result cache and the memory of all running statements. */
   public static Services create(
-      ClusterGateway cluster, long memoryBytes, @Nullable ClientSecurity security) {
+      ClusterGateway cluster, Budget budget, @Nullable ClientSecurity security) {
+    long cacheBytes = Math.min(budget.getCapacityBytes() / 10, MAX_CACHE_BYTES);
+    budget.createReservation("result_cache").reserveBytes(cacheBytes);
     CatalogCache catalogCache = new CatalogCache(cluster);
     return new Services(
         cluster,
         catalogCache,
         new StatementCache(),
-        new ResultCache(Math.min(memoryBytes / 8, MAX_CACHE_BYTES), cluster::getMonotonicMillis),
-        new MemoryPool(memoryBytes),
+        new ResultCache(cacheBytes, cluster::getMonotonicMillis),
+        new MemoryPool(budget),
         new TaskPrograms(),
         new AccessControl(catalogCache, security));
   }

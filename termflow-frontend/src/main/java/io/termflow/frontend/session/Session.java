@@ -28,7 +28,7 @@ public final class Session implements AutoCloseable {
   private final Cancellation cancellation;
   private final StatementBinder binder;
   private final PendingWriteId pendingWriteId = new PendingWriteId();
-  private final PreparedStatements preparedStatements = new PreparedStatements();
+  private final PreparedStatements preparedStatements;
 
   public Session(
       Services services, Settings settings, ClientChannel client, Cancellation cancellation) {
@@ -36,7 +36,12 @@ public final class Session implements AutoCloseable {
     this.settings = settings;
     this.client = client;
     this.cancellation = cancellation;
+    preparedStatements = new PreparedStatements(services.memoryPool().createSessionReservation());
     binder = new StatementBinder(this, services.catalogCache());
+  }
+
+  public MemoryPool.Reservation createReservation() {
+    return services.memoryPool().createReservation();
   }
 
   public Settings getSettings() {
@@ -148,9 +153,10 @@ public final class Session implements AutoCloseable {
       authorizeUtility(utility);
       return new UtilityExecutor(this).executeStatement(utility);
     }
-    MemoryPool.Reservation memory = services.memoryPool().createReservation();
+    MemoryPool.Reservation memory = createReservation();
     try {
-      Execution execution = binder.createExecution(statement, parameters, memory);
+      Execution execution =
+          memory.runStep(() -> binder.createExecution(statement, parameters, memory));
       authorizeStatement(statement.parsed.node, false);
       Result result = StatementDispatcher.dispatchOrDefer(execution);
       if (transaction != null && transaction.hasDeferredStatement()) {
@@ -176,6 +182,7 @@ public final class Session implements AutoCloseable {
   @Override
   public void close() {
     pipelinedInserts.close();
+    preparedStatements.removeAll();
     abortTransaction();
   }
 

@@ -78,12 +78,17 @@ final class StatementBinder {
       plan = statement.parsed.latestPlan;
     }
     if (plan == null || !plan.isValidFor(statement.declaredTypes, catalog, session.getZone())) {
-      plan =
-          StatementPlan.create(
-              requireNonNull(statement.parsed.node),
-              statement.declaredTypes,
-              catalog,
-              session.getSettings());
+      // Planning evaluates constant expressions.
+      try (MemoryPool.Reservation memory = session.createReservation()) {
+        plan =
+            memory.runStep(
+                () ->
+                    StatementPlan.create(
+                        requireNonNull(statement.parsed.node),
+                        statement.declaredTypes,
+                        catalog,
+                        session.getSettings()));
+      }
       session.services.statementCache().storePlan(statement.parsed, plan);
     }
     statement.plan = plan;

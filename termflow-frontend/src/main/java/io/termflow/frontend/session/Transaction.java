@@ -67,7 +67,7 @@ final class Transaction implements AutoCloseable {
     for (Batch batch : rows) {
       pendingBytes += batch.estimateBytes();
       WriteExecutor.checkWriteSize(table, pendingBytes);
-      memory.reserveBytes(batch.estimateBytes());
+      memory.reserveWrittenRows(batch);
       smallBatches.add(batch);
       if (batch.rowCount() >= Batch.TARGET_ROW_COUNT / 8
           || smallBatches.size() >= Batch.TARGET_ROW_COUNT) {
@@ -97,7 +97,7 @@ final class Transaction implements AutoCloseable {
 
   /** {@code action} holds {@code byteCount} bytes of rows. */
   void deferStatement(String command, long byteCount, Runnable action) {
-    memory.reserveBytes(byteCount);
+    memory.reserveBytes(MemoryPool.WRITTEN_ROW_COPY_COUNT * byteCount);
     deferredCommand = command;
     deferredAction = action;
   }

@@ -65,11 +65,17 @@ final class WriteExecutor {
           case BoundStatement.ExpressionRows(List<List<Expression>> expressions) ->
               BatchSource.fromBatches(
                   List.of(
-                      Batch.fromRows(
-                          table.getColumnTypes(),
-                          expressions.stream()
-                              .map(row -> row.stream().map(execution::evaluateConstant).toList())
-                              .toList())));
+                      execution.memory.runStep(
+                          () ->
+                              Batch.fromRows(
+                                  table.getColumnTypes(),
+                                  expressions.stream()
+                                      .map(
+                                          row ->
+                                              row.stream()
+                                                  .map(execution::evaluateConstant)
+                                                  .toList())
+                                      .toList()))));
           case BoundStatement.QueryRows _ -> new QueryExecutor(execution).computeRows();
         };
     for (Batch batch = batches.readBatch(); batch != null; batch = batches.readBatch()) {
@@ -161,7 +167,7 @@ final class WriteExecutor {
     execution.cancellation.throwIfCanceled();
     rowBytes += batch.estimateBytes();
     checkWriteSize(table, rowBytes);
-    execution.memory.reserveBytes(batch.estimateBytes());
+    execution.memory.reserveWrittenRows(batch);
     rows.add(batch);
   }
 
@@ -170,6 +176,7 @@ final class WriteExecutor {
     if (session.transaction == null) {
       return writeMutation(table, new InsertRows(rows, null, timeZone));
     }
+    execution.memory.releaseAll();
     session.transaction.appendRows(table, rows, writeId);
     return countRows();
   }

@@ -54,6 +54,11 @@ final class MessageReader {
     return type;
   }
 
+  /** Returns the unread length of the current message. */
+  int getRemainingBytes() {
+    return remainingBytes;
+  }
+
   /** Returns whether more than the current message was already received. */
   boolean hasBufferedMessage() {
     return end - position > remainingBytes;

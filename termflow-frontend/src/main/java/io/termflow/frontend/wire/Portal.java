@@ -5,6 +5,7 @@ import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.codec.ByteWriter;
 import io.termflow.dataflow.value.ValueFormat;
+import io.termflow.frontend.memory.MemoryPool;
 import io.termflow.frontend.query.BatchSource;
 import io.termflow.frontend.read.ResultRows;
 import io.termflow.frontend.session.PreparedStatement;
@@ -26,6 +27,7 @@ final class Portal implements AutoCloseable {
   private final PreparedStatement statement;
   private final List<RawParameter> parameters;
   private final FormatCodes resultFormats;
+  private final MemoryPool.Reservation parameterMemory;
   private @Nullable Result result;
 
   /** Null before the first row is sent. */
@@ -45,6 +47,13 @@ final class Portal implements AutoCloseable {
     this.statement = statement;
     this.parameters = parameters;
     this.resultFormats = resultFormats;
+    long parameterBytes = 0;
+    for (RawParameter parameter : parameters) {
+      byte[] value = parameter.bytes();
+      parameterBytes += value == null ? 0 : value.length;
+    }
+    parameterMemory = session.createReservation();
+    parameterMemory.reserveBytes(2 * parameterBytes);
   }
 
   boolean returnsRows() {
@@ -150,6 +159,7 @@ final class Portal implements AutoCloseable {
 
   @Override
   public void close() {
+    parameterMemory.close();
     if (result != null) {
       result.close();
     }

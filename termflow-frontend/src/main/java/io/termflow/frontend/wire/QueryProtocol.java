@@ -3,6 +3,7 @@ package io.termflow.frontend.wire;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.frontend.limits.Limits;
+import io.termflow.frontend.memory.MemoryPool;
 import io.termflow.frontend.session.PreparedStatement;
 import io.termflow.frontend.session.RawParameter;
 import io.termflow.frontend.session.ResultColumn;
@@ -17,6 +18,8 @@ import org.slf4j.LoggerFactory;
 /** The simple and extended query protocols of one connection, after its startup. */
 final class QueryProtocol implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(QueryProtocol.class);
+
+  private static final int MIN_RESERVED_MESSAGE_BYTES = 1024;
 
   private final MessageReader reader;
   private final MessageWriter writer;
@@ -64,11 +67,12 @@ final class QueryProtocol implements AutoCloseable {
     boolean isSimple = type == 'Q' || type == 'F';
     session.setInPipeline(!isSimple);
     session.getPendingWriteId().beginMessage();
-    try {
+    try (MemoryPool.Reservation memory = session.createReservation()) {
+      memory.reserveBytes(estimateMessageBytes(type));
       handleMessage(type);
     } catch (FatalException fatal) {
       throw fatal;
-    } catch (RuntimeException | StackOverflowError failure) {
+    } catch (RuntimeException | StackOverflowError | OutOfMemoryError failure) {
       // If the earlier INSERTs fail, this message counts as skipped.
       writePipelinedRows();
       if (!isSkippingToSync) {
@@ -82,6 +86,15 @@ final class QueryProtocol implements AutoCloseable {
     } else if (!reader.hasBufferedMessage() || writer.isFull()) {
       writePipelinedRows();
     }
+  }
+
+  /** A short message fits in the unreserved memory, and an oversized one is never read. */
+  private long estimateMessageBytes(char type) {
+    int length = reader.getRemainingBytes();
+    if (length < MIN_RESERVED_MESSAGE_BYTES || length > Limits.MAX_MESSAGE_BYTES) {
+      return 0;
+    }
+    return type == 'Q' || type == 'P' ? MemoryPool.estimateStatementBytes(length) : 2L * length;
   }
 
   private void writePipelinedRows() {

@@ -160,9 +160,9 @@ final class TaskRead {
       try {
         for (Batch batch : page.batches()) {
           long byteCount = batch.estimateBytes();
+          memory.reserveBytes(byteCount);
           attempt.batches.add(batch);
           attempt.reservedBytes += byteCount;
-          memory.reserveBytes(byteCount);
         }
       } catch (TermflowException outOfMemory) {
         result.completeExceptionally(outOfMemory);
