@@ -73,6 +73,7 @@ final class Leader {
   private final ClusterState state;
   private final long term;
   private final EpochLeases leases;
+  private final CatalogMemory catalogMemory;
   private final Proposer proposer;
   private final ActiveClock clock;
   private final Membership membership;
@@ -97,6 +98,7 @@ final class Leader {
     this.state = state;
     this.term = term;
     leases = new EpochLeases(loop, state);
+    catalogMemory = new CatalogMemory(state.getCatalog(), environment.getMemoryBudget());
     proposer = new Proposer(loop, group, term, leases);
     clock = new ActiveClock(loop.getMonotonicMillis());
     membership = new Membership(loop, state, proposer, clock, term);
@@ -130,6 +132,7 @@ final class Leader {
   void stop() {
     isStopped = true;
     leases.stop();
+    catalogMemory.close();
     views.stop();
   }
 
@@ -248,9 +251,14 @@ final class Leader {
 
   private CompletableFuture<CatalogChanged> changeCatalog(ChangeCatalog request) {
     CompletableFuture<CatalogChanged> response = new CompletableFuture<>();
+    long admittedBytes =
+        state.findResponse(request.requestId()) == null
+            ? catalogMemory.admitChange(request.change())
+            : 0;
     proposer.proposeChange(
         new Change.AlterCatalog(request.requestId(), request.change()),
         outcome -> {
+          catalogMemory.finishChange(admittedBytes);
           if (outcome.error() != null) {
             response.completeExceptionally(outcome.error());
             return;

@@ -58,6 +58,23 @@ class CatalogTest {
   }
 
   @Test
+  void refusesRelationsBeyondTheMemoryBudget() {
+    String padding = "x".repeat(2 << 20);
+    long lastId = 0;
+    for (int index = 0; index < 10; index++) {
+      lastId =
+          cluster
+              .call(new ChangeCatalog(-1L - index, TestRelations.createTable(index + padding)))
+              .relationId();
+    }
+    assertEquals(SqlState.OUT_OF_MEMORY, getRefusal(TestRelations.createTable(padding)));
+    cluster.call(new ChangeCatalog(-20, new DropRelations(List.of(lastId), false)));
+    assertEquals(
+        lastId + 1,
+        cluster.call(new ChangeCatalog(-21, TestRelations.createTable(padding))).relationId());
+  }
+
+  @Test
   void invalidChangesAreRefused() {
     CatalogSnapshot catalog = cluster.call(new GetCatalog());
     assertEquals(SqlState.DUPLICATE_TABLE, getRefusal(TestRelations.createTable("view_0")));

@@ -146,6 +146,11 @@ final class LogReplica implements ConsensusGroup.StateMachine {
   }
 
   /** May be called from any thread. */
+  boolean isLeader() {
+    return leaderTerm > 0;
+  }
+
+  /** May be called from any thread. */
   boolean canServeReads() {
     return lease.isValid();
   }

@@ -30,6 +30,11 @@ import java.util.concurrent.CompletableFuture;
 
 /** Handles the connections of one loop: fetches right here, and writes on the main loop. */
 final class RequestHandler implements Connection.Handler {
+  /** How long a follower waits for an offset that a reader has learned from another replica. */
+  private static final long MAX_OFFSET_WAIT_MILLIS = 60;
+
+  private static final long OFFSET_POLL_MILLIS = 3;
+
   private final EventLoop loop;
   private final LogReplica replica;
   private final FetchService fetches;
@@ -47,7 +52,7 @@ final class RequestHandler implements Connection.Handler {
       Connection connection, Request<?> request) {
     return switch (request) {
       case FetchPartitions fetch ->
-          fetchPartitions(fetch.reads())
+          fetchPartitions(fetch.reads(), loop.getMonotonicMillis() + MAX_OFFSET_WAIT_MILLIS)
               .thenApply(
                   fetched ->
                       new FetchedPartitions(fetched.partitions(), replica.getReadPenaltyMillis()));
@@ -86,7 +91,8 @@ final class RequestHandler implements Connection.Handler {
     uploads.discardUploads(connection);
   }
 
-  private CompletableFuture<FetchedPartitions> fetchPartitions(List<PartitionRead> reads) {
+  private CompletableFuture<FetchedPartitions> fetchPartitions(
+      List<PartitionRead> reads, long deadlineMillis) {
     if (!replica.canServeReads()) {
       throw new TermflowException(
           SqlState.CANNOT_CONNECT_NOW,
@@ -98,6 +104,11 @@ final class RequestHandler implements Connection.Handler {
     try {
       return fetches.fetchPartitions(reads);
     } catch (ReadPlan.BeyondEndException _) {
+      if (!replica.isLeader() && loop.getMonotonicMillis() < deadlineMillis) {
+        CompletableFuture<Message> delay = new CompletableFuture<>();
+        loop.schedule(OFFSET_POLL_MILLIS, () -> delay.complete(Message.DONE));
+        return delay.thenCompose(_ -> fetchPartitions(reads, deadlineMillis));
+      }
       // Another replica may be ahead, so only the leader can rule that the offset does not exist.
       return replica
           .callLeader(loop, LogLeader::appendBarrier)

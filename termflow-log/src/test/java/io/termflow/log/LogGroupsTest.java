@@ -15,6 +15,7 @@ import io.termflow.protocol.message.LogMessage.WriteResult;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.simulation.SimulatedMachine;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +62,24 @@ final class LogGroupsTest {
     new TreeMap<>(expected)
         .forEach((producer, sequence) -> log.await(writeRow(new WriteId(producer, sequence))));
     assertEquals(expected, log.await(log.client.getSequences(table)));
+  }
+
+  @Test
+  void writesWithoutAnIdAvoidASlowGroupUntilItRecovers() {
+    log.insertRows(table, 0, 1);
+    log.servers.subList(3, 6).forEach(server -> server.setPaused(true));
+    List<CompletableFuture<WriteResult>> writes = writeRowsAtIntervals(100);
+    assertEquals(1, writes.stream().filter(write -> !write.isDone()).count());
+
+    log.servers.subList(3, 6).forEach(server -> server.setPaused(false));
+    writes.forEach(log::await);
+    log.cluster.runFor(10_000);
+    assertEquals(
+        PARTITION_COUNT,
+        writeRowsAtIntervals(12).stream()
+            .map(write -> log.await(write).partition())
+            .distinct()
+            .count());
   }
 
   @Test
@@ -119,5 +138,16 @@ final class LogGroupsTest {
   private CompletableFuture<WriteResult> writeRow(WriteId writeId) {
     return log.client.write(
         table, SimulatedLog.createInsert(table, SimulatedLog.createRows(0, 1)), writeId);
+  }
+
+  private List<CompletableFuture<WriteResult>> writeRowsAtIntervals(int writeCount) {
+    List<CompletableFuture<WriteResult>> writes = new ArrayList<>();
+    for (int id = 0; id < writeCount; id++) {
+      writes.add(
+          log.client.write(
+              table, SimulatedLog.createInsert(table, SimulatedLog.createRows(id, 1)), null));
+      log.cluster.runFor(50);
+    }
+    return writes;
   }
 }

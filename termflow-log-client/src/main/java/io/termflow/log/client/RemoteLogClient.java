@@ -46,15 +46,13 @@ public final class RemoteLogClient implements LogClient {
 
   private final EventLoop loop;
   private final GroupRouter router;
-  private final WriteWindow window;
+  private final PartitionSelector selector;
 
   /**
    * The next id of each generated producer that has no write in progress. There are only as many
    * producers as concurrent writes, which bounds what the servers must remember.
    */
   private final Deque<WriteId> idleProducers = new ArrayDeque<>();
-
-  private final Map<Long, Integer> lastPartitions = new HashMap<>();
 
   public RemoteLogClient(EventLoop loop, CoordinatorClient coordinator) {
     this(loop, () -> coordinator.call(new GetLogServers(), ServerDirectory.LOOKUP_TIMEOUT_MILLIS));
@@ -64,7 +62,7 @@ public final class RemoteLogClient implements LogClient {
   public RemoteLogClient(EventLoop loop, Supplier<CompletableFuture<LogServers>> serverLookup) {
     this.loop = loop;
     router = new GroupRouter(loop, serverLookup);
-    window = new WriteWindow(loop);
+    selector = new PartitionSelector(loop);
   }
 
   @Override
@@ -88,8 +86,17 @@ public final class RemoteLogClient implements LogClient {
                   + "; use several statements"));
     }
 
-    return window.submitWrite(
-        payload.length, () -> startWrite(table, removeRows(mutation), payload, writeId));
+    return router
+        .findGroupCount()
+        .thenCompose(
+            groupCount -> {
+              int partition = selector.selectPartition(table, writeId, groupCount);
+              return selector
+                  .getWindow(table, partition, groupCount)
+                  .submitWrite(
+                      payload.length,
+                      () -> startWrite(table, partition, removeRows(mutation), payload, writeId));
+            });
   }
 
   private static Mutation removeRows(Mutation mutation) {
@@ -102,12 +109,13 @@ public final class RemoteLogClient implements LogClient {
   }
 
   private CompletableFuture<WriteResult> startWrite(
-      Relation.Table table, Mutation withoutRows, byte[] payload, @Nullable WriteId writeId) {
+      Relation.Table table,
+      int partition,
+      Mutation withoutRows,
+      byte[] payload,
+      @Nullable WriteId writeId) {
     if (writeId != null) {
-      int partition =
-          writeId.continuation() != null
-              ? writeId.continuation().partition()
-              : Math.floorMod(writeId.producer().hashCode(), table.partitionCount());
+
       return router
           .findGroup(table.id(), partition)
           .thenCompose(
@@ -117,7 +125,7 @@ public final class RemoteLogClient implements LogClient {
                       .runAttempts());
     }
     WriteId generated = idleProducers.isEmpty() ? createProducer() : idleProducers.pop();
-    int partition = selectPartition(table);
+
     return router
         .findGroup(table.id(), partition)
         .thenCompose(
@@ -251,13 +259,6 @@ public final class RemoteLogClient implements LogClient {
     return new WriteId(
         hex.toHexDigits(loop.getRandom().nextLong()) + hex.toHexDigits(loop.getRandom().nextInt()),
         0);
-  }
-
-  private int selectPartition(Relation.Table table) {
-    int count = table.partitionCount();
-    return lastPartitions.compute(
-        table.id(),
-        (_, last) -> last == null ? loop.getRandom().nextInt(count) : (last + 1) % count);
   }
 
   private static PartitionData decodePartition(EncodedPartitionData data) {
