@@ -109,6 +109,7 @@ run_test_class() {
   trap 'rm -rf "$class_directory"' EXIT
   (cd "$root_directory" && mvn -B -q -N dependency:build-classpath "-Dmdep.outputFile=$class_directory/classpath")
   class_path="$library_directory/*:$(<"$class_directory/classpath"):$class_directory"
+  class_path+=":$root_directory/termflow-testkit/src/test/resources"
   mapfile -d '' sources < <(find ${extra_directory:+"$root_directory/$extra_directory"} \
     "$root_directory/termflow-testkit/src/test/java/io/termflow/testkit/${class_name%.*}" -name '*.java' -print0)
   "$java_home/bin/javac" -proc:none -cp "$class_path" -d "$class_directory" "${sources[@]}"

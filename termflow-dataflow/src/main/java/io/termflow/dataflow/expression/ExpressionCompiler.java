@@ -53,10 +53,7 @@ public final class ExpressionCompiler {
 
   static CompiledExpression compile(Expression expression, ZoneId zone, Fusion fusion) {
     Evaluator root = new ExpressionCompiler(zone, fusion).compileNode(expression);
-    return (batch, nowMicros) ->
-        batch.rowCount() == 0
-            ? VectorBuilder.create(expression.type(), 0).build()
-            : root.evaluate(new Rows(batch.rowCount(), batch.columns(), nowMicros));
+return new SplittingEvaluator(root, expression.type());
   }
 
   public static CompiledPredicate compilePredicate(Expression predicate, ZoneId zone) {
@@ -65,14 +62,7 @@ public final class ExpressionCompiler {
 
   static CompiledPredicate compilePredicate(Expression predicate, ZoneId zone, Fusion fusion) {
     Evaluator root = new ExpressionCompiler(zone, fusion).compileNode(predicate);
-    return (batch, nowMicros, selectedRows) ->
-        batch.rowCount() == 0
-            ? 0
-            : root.selectRows(
-                new Rows(batch.rowCount(), batch.columns(), nowMicros),
-                null,
-                batch.rowCount(),
-                selectedRows);
+return new SplittingEvaluator(root, predicate.type());
   }
 
   /** Evaluates an expression that reads no column. */

@@ -1,5 +1,6 @@
 package io.termflow.dataflow.function;
 
+import io.termflow.dataflow.expression.Expressions;
 import static io.termflow.core.type.TypeKind.DOUBLE;
 import static io.termflow.core.type.TypeKind.NUMERIC;
 
@@ -29,7 +30,8 @@ final class TranscendentalFunctions {
               .computeObject(row -> DecimalMath.computeSquareRoot(row.getDecimal(0)));
         }
       }
-      case "exp" -> {
+      case Expressions.SQRT_AT_SCALE -> functions.define(NUMERIC, NUMERIC).computeObject(row -> { BigDecimal value = row.getDecimal(0); return DecimalMath.computeSquareRoot(value, value.scale()); });
+case "exp" -> {
         defineUnary(
             functions,
             value ->

@@ -13,18 +13,22 @@ final class BatchQueue {
   boolean isFinished;
 
   private int nextRow;
+private int maxRowCount = Batch.TARGET_ROW_COUNT;
 
   /** Requires a batch. */
   Batch takeBatch() {
     Batch batch = batches.getFirst();
     int startRow = nextRow;
-    nextRow = Math.min(batch.rowCount(), startRow + Batch.TARGET_ROW_COUNT);
+    nextRow = Math.min(batch.rowCount(), startRow + maxRowCount);
     Batch slice =
         startRow == 0 && nextRow == batch.rowCount() ? batch : batch.slice(startRow, nextRow);
     if (nextRow == batch.rowCount()) {
       batches.removeFirst();
-      nextRow = 0;
-    }
-    return slice;
-  }
+      nextRow = 0; maxRowCount = Batch.TARGET_ROW_COUNT; } return slice; }
+
+/** Puts back the {@code batch} that was last taken, to be taken again in smaller slices. */
+void requeueInSlices(Batch batch) {
+if (nextRow == 0) { batches.addFirst(batch); } else { nextRow -= batch.rowCount(); }
+maxRowCount = Math.ceilDiv(batch.rowCount(), 8);
+}
 }

@@ -1,5 +1,7 @@
 package io.termflow.dataflow.task;
 
+import io.termflow.dataflow.value.BatchTooLargeException;
+import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.operator.Operator;
 import java.util.List;
 
@@ -44,7 +46,7 @@ final class OperatorDriver {
       nextInputIndex = (inputIndex + 1) % inputs.size();
       BatchQueue input = inputs.get(inputIndex);
       if (!input.batches.isEmpty()) {
-        operator.addInput(inputIndex, input.takeBatch());
+        feedBatch(inputIndex, input);
         return true;
       }
       areAllFinished &= input.isFinished;
@@ -55,4 +57,12 @@ final class OperatorDriver {
     }
     return areAllFinished;
   }
+
+private void feedBatch(int inputIndex, BatchQueue input) {
+Batch batch = input.takeBatch();
+try { operator.addInput(inputIndex, batch); } catch (BatchTooLargeException failure) {
+// Only a projection computes large results, and it has neither state nor partial output.
+if (batch.rowCount() == 1) { throw failure; }
+input.requeueInSlices(batch);
+} }
 }

@@ -140,7 +140,7 @@ roleOption : 'ENCRYPTED'? password='PASSWORD' (STRING | 'NULL') | label (STRING 
 
 query : withClause? queryBody orderBy? (limit offset? | offset limit?)? locking? ;
 withClause : 'WITH' recursive='RECURSIVE'? commonTable (',' commonTable)* ;
-commonTable : identifier identifierList? 'AS' ('NOT'? 'MATERIALIZED')? '(' statement ')' ;
+commonTable : identifier identifierList? 'AS' ('NOT' 'MATERIALIZED' | materialized='MATERIALIZED')? '(' statement ')' ;
 orderBy : 'ORDER' 'BY' sortItem (',' sortItem)* ;
 
 sortItem

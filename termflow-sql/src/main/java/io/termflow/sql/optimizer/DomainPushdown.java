@@ -65,30 +65,8 @@ final class DomainPushdown {
                     .anyMatch(
                         expression ->
                             Expressions.containsNode(
-                                expression, DomainPushdown::isPartialFunction)))
+                                expression, Failures::isPartialFunction)))
             || Plans.getInputs(plan).stream().anyMatch(this::hasPartialFunction));
-  }
-
-  /**
-   * Returns whether ordinary values can make a call fail. Overflow does not count: the exact domain
-   * costs a stored copy of the subquery's input, which nearly all arithmetic would then pay.
-   */
-  private static boolean isPartialFunction(Expression expression) {
-    if (!(expression instanceof Expression.Call call) || !Expressions.canFail(call)) {
-      return false;
-    }
-    Expression operand = call.arguments().getLast();
-    return switch (call.name()) {
-      case "/", "%", "div", "mod" ->
-          !(operand instanceof Expression.Literal)
-              && !Expressions.containsNode(
-                  operand, node -> Expressions.isCall(node, Expressions.NULLIF));
-      case Expressions.CAST ->
-          !operand.type().isLong() && operand.type().kind() != TypeKind.NUMERIC;
-      case Expressions.CHECK_SINGLE_ROW, "sqrt", "ln", "log", "log10", "to_date", "to_timestamp" ->
-          true;
-      default -> false;
-    };
   }
 
   LogicalPlan joinSubquery(
@@ -143,12 +121,12 @@ final class DomainPushdown {
           case Aggregate aggregate ->
               new Aggregate(
                   aggregate.input(),
-                  Lists.concatenate(Assignment.createIdentities(domain), aggregate.keys()),
+                  Lists.concatenate(addRepresentationKeys(Assignment.createIdentities(domain)), aggregate.keys()),
                   aggregate.functions());
           case TopN topN ->
               new TopN(
                   topN.input(),
-                  Lists.concatenate(domain, topN.keys()),
+                  Lists.concatenate(context.addRepresentations(domain), topN.keys()),
                   topN.order(),
                   topN.offset(),
                   topN.limit(),
@@ -156,7 +134,7 @@ final class DomainPushdown {
           case Window window ->
               new Window(
                   window.input(),
-                  Lists.concatenate(domain, window.partitionKeys()),
+                  Lists.concatenate(context.addRepresentations(domain), window.partitionKeys()),
                   window.order(),
                   window.functions(),
                   window.tieBreakers());
@@ -165,7 +143,7 @@ final class DomainPushdown {
     return new Bound(node, domain);
   }
 
-  private static LogicalPlan padGroups(Bound outer, Bound grouped, Aggregate aggregate) {
+  private LogicalPlan padGroups(Bound outer, Bound grouped, Aggregate aggregate) {
     List<Column> counts =
         aggregate.functions().stream()
             .filter(function -> function.name().equals("count"))
@@ -301,8 +279,12 @@ final class DomainPushdown {
     outerInput = TieBreaking.makeDeterministic(outerInput);
     List<Assignment> keys = Lists.mapList(outerColumns, context::createAssignment);
     return new Bound(
-        new Aggregate(skipExtensions(outerInput), keys, List.of()), Assignment.getColumns(keys));
-  }
+        new Aggregate(skipExtensions(outerInput), addRepresentationKeys(keys), List.of()), Assignment.getColumns(keys)); }
+
+/** Returns group keys under which only identical values of {@code keys} share a group. */
+private List<Assignment> addRepresentationKeys(List<Assignment> keys) {
+return Lists.concatenate(keys, Lists.mapList(context.listRepresentations(Assignment.getExpressions(keys)), context::createAssignment));
+}
 
   /** Skips operators that only add columns, such as the joins of earlier subqueries. */
   private LogicalPlan skipExtensions(LogicalPlan plan) {
@@ -318,10 +300,10 @@ final class DomainPushdown {
     };
   }
 
-  private static Expression matchDomains(
+  private Expression matchDomains(
       List<Column> left, List<Column> right, Expression condition) {
     return Expressions.joinConjuncts(
-        Lists.concatenate(EquiCondition.createNotDistinct(left, right), List.of(condition)));
+        Lists.concatenate(EquiCondition.createNotDistinct(context.addRepresentations(left), context.addRepresentations(right)), List.of(condition)));
   }
 
   private boolean isCorrelated(LogicalPlan plan) {

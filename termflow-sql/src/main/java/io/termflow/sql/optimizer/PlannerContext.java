@@ -1,5 +1,8 @@
 package io.termflow.sql.optimizer;
 
+import java.util.List;
+import io.termflow.core.type.TypeKind;
+import io.termflow.dataflow.value.ValueOrder;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
@@ -43,4 +46,18 @@ record PlannerContext(ColumnAllocator allocator, ZoneId zone, FunctionResolver r
     }
     return ExpressionCompiler.evaluateConstant(expression, zone, 0);
   }
+
+/**
+ * Returns, for each of {@code values} whose type has several representations of one value, an
+ * expression that distinguishes them: '1 month' from '30 days', 1.0 from 1.00, or 0 from -0.
+ */
+List<Expression> listRepresentations(List<? extends Expression> values) {
+return values.stream().filter(value -> !ValueOrder.isCanonical(value.type()))
+.map(value -> value.type().kind() == TypeKind.CHAR ? createCall("octet_length", value) : resolver.resolveCast(value, DataType.TEXT)).toList();
+}
+
+/** Returns keys that are equal in two rows only if {@code values} are identical. */
+List<Expression> addRepresentations(List<? extends Expression> values) {
+return Lists.concatenate(values, listRepresentations(values));
+}
 }

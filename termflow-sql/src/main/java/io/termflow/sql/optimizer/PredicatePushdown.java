@@ -67,7 +67,11 @@ final class PredicatePushdown {
             conjunct -> Columns.readsOnly(conjunct, keyIds),
             Columns.createInliner(aggregate.keys()));
       }
-      case TopN topN -> pushOnColumns(topN, conjuncts, collectKeyIds(topN.keys()));
+      case TopN fence when fence.isFence() -> {
+List<Expression> pushed = Lists.extractItems(conjuncts, conjunct -> Failures.isSafeInside(conjunct, fence.input()));
+yield Plans.addFilter(pushConjuncts(fence.input(), pushed), conjuncts);
+}
+case TopN topN -> pushOnColumns(topN, conjuncts, collectKeyIds(topN.keys()));
       case Window window -> {
         TopN topN = limitRowNumber(window, conjuncts);
         yield pushOnColumns(

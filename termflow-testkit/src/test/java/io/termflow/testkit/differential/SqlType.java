@@ -9,7 +9,7 @@ import java.util.List;
 enum SqlType {
   BOOLEAN("boolean", "true|false"),
   INTEGER("integer|integer|bigint|smallint", "0|1|1|2|2|3|4|-1|7|-20"),
-  FLOAT("double precision|double precision|real", "0|1|2|0.5|-1.25|3|100.75"),
+  FLOAT("double precision|double precision|real", "0|-0|1|2|0.5|-1.25|3|100.75"),
   NUMERIC(
       "numeric(9,2)|numeric(9,2)|numeric(5,0)|numeric(18,6)|numeric(30,4)|numeric",
       "0|1|1.0|1.00|2|2.5|-0.75|3.125|1234.56"),
@@ -23,13 +23,13 @@ enum SqlType {
   TIMESTAMPTZ(
       "timestamptz|timestamptz|timestamptz(3)|timestamptz(0)",
       "2027-02-01 00:00:00+00|2027-01-31 19:00:00-05|2027-03-14 07:00:00+00|2020-06-30 10:11:12.131415+02"),
-  INTERVAL("interval", "0|1 day|24 hours|1 month|10 seconds|-90 minutes|1 year 2 days 00:00:03.5"),
+  INTERVAL("interval", "0|1 day|24 hours|1 month|30 days|10 seconds|-90 minutes|1 year 2 days 00:00:03.5"),
   UUID(
       "uuid",
       "00000000-0000-0000-0000-000000000001|a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11|ffffffff-0000-4000-8000-000000000000"),
   JSONB(
       "jsonb",
-      "{\"a\": 1}|{\"b\": \"x\", \"a\": 2}|{\"a\": {\"b\": [1, null]}}|[1, \"a\"]|null|3|\"a\"|{}|true");
+      "{\"a\": 1}|{\"b\": \"x\", \"a\": 2}|{\"a\": {\"b\": [1, null]}}|[1, \"a\"]|null|3|3.0|\"a\"|{}|true");
 
   final String declarations;
   private final String values;

@@ -46,12 +46,13 @@ final class Templates {
       NUMERIC sum({D}{NUMERIC}){F} ; sum({INTEGER}::bigint){F} ; round(avg({D}{INTEGER}){F}, 4) ; round(avg({NUMERIC}){F}, 4) ; round((avg({FLOAT}){F})::numeric, 7) ; round(var_samp({D}{NUMERIC}){F}, 3) ; round(stddev_pop({INTEGER}){F}, 3)
       NUMERIC round((stddev({FLOAT}){F} + 1e-8)::numeric, 3) ; round((covar_pop({FLOAT}, {INTEGER}){F} + 1e-8)::numeric, 3) ; round((corr({INTEGER}, {INTEGER}){F} + 1e-8)::numeric, 3) ; round((regr_slope({FLOAT}, {INTEGER}){F} + 1e-8)::numeric, 3)
       INTERVAL sum({INTERVAL}){F}
+      TEXT (var_pop({D}{INTEGER}){F})::text ; (stddev_samp({INTEGER}){F})::text ; (avg({INTEGER}){F})::text
       """;
 
   /** {S} repeats the first operand, so that the order has no ties between different values. */
   static final String ORDERED_AGGREGATES =
       """
-      TEXT string_agg({D}{TEXT}::text, ',' ORDER BY {S}::text DESC){F} ; string_agg({TEXT}, '' ORDER BY {T}, {S}){F}
+      TEXT string_agg({D}{TEXT}::text, ',' ORDER BY {S}::text DESC){F} ; string_agg(DISTINCT {TEXT}::varchar(40), ',' ORDER BY {S}::varchar(40)){F} ; string_agg({TEXT}, '' ORDER BY {T}, {S}){F}
       FLOAT percentile_cont(0.25) WITHIN GROUP (ORDER BY {FLOAT}){F} ; percentile_cont(0.5) WITHIN GROUP (ORDER BY {INTEGER} DESC){F}
       T percentile_disc(0.5) WITHIN GROUP (ORDER BY {T}){F} ; mode() WITHIN GROUP (ORDER BY {T}){F}
       """;

@@ -1,0 +1,18 @@
+-- One template per line. ShapeGenerator describes the placeholders.
+
+-- Equal values that are not identical
+SELECT c0, (SELECT [max|min](concat(v, '/', b.c0)) FROM {b} [|WHERE {b.?}|WHERE {b.EQUAL} = v|WHERE b.c0 = o.c0]) FROM (SELECT a.c0, {a.EQUAL} AS v FROM {a}) o
+SELECT o.c0, r.* FROM (SELECT a.c0, {a.EQUAL} AS v FROM {a}) o [|LEFT] JOIN LATERAL (SELECT concat(v, '/', b.c0) AS label[ FROM {b} ORDER BY 1 LIMIT 2|, count(*) OVER () FROM {b}|, count(DISTINCT b.c1) FROM {b} GROUP BY 1| FROM {b} UNION SELECT concat(v, '.')| FROM {b} FULL JOIN (SELECT v AS w, 1 AS c0) f USING (c0)]) r ON true
+SELECT c0, [EXISTS|c0 IN|c0 NOT IN] (SELECT b.c0 FROM {b} GROUP BY 1 HAVING max(length(concat(v, '/')) + b.c0) % 3 = 0) FROM (SELECT a.c0, {a.EQUAL} AS v FROM {a}) o
+SELECT concat(v, '/', l.v, '/', r.v, '/'), count(*) FROM (SELECT {a.EQUAL} AS v FROM {a}) l [|LEFT|RIGHT|FULL] JOIN (SELECT {b.EQUAL} AS v FROM {b}) r USING (v) GROUP BY 1
+SELECT concat(v, '/') FROM (SELECT {a.EQUAL} AS v FROM {a} WHERE a."Col 2" = [1|2] [INTERSECT|INTERSECT ALL|EXCEPT ALL] SELECT {b.EQUAL} FROM {b} WHERE {b.?}) o
+SELECT concat([greatest|least|nullif|coalesce]({a.EQUAL}, {b.EQUAL}), '/'), rank() OVER (PARTITION BY {a.EQUAL} ORDER BY {b.EQUAL}) FROM {a} JOIN {b} USING (c0)
+SELECT concat(v, '/'), n FROM (SELECT {a.EQUAL} AS v, count(*) OVER (PARTITION BY {a.EQUAL}) AS n FROM {a} OFFSET 0) o WHERE length(concat(v, '/')) % 2 = [0|1]
+
+-- Expressions that fail on the rows which an optimization fence discards
+WITH o AS MATERIALIZED (SELECT CASE WHEN a.c0 > 1 THEN a.c0::text ELSE 'n/a' END AS body FROM {a} JOIN {b} ON a.c0 = b.c0 WHERE b.c0 > 1) SELECT [*|count(*)|sum(body::integer)] FROM o WHERE body::integer > 2
+WITH o AS (SELECT a.c0, 12 / a.c0 AS ratio FROM {a} JOIN {b} ON a.c0 = b.c0 WHERE b.c0 <> 0) SELECT * FROM o l JOIN o r USING (c0) WHERE [l.ratio|12 / l.c0] > 3
+SELECT * FROM (SELECT a.c0 FROM {a} [WHERE a.c0 IN (SELECT b.c0 FROM {b} WHERE b.c0 <> 0) [OFFSET 0|LIMIT ALL]|EXCEPT SELECT 0]) o WHERE 12 / c0 > 3
+
+-- Batches whose values are larger than their rows suggest
+SELECT [sum(length(body))|count(*) FILTER (WHERE body LIKE '%7')|length(max(body))] FROM (SELECT concat(repeat('a', 40000), a.c0, n) AS body FROM (SELECT max(a.c0) AS c0 FROM {a} WHERE a.c0 = 1) a, generate_series(1, 2000) n) o
