@@ -53,7 +53,7 @@ public final class ExpressionCompiler {
 
   static CompiledExpression compile(Expression expression, ZoneId zone, Fusion fusion) {
     Evaluator root = new ExpressionCompiler(zone, fusion).compileNode(expression);
-return new SplittingEvaluator(root, expression.type());
+    return new SplittingEvaluator(root, expression.type());
   }
 
   public static CompiledPredicate compilePredicate(Expression predicate, ZoneId zone) {
@@ -62,7 +62,7 @@ return new SplittingEvaluator(root, expression.type());
 
   static CompiledPredicate compilePredicate(Expression predicate, ZoneId zone, Fusion fusion) {
     Evaluator root = new ExpressionCompiler(zone, fusion).compileNode(predicate);
-return new SplittingEvaluator(root, predicate.type());
+    return new SplittingEvaluator(root, predicate.type());
   }
 
   /** Evaluates an expression that reads no column. */

@@ -81,9 +81,9 @@ public final class Expressions {
   static final String ROUND_QUOTIENT = "round_quotient";
 
   /** The square root of a numeric, rounded to the scale of that numeric. */
-public static final String SQRT_AT_SCALE = "sqrt_at_scale";
+  public static final String SQRT_AT_SCALE = "sqrt_at_scale";
 
-/** The first timestamp minus the second, as a bigint. */
+  /** The first timestamp minus the second, as a bigint. */
   public static final String MICROSECONDS_BETWEEN = "microseconds_between";
 
   /** Converts the result of {@link #MICROSECONDS_BETWEEN} to that of the operator {@code -}. */

@@ -47,10 +47,11 @@ final class DecimalMath {
   static BigDecimal computeSquareRoot(BigDecimal value) {
     TranscendentalFunctions.checkPower(
         value.signum() >= 0, "cannot take square root of a negative number");
-    return computeSquareRoot(value, chooseScale(2 * getWeight(value) + 1, value.scale())); }
+    return computeSquareRoot(value, chooseScale(2 * getWeight(value) + 1, value.scale()));
+  }
 
-/** Requires a {@code value} that is not negative. */
-static BigDecimal computeSquareRoot(BigDecimal value, int scale) {
+  /** Requires a {@code value} that is not negative. */
+  static BigDecimal computeSquareRoot(BigDecimal value, int scale) {
     return new BigDecimal(value.movePointRight(2 * scale + 2).toBigInteger().sqrt(), scale + 1)
         .setScale(scale, RoundingMode.HALF_UP);
   }

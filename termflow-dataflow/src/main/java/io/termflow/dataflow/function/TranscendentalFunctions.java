@@ -1,11 +1,11 @@
 package io.termflow.dataflow.function;
 
-import io.termflow.dataflow.expression.Expressions;
 import static io.termflow.core.type.TypeKind.DOUBLE;
 import static io.termflow.core.type.TypeKind.NUMERIC;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.dataflow.expression.Expressions;
 import java.math.BigDecimal;
 import java.util.function.DoubleUnaryOperator;
 
@@ -30,8 +30,15 @@ final class TranscendentalFunctions {
               .computeObject(row -> DecimalMath.computeSquareRoot(row.getDecimal(0)));
         }
       }
-      case Expressions.SQRT_AT_SCALE -> functions.define(NUMERIC, NUMERIC).computeObject(row -> { BigDecimal value = row.getDecimal(0); return DecimalMath.computeSquareRoot(value, value.scale()); });
-case "exp" -> {
+      case Expressions.SQRT_AT_SCALE ->
+          functions
+              .define(NUMERIC, NUMERIC)
+              .computeObject(
+                  row -> {
+                    BigDecimal value = row.getDecimal(0);
+                    return DecimalMath.computeSquareRoot(value, value.scale());
+                  });
+      case "exp" -> {
         defineUnary(
             functions,
             value ->

@@ -1,7 +1,7 @@
 package io.termflow.dataflow.operator;
 
-import io.termflow.core.batch.BytesVector;
 import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.BytesVector;
 import io.termflow.core.batch.LongVector;
 import io.termflow.core.batch.Vector;
 import java.util.ArrayList;
@@ -44,16 +44,19 @@ public final class Batches {
     return new Batch(batch.rowCount(), columns, batch.weights());
   }
 
-/** Returns an upper bound of the total length of the distinct BYTES values in {@code batch}. */
-public static long countValueBytes(Batch batch) {
-long byteCount = 0;
-for (Vector column : batch.columns()) {
-if (column instanceof BytesVector bytes) {
-int dictionaryBytes = bytes.dictionary().getStart(bytes.dictionary().entryCount());
-long rowBytes = 0;
-for (int row = 0; row < batch.rowCount() && rowBytes < dictionaryBytes; row++) { rowBytes += bytes.getEnd(row) - bytes.getStart(row); }
-byteCount += Math.min(rowBytes, dictionaryBytes);
-} }
-return byteCount;
-}
+  /** Returns an upper bound of the total length of the distinct BYTES values in {@code batch}. */
+  public static long countValueBytes(Batch batch) {
+    long byteCount = 0;
+    for (Vector column : batch.columns()) {
+      if (column instanceof BytesVector bytes) {
+        int dictionaryBytes = bytes.dictionary().getStart(bytes.dictionary().entryCount());
+        long rowBytes = 0;
+        for (int row = 0; row < batch.rowCount() && rowBytes < dictionaryBytes; row++) {
+          rowBytes += bytes.getEnd(row) - bytes.getStart(row);
+        }
+        byteCount += Math.min(rowBytes, dictionaryBytes);
+      }
+    }
+    return byteCount;
+  }
 }

@@ -13,7 +13,7 @@ final class BatchQueue {
   boolean isFinished;
 
   private int nextRow;
-private int maxRowCount = Batch.TARGET_ROW_COUNT;
+  private int maxRowCount = Batch.TARGET_ROW_COUNT;
 
   /** Requires a batch. */
   Batch takeBatch() {
@@ -24,11 +24,19 @@ private int maxRowCount = Batch.TARGET_ROW_COUNT;
         startRow == 0 && nextRow == batch.rowCount() ? batch : batch.slice(startRow, nextRow);
     if (nextRow == batch.rowCount()) {
       batches.removeFirst();
-      nextRow = 0; maxRowCount = Batch.TARGET_ROW_COUNT; } return slice; }
+      nextRow = 0;
+      maxRowCount = Batch.TARGET_ROW_COUNT;
+    }
+    return slice;
+  }
 
-/** Puts back the {@code batch} that was last taken, to be taken again in smaller slices. */
-void requeueInSlices(Batch batch) {
-if (nextRow == 0) { batches.addFirst(batch); } else { nextRow -= batch.rowCount(); }
-maxRowCount = Math.ceilDiv(batch.rowCount(), 8);
-}
+  /** Puts back the {@code batch} that was last taken, to be taken again in smaller slices. */
+  void requeueInSlices(Batch batch) {
+    if (nextRow == 0) {
+      batches.addFirst(batch);
+    } else {
+      nextRow -= batch.rowCount();
+    }
+    maxRowCount = Math.ceilDiv(batch.rowCount(), 8);
+  }
 }

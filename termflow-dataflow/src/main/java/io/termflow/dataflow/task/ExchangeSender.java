@@ -1,7 +1,7 @@
 package io.termflow.dataflow.task;
 
-import io.termflow.dataflow.operator.Batches;
 import io.termflow.core.batch.Batch;
+import io.termflow.dataflow.operator.Batches;
 import io.termflow.dataflow.operator.Operator;
 import io.termflow.dataflow.state.Partitioner;
 import java.util.ArrayList;
@@ -11,15 +11,15 @@ import java.util.List;
 final class ExchangeSender implements Operator {
   private static final int MIN_SENT_ROW_COUNT = Batch.TARGET_ROW_COUNT * 3 / 8;
 
-/** Keeps a message of large values far below the frame limit. */
-private static final long MAX_SENT_BYTES = 4 << 20;
+  /** Keeps a message of large values far below the frame limit. */
+  private static final long MAX_SENT_BYTES = 4 << 20;
 
   private final TaskProgram.ExchangeOutput output;
   private final int exchangeIndex;
   private final List<Integer> keys;
   private final List<List<Batch>> pendingBatches = new ArrayList<>();
   private final int[] pendingRowCounts;
-private final long[] pendingByteCounts;
+  private final long[] pendingByteCounts;
   private final int[] positions = new int[Batch.TARGET_ROW_COUNT + 1];
 
   ExchangeSender(
@@ -27,7 +27,8 @@ private final long[] pendingByteCounts;
     this.output = output;
     this.exchangeIndex = exchangeIndex;
     this.keys = keys;
-    pendingRowCounts = new int[taskCount];pendingByteCounts = new long[taskCount];
+    pendingRowCounts = new int[taskCount];
+    pendingByteCounts = new long[taskCount];
     for (int task = 0; task < taskCount; task++) {
       pendingBatches.add(new ArrayList<>());
     }
@@ -62,18 +63,21 @@ private final long[] pendingByteCounts;
   }
 
   private void addBatch(int task, Batch batch) {
-long byteCount = Batches.countValueBytes(batch);
-if (byteCount > MAX_SENT_BYTES && batch.rowCount() > 1) {
-addBatch(task, batch.slice(0, batch.rowCount() / 2));
-addBatch(task, batch.slice(batch.rowCount() / 2, batch.rowCount()));
-return; }
+    long byteCount = Batches.countValueBytes(batch);
+    if (byteCount > MAX_SENT_BYTES && batch.rowCount() > 1) {
+      addBatch(task, batch.slice(0, batch.rowCount() / 2));
+      addBatch(task, batch.slice(batch.rowCount() / 2, batch.rowCount()));
+      return;
+    }
     List<Batch> pending = pendingBatches.get(task);
     // Reduced and bypassed rows can have different columns.
     if (pendingRowCounts[task] + batch.rowCount() > Batch.TARGET_ROW_COUNT
-        || pendingByteCounts[task] + byteCount > MAX_SENT_BYTES || (!pending.isEmpty() && pending.getFirst().columns().size() != batch.columns().size())) {
+        || pendingByteCounts[task] + byteCount > MAX_SENT_BYTES
+        || (!pending.isEmpty() && pending.getFirst().columns().size() != batch.columns().size())) {
       sendPendingRows(task);
     }
-    pending.add(batch); pendingByteCounts[task] += byteCount;
+    pending.add(batch);
+    pendingByteCounts[task] += byteCount;
     pendingRowCounts[task] += batch.rowCount();
     if (pendingRowCounts[task] >= MIN_SENT_ROW_COUNT) {
       sendPendingRows(task);
@@ -85,7 +89,8 @@ return; }
     if (!pending.isEmpty()) {
       output.sendBatch(exchangeIndex, task, Batch.concatenate(pending));
       pending.clear();
-      pendingRowCounts[task] = 0; pendingByteCounts[task] = 0;
+      pendingRowCounts[task] = 0;
+      pendingByteCounts[task] = 0;
     }
   }
 }

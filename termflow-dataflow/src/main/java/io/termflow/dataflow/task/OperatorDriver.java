@@ -1,8 +1,8 @@
 package io.termflow.dataflow.task;
 
-import io.termflow.dataflow.value.BatchTooLargeException;
 import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.operator.Operator;
+import io.termflow.dataflow.value.BatchTooLargeException;
 import java.util.List;
 
 /** Feeds one operator from its input queues, while its consumer keeps up. */
@@ -58,11 +58,16 @@ final class OperatorDriver {
     return areAllFinished;
   }
 
-private void feedBatch(int inputIndex, BatchQueue input) {
-Batch batch = input.takeBatch();
-try { operator.addInput(inputIndex, batch); } catch (BatchTooLargeException failure) {
-// Only a projection computes large results, and it has neither state nor partial output.
-if (batch.rowCount() == 1) { throw failure; }
-input.requeueInSlices(batch);
-} }
+  private void feedBatch(int inputIndex, BatchQueue input) {
+    Batch batch = input.takeBatch();
+    try {
+      operator.addInput(inputIndex, batch);
+    } catch (BatchTooLargeException failure) {
+      // Only a projection computes large results, and it has neither state nor partial output.
+      if (batch.rowCount() == 1) {
+        throw failure;
+      }
+      input.requeueInSlices(batch);
+    }
+  }
 }

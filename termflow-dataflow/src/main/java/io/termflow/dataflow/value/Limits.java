@@ -10,12 +10,26 @@ public final class Limits {
 
   private Limits() {}
 
-public static void checkValueLength(long length) {
-if (length > MAX_VALUE_LENGTH) { throw new TermflowException(SqlState.PROGRAM_LIMIT_EXCEEDED, formatMessage("one value", length, MAX_VALUE_LENGTH)); } }
+  public static void checkValueLength(long length) {
+    if (length > MAX_VALUE_LENGTH) {
+      throw new TermflowException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED, formatMessage("one value", length, MAX_VALUE_LENGTH));
+    }
+  }
 
-public static void checkVectorLength(long length) {
-if (length > MAX_VECTOR_LENGTH) { throw new BatchTooLargeException(formatMessage("the values of one batch", length, MAX_VECTOR_LENGTH)); } }
+  public static void checkVectorLength(long length) {
+    if (length > MAX_VECTOR_LENGTH) {
+      throw new BatchTooLargeException(
+          formatMessage("the values of one batch", length, MAX_VECTOR_LENGTH));
+    }
+  }
 
-private static String formatMessage(String subject, long length, int maxLength) {
-return "requested length too large: " + length + " bytes for " + subject + ", and the limit is " + maxLength; }
+  private static String formatMessage(String subject, long length, int maxLength) {
+    return "requested length too large: "
+        + length
+        + " bytes for "
+        + subject
+        + ", and the limit is "
+        + maxLength;
+  }
 }

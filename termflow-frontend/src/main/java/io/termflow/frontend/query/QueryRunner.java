@@ -5,6 +5,7 @@ import io.termflow.core.batch.Batch;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.CompiledExpression;
 import io.termflow.dataflow.expression.ExpressionCompiler;
+import io.termflow.dataflow.expression.SlicedProjection;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.PlanNode;
@@ -85,16 +86,20 @@ public final class QueryRunner {
         projection.stream()
             .map(expression -> ExpressionCompiler.compile(expression, zone))
             .toList();
-    return () -> {
-      Batch batch = input.readBatch();
-      return batch == null
-          ? null
-          : new Batch(
-              batch.rowCount(),
-              expressions.stream()
-                  .map(expression -> expression.evaluate(batch, nowMicros))
-                  .toList(),
-              batch.weights());
+    return new BatchSource() {
+      private @Nullable SlicedProjection slices;
+
+      @Override
+      public @Nullable Batch readBatch() {
+        if (slices == null || !slices.hasRows()) {
+          Batch batch = input.readBatch();
+          if (batch == null) {
+            return null;
+          }
+          slices = new SlicedProjection(expressions, batch, nowMicros);
+        }
+        return slices.computeSlice();
+      }
     };
   }
 

@@ -25,7 +25,11 @@ public record QueryNode(
   }
 
   public record CommonTable(
-      String name, List<String> columnNames, QueryNode query, boolean isRecursive, boolean isMaterialized) {}
+      String name,
+      List<String> columnNames,
+      QueryNode query,
+      boolean isRecursive,
+      boolean isMaterialized) {}
 
   public record SortItem(ExpressionNode expression, boolean isDescending, boolean areNullsFirst) {}
 

@@ -214,9 +214,16 @@ final class BindContext {
     }
     table.isReferenced = true;
     boolean isShared = sharedTables.contains(table.definition);
-if (!isShared && !table.definition.isMaterialized()) { return plan; }
-// PostgreSQL materializes this query, which makes it an optimization fence like OFFSET 0.
-return new LogicalPlan.Sort(isShared ? Planner.breakTies(plan, allocator) : plan, List.of(), Expressions.createBigint(0), null, false);
+    if (!isShared && !table.definition.isMaterialized()) {
+      return plan;
+    }
+    // PostgreSQL materializes this query, which makes it an optimization fence like OFFSET 0.
+    return new LogicalPlan.Sort(
+        isShared ? Planner.breakTies(plan, allocator) : plan,
+        List.of(),
+        Expressions.createBigint(0),
+        null,
+        false);
   }
 
   Expression resolveCall(String name, List<Expression> arguments) {

@@ -32,7 +32,8 @@ final class CallBinder {
           Expressions.IN,
           Expressions.IS_NULL,
           Expressions.IS_NOT_DISTINCT,
-          Expressions.SQRT_AT_SCALE, Expressions.CHECK_SINGLE_ROW);
+          Expressions.SQRT_AT_SCALE,
+          Expressions.CHECK_SINGLE_ROW);
 
   private static final Set<String> SYSTEM_SCHEMAS =
       Set.of("pg_catalog", "information_schema", "termflow");
@@ -171,8 +172,13 @@ final class CallBinder {
             SqlState.UNDEFINED_FUNCTION,
             "ordered-set aggregate " + name + " takes one WITHIN GROUP key, not " + order.size());
       }
-      order = List.of(order.getFirst().withExpression(coerced.getLast())); } else if (modifiers.isDistinct()) {
-order = order.stream().map(key -> key.withExpression(coerced.get(arguments.indexOf(key.expression())))).toList(); }
+      order = List.of(order.getFirst().withExpression(coerced.getLast()));
+    } else if (modifiers.isDistinct()) {
+      order =
+          order.stream()
+              .map(key -> key.withExpression(coerced.get(arguments.indexOf(key.expression()))))
+              .toList();
+    }
     Expression filter =
         modifiers.filter() == null ? null : input.bindCondition(modifiers.filter(), "FILTER");
     return grouping.addAggregate(

@@ -249,12 +249,19 @@ public sealed interface LogicalPlan {
       List<OrderKey> order,
       long offset,
       long limit,
-      @Nullable Column rowNumber) implements LogicalPlan {
-/** Returns an optimization fence: no outer expression fails on a row that {@code input} discards. */
-public static TopN createFence(LogicalPlan input) { return new TopN(input, List.of(), List.of(), 0, -1, null); }
+      @Nullable Column rowNumber)
+      implements LogicalPlan {
+    /**
+     * Returns an optimization fence: no outer expression fails on a row that {@code input}
+     * discards.
+     */
+    public static TopN createFence(LogicalPlan input) {
+      return new TopN(input, List.of(), List.of(), 0, -1, null);
+    }
 
-public boolean isFence() { return offset == 0 && limit < 0 && rowNumber == null; }
-
+    public boolean isFence() {
+      return offset == 0 && limit < 0 && rowNumber == null;
+    }
 
     @Override
     public List<Column> getColumns() {

@@ -102,16 +102,25 @@ final class AggregateReducer {
     Expression value = toExactValue(argument);
     Expression count = toNumeric(addCount(argument));
     Expression moment = addCoMoment(count, value, value);
-Expression pairCount = getPairCount(count, name.endsWith("_pop"));
-Expression variance = createQuotient(moment, pairCount);
+    Expression pairCount = getPairCount(count, name.endsWith("_pop"));
+    Expression variance = createQuotient(moment, pairCount);
     boolean isDeviation = name.startsWith("stddev");
-if (argument.type().kind() == TypeKind.DOUBLE) { variance = propagateNonFinite(variance, List.of(argument));
-return isDeviation ? context.createCall("sqrt", variance) : variance; }
-// As in PostgreSQL, zero has the scale 0, and a deviation has the scale of its variance.
-Expression zero = toNumeric(Expressions.createBigint(0));
-Expression isZero = Expressions.joinConjuncts(List.of(context.createCall("=", moment, zero), context.createCall(">", pairCount, zero)));
-return Expressions.createIf(isZero, Expressions.createCast(zero, DataType.NUMERIC),
-Expressions.createCast(isDeviation ? context.createCall(Expressions.SQRT_AT_SCALE, variance) : variance, DataType.NUMERIC));
+    if (argument.type().kind() == TypeKind.DOUBLE) {
+      variance = propagateNonFinite(variance, List.of(argument));
+      return isDeviation ? context.createCall("sqrt", variance) : variance;
+    }
+    // As in PostgreSQL, zero has the scale 0, and a deviation has the scale of its variance.
+    Expression zero = toNumeric(Expressions.createBigint(0));
+    Expression isZero =
+        Expressions.joinConjuncts(
+            List.of(
+                context.createCall("=", moment, zero), context.createCall(">", pairCount, zero)));
+    return Expressions.createIf(
+        isZero,
+        Expressions.createCast(zero, DataType.NUMERIC),
+        Expressions.createCast(
+            isDeviation ? context.createCall(Expressions.SQRT_AT_SCALE, variance) : variance,
+            DataType.NUMERIC));
   }
 
   private Expression reduceRegression(String name, Expression dependent, Expression independent) {

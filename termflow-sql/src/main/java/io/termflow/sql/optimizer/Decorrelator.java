@@ -168,7 +168,9 @@ final class Decorrelator {
       case TopN topN when isUnconditional && topN.offset() == 0 && topN.limit() != 0 ->
           createMarkJoin(left, topN.input(), condition, mark);
       case Aggregate aggregate
-          when !aggregate.keys().isEmpty() && aggregate.functions().isEmpty() && context.listRepresentations(aggregate.getColumns()).isEmpty() ->
+          when !aggregate.keys().isEmpty()
+              && aggregate.functions().isEmpty()
+              && context.listRepresentations(aggregate.getColumns()).isEmpty() ->
           createMarkJoin(
               left,
               aggregate.input(),

@@ -3,7 +3,6 @@ package io.termflow.sql.optimizer;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.type.DataType;
-import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Column;
@@ -64,8 +63,7 @@ final class DomainPushdown {
                 && Plans.getExpressions(plan).stream()
                     .anyMatch(
                         expression ->
-                            Expressions.containsNode(
-                                expression, Failures::isPartialFunction)))
+                            Expressions.containsNode(expression, Failures::isPartialFunction)))
             || Plans.getInputs(plan).stream().anyMatch(this::hasPartialFunction));
   }
 
@@ -121,7 +119,8 @@ final class DomainPushdown {
           case Aggregate aggregate ->
               new Aggregate(
                   aggregate.input(),
-                  Lists.concatenate(addRepresentationKeys(Assignment.createIdentities(domain)), aggregate.keys()),
+                  Lists.concatenate(
+                      addRepresentationKeys(Assignment.createIdentities(domain)), aggregate.keys()),
                   aggregate.functions());
           case TopN topN ->
               new TopN(
@@ -279,12 +278,18 @@ final class DomainPushdown {
     outerInput = TieBreaking.makeDeterministic(outerInput);
     List<Assignment> keys = Lists.mapList(outerColumns, context::createAssignment);
     return new Bound(
-        new Aggregate(skipExtensions(outerInput), addRepresentationKeys(keys), List.of()), Assignment.getColumns(keys)); }
+        new Aggregate(skipExtensions(outerInput), addRepresentationKeys(keys), List.of()),
+        Assignment.getColumns(keys));
+  }
 
-/** Returns group keys under which only identical values of {@code keys} share a group. */
-private List<Assignment> addRepresentationKeys(List<Assignment> keys) {
-return Lists.concatenate(keys, Lists.mapList(context.listRepresentations(Assignment.getExpressions(keys)), context::createAssignment));
-}
+  /** Returns group keys under which only identical values of {@code keys} share a group. */
+  private List<Assignment> addRepresentationKeys(List<Assignment> keys) {
+    return Lists.concatenate(
+        keys,
+        Lists.mapList(
+            context.listRepresentations(Assignment.getExpressions(keys)),
+            context::createAssignment));
+  }
 
   /** Skips operators that only add columns, such as the joins of earlier subqueries. */
   private LogicalPlan skipExtensions(LogicalPlan plan) {
@@ -300,10 +305,12 @@ return Lists.concatenate(keys, Lists.mapList(context.listRepresentations(Assignm
     };
   }
 
-  private Expression matchDomains(
-      List<Column> left, List<Column> right, Expression condition) {
+  private Expression matchDomains(List<Column> left, List<Column> right, Expression condition) {
     return Expressions.joinConjuncts(
-        Lists.concatenate(EquiCondition.createNotDistinct(context.addRepresentations(left), context.addRepresentations(right)), List.of(condition)));
+        Lists.concatenate(
+            EquiCondition.createNotDistinct(
+                context.addRepresentations(left), context.addRepresentations(right)),
+            List.of(condition)));
   }
 
   private boolean isCorrelated(LogicalPlan plan) {

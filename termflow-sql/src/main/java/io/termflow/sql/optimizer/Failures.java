@@ -1,47 +1,62 @@
 package io.termflow.sql.optimizer;
 
-import java.util.List;
+import io.termflow.core.type.TypeKind;
+import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.sql.logical.Assignment;
-import io.termflow.dataflow.expression.Expressions;
-import io.termflow.sql.logical.LogicalPlan.Aggregate;
-import java.util.stream.IntStream;
 import io.termflow.sql.logical.LogicalPlan;
-import java.util.BitSet;
-import io.termflow.core.type.TypeKind;
-import java.util.ArrayList;
+import io.termflow.sql.logical.LogicalPlan.Aggregate;
 import io.termflow.sql.logical.LogicalPlan.Project;
 import io.termflow.sql.logical.LogicalPlan.Union;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
 /** Decides which expressions can raise an error on a row that the query would have discarded. */
 final class Failures {
-private Failures() {}
+  private Failures() {}
 
-/**
- * Returns whether {@code conjunct} can be evaluated anywhere inside {@code plan}, with the
- * definitions of its columns inlined. A predicate on now() is what bounds the state of the plan,
- * so the overflow of a timestamp does not count for it.
- */
-static boolean isSafeInside(Expression conjunct, LogicalPlan plan) {
-Predicate<Expression> isUnsafeCall = Expressions.containsNow(conjunct) ? Failures::isPartialFunction : Expressions::canFail;
-BitSet unsafeIds = new BitSet();
-Predicate<Expression> isUnsafe = expression -> Columns.readsAny(expression, unsafeIds) || Expressions.containsNode(expression, isUnsafeCall);
-List<Assignment> definitions = new ArrayList<>();
-Plans.visitNodes(plan, node -> definitions.addAll(listDefinitions(node)));
-for (Assignment definition : definitions.reversed()) {
-if (isUnsafe.test(definition.expression())) { unsafeIds.set(definition.column().index()); }
-}
-return !isUnsafe.test(conjunct);
-}
+  /**
+   * Returns whether {@code conjunct} can be evaluated anywhere inside {@code plan}, with the
+   * definitions of its columns inlined. A predicate on now() is what bounds the state of the plan,
+   * so the overflow of a timestamp does not count for it.
+   */
+  static boolean isSafeInside(Expression conjunct, LogicalPlan plan) {
+    Predicate<Expression> isUnsafeCall =
+        Expressions.containsNow(conjunct) ? Failures::isPartialFunction : Expressions::canFail;
+    BitSet unsafeIds = new BitSet();
+    Predicate<Expression> isUnsafe =
+        expression ->
+            Columns.readsAny(expression, unsafeIds)
+                || Expressions.containsNode(expression, isUnsafeCall);
+    List<Assignment> definitions = new ArrayList<>();
+    Plans.visitNodes(plan, node -> definitions.addAll(listDefinitions(node)));
+    for (Assignment definition : definitions.reversed()) {
+      if (isUnsafe.test(definition.expression())) {
+        unsafeIds.set(definition.column().index());
+      }
+    }
+    return !isUnsafe.test(conjunct);
+  }
 
-private static List<Assignment> listDefinitions(LogicalPlan plan) {
-return switch (plan) {
-case Project project -> project.assignments();
-case Aggregate aggregate -> aggregate.keys();
-case Union union -> union.inputColumns().stream().flatMap(columns -> IntStream.range(0, columns.size()).mapToObj(index -> new Assignment(union.columns().get(index), columns.get(index)))).toList();
-default -> List.of();
-};
-}
+  private static List<Assignment> listDefinitions(LogicalPlan plan) {
+    return switch (plan) {
+      case Project project -> project.assignments();
+      case Aggregate aggregate -> aggregate.keys();
+      case Union union ->
+          union.inputColumns().stream()
+              .flatMap(
+                  columns ->
+                      IntStream.range(0, columns.size())
+                          .mapToObj(
+                              index ->
+                                  new Assignment(union.columns().get(index), columns.get(index))))
+              .toList();
+      default -> List.of();
+    };
+  }
 
   /**
    * Returns whether ordinary values can make a call fail. Overflow does not count: guarding a call
@@ -64,5 +79,4 @@ default -> List.of();
       default -> false;
     };
   }
-
 }

@@ -1,12 +1,12 @@
 package io.termflow.sql.optimizer;
 
-import io.termflow.dataflow.value.ValueOrder;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Column;
+import io.termflow.dataflow.value.ValueOrder;
 import io.termflow.sql.logical.AggregateFunction;
 import io.termflow.sql.logical.AggregateSignatures;
 import io.termflow.sql.logical.Assignment;
@@ -105,7 +105,9 @@ final class Normalizer {
   private LogicalPlan normalizeSort(Sort sort) {
     RowLimit rows = RowLimit.evaluate(sort, context);
     if (rows.limit() < 0 && rows.offset() == 0) {
-      return sort.limit() == null && sort.offset() == null ? sort.input() : TopN.createFence(sort.input());
+      return sort.limit() == null && sort.offset() == null
+          ? sort.input()
+          : TopN.createFence(sort.input());
     }
     if (!sort.isWithTies() || rows.limit() <= 0) {
       return new TopN(sort.input(), List.of(), sort.order(), rows.offset(), rows.limit(), null);
@@ -175,13 +177,14 @@ final class Normalizer {
           : new Aggregate(union, Assignment.createIdentities(columns), List.of());
     }
     LogicalPlan plan = countCopies(operation);
-return operation.kind() == SetOperation.Kind.EXCEPT ? TopN.createFence(plan) : plan;
-}
+    return operation.kind() == SetOperation.Kind.EXCEPT ? TopN.createFence(plan) : plan;
+  }
 
-/** Computes INTERSECT or EXCEPT from the number of copies of each row in both inputs. */
-private LogicalPlan countCopies(SetOperation operation) {
-List<Column> columns = Lists.mapList(operation.columns(), column -> context.createColumn(column.type()));
-// The tag is NULL for the right input.
+  /** Computes INTERSECT or EXCEPT from the number of copies of each row in both inputs. */
+  private LogicalPlan countCopies(SetOperation operation) {
+    List<Column> columns =
+        Lists.mapList(operation.columns(), column -> context.createColumn(column.type()));
+    // The tag is NULL for the right input.
     Column tag = context.createColumn(DataType.BOOLEAN);
     LogicalPlan union =
         new Union(
@@ -199,17 +202,25 @@ List<Column> columns = Lists.mapList(operation.columns(), column -> context.crea
     Column leftCount = context.createColumn(DataType.BIGINT);
     Column totalCount = context.createColumn(DataType.BIGINT);
     List<Assignment> keys = new ArrayList<>();
-List<AggregateFunction> functions = new ArrayList<>(List.of( new AggregateFunction(leftCount, "count", List.of(tag)), new AggregateFunction(totalCount, "count", List.of())));
-for (int index = 0; index < columns.size(); index++) {
-Column value = columns.get(index);
-Column result = operation.columns().get(index);
-if (ValueOrder.isCanonical(value.type())) { keys.add(new Assignment(result, value)); } else {
-// The result has a representation from the left input.
-keys.add(context.createAssignment(value));
-functions.add(new AggregateFunction(result, "min", AggregateReducer.applyFilter(List.of(value), tag)));
-}
-}
-LogicalPlan counts = new Aggregate(union, keys, functions);
+    List<AggregateFunction> functions =
+        new ArrayList<>(
+            List.of(
+                new AggregateFunction(leftCount, "count", List.of(tag)),
+                new AggregateFunction(totalCount, "count", List.of())));
+    for (int index = 0; index < columns.size(); index++) {
+      Column value = columns.get(index);
+      Column result = operation.columns().get(index);
+      if (ValueOrder.isCanonical(value.type())) {
+        keys.add(new Assignment(result, value));
+      } else {
+        // The result has a representation from the left input.
+        keys.add(context.createAssignment(value));
+        functions.add(
+            new AggregateFunction(
+                result, "min", AggregateReducer.applyFilter(List.of(value), tag)));
+      }
+    }
+    LogicalPlan counts = new Aggregate(union, keys, functions);
     Expression rightCount = context.createCall("-", totalCount, leftCount);
     Expression zero = Expressions.createBigint(0);
     Expression one = Expressions.createBigint(1);

@@ -1,20 +1,20 @@
 package io.termflow.sql.optimizer;
 
-import java.util.List;
-import io.termflow.core.type.TypeKind;
-import io.termflow.dataflow.value.ValueOrder;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
+import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.expression.ExpressionCompiler;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.function.FunctionResolver;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Column;
+import io.termflow.dataflow.value.ValueOrder;
 import io.termflow.sql.logical.Assignment;
 import io.termflow.sql.logical.ColumnAllocator;
 import io.termflow.sql.logical.LogicalPlan;
 import java.time.ZoneId;
+import java.util.List;
 
 /** What the rewrites of one query share. */
 record PlannerContext(ColumnAllocator allocator, ZoneId zone, FunctionResolver resolver) {
@@ -47,17 +47,23 @@ record PlannerContext(ColumnAllocator allocator, ZoneId zone, FunctionResolver r
     return ExpressionCompiler.evaluateConstant(expression, zone, 0);
   }
 
-/**
- * Returns, for each of {@code values} whose type has several representations of one value, an
- * expression that distinguishes them: '1 month' from '30 days', 1.0 from 1.00, or 0 from -0.
- */
-List<Expression> listRepresentations(List<? extends Expression> values) {
-return values.stream().filter(value -> !ValueOrder.isCanonical(value.type()))
-.map(value -> value.type().kind() == TypeKind.CHAR ? createCall("octet_length", value) : resolver.resolveCast(value, DataType.TEXT)).toList();
-}
+  /**
+   * Returns, for each of {@code values} whose type has several representations of one value, an
+   * expression that distinguishes them: '1 month' from '30 days', 1.0 from 1.00, or 0 from -0.
+   */
+  List<Expression> listRepresentations(List<? extends Expression> values) {
+    return values.stream()
+        .filter(value -> !ValueOrder.isCanonical(value.type()))
+        .map(
+            value ->
+                value.type().kind() == TypeKind.CHAR
+                    ? createCall("octet_length", value)
+                    : resolver.resolveCast(value, DataType.TEXT))
+        .toList();
+  }
 
-/** Returns keys that are equal in two rows only if {@code values} are identical. */
-List<Expression> addRepresentations(List<? extends Expression> values) {
-return Lists.concatenate(values, listRepresentations(values));
-}
+  /** Returns keys that are equal in two rows only if {@code values} are identical. */
+  List<Expression> addRepresentations(List<? extends Expression> values) {
+    return Lists.concatenate(values, listRepresentations(values));
+  }
 }

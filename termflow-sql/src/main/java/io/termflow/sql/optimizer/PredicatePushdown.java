@@ -68,10 +68,12 @@ final class PredicatePushdown {
             Columns.createInliner(aggregate.keys()));
       }
       case TopN fence when fence.isFence() -> {
-List<Expression> pushed = Lists.extractItems(conjuncts, conjunct -> Failures.isSafeInside(conjunct, fence.input()));
-yield Plans.addFilter(pushConjuncts(fence.input(), pushed), conjuncts);
-}
-case TopN topN -> pushOnColumns(topN, conjuncts, collectKeyIds(topN.keys()));
+        List<Expression> pushed =
+            Lists.extractItems(
+                conjuncts, conjunct -> Failures.isSafeInside(conjunct, fence.input()));
+        yield Plans.addFilter(pushConjuncts(fence.input(), pushed), conjuncts);
+      }
+      case TopN topN -> pushOnColumns(topN, conjuncts, collectKeyIds(topN.keys()));
       case Window window -> {
         TopN topN = limitRowNumber(window, conjuncts);
         yield pushOnColumns(

@@ -110,7 +110,8 @@ final class QueryBuilder {
               buildName(table.identifier()),
               buildNames(table.identifierList()),
               buildQuery(statement.query()),
-              context.recursive != null, table.materialized != null));
+              context.recursive != null,
+              table.materialized != null));
     }
     return new QueryNode(
         tables, query.body(), query.order(), query.limit(), query.offset(), query.isWithTies());

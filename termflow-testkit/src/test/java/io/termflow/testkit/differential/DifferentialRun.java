@@ -16,7 +16,7 @@ final class DifferentialRun {
   private static final int EPOCH_COUNT = 8;
   private static final int PROGRESS_SEED_COUNT = 100;
   private static final int MAX_QUERY_LENGTH = 3000;
-private static final int SHAPE_PERCENT = Integer.getInteger("shapes", 30);
+  private static final int SHAPE_PERCENT = Integer.getInteger("shapes", 30);
   private static final List<String> ZONES =
       List.of("UTC", "UTC", "America/New_York", "Asia/Kolkata");
 
@@ -128,8 +128,11 @@ private static final int SHAPE_PERCENT = Integer.getInteger("shapes", 30);
     }
     List<Check> checks = new ArrayList<>();
     while (checks.size() < QUERY_COUNT) {
-      QueryGenerator.Query query = choices.isChosen(SHAPE_PERCENT) ? new ShapeGenerator(choices, tables).createQuery() : new QueryGenerator(choices, tables)
-              .createQuery(null, List.of(), choices.chooseNumber(0, hasLargeTables ? 1 : 3));
+      QueryGenerator.Query query =
+          choices.isChosen(SHAPE_PERCENT)
+              ? new ShapeGenerator(choices, tables).createQuery()
+              : new QueryGenerator(choices, tables)
+                  .createQuery(null, List.of(), choices.chooseNumber(0, hasLargeTables ? 1 : 3));
       if (query.sql().length() <= MAX_QUERY_LENGTH) {
         checks.add(new Check(query));
       }

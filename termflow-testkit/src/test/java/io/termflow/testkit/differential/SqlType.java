@@ -23,7 +23,9 @@ enum SqlType {
   TIMESTAMPTZ(
       "timestamptz|timestamptz|timestamptz(3)|timestamptz(0)",
       "2027-02-01 00:00:00+00|2027-01-31 19:00:00-05|2027-03-14 07:00:00+00|2020-06-30 10:11:12.131415+02"),
-  INTERVAL("interval", "0|1 day|24 hours|1 month|30 days|10 seconds|-90 minutes|1 year 2 days 00:00:03.5"),
+  INTERVAL(
+      "interval",
+      "0|1 day|24 hours|1 month|30 days|10 seconds|-90 minutes|1 year 2 days 00:00:03.5"),
   UUID(
       "uuid",
       "00000000-0000-0000-0000-000000000001|a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11|ffffffff-0000-4000-8000-000000000000"),
