@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.protocol.message.MembershipMessage.ViewStatus;
 import io.termflow.protocol.model.ViewState;
+import io.termflow.protocol.runtime.MemoryShares;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +16,7 @@ class CapacityTest {
   @Test
   void tasksAreNotMergedIntoFewerThatDoNotFit() {
     TestCluster cluster = new TestCluster(1, 1, 3, 3, 0);
-    cluster.script.stateBytes = 1500 << 20;
+    cluster.script.stateBytes = MemoryShares.getMaximumStateBytes(1500 << 20);
     long viewId = cluster.createView(3);
     cluster.waitUntilRunning();
     cluster.getMachine("worker-0").killProcess();
@@ -30,8 +31,13 @@ class CapacityTest {
 
   @Test
   void onlyViewsOfLostWorkersWaitForMemory() {
-    TestCluster cluster = new TestCluster(1, 3, 6, 6, 30);
-    cluster.script.stateBytes = 106 << 20;
+    TestCluster cluster = new TestCluster(1, 3, 6, 6, 0);
+    // A fixed parallelism keeps these large tasks from being divided.
+    for (int count = 0; count < 30; count++) {
+      cluster.createView(2);
+    }
+    cluster.waitUntilRunning();
+    cluster.script.stateBytes = MemoryShares.getMaximumStateBytes(106 << 20);
     cluster.simulation.runFor(2000);
     List<String> lostIds = List.of("worker-0", "worker-1");
     List<ViewStatus> otherViews =

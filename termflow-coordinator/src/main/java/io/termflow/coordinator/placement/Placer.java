@@ -51,7 +51,7 @@ public final class Placer {
 
     boolean canHold(PlacementRequest.Task task) {
       long memoryBytes = node.info().memoryBytes();
-      return stateBytes + task.load().stateBytes()
+      return MemoryShares.getMinimumMemoryBytes(stateBytes + task.load().stateBytes())
           <= (taskCount == 0 || task.previousIds().contains(node.getNodeId())
               ? MemoryShares.getStateLimitBytes(memoryBytes)
               : MemoryShares.getAdmissionLimitBytes(memoryBytes));
@@ -111,11 +111,14 @@ public final class Placer {
     return counts;
   }
 
-  /** Returns whether the worker has the memory for another task of {@code stateBytes}. */
+  /** Returns whether the worker can add a task of {@code stateBytes} without spilling. */
   public boolean canAdmitTask(String nodeId, long stateBytes) {
-    return requireNonNull(candidates.get(nodeId))
-        .canHold(
-            new PlacementRequest.Task(List.of(), List.of(), null, new TaskLoad(0, stateBytes)));
+    Candidate candidate = requireNonNull(candidates.get(nodeId));
+    long memoryBytes = candidate.node.info().memoryBytes();
+    return candidate.stateBytes + stateBytes
+        <= (candidate.taskCount == 0
+            ? MemoryShares.getStateLimitBytes(memoryBytes)
+            : MemoryShares.getAdmissionLimitBytes(memoryBytes));
   }
 
   public boolean hasWorkers() {

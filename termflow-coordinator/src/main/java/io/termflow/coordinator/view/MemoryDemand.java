@@ -2,6 +2,7 @@ package io.termflow.coordinator.view;
 
 import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.protocol.message.TaskMessage.TaskFailed;
+import io.termflow.protocol.runtime.MemoryShares;
 
 /**
  * The memory that the tasks of one view need: their committed size, or more if a worker evicted one
@@ -34,7 +35,8 @@ final class MemoryDemand {
     failureMillis = nowMillis;
     failedTaskIndex = failure.task().taskIndex();
     failedTaskCount = view.members().size();
-    requiredBytes = (long) (GROWTH_FACTOR * failure.requiredBytes());
+    requiredBytes =
+        MemoryShares.getMaximumStateBytes((long) (GROWTH_FACTOR * failure.requiredBytes()));
   }
 
   /** Returns whether placements keep failing, although the tasks seemed to fit. */

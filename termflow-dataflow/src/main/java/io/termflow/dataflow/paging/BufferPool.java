@@ -2,8 +2,10 @@ package io.termflow.dataflow.paging;
 
 import io.termflow.core.TermflowException;
 import io.termflow.core.budget.Reservation;
+import io.termflow.dataflow.paging.PageSet.Access;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BufferPool {
   private static final long MAX_HEADROOM_BYTES = 2 << 20;
+  private static final long MIN_CACHE_BYTES = 16L * BlockFile.SLOT_BYTES;
 
   /** Counts since the pool's creation, except for the current {@code fileBytes}. */
   public record Statistics(long fileBytes, long readBlockCount, long writtenBlockCount) {}
@@ -29,6 +32,7 @@ public final class BufferPool {
 
   private final Reservation reservation;
   private final List<PageSpace> spaces = new ArrayList<>();
+  private long pageBytes;
   private long residentBytes;
   private long unpagedBytes;
   private @Nullable TermflowException writeFailure;
@@ -59,13 +63,19 @@ public final class BufferPool {
         file.getFileBytes(), file.getReadBlockCount(), file.getWrittenBlockCount());
   }
 
-  void addBytes(long residentChange, long unpagedChange) {
+  void addBytes(long pageChange, long residentChange, long unpagedChange) {
+    pageBytes += pageChange;
     residentBytes += residentChange;
     unpagedBytes += unpagedChange;
   }
 
   boolean isFull() {
     return getUsedBytes() > spillThresholdBytes - (limitBytes - spillThresholdBytes);
+  }
+
+  /** Returns whether all spilled pages fit in memory, with room to grow. */
+  boolean canLoadAllPages() {
+    return pageBytes + unpagedBytes < spillThresholdBytes / 8 * 7;
   }
 
   /** Returns the last write error, until the pool is within its limit again. */
@@ -97,10 +107,19 @@ public final class BufferPool {
     try {
       boolean hasProgress = true;
       while (hasProgress && getUsedBytes() > spillThresholdBytes) {
-        // Every lookup touches another block of an index, so indexes yield only to a small cache.
+        // The blocks of an index are too many to cache, and a small table is not worth slowing
+        // down.
+        long smallBytes = limitBytes / 128;
         hasProgress =
-            spillPage(PageSet.Access.CLUSTERED)
-                || (cache.getByteCount() < limitBytes / 4 && spillPage(PageSet.Access.UNIFORM))
+            spillPage(
+                    pages -> pages.access == Access.CLUSTERED && pages.getByteCount() > smallBytes)
+                || (cache.getByteCount() < limitBytes / 2
+                    && spillPage(
+                        pages ->
+                            pages.access == Access.UNIFORM && pages.getByteCount() > smallBytes))
+                || (cache.getByteCount() < limitBytes / 8 + MIN_CACHE_BYTES
+                    && (spillPage(pages -> pages.access != Access.CONSTANT)
+                        || spillPage(_ -> true)))
                 || (getUsedBytes() > limitBytes && canShrinkCache() && cache.evictFrame() != null);
       }
       writeFailure = null;
@@ -135,11 +154,11 @@ public final class BufferPool {
   }
 
   /** Spills a page of the largest space that has one and exceeds an equal share of the memory. */
-  private boolean spillPage(PageSet.Access access) {
+  private boolean spillPage(Predicate<PageSet> filter) {
     PageSet largest = null;
     long largestBytes = (spillThresholdBytes - unpagedBytes) / spaces.size();
     for (PageSpace space : spaces) {
-      PageSet pages = space.getPageBytes() > largestBytes ? space.findSpillablePages(access) : null;
+      PageSet pages = space.getPageBytes() > largestBytes ? space.findSpillablePages(filter) : null;
       if (pages != null) {
         largest = pages;
         largestBytes = space.getPageBytes();

@@ -69,6 +69,11 @@ public final class BytePages extends PageSet {
   }
 
   @Override
+  void setResidentWords(int pageIndex, long[] words) {
+    residentPages[pageIndex] = MemorySegment.ofArray(words).toArray(JAVA_BYTE);
+  }
+
+  @Override
   void resizeDirectory(int pageCount) {
     residentPages = Arrays.copyOf(residentPages, pageCount);
   }

@@ -2,6 +2,7 @@ package io.termflow.dataflow.paging;
 
 import io.termflow.core.TermflowException;
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The numbered pages of one data structure. Each is absent, resident or spilled. */
@@ -11,7 +12,9 @@ public abstract sealed class PageSet permits WordPages, BytePages {
     /** Some pages are used much more than others, as with rows in order of insertion. */
     CLUSTERED,
     /** All pages are used equally, as with a hash table. */
-    UNIFORM
+    UNIFORM,
+    /** All pages are in constant use, so they are spilled last. */
+    CONSTANT
   }
 
   final PageSpace space;
@@ -21,6 +24,8 @@ public abstract sealed class PageSet permits WordPages, BytePages {
   private long byteCount;
   private long residentBytes;
   private int nextSpillIndex;
+  private int nextLoadIndex;
+  private IntConsumer loadListener = _ -> {};
 
   PageSet(PageSpace space, Access access, int blockWordCount) {
     this.space = space;
@@ -33,14 +38,23 @@ public abstract sealed class PageSet permits WordPages, BytePages {
     return byteCount;
   }
 
-  /** Creates or replaces a page, with {@code wordCount} words of zeros. */
+  /** Names an action that receives the index of a spilled page before it becomes resident. */
+  public final void setLoadListener(IntConsumer listener) {
+    loadListener = listener;
+  }
+
+  /**
+   * Creates or replaces a page, with {@code wordCount} words of zeros. It is resident, unless the
+   * access is clustered and the pool is full.
+   */
   public final void allocatePage(int pageIndex, int wordCount) {
     if (pageIndex >= spilledPages.length) {
       spilledPages = Arrays.copyOf(spilledPages, Math.max(pageIndex + 1, 2 * spilledPages.length));
       resizeDirectory(spilledPages.length);
     }
     // A resident page would soon be spilled too, and leave garbage in the old generation.
-    boolean startsSpilled = hasSpilledPages() && space.getPool().isFull();
+    boolean startsSpilled =
+        access == Access.CLUSTERED && hasSpilledPages() && space.getPool().isFull();
     freePage(pageIndex);
     if (startsSpilled) {
       addSpilledPage(pageIndex, new SpilledPage(space, wordCount, blockWordCount));
@@ -107,6 +121,22 @@ public abstract sealed class PageSet permits WordPages, BytePages {
     addSpilledPage(nextSpillIndex, page);
   }
 
+  /** Makes one spilled page resident. */
+  final void loadNextPage() {
+    while (spilledPages[nextLoadIndex] == null) {
+      nextLoadIndex = (nextLoadIndex + 1) % spilledPages.length;
+    }
+    loadListener.accept(nextLoadIndex);
+    long[] words = new long[getWordCount(nextLoadIndex)];
+    for (int start = 0; start < words.length; start += blockWordCount) {
+      long[] block = getFrame(nextLoadIndex, start / blockWordCount).words;
+      System.arraycopy(block, 0, words, start, Math.min(blockWordCount, words.length - start));
+    }
+    freePage(nextLoadIndex);
+    setResidentWords(nextLoadIndex, words);
+    addWords(words.length, words.length, 0);
+  }
+
   /** Returns the frame of a block of a page that is not resident. */
   final Frame getFrame(int pageIndex, int blockIndex) {
     SpilledPage page = spilledPages[pageIndex];
@@ -126,6 +156,8 @@ public abstract sealed class PageSet permits WordPages, BytePages {
   abstract int getResidentWordCount(int pageIndex);
 
   abstract long[] getResidentWords(int pageIndex);
+
+  abstract void setResidentWords(int pageIndex, long[] words);
 
   private void addSpilledPage(int pageIndex, SpilledPage page) {
     spilledPages[pageIndex] = page;

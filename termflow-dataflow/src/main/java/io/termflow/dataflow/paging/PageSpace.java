@@ -7,6 +7,7 @@ import io.termflow.core.TermflowException;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The pages of one task, standby or loaded result. */
@@ -54,7 +55,8 @@ public final class PageSpace {
   }
 
   /**
-   * Brings the pool within its limit. No caller may hold the array of a page of any of its spaces.
+   * Brings the pool within its limit, or loads a page if memory has become free. No caller may hold
+   * the array of a page of any of its spaces.
    *
    * @param otherBytes the memory of the owner's structures that are not in pages
    * @throws TermflowException if a block of this space was unreadable, or the space keeps growing
@@ -69,7 +71,10 @@ public final class PageSpace {
     if (pool == null) {
       return;
     }
-    pool.addBytes(0, unpagedChange);
+    pool.addBytes(0, 0, unpagedChange);
+    if (pageBytes != residentBytes && pool.canLoadAllPages()) {
+      pageSets.stream().filter(PageSet::hasSpilledPages).findFirst().orElseThrow().loadNextPage();
+    }
     pool.enforceLimit();
     TermflowException failure = pool.getWriteFailure();
     if (failure == null) {
@@ -90,7 +95,7 @@ public final class PageSpace {
     if (--referenceCount == 0 && owner != null) {
       List.copyOf(pageSets).forEach(PageSet::freeSpilledPages);
       pool = null;
-      owner.addBytes(-residentBytes, -unpagedBytes);
+      owner.addBytes(-pageBytes, -residentBytes, -unpagedBytes);
       owner.removeSpace(this);
     }
   }
@@ -131,7 +136,7 @@ public final class PageSpace {
     directoryBytes += directoryChange;
     recordGrowth(residentChange);
     if (pool != null) {
-      pool.addBytes(residentChange, 0);
+      pool.addBytes(pageChange, residentChange, 0);
     }
   }
 
@@ -139,11 +144,11 @@ public final class PageSpace {
     excessBytes += byteCount;
   }
 
-  /** Returns the set with {@code access} that has the most resident bytes; null if none has any. */
-  @Nullable PageSet findSpillablePages(PageSet.Access access) {
+  /** Returns the matching set that has the most resident bytes; null if none has any. */
+  @Nullable PageSet findSpillablePages(Predicate<PageSet> filter) {
     PageSet largest = null;
     for (PageSet pages : pageSets) {
-      if (pages.access == access
+      if (filter.test(pages)
           && pages.getResidentBytes() > (largest == null ? 0 : largest.getResidentBytes())) {
         largest = pages;
       }

@@ -69,6 +69,11 @@ public final class WordPages extends PageSet {
   }
 
   @Override
+  void setResidentWords(int pageIndex, long[] words) {
+    residentPages[pageIndex] = words;
+  }
+
+  @Override
   void resizeDirectory(int pageCount) {
     residentPages = Arrays.copyOf(residentPages, pageCount);
   }

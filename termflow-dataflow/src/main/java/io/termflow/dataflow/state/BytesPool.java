@@ -8,6 +8,9 @@ import io.termflow.dataflow.paging.BytePages;
 import io.termflow.dataflow.paging.PageSpace;
 import io.termflow.dataflow.paging.PagedLongArray;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +22,10 @@ public final class BytesPool {
   private static final int MIN_PAGE_BYTES = 256;
   private static final int MAX_PAGE_BYTES = 1 << 20;
   private static final int CODE_CACHE_SIZE = 1024;
+
+  /** A collision in the cache of codes copies a value again, unless it is longer than this. */
+  private static final int MAX_REPEATED_VALUE_BYTES = 256;
+
   private static final int FREE = -1;
   private static final int WINDOW_SIZE = 128;
 
@@ -140,15 +147,22 @@ public final class BytesPool {
     int[] codes = new int[count];
     int[] entryIds = new int[count];
     int[] offsets = new int[count + 2];
+    Map<Integer, Integer> longValueCodes = new HashMap<>();
     int entryCount = 0;
     for (int row = 0; row < count; row++) {
       if (nulls == null || !nulls[row]) {
         int id = (int) ids[row];
         int code = cachedCodes[id & (CODE_CACHE_SIZE - 1)];
         if (code >= entryCount || entryIds[code] != id) {
-          code = entryCount++;
-          entryIds[code] = id;
-          offsets[entryCount] = offsets[code] + getLength(id);
+          int length = getLength(id);
+          code = entryCount;
+          if (length > MAX_REPEATED_VALUE_BYTES) {
+            code = Objects.requireNonNullElse(longValueCodes.putIfAbsent(id, code), code);
+          }
+          if (code == entryCount) {
+            entryIds[code] = id;
+            offsets[++entryCount] = Math.addExact(offsets[code], length);
+          }
           cachedCodes[id & (CODE_CACHE_SIZE - 1)] = code;
         }
         codes[row] = code;

@@ -9,6 +9,7 @@ import io.termflow.core.codec.DiskFormat;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes and applies the chunks of one task. A chunk is a format version, the number of its sweep
@@ -21,6 +22,7 @@ import java.util.List;
  */
 final class CheckpointChain {
   private static final int TARGET_CHUNK_BYTES = 128 * 1024;
+  private static final int PARTIAL_DELTA_BYTES = 2 << 20;
 
   /** The cost of storing and fetching one more chunk, which keeps small tables' chains short. */
   private static final int CHUNK_OVERHEAD_CELLS = 2048;
@@ -43,6 +45,7 @@ final class CheckpointChain {
   private long chainLength;
   private long earlierSweepCellCount;
   private long totalChunkBytes;
+  private long pendingChunkBytes;
   private boolean hasChanges;
   private int nextTableIndex;
   private ByteReader openChunk = new ByteReader(new byte[0]);
@@ -94,14 +97,24 @@ final class CheckpointChain {
     return true;
   }
 
+  /** Returns the finished chunks of an incomplete delta once they are large; otherwise null. */
+  @Nullable StateDelta pollPartialDelta() {
+    return pendingChunkBytes < PARTIAL_DELTA_BYTES ? null : takeChunks(false);
+  }
+
   StateDelta takeDelta() {
+    return takeChunks(hasChanges);
+  }
+
+  private StateDelta takeChunks(boolean canFinishSweep) {
     chainLength += chunks.size();
     sweepChunkCount += chunks.size();
-    if (hasChanges) {
+    if (canFinishSweep) {
       finishSweepIfComplete();
     }
     StateDelta delta = new StateDelta(List.copyOf(chunks), chainLength);
     chunks.clear();
+    pendingChunkBytes = 0;
     return delta;
   }
 
@@ -117,6 +130,7 @@ final class CheckpointChain {
     sweepChunkCount = position.sweepChunkCount;
     chainLength = position.chainLength;
     chunks.clear();
+    pendingChunkBytes = 0;
     output.truncate(0);
   }
 
@@ -193,6 +207,7 @@ final class CheckpointChain {
     System.arraycopy(output.getBuffer(), 0, bytes, header.getLength(), output.getLength());
     chunks.add(new StateDelta.Chunk(isResultChunk, bytes));
     totalChunkBytes += bytes.length;
+    pendingChunkBytes += bytes.length;
     output.truncate(0);
   }
 }

@@ -1,5 +1,7 @@
 package io.termflow.dataflow.state;
 
+import static java.util.Objects.requireNonNull;
+
 import io.termflow.core.Checks;
 import io.termflow.dataflow.paging.PageSet;
 import io.termflow.dataflow.paging.PageSpace;
@@ -13,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * small fraction of it.
  */
 final class HashIndex {
-  private static final int SEGMENT_BITS = 8;
+  static final int SEGMENT_BITS = 8;
 
   /** The pages of this many slots stay in the TLB between their prefetch and their use. */
   private static final int WINDOW_SIZE = 128;
@@ -33,6 +35,8 @@ final class HashIndex {
   /** The directory of {@code pages}, in which a spilled segment is null. */
   private long[] @Nullable [] segments = {};
 
+  private final WordPages summaries;
+  private @Nullable SpilledSegment[] spilledSegments = {};
   private int segmentMask;
   private int[] segmentSizes = new int[1];
   private int entryCount;
@@ -43,12 +47,17 @@ final class HashIndex {
 
   HashIndex(PageSpace space) {
     pages = new WordPages(space, PageSet.Access.UNIFORM, 1);
+    pages.setLoadListener(this::closeSpilledSegment);
+    summaries = new WordPages(space, PageSet.Access.CONSTANT, 1);
     replaceSegments(1, MIN_SLOT_COUNT);
   }
 
   /** Returns the first id with {@code hash}, or -1. */
   int findFirst(int hash) {
-    return findFrom(hash >>> SEGMENT_BITS, hash);
+    long[] slots = segments[hash & segmentMask];
+    return slots != null
+        ? findFrom(slots, hash >>> SEGMENT_BITS, hash)
+        : getSpilledSegment(hash).findFirst(hash);
   }
 
   /**
@@ -89,7 +98,10 @@ final class HashIndex {
 
   /** Returns the id with {@code hash} that follows {@code id}, or -1. */
   int findNext(int hash, int id) {
-    return findFrom(findSlot(hash, id) + 1, hash);
+    long[] slots = segments[hash & segmentMask];
+    return slots != null
+        ? findFrom(slots, findSlot(slots, hash, id) + 1, hash)
+        : getSpilledSegment(hash).findNext(hash, id);
   }
 
   /**
@@ -107,36 +119,45 @@ final class HashIndex {
       reserveEntries(entryCount);
     }
     int segment = hash & segmentMask;
-    int length = getLength(segments[segment], segment);
+    long[] slots = segments[segment];
+    int length = slots != null ? slots.length : pages.getWordCount(segment);
     if (++segmentSizes[segment] > getCapacity(length, segment)) {
-      growSegment(segment, length * 2);
+      slots = growSegment(segment, length * 2);
     }
-    storeEntry(segment, createEntry(hash, id));
+    if (slots != null) {
+      storeEntry(slots, createEntry(hash, id));
+    } else {
+      getSpilledSegment(hash).insertId(hash, id);
+    }
   }
 
   void replaceId(int hash, int oldId, int newId) {
-    int segment = hash & segmentMask;
-    setSlot(segments[segment], segment, findSlot(hash, oldId), createEntry(hash, newId));
+    long[] slots = segments[hash & segmentMask];
+    if (slots != null) {
+      slots[findSlot(slots, hash, oldId)] = createEntry(hash, newId);
+    } else {
+      getSpilledSegment(hash).replaceId(hash, oldId, newId);
+    }
   }
 
   /** Removes an entry and shifts its successors back, so that no tombstones accumulate. */
   void removeId(int hash, int id) {
     int segment = hash & segmentMask;
     long[] slots = segments[segment];
-    int mask = getLength(slots, segment) - 1;
-    int gap = findSlot(hash, id);
-    for (int slot = (gap + 1) & mask; ; slot = (slot + 1) & mask) {
-      long entry = getSlot(slots, segment, slot);
-      if (entry == 0) {
-        break;
+    if (slots == null) {
+      getSpilledSegment(hash).removeId(hash, id);
+    } else {
+      int mask = slots.length - 1;
+      int gap = findSlot(slots, hash, id);
+      for (int slot = (gap + 1) & mask; slots[slot] != 0; slot = (slot + 1) & mask) {
+        int homeSlot = (int) (slots[slot] >>> (Integer.SIZE + SEGMENT_BITS));
+        if (((slot - homeSlot) & mask) >= ((slot - gap) & mask)) {
+          slots[gap] = slots[slot];
+          gap = slot;
+        }
       }
-      int homeSlot = (int) (entry >>> (Integer.SIZE + SEGMENT_BITS));
-      if (((slot - homeSlot) & mask) >= ((slot - gap) & mask)) {
-        setSlot(slots, segment, gap, entry);
-        gap = slot;
-      }
+      slots[gap] = 0;
     }
-    setSlot(slots, segment, gap, 0);
     segmentSizes[segment]--;
     entryCount--;
   }
@@ -184,7 +205,7 @@ final class HashIndex {
     for (int segment = 0; segment <= segmentMask; segment++) {
       long[] slots = segments[segment];
       if (slots == null) {
-        pages.allocatePage(segment, pages.getWordCount(segment));
+        allocateSegment(segment, pages.getWordCount(segment));
       } else {
         Arrays.fill(slots, 0);
       }
@@ -195,6 +216,7 @@ final class HashIndex {
 
   void freePages() {
     pages.freeAllPages();
+    summaries.freeAllPages();
   }
 
   /**
@@ -206,6 +228,10 @@ final class HashIndex {
     if (segmentMask == 0) {
       return length <= 1 << 14 ? length / 4 : length / 8 * 5;
     }
+    return getSegmentCapacity(length, segment);
+  }
+
+  static int getSegmentCapacity(int length, int segment) {
     return length / 2 + (int) (((long) length * segment) >> (SEGMENT_BITS + 2));
   }
 
@@ -218,7 +244,8 @@ final class HashIndex {
   }
 
   private void replaceSegments(int segmentCount, int length) {
-    pages.freeAllPages();
+    freePages();
+    spilledSegments = new SpilledSegment[segmentCount];
     for (int segment = segmentCount - 1; segment >= 0; segment--) {
       pages.allocatePage(segment, length);
     }
@@ -227,13 +254,37 @@ final class HashIndex {
     segmentSizes = new int[segmentCount];
   }
 
-  private void growSegment(int segment, int length) {
-    long[] oldSlots = readSegment(segment);
-    pages.allocatePage(segment, length);
+  private long[] growSegment(int segment, int length) {
+    long[] oldSlots = segmentSizes[segment] == 0 ? new long[0] : readSegment(segment);
+    long[] grown = allocateSegment(segment, length);
     for (long entry : oldSlots) {
       if (entry != 0) {
-        storeEntry(segment, entry);
+        storeEntry(grown, entry);
       }
+    }
+    return grown;
+  }
+
+  private long[] allocateSegment(int segment, int length) {
+    closeSpilledSegment(segment);
+    pages.allocatePage(segment, length);
+    return requireNonNull(segments[segment]);
+  }
+
+  private SpilledSegment getSpilledSegment(int hash) {
+    int segment = hash & segmentMask;
+    SpilledSegment spilled = spilledSegments[segment];
+    if (spilled == null) {
+      spilled = spilledSegments[segment] = new SpilledSegment(pages, segment, summaries);
+    }
+    return spilled;
+  }
+
+  private void closeSpilledSegment(int segment) {
+    SpilledSegment spilled = spilledSegments[segment];
+    if (spilled != null) {
+      spilled.close();
+      spilledSegments[segment] = null;
     }
   }
 
@@ -241,6 +292,7 @@ final class HashIndex {
   private long[] readSegment(int segment) {
     long[] slots = segments[segment];
     if (slots == null) {
+      closeSpilledSegment(segment);
       slots = new long[pages.getWordCount(segment)];
       Arrays.setAll(slots, slot -> pages.getSpilledWord(segment, slot));
     }
@@ -270,59 +322,38 @@ final class HashIndex {
     return (-((entry >>> Integer.SIZE) ^ Integer.toUnsignedLong(hash)) & -(long) (int) entry) >> 63;
   }
 
-  private static long createEntry(int hash, int id) {
+  static int getHash(long entry) {
+    return (int) (entry >>> Integer.SIZE);
+  }
+
+  static long createEntry(int hash, int id) {
     return (long) hash << Integer.SIZE | (id + 1);
   }
 
-  private int findFrom(int startSlot, int hash) {
-    int segment = hash & segmentMask;
-    long[] slots = segments[segment];
-    int mask = getLength(slots, segment) - 1;
+  private static int findFrom(long[] slots, int startSlot, int hash) {
     for (int slot = startSlot; ; slot++) {
-      long entry = getSlot(slots, segment, slot & mask);
+      long entry = slots[slot & (slots.length - 1)];
       if ((int) (entry >>> Integer.SIZE) == hash || entry == 0) {
         return (int) entry - 1;
       }
     }
   }
 
-  private int findSlot(int hash, int id) {
-    int segment = hash & segmentMask;
-    long[] slots = segments[segment];
-    int mask = getLength(slots, segment) - 1;
-    long expectedEntry = createEntry(hash, id);
-    for (int slot = (hash >>> SEGMENT_BITS) & mask; ; slot = (slot + 1) & mask) {
-      long entry = getSlot(slots, segment, slot);
-      if (entry == expectedEntry) {
-        return slot;
-      }
-      Checks.checkState(entry != 0, "the hash index lacks the entry of a live row");
+  private static int findSlot(long[] slots, int hash, int id) {
+    long entry = createEntry(hash, id);
+    int mask = slots.length - 1;
+    int slot = (hash >>> SEGMENT_BITS) & mask;
+    for (; slots[slot] != entry; slot = (slot + 1) & mask) {
+      Checks.checkState(slots[slot] != 0, "the hash index lacks the entry of a live row");
     }
+    return slot;
   }
 
-  private void storeEntry(int segment, long entry) {
-    long[] slots = segments[segment];
-    int mask = getLength(slots, segment) - 1;
+  private static void storeEntry(long[] slots, long entry) {
     int slot = (int) (entry >>> (Integer.SIZE + SEGMENT_BITS));
-    while (getSlot(slots, segment, slot & mask) != 0) {
+    while (slots[slot & (slots.length - 1)] != 0) {
       slot++;
     }
-    setSlot(slots, segment, slot & mask, entry);
-  }
-
-  private int getLength(long @Nullable [] slots, int segment) {
-    return slots != null ? slots.length : pages.getWordCount(segment);
-  }
-
-  private long getSlot(long @Nullable [] slots, int segment, int slot) {
-    return slots != null ? slots[slot] : pages.getSpilledWord(segment, slot);
-  }
-
-  private void setSlot(long @Nullable [] slots, int segment, int slot, long entry) {
-    if (slots != null) {
-      slots[slot] = entry;
-    } else {
-      pages.setSpilledWord(segment, slot, entry);
-    }
+    slots[slot & (slots.length - 1)] = entry;
   }
 }

@@ -6,6 +6,7 @@ import io.termflow.dataflow.paging.PageSpace;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** All tables of one task, with their checkpoints and restores. */
 public final class StateStore {
@@ -180,6 +181,11 @@ public final class StateStore {
   /** Does a part of the checkpoint; returns true when {@link #takeDelta} may be called. */
   public boolean runCheckpointStep() {
     return chain.writeStep() && pool.collectGarbage();
+  }
+
+  /** See {@code TaskProgram.pollPartialDelta}. */
+  public @Nullable StateDelta pollPartialDelta() {
+    return chain.pollPartialDelta();
   }
 
   public StateDelta takeDelta() {

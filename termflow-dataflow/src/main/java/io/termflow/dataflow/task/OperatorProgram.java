@@ -197,6 +197,11 @@ final class OperatorProgram implements TaskProgram {
   }
 
   @Override
+  public @Nullable StateDelta pollPartialDelta() {
+    return state.pollPartialDelta();
+  }
+
+  @Override
   public StateDelta takeDelta() {
     checkPhase(Phase.COMPLETE, "takeDelta");
     phase = Phase.IDLE;

@@ -103,7 +103,13 @@ public interface TaskProgram {
 
   boolean isEpochComplete();
 
-  /** Returns what changed in the completed epoch. */
+  /**
+   * Returns the next 2 MiB or so of the running epoch's delta, or null if less is ready. Calling it
+   * after each step keeps a large delta from accumulating in memory.
+   */
+  @Nullable StateDelta pollPartialDelta();
+
+  /** Returns what changed in the completed epoch, except for its partial deltas. */
   StateDelta takeDelta();
 
   /** Returns the size of state and result, in memory or spilled. */

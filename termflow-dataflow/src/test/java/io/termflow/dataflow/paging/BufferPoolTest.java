@@ -59,17 +59,31 @@ class BufferPoolTest {
     assertEquals(warmReadCount, pool.getStatistics().readBlockCount());
   }
 
+  @Test
+  void pagesReturnToMemoryWhenAllFit() {
+    appendIndexes(space, array, LIMIT_WORDS / 8 * 5);
+    PageSpace other = pool.createSpace();
+    appendIndexes(other, new PagedLongArray(other), LIMIT_WORDS / 2);
+    assertTrue(space.getSpilledBytes() > 0);
+    other.releaseSpace();
+    for (int step = 0; step < 100; step++) {
+      space.enforceLimit(0);
+    }
+    assertEquals(0, space.getSpilledBytes());
+    assertIndexes();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 7, 512, 700})
   void pinnedRecordSurvivesTheEvictionOfAllOtherBlocks(int recordWordCount) {
     WordPages pages = new WordPages(space, PageSet.Access.CLUSTERED, recordWordCount);
-    pages.allocatePage(0, 100 * recordWordCount);
+    pages.allocatePage(0, 3000 * recordWordCount);
     appendIndexes(space, array, 4 * LIMIT_WORDS);
-    long[] block = pages.pinBlock(0, 99 * recordWordCount);
+    long[] block = pages.pinBlock(0, 2999 * recordWordCount);
     assertIndexes();
-    block[pages.getBlockOffset(99 * recordWordCount) + recordWordCount - 1] = 5;
+    block[pages.getBlockOffset(2999 * recordWordCount) + recordWordCount - 1] = 5;
     assertIndexes();
-    assertEquals(5, pages.getWord(0, 100 * recordWordCount - 1));
+    assertEquals(5, pages.getWord(0, 3000 * recordWordCount - 1));
   }
 
   @Test

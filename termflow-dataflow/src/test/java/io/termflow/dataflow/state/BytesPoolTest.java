@@ -13,6 +13,16 @@ import org.junit.jupiter.api.Test;
 
 class BytesPoolTest {
   @Test
+  void copiesLongValuesOnceAlthoughTheirCodesCollide() {
+    BytesPool pool = new BytesPool(PageSpace.createResidentSpace());
+    for (int id = 0; id <= 1024; id++) {
+      assertEquals(id, pool.findId(new byte[1000 + id], 0, 1000 + id, true));
+    }
+    long[] ids = {0, 1024, 0, 1024};
+    assertArrayEquals(new int[] {0, 1, 0, 1}, pool.createVector(ids, null, ids.length).codes());
+  }
+
+  @Test
   void keepsValuesAndBoundsMemoryWhileFewOfEachPageSurvive() {
     Random random = new Random(1);
     BytesPool pool = new BytesPool(PageSpace.createResidentSpace());

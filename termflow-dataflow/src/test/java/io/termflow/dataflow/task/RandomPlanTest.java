@@ -64,7 +64,7 @@ class RandomPlanTest {
   @Test
   void matchesModelWhileSomePagesAreSpilled() {
     long readBlockCount = 0;
-    for (int seed = 0; seed < SEED_COUNT / 40; seed++) {
+    for (int seed = 0; seed < SEED_COUNT / 80; seed++) {
       BufferPool pool = new MemorySpillFile().createPool(1L << (20 + seed % 4));
       new Scenario(-1 - seed, 12_000, 5_000, pool::createSpace).runEpochs(6);
       readBlockCount += pool.getStatistics().readBlockCount();

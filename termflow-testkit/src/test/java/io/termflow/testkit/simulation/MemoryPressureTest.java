@@ -147,8 +147,7 @@ class MemoryPressureTest {
       cluster.runFor(Math.min(500, remainingMillis));
       workers.forEach(
           (nodeId, worker) -> {
-            long stateBytes =
-                listPrograms(worker).stream().mapToLong(TaskProgram::getStateBytes).sum();
+            long stateBytes = RetentionCheck.measureResidentBytes(worker);
             assertTrue(
                 stateBytes <= MEMORY_BYTES, nodeId + " has " + stateBytes + " bytes of state");
           });

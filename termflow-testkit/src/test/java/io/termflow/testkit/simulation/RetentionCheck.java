@@ -3,6 +3,7 @@ package io.termflow.testkit.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.termflow.dataflow.paging.PageSpace;
 import io.termflow.protocol.message.CatalogMessage.SetParallelism;
 import io.termflow.simulation.SimulatedCluster;
 import io.termflow.worker.WorkerNode;
@@ -29,6 +30,7 @@ final class RetentionCheck {
   private static final Set<String> VIEW_CLASS_NAMES =
       Set.of(
           "Task",
+          "PageSpace",
           "TaskChannels",
           "ChannelBatch",
           "ChannelBarrier",
@@ -75,6 +77,19 @@ final class RetentionCheck {
           retainedClassNames.retainAll(VIEW_CLASS_NAMES);
           assertEquals(Set.of(), retainedClassNames, name + " keeps objects of dropped views");
         });
+  }
+
+  /** Returns the reachable state that is in memory, whether or not a pool accounts for it. */
+  static long measureResidentBytes(WorkerNode worker) {
+    long byteCount = 0;
+    for (Object object : listReachableObjects(worker)) {
+      if (object instanceof PageSpace space) {
+        byteCount += space.getPageBytes() - space.getSpilledBytes() + space.getUnpagedBytes();
+      } else if (object.getClass().getName().endsWith(".paging.Frame")) {
+        byteCount += 4096;
+      }
+    }
+    return byteCount;
   }
 
   /** Follows the fields of the product's objects, and the elements of collections. */

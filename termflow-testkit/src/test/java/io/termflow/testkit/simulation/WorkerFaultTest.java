@@ -1,11 +1,11 @@
 package io.termflow.testkit.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.coordinator.CoordinatorNode;
 import io.termflow.core.SqlState;
-import io.termflow.dataflow.paging.BufferPool;
 import io.termflow.dataflow.paging.PageSpace;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.result.ResultStore;
@@ -126,15 +126,9 @@ class WorkerFaultTest {
   /** Returns the most memory that the tasks and loaded results of one worker occupy. */
   private long measureMaxStateBytes() {
     return workers.values().stream()
-        .mapToLong(WorkerFaultTest::measureStateBytes)
+        .mapToLong(RetentionCheck::measureResidentBytes)
         .max()
         .orElseThrow();
-  }
-
-  private static long measureStateBytes(WorkerNode worker) {
-    return RetentionCheck.listReachableObjects(worker).stream()
-        .mapToLong(object -> object instanceof BufferPool pool ? pool.getUsedBytes() : 0)
-        .sum();
   }
 
   /**
@@ -207,7 +201,7 @@ class WorkerFaultTest {
     holder.setMemoryBytes(heapBytes);
     startWorker(holder);
     cluster.runFor(10_000);
-    long stateBytes = measureStateBytes(workers.get(holder.getName()));
+    long stateBytes = RetentionCheck.measureResidentBytes(workers.get(holder.getName()));
     assertTrue(
         stateBytes > 0 && stateBytes <= heapBytes * 0.65,
         stateBytes + " bytes in a heap of " + heapBytes);
@@ -310,6 +304,30 @@ class WorkerFaultTest {
     }
 
     assertEquals(20, history.getReadCount());
+    checkViewCommitsAndIsCorrect();
+  }
+
+  @Test
+  void viewOfThreeTimesAllMemoryStaysExactAcrossKills() {
+    cluster.setStandbyThresholdBytes(0);
+    startCluster(3, Workload.PADDED_SHAPE);
+    long heapBytes = 1 << 20;
+    restartWorkers(heapBytes);
+    writer.setLargeStatementCount(1);
+    while (getStatus().stateBytes() < 3 * workers.size() * heapBytes) {
+      assertNotEquals(ViewState.SUSPENDED, getStatus().state());
+      cluster.runFor(250);
+    }
+    for (int round = 0; round < 3; round++) {
+      cluster.runFor(5000);
+      ViewStatus before = getStatus();
+      SimulatedMachine owner = cluster.getMachine(before.taskNodeIds().getFirst());
+      owner.killProcess();
+      cluster.runFor(2000);
+      assertTrue(getEpoch().committed().term() > before.term(), getStatus().toString());
+      assertTrue(measureMaxStateBytes() <= heapBytes * 0.65);
+      startWorker(owner);
+    }
     checkViewCommitsAndIsCorrect();
   }
 

@@ -36,6 +36,7 @@ public final class CheckpointWriter {
   private final ChainRepair repair;
   private final Queue<PendingDelta> pendingDeltas = new ArrayDeque<>();
   private long nextSequence;
+  private long pendingBytes;
 
   /** The deltas follow {@code continuedRanges}, which is empty if they start a new chain. */
   public CheckpointWriter(
@@ -80,6 +81,7 @@ public final class CheckpointWriter {
             onLocalFailure);
     pendingDeltas.add(new PendingDelta(upload, nextSequence, delta, stateBytes, onDurable));
     nextSequence += delta.chunks().size();
+    pendingBytes += delta.countBytes();
     upload.start();
     reportDurableDeltas();
   }
@@ -88,6 +90,10 @@ public final class CheckpointWriter {
     holders.setPolicy(policy);
     pendingDeltas.forEach(pending -> pending.upload().sendCopies());
     reportDurableDeltas();
+  }
+
+  public long countPendingBytes() {
+    return pendingBytes;
   }
 
   public boolean isWriting() {
@@ -114,6 +120,7 @@ public final class CheckpointWriter {
     while (!pendingDeltas.isEmpty() && pendingDeltas.element().upload().isStored()) {
       PendingDelta durable = pendingDeltas.remove();
       durable.upload().cancel();
+      pendingBytes -= durable.delta().countBytes();
       chain.addChunks(
           task.term(),
           durable.firstSequence(),

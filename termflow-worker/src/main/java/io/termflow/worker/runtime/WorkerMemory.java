@@ -45,6 +45,11 @@ public final class WorkerMemory {
     return budget;
   }
 
+  /** Returns the size of a task's unstored deltas above which it waits for their holders. */
+  public long getMaxUploadBytes() {
+    return memoryBytes / 32;
+  }
+
   public long getStateLimitBytes() {
     return MemoryShares.getStateLimitBytes(memoryBytes);
   }
