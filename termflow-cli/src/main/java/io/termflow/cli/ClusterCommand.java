@@ -6,6 +6,7 @@ import io.termflow.cli.cluster.LocalCluster;
 import io.termflow.cli.cluster.NodeProcess;
 import io.termflow.cli.cluster.Ports;
 import io.termflow.cli.cluster.Readiness;
+import io.termflow.cli.node.NodeResources;
 import io.termflow.protocol.runtime.NodeConfig.Role;
 import io.termflow.protocol.system.Credentials;
 import java.io.IOException;
@@ -100,6 +101,24 @@ final class ClusterCommand {
             "Require TLS and passwords, with the output of termflow credentials create. Default: the saved directory, or none.")
     @Nullable Path credentialsDirectory;
 
+    @Option(
+        names = "--memory",
+        split = ",",
+        paramLabel = "ROLE=SIZE",
+        showDefaultValue = picocli.CommandLine.Help.Visibility.NEVER,
+        description =
+            "The memory of each node of a role, as in worker=2GB,log=4GB. Default: the saved size, or a share of the machine.")
+    Map<Role, String> memorySizes = new HashMap<>();
+
+    @Option(
+        names = "--disk",
+        split = ",",
+        paramLabel = "ROLE=SIZE",
+        showDefaultValue = picocli.CommandLine.Help.Visibility.NEVER,
+        description =
+            "The disk space of each node of a role. Default: the saved size, or what the file system has free.")
+    Map<Role, String> diskSizes = new HashMap<>();
+
     @Override
     public Integer call() throws IOException {
       ClusterLayout layout;
@@ -123,6 +142,17 @@ final class ClusterCommand {
       }
       if (credentialsDirectory != null) {
         layout = layout.withCredentials(credentialsDirectory);
+      }
+      layout = layout.withResources(memorySizes, diskSizes);
+      long memoryBytes =
+          layout.nodes().stream()
+              .map(layout::getResources)
+              .mapToLong(NodeResources::memoryBytes)
+              .sum();
+      if (memoryBytes > NodeResources.getMachineMemoryBytes()) {
+        System.out.printf(
+            "The nodes may grow to %d MiB of memory, but the machine has %d MiB; --memory sets their sizes.%n",
+            memoryBytes >> 20, NodeResources.getMachineMemoryBytes() >> 20);
       }
       System.out.println("Starting " + layout.nodes().size() + " nodes.");
       LocalCluster.start(directory.path, layout);

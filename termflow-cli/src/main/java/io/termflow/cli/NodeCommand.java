@@ -2,6 +2,7 @@ package io.termflow.cli;
 
 import io.termflow.cli.cluster.Ports;
 import io.termflow.cli.node.NodeJvm;
+import io.termflow.cli.node.NodeResources;
 import io.termflow.protocol.model.LogGroups;
 import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.NodeConfig;
@@ -121,8 +122,22 @@ final class NodeCommand implements Callable<Integer> {
       names = "--machine-workers",
       paramLabel = "N",
       description =
-          "The number of workers on this machine, which sizes a worker's heap and compiler.")
+          "The number of workers on this machine, which sets a worker's default memory and its compiler.")
   int machineWorkerCount = 1;
+
+  @Option(
+      names = "--memory",
+      paramLabel = "SIZE",
+      description =
+          "The node's memory, such as 8GB. Default: its share of a machine or container that also runs one node of each other role.")
+  @Nullable String memorySize;
+
+  @Option(
+      names = "--disk",
+      paramLabel = "SIZE",
+      description =
+          "The limit of the node's directory, such as 200GB. Default: what the file system has free.")
+  @Nullable String diskSize;
 
   @Option(
       names = "--fault-injection",
@@ -150,6 +165,10 @@ final class NodeCommand implements Callable<Integer> {
         machineWorkerCount > 0,
         "--machine-workers is " + machineWorkerCount + "; it must be at least 1");
     LogGroups.checkServerCount(logServers.size());
+    NodeResources resources =
+        NodeResources.DEFAULT
+            .withOptions(memorySize, diskSize)
+            .withDefaultMemory(role, other -> other == Role.WORKER ? machineWorkerCount : 1);
     var config =
         new NodeConfig(
             clusterId,
@@ -178,7 +197,8 @@ final class NodeCommand implements Callable<Integer> {
           "system property termflow.command.file is not set; start the node with bin/termflow");
     }
     List<String> command =
-        NodeJvm.buildCommand(config, NodeJvm.getOwnClassPath(), machineWorkerCount, null);
+        NodeJvm.buildCommand(
+            config, resources, NodeJvm.getOwnClassPath(), machineWorkerCount, null);
     Files.writeString(Path.of(commandFile), String.join("\0", command) + "\0");
     return 0;
   }

@@ -172,7 +172,11 @@ class WorkerFailureTest {
         deploy ->
             deploy.task().viewId() == viewId
                 ? new TaskFailed(
-                    deploy.task(), FailureKind.MEMORY, SqlState.OUT_OF_MEMORY, "heap is full", null)
+                    deploy.task(),
+                    FailureKind.CAPACITY,
+                    SqlState.OUT_OF_MEMORY,
+                    "heap is full",
+                    null)
                 : null;
     simulation.runFor(10_000);
     ViewStatus view = cluster.getView(viewId);

@@ -139,6 +139,11 @@ public final class SimulatedDisk implements Disk {
   }
 
   @Override
+  public long getCapacityBytes() {
+    return capacityBytes;
+  }
+
+  @Override
   public long getFreeBytes() {
     return Math.max(0, capacityBytes - getUsedBytes());
   }

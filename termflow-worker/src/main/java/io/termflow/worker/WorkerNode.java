@@ -40,9 +40,11 @@ import io.termflow.worker.channel.ChannelGate;
 import io.termflow.worker.channel.ChannelHold;
 import io.termflow.worker.checkpoint.ChunkCopier;
 import io.termflow.worker.read.ResultServer;
+import io.termflow.worker.runtime.DiskReporter;
 import io.termflow.worker.runtime.DiskSpillFile;
 import io.termflow.worker.runtime.Peers;
 import io.termflow.worker.runtime.Scheduler;
+import io.termflow.worker.runtime.WorkerDisk;
 import io.termflow.worker.runtime.WorkerMemory;
 import io.termflow.worker.store.ChunkCollector;
 import io.termflow.worker.store.ChunkStore;
@@ -62,6 +64,7 @@ public final class WorkerNode {
   private final WorkerServices services;
   private final ChannelGate gate;
   private final ChunkStore store;
+  private final DiskReporter diskReporter;
   private final TaskManager tasks;
   private final ResultServer results;
   private @Nullable NodeSession session;
@@ -76,6 +79,7 @@ public final class WorkerNode {
     Peers peers = new Peers(loop, config.nodeId(), peerHandler);
     // The identity is checked first, so that the files of another node are never touched.
     NodeIdentity.loadNodeInfo(environment, environment.getSeedSource(), config.listenAddress());
+    WorkerDisk diskSpace = new WorkerDisk(loop, environment.getDisk());
     services =
         new WorkerServices(
             loop,
@@ -84,7 +88,7 @@ public final class WorkerNode {
                 loop,
                 environment.getMemoryBudget(),
                 environment.getMemoryBytes(),
-                new DiskSpillFile(environment.getDisk())),
+                new DiskSpillFile(environment.getDisk(), diskSpace)),
             peers,
             new RemoteLogClient(loop, coordinator),
             coordinator,
@@ -93,7 +97,8 @@ public final class WorkerNode {
             message -> requireNonNull(session).send(message),
             environment.getStandbyThresholdBytes());
     gate = new ChannelGate(loop);
-    store = new ChunkStore(loop, environment.getDisk());
+    store = new ChunkStore(loop, environment.getDisk(), diskSpace);
+    diskReporter = new DiskReporter(diskSpace, services.coordinatorOutput());
     tasks = new TaskManager(services, gate);
     results = new ResultServer(services, tasks, coordinator);
     Address address = environment.listen(List.of(new NodeEnvironment.Acceptor(loop, peerHandler)));
@@ -130,6 +135,7 @@ public final class WorkerNode {
       // The leader repeats the holds that still apply.
       hold.releaseAll();
       tasks.resendReports();
+      diskReporter.startSession(services.loop());
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.termflow.cli.cluster;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.cli.CommandException;
+import io.termflow.cli.node.NodeResources;
 import io.termflow.core.codec.DiskFormat;
 import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.NodeConfig;
@@ -16,6 +17,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +38,7 @@ public record ClusterLayout(
   /**
    * One node. {@code port} is a frontend's HTTP port, and 0 for a worker, which selects a free one.
    */
-  public record Node(String id, Role role, String hostId, int port) {}
+  public record Node(String id, Role role, String hostId, int port, NodeResources resources) {}
 
   public ClusterLayout {
     long maximumPort = 65536 - nodes.stream().filter(node -> node.role() == Role.FRONTEND).count();
@@ -62,7 +64,8 @@ public record ClusterLayout(
                 role.name().toLowerCase(Locale.ROOT) + "-" + index,
                 role,
                 "host-" + index % size.hostCount(),
-                nodePortCount > 0 ? nextPort : 0));
+                nodePortCount > 0 ? nextPort : 0,
+                NodeResources.DEFAULT));
         nextPort += nodePortCount;
       }
     }
@@ -86,7 +89,11 @@ public record ClusterLayout(
                           fields[1],
                           Role.valueOf(fields[2]),
                           fields[3],
-                          Integer.parseInt(fields[4])))
+                          Integer.parseInt(fields[4]),
+                          fields.length == 5
+                              ? NodeResources.DEFAULT
+                              : new NodeResources(
+                                  Long.parseLong(fields[5]), Long.parseLong(fields[6]))))
               .toList();
       return new ClusterLayout(
           lines.get(1)[1],
@@ -123,7 +130,14 @@ public record ClusterLayout(
     nodes.forEach(
         node ->
             lines.add(
-                "node " + node.id() + " " + node.role() + " " + node.hostId() + " " + node.port()));
+                "node %s %s %s %s %s %s"
+                    .formatted(
+                        node.id(),
+                        node.role(),
+                        node.hostId(),
+                        node.port(),
+                        node.resources().memoryBytes(),
+                        node.resources().diskBytes())));
     Path temporary = file.resolveSibling(file.getFileName() + ".new");
     Files.write(
         temporary,
@@ -176,10 +190,35 @@ public record ClusterLayout(
                             node.id(),
                             node.role(),
                             node.hostId(),
-                            httpPort + frontends.indexOf(node))
+                            httpPort + frontends.indexOf(node),
+                            node.resources())
                         : node)
             .toList(),
         credentialsDirectory);
+  }
+
+  /** Returns the same nodes, with the values of {@code --memory} and {@code --disk} by role. */
+  public ClusterLayout withResources(Map<Role, String> memory, Map<Role, String> disk) {
+    return new ClusterLayout(
+        clusterId,
+        sqlPort,
+        isFaultInjectionEnabled,
+        nodes.stream()
+            .map(
+                node ->
+                    new Node(
+                        node.id,
+                        node.role,
+                        node.hostId,
+                        node.port,
+                        node.resources.withOptions(memory.get(node.role), disk.get(node.role))))
+            .toList(),
+        credentialsDirectory);
+  }
+
+  /** Returns the node's settings, with its share of this machine as the default memory. */
+  public NodeResources getResources(Node node) {
+    return node.resources.withDefaultMemory(node.role, role -> getNodes(role).size());
   }
 
   public String getDashboardUrl(Node frontend) {

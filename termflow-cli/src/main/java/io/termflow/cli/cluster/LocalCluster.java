@@ -223,6 +223,7 @@ public final class LocalCluster {
     command.addAll(
         NodeJvm.buildCommand(
             createConfig(node),
+            layout.getResources(node),
             readClassPath(),
             layout.getNodes(Role.WORKER).size(),
             Files.exists(getWorkerCache()) ? getWorkerCache() : null));

@@ -2,6 +2,7 @@ package io.termflow.cli.cluster;
 
 import io.termflow.cli.CommandException;
 import io.termflow.cli.node.NodeJvm;
+import io.termflow.cli.node.NodeResources;
 import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.protocol.runtime.NodeConfig.Role;
 import java.io.IOException;
@@ -32,7 +33,7 @@ final class WorkerCacheTrainer {
         ClusterLayout.create(new ClusterSize(1, 1, 1, 1, 1), Ports.findFreeRange(1), false);
     NodeConfig config =
         layout.createConfig(
-            new ClusterLayout.Node("training", Role.WORKER, "training", 0),
+            new ClusterLayout.Node("training", Role.WORKER, "training", 0, NodeResources.DEFAULT),
             directory.resolve("training"));
     Process worker =
         new ProcessBuilder(NodeJvm.buildTrainingCommand(config, classPath, workerCount, cacheFile))

@@ -1,11 +1,10 @@
 package io.termflow.cli.node;
 
-import com.sun.management.OperatingSystemMXBean;
 import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.protocol.runtime.NodeConfig.Role;
 import io.termflow.protocol.system.ProcessInspector;
+import io.termflow.protocol.system.SystemEnvironment;
 import java.io.File;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -56,7 +55,11 @@ public final class NodeJvm {
    * @param workerCache the output of {@link #buildTrainingCommand}, if there is one
    */
   public static List<String> buildCommand(
-      NodeConfig config, List<Path> classPath, int workerCount, @Nullable Path workerCache) {
+      NodeConfig config,
+      NodeResources resources,
+      List<Path> classPath,
+      int workerCount,
+      @Nullable Path workerCache) {
     // Relocating the cache to a random address would give every worker a private copy of it.
     List<String> cacheOptions =
         workerCache == null || config.role() != Role.WORKER
@@ -65,7 +68,7 @@ public final class NodeJvm {
                 "-XX:AOTCache=" + workerCache,
                 "-XX:+UnlockDiagnosticVMOptions",
                 "-XX:ArchiveRelocationMode=0");
-    return buildCommand(config, classPath, workerCount, cacheOptions, NodeMain.class);
+    return buildCommand(config, resources, classPath, workerCount, cacheOptions, NodeMain.class);
   }
 
   /** Returns the command that writes the workers' ahead-of-time cache to {@code workerCache}. */
@@ -73,6 +76,8 @@ public final class NodeJvm {
       NodeConfig config, List<Path> classPath, int workerCount, Path workerCache) {
     return buildCommand(
         config,
+        NodeResources.DEFAULT.withDefaultMemory(
+            Role.WORKER, role -> role == Role.WORKER ? workerCount : 1),
         classPath,
         workerCount,
         List.of("-XX:AOTCacheOutput=" + workerCache),
@@ -81,6 +86,7 @@ public final class NodeJvm {
 
   private static List<String> buildCommand(
       NodeConfig config,
+      NodeResources resources,
       List<Path> classPath,
       int workerCount,
       List<String> cacheOptions,
@@ -112,7 +118,10 @@ public final class NodeJvm {
     if (System.getProperty("os.name").equals("Linux")) {
       command.add("-XX:+UseTransparentHugePages");
     }
-    command.addAll(getResourceOptions(role, workerCount));
+    command.addAll(getResourceOptions(role, resources.memoryBytes() >> 20, workerCount));
+    if (resources.diskBytes() > 0) {
+      command.add("-D" + SystemEnvironment.DISK_BYTES_PROPERTY + "=" + resources.diskBytes());
+    }
     List<String> userOptions =
         Stream.of("TERMFLOW_JAVA_OPTIONS", "TERMFLOW_" + role + "_JAVA_OPTIONS")
             .flatMap(name -> Arrays.stream(System.getenv().getOrDefault(name, "").split("\\s+")))
@@ -143,22 +152,18 @@ public final class NodeJvm {
     return command;
   }
 
-  private static List<String> getResourceOptions(Role role, int workerCount) {
-    long memoryMib =
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+  private static List<String> getResourceOptions(Role role, long maximumMib, int workerCount) {
+    long memoryMib = NodeResources.getMachineMemoryBytes() >> 20;
     int processorCount = Runtime.getRuntime().availableProcessors();
     List<String> options = new ArrayList<>();
     long youngMib;
-    long maximumMib;
     if (role == Role.WORKER) {
-      // The young generations of all workers take at most an eighth of memory. Heap maximums
-      // overlap, because state is uneven and an untouched heap costs only address space.
+      // The young generations of all workers take at most an eighth of memory.
       youngMib =
           Math.clamp(
               memoryMib / 8 / workerCount,
               16,
               isOversubscribed(workerCount, processorCount) ? 64 : 384);
-      maximumMib = Math.clamp(memoryMib / 2 / workerCount, Math.min(6144, memoryMib / 2), 30720);
       options.addAll(
           List.of(
               "-XX:+UseSerialGC",
@@ -177,7 +182,6 @@ public final class NodeJvm {
     } else if (role == Role.LOG) {
       // Every cached block outlives a young collection, and copying them stopped all views for 200
       // ms.
-      maximumMib = Math.clamp(memoryMib / 8, 1024, 16384);
       return List.of(
           "-XX:+UseZGC",
           "-XX:ConcGCThreads=2",
@@ -186,7 +190,6 @@ public final class NodeJvm {
           "-Xmx" + maximumMib + "m");
     } else {
       youngMib = Math.clamp(memoryMib / (role == Role.COORDINATOR ? 512 : 128), 32, 1024);
-      maximumMib = Math.clamp(memoryMib / 8, 1024, 16384);
       options.addAll(
           List.of(
               "-XX:+UseParallelGC",
@@ -196,6 +199,7 @@ public final class NodeJvm {
         options.addAll(REDUCED_INLINING_OPTIONS);
       }
     }
+    youngMib = Math.min(youngMib, maximumMib / 5);
     options.addAll(
         List.of(
             "-Xmn" + youngMib + "m",

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -19,7 +20,9 @@ final class LocalClusterTest {
 
   @Test
   void layoutSurvivesWritingAndGivesEachRaftNodeTwoPorts() throws IOException {
-    ClusterLayout layout = ClusterLayout.create(new ClusterSize(7, 3, 3, 3, 2), 4566, true);
+    ClusterLayout layout =
+        ClusterLayout.create(new ClusterSize(7, 3, 3, 3, 2), 4566, true)
+            .withResources(Map.of(NodeConfig.Role.WORKER, "2g"), Map.of(NodeConfig.Role.LOG, "9g"));
     layout.write(directory.resolve("layout"));
     assertEquals(layout, LocalCluster.open(directory).getLayout());
     assertEquals(

@@ -264,7 +264,7 @@ final class ViewSupervisor {
                               + " is lost, and rebuilding it from the log failed: "
                           : "")
                       + failure.error()));
-      case MEMORY -> handleMemoryFailure(view, reporterId, failure);
+      case CAPACITY -> handleCapacityFailure(view, reporterId, failure);
       case CHECKPOINT_UNAVAILABLE -> {
         resetError =
             truncateText(
@@ -297,23 +297,23 @@ final class ViewSupervisor {
   }
 
   /** The worker is not at fault, so this does not count towards its quarantine. */
-  private void handleMemoryFailure(ViewRecord view, String reporterId, TaskFailed failure) {
+  private void handleCapacityFailure(ViewRecord view, String reporterId, TaskFailed failure) {
     avoidedIds.add(reporterId);
     demand.recordFailure(view, failure, context.clock().getMillis());
     if (demand.isBackingOff(context.clock().getMillis())) {
-      suspendForMemory(view, failure.error());
+      suspendForCapacity(view, failure.sqlState(), failure.error());
     }
   }
 
-  private void suspendForMemory(ViewRecord view, String cause) {
+  private void suspendForCapacity(ViewRecord view, SqlState sqlState, String cause) {
     // Other views can be placed in the memory that this one leaves.
     plannedMembers = List.of();
     suspendView(
         view,
-        SqlState.OUT_OF_MEMORY,
-        "the view does not fit the workers' memory ("
+        sqlState,
+        "the view does not fit the workers ("
             + cause
-            + "); add workers or memory, or drop a view");
+            + "); add workers, memory or disk space, or drop a view");
   }
 
   private void suspendView(ViewRecord view, SqlState sqlState, String error) {
@@ -370,7 +370,10 @@ final class ViewSupervisor {
     } else if (view.isWaitingForCapacity()) {
       return;
     } else if (placer.hasWorkers()) {
-      suspendForMemory(view, (view.getStateBytes() >> 20) + " MiB are committed; " + resetCause);
+      suspendForCapacity(
+          view,
+          SqlState.OUT_OF_MEMORY,
+          (view.getStateBytes() >> 20) + " MiB are committed; " + resetCause);
     } else {
       deferPlacement(view, "no worker is alive");
     }

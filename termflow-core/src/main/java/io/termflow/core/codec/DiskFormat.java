@@ -9,7 +9,7 @@ import io.termflow.core.TermflowException;
  * records that it encodes with {@link RecordCodec}. See docs/disk-formats.md before changing one.
  */
 public enum DiskFormat {
-  CLUSTER_LAYOUT(2, 2),
+  CLUSTER_LAYOUT(2, 3),
   NODE_IDENTITY(1, 1),
   COORDINATOR_POSITION(2, 2),
   RAFT_STORAGE(1, 1),

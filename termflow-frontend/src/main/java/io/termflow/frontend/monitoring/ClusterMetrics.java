@@ -17,6 +17,8 @@ import io.termflow.protocol.message.Request;
 import io.termflow.protocol.message.StatusMessage.ClusterProgress;
 import io.termflow.protocol.message.StatusMessage.DiskUsage;
 import io.termflow.protocol.message.StatusMessage.GetDiskUsage;
+import io.termflow.protocol.message.StatusMessage.GetProcessUsage;
+import io.termflow.protocol.message.StatusMessage.ProcessUsage;
 import io.termflow.protocol.message.StatusMessage.ViewProgress;
 import io.termflow.protocol.runtime.NodeConfig;
 import java.time.Duration;
@@ -37,7 +39,10 @@ import org.jspecify.annotations.Nullable;
 final class ClusterMetrics {
   private static final Duration NODE_POLL_INTERVAL = Duration.ofSeconds(10);
 
-  private record NodeReports(Map<String, DiskUsage> disks, Map<String, Refusals> refusals) {}
+  private record NodeReports(
+      Map<String, DiskUsage> disks,
+      Map<String, Refusals> refusals,
+      Map<String, ProcessUsage> usages) {}
 
   private final ClusterProbe probe;
   private final CachedValue<ClusterProgress> progress;
@@ -53,7 +58,8 @@ final class ClusterMetrics {
                 new NodeReports(
                     pollNodes(
                         Set.of(NodeConfig.Role.WORKER, NodeConfig.Role.LOG), new GetDiskUsage()),
-                    pollNodes(Set.of(NodeConfig.Role.WORKER), new GetRefusals())));
+                    pollNodes(Set.of(NodeConfig.Role.WORKER), new GetRefusals()),
+                    pollNodes(Set.of(NodeConfig.Role.values()), new GetProcessUsage())));
   }
 
   void collectMetrics(MetricSet metrics) {
@@ -160,7 +166,7 @@ final class ClusterMetrics {
   private void addNodeMetrics(MetricSet metrics, ClusterStatus status) {
     NodeReports reports =
         Objects.requireNonNullElse(
-            findValue(nodeReports::getValue), new NodeReports(Map.of(), Map.of()));
+            findValue(nodeReports::getValue), new NodeReports(Map.of(), Map.of(), Map.of()));
     for (NodeStatus nodeStatus : status.nodes()) {
       NodeInfo node = nodeStatus.node();
       String[] labels = {
@@ -171,6 +177,31 @@ final class ClusterMetrics {
           "0 if the coordinator has declared the node dead",
           nodeStatus.state() == NodeState.DEAD ? 0 : 1,
           labels);
+      ProcessUsage usage = reports.usages().get(node.nodeId());
+      if (usage != null) {
+        metrics.addGauge(
+            "node_memory_resident_bytes",
+            "Resident memory of the node's process",
+            (double) usage.memoryBytes(),
+            labels);
+        metrics.addGauge(
+            "node_memory_budget_bytes",
+            "Memory that the node's consumers may reserve",
+            (double) usage.budgetBytes(),
+            labels);
+        usage
+            .reservedBytes()
+            .forEach(
+                (consumer, byteCount) ->
+                    metrics.addGauge(
+                        "node_memory_reserved_bytes",
+                        "Part of the memory budget that a consumer holds",
+                        (double) byteCount,
+                        "node",
+                        node.nodeId(),
+                        "consumer",
+                        consumer));
+      }
       DiskUsage disk = reports.disks().get(node.nodeId());
       if (disk != null) {
         metrics.addGauge(
@@ -180,7 +211,7 @@ final class ClusterMetrics {
             labels);
         metrics.addGauge(
             "node_disk_free_bytes",
-            "Free space of the node's file system",
+            "Free space of the node's file system, within its disk setting",
             (double) disk.freeBytes(),
             labels);
       }

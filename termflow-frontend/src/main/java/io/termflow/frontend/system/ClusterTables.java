@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -75,7 +76,13 @@ final class ClusterTables {
               SCHEMA,
               "node_usage",
               "node_id, role, host_id, pid bigint, cpu_ms bigint, memory_bytes bigint, sent_bytes bigint, interface_sent_bytes bigint",
-              ClusterTables::listUsage),
+              snapshot ->
+                  listUsage(snapshot, (node, usage) -> Stream.of(describeUsage(node, usage)))),
+          define(
+              SCHEMA,
+              "memory_usage",
+              "node_id, role, consumer, reserved_bytes bigint, budget_bytes bigint",
+              snapshot -> listUsage(snapshot, ClusterTables::listReservations)),
           define(
               SCHEMA,
               "view_usage",
@@ -115,7 +122,8 @@ final class ClusterTables {
         .mapToObj(task -> createRow(view.name(), view.term(), task, view.taskNodeIds().get(task)));
   }
 
-  private static Stream<List<?>> listUsage(SystemSnapshot snapshot) {
+  private static Stream<List<?>> listUsage(
+      SystemSnapshot snapshot, BiFunction<NodeInfo, ProcessUsage, Stream<List<?>>> rowFactory) {
     List<NodeInfo> nodes =
         snapshot.getStatus().nodes().stream()
             .filter(status -> status.state() != NodeState.DEAD)
@@ -126,7 +134,20 @@ final class ClusterTables {
         .boxed()
         .flatMap(
             index ->
-                usages.get(index).stream().map(usage -> describeUsage(nodes.get(index), usage)));
+                usages.get(index).stream()
+                    .flatMap(usage -> rowFactory.apply(nodes.get(index), usage)));
+  }
+
+  private static Stream<List<?>> listReservations(NodeInfo node, ProcessUsage usage) {
+    return usage.reservedBytes().entrySet().stream()
+        .map(
+            entry ->
+                createRow(
+                    node.nodeId(),
+                    node.role().name().toLowerCase(Locale.ROOT),
+                    entry.getKey(),
+                    entry.getValue(),
+                    usage.budgetBytes()));
   }
 
   private static List<?> describeUsage(NodeInfo node, ProcessUsage usage) {

@@ -48,6 +48,7 @@ final class MonitoringServerTest {
             "termflow_view_reset_duration_seconds{view=\"view_7\"} 1.5",
             "termflow_view_resets_total{view=\"view_7\"} 1.0",
             "termflow_channel_refusals_total{node=\"worker-0\",reason=\"stale_term\"} 5.0",
+            "termflow_node_memory_reserved_bytes{consumer=\"tasks\",node=\"worker-0\"} 40.0",
             "termflow_node_up{host=\"host-7\",node=\"worker-7\",role=\"worker\"} 0.0")) {
       assertTrue(lines.contains(expected), expected);
     }

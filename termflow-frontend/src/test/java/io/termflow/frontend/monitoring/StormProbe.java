@@ -18,8 +18,10 @@ import io.termflow.protocol.message.StatusMessage.AwaitedExchange;
 import io.termflow.protocol.message.StatusMessage.ClusterProgress;
 import io.termflow.protocol.message.StatusMessage.DiskUsage;
 import io.termflow.protocol.message.StatusMessage.GetDiskUsage;
+import io.termflow.protocol.message.StatusMessage.GetProcessUsage;
 import io.termflow.protocol.message.StatusMessage.GetTaskActivity;
 import io.termflow.protocol.message.StatusMessage.OpenBarrier;
+import io.termflow.protocol.message.StatusMessage.ProcessUsage;
 import io.termflow.protocol.message.StatusMessage.TaskActivity;
 import io.termflow.protocol.message.StatusMessage.TaskPhase;
 import io.termflow.protocol.message.StatusMessage.ViewProgress;
@@ -193,6 +195,8 @@ final class StormProbe implements ClusterProbe {
                             TaskPhase.AWAITING_EXCHANGE,
                             new AwaitedExchange(2 - index, List.of(1 - index)));
                     case GetDiskUsage _ -> new DiskUsage(100, 900);
+                    case GetProcessUsage _ ->
+                        new ProcessUsage(1, 700, 0, 0, 500, Map.of("tasks", 40L));
                     default ->
                         new Refusals(
                             List.of(

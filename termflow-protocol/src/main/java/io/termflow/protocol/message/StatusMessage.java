@@ -64,13 +64,20 @@ public sealed interface StatusMessage extends Message {
   record GetProcessUsage() implements StatusMessage, Request<ProcessUsage> {}
 
   /**
-   * Totals since the process or its machine started, except for {@code memoryBytes}.
+   * Totals since the process or its machine started, except for the memory.
    *
    * @param memoryBytes the resident memory that no file backs
    * @param sentBytes the messages to other nodes, without Raft traffic
    * @param interfaceSentBytes all traffic of the network interface on which the node answers
+   * @param reservedBytes by consumer, the use of the memory budget of {@code budgetBytes}
    */
-  record ProcessUsage(long cpuMillis, long memoryBytes, long sentBytes, long interfaceSentBytes)
+  record ProcessUsage(
+      long cpuMillis,
+      long memoryBytes,
+      long sentBytes,
+      long interfaceSentBytes,
+      long budgetBytes,
+      Map<String, Long> reservedBytes)
       implements StatusMessage {}
 
   /** To a worker or log server. */

@@ -116,6 +116,9 @@ public sealed interface TaskMessage extends Message {
    */
   record TaskProgress(TaskId task) implements TaskMessage {}
 
+  /** The space that the worker's checkpoints and spilled pages may still take; can be negative. */
+  record AvailableDisk(long byteCount) implements TaskMessage {}
+
   enum FailureKind {
     /** The query fails on its data: suspend the view. */
     QUERY,
@@ -123,9 +126,9 @@ public sealed interface TaskMessage extends Message {
     PEER_UNREACHABLE,
     /** No reachable holder has a chunk of the restored epoch. */
     CHECKPOINT_UNAVAILABLE,
-    /** The task does not fit beside the other tasks of its worker, or exhausted the heap. */
-    MEMORY,
-    /** A failure of this worker, such as a full disk: reset, preferably elsewhere. */
+    /** The task does not fit its worker's memory or disk. */
+    CAPACITY,
+    /** A failure of this worker, such as a disk error: reset, preferably elsewhere. */
     WORKER
   }
 

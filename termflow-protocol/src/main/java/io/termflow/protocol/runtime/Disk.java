@@ -41,7 +41,11 @@ public interface Disk {
 
   void syncDirectory(String directory);
 
+  /** Returns the free space of the file system, or less if the node has a disk setting. */
   long getFreeBytes();
+
+  /** Returns the size of the file system, or the node's disk setting if that is less. */
+  long getCapacityBytes();
 
   /** Returns the total size of the files. */
   long getUsedBytes();

@@ -65,7 +65,7 @@ public abstract class FramedConnection implements Connection {
 
   /** A transport without a process of its own reports no usage. */
   protected CompletableFuture<ProcessUsage> measureUsage() {
-    return CompletableFuture.completedFuture(new ProcessUsage(0, 0, 0, 0));
+    return CompletableFuture.completedFuture(new ProcessUsage(0, 0, 0, 0, 0, Map.of()));
   }
 
   protected abstract void transmitFrame(ByteWriter frame);

@@ -26,8 +26,15 @@ public final class FileSystemDisk implements Disk {
   }
 
   private final Path root;
+  private final long limitBytes;
 
   public FileSystemDisk(Path root) {
+    this(root, Long.MAX_VALUE);
+  }
+
+  /** {@code limitBytes} bounds the free space that is reported; the writers must respect that. */
+  public FileSystemDisk(Path root, long limitBytes) {
+    this.limitBytes = limitBytes;
     this.root = root;
   }
 
@@ -87,7 +94,15 @@ public final class FileSystemDisk implements Disk {
 
   @Override
   public long getFreeBytes() {
-    return root.toFile().getUsableSpace();
+    long freeBytes = root.toFile().getUsableSpace();
+    return limitBytes == Long.MAX_VALUE
+        ? freeBytes
+        : Math.clamp(limitBytes - getUsedBytes(), 0, freeBytes);
+  }
+
+  @Override
+  public long getCapacityBytes() {
+    return Math.min(limitBytes, root.toFile().getTotalSpace());
   }
 
   @Override

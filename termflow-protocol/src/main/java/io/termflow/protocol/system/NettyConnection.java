@@ -124,7 +124,8 @@ final class NettyConnection extends FramedConnection {
   @Override
   protected CompletableFuture<ProcessUsage> measureUsage() {
     var local = (InetSocketAddress) requireNonNull(channel).localAddress();
-    return loop.runBlocking(() -> ProcessMeter.measureUsage(local.getAddress()));
+    return loop.runBlocking(
+        () -> ProcessMeter.measureUsage(local.getAddress(), loop.getMemoryBudget()));
   }
 
   @Override

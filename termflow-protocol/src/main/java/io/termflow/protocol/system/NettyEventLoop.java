@@ -22,6 +22,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.termflow.core.TermflowException;
+import io.termflow.core.budget.Budget;
 import io.termflow.core.codec.ByteWriter;
 import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.Connection;
@@ -222,6 +223,10 @@ final class NettyEventLoop implements EventLoop {
       buffer.truncate(0);
       receiveBuffers.push(buffer);
     }
+  }
+
+  Budget getMemoryBudget() {
+    return environment.getMemoryBudget();
   }
 
   void haltNode(Throwable cause) {

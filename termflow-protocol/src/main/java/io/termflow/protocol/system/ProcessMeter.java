@@ -1,5 +1,6 @@
 package io.termflow.protocol.system;
 
+import io.termflow.core.budget.Budget;
 import io.termflow.protocol.message.StatusMessage.ProcessUsage;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -21,14 +22,16 @@ final class ProcessMeter {
   }
 
   /** {@code localAddress} selects the network interface. */
-  static ProcessUsage measureUsage(InetAddress localAddress) {
+  static ProcessUsage measureUsage(InetAddress localAddress, Budget budget) {
     long cpuMillis =
         ProcessHandle.current().info().totalCpuDuration().map(Duration::toMillis).orElse(0L);
     return new ProcessUsage(
         cpuMillis,
         readNumber("/proc/self/status", "RssAnon:") * 1024,
         SENT_BYTES.sum(),
-        readInterfaceSentBytes(localAddress));
+        readInterfaceSentBytes(localAddress),
+        budget.getCapacityBytes(),
+        budget.getUsedBytesByConsumer());
   }
 
   private static long readInterfaceSentBytes(InetAddress localAddress) {

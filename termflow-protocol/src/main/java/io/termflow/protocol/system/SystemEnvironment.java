@@ -33,6 +33,9 @@ import org.slf4j.LoggerFactory;
 
 /** The real threads, sockets and directory of one node. It holds a lock on the directory. */
 public final class SystemEnvironment implements NodeEnvironment, AutoCloseable {
+  /** The system property with which the launcher passes the node's disk setting. */
+  public static final String DISK_BYTES_PROPERTY = "termflow.disk.bytes";
+
   private static final Logger LOGGER = LoggerFactory.getLogger(SystemEnvironment.class);
 
   private static final int MAX_ACCEPT_COUNT = 1024;
@@ -51,7 +54,10 @@ public final class SystemEnvironment implements NodeEnvironment, AutoCloseable {
   private SystemEnvironment(NodeConfig config, FileChannel lockFile, @Nullable NodeTls tls) {
     this.config = config;
     this.tls = tls;
-    this.disk = new FileSystemDisk(config.dataDirectory().toAbsolutePath());
+    this.disk =
+        new FileSystemDisk(
+            config.dataDirectory().toAbsolutePath(),
+            Long.getLong(DISK_BYTES_PROPERTY, Long.MAX_VALUE));
     this.lockFile = lockFile;
     memoryBudget = NodeEnvironment.createMemoryBudget(config, getMemoryBytes());
   }

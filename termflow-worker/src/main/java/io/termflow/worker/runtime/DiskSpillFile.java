@@ -1,7 +1,5 @@
 package io.termflow.worker.runtime;
 
-import io.termflow.core.SqlState;
-import io.termflow.core.TermflowException;
 import io.termflow.dataflow.paging.SpillFile;
 import io.termflow.protocol.runtime.Disk;
 import org.jspecify.annotations.Nullable;
@@ -12,11 +10,13 @@ public final class DiskSpillFile implements SpillFile {
   private static final long GROWTH_BYTES = 4 << 20;
 
   private final Disk disk;
+  private final WorkerDisk space;
   private Disk.@Nullable File file;
   private long allowedBytes;
 
   /** Deletes the file of the previous process. */
-  public DiskSpillFile(Disk disk) {
+  public DiskSpillFile(Disk disk, WorkerDisk space) {
+    this.space = space;
     this.disk = disk;
     disk.deleteFile(PATH);
   }
@@ -40,15 +40,11 @@ public final class DiskSpillFile implements SpillFile {
     allowedBytes = size;
   }
 
-  /** Leaves space for the checkpoints, which grow with the state and which every view needs. */
   private void allowGrowth(long size) {
-    long freeBytes = disk.getFreeBytes();
-    if (freeBytes < size / 2) {
-      throw new TermflowException(
-          SqlState.DISK_FULL,
-          "the state needs a spill file of %d MiB, but the worker's disk has only %d MiB free"
-              .formatted(size >> 20, freeBytes >> 20));
+    if (size - allowedBytes > space.getAvailableBytes()) {
+      throw space.createShortageError("the spill file");
     }
+    space.recordAllocation(size - allowedBytes);
     allowedBytes = size;
   }
 

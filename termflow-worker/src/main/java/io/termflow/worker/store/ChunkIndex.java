@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.termflow.protocol.message.TaskMessage.TaskId;
 import io.termflow.worker.store.SegmentFile.Location;
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +21,11 @@ final class ChunkIndex {
 
   private final Map<TaskId, NavigableMap<Long, Location>> chains = new LinkedHashMap<>();
   private final Map<SegmentFile, Long> liveBytes = new LinkedHashMap<>();
+  private final Map<Long, Long> bytesByView = new HashMap<>();
+
+  Map<Long, Long> getBytesByView() {
+    return Collections.unmodifiableMap(bytesByView);
+  }
 
   /** Returns the writers of the stored chunks. */
   List<TaskId> getWriters() {
@@ -66,10 +73,12 @@ final class ChunkIndex {
   }
 
   private void addLiveBytes(Location location, long sign) {
-    liveBytes.merge(
-        location.segment(),
-        sign * ((long) SegmentFile.RECORD_HEADER_BYTES + location.length()),
-        Long::sum);
+    long byteCount = sign * ((long) SegmentFile.RECORD_HEADER_BYTES + location.length());
+    liveBytes.merge(location.segment(), byteCount, Long::sum);
+    bytesByView.merge(
+        location.writer().viewId(),
+        byteCount,
+        (sum, added) -> sum + added == 0 ? null : sum + added);
   }
 
   /** Returns false if {@code location} was deleted or replaced since it was returned. */

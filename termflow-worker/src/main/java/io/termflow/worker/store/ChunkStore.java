@@ -1,5 +1,6 @@
 package io.termflow.worker.store;
 
+import io.termflow.core.TermflowException;
 import io.termflow.core.codec.ByteWriter;
 import io.termflow.dataflow.state.StateDelta;
 import io.termflow.protocol.message.CheckpointMessage.FetchChunks;
@@ -11,6 +12,7 @@ import io.termflow.protocol.message.StatusMessage.DiskUsage;
 import io.termflow.protocol.message.TaskMessage.TaskId;
 import io.termflow.protocol.runtime.Disk;
 import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.worker.runtime.WorkerDisk;
 import io.termflow.worker.store.SegmentFile.Location;
 import io.termflow.worker.store.SegmentFile.NamedChunk;
 import java.util.ArrayDeque;
@@ -58,6 +60,7 @@ public final class ChunkStore {
 
   private final EventLoop loop;
   private final Disk disk;
+  private final ChunkAdmission admission;
   private final ChunkIndex index = new ChunkIndex();
   private final Queue<SegmentFile> spareSegments = new ArrayDeque<>();
   private final Queue<PendingWrite> pendingWrites = new ArrayDeque<>();
@@ -75,7 +78,8 @@ public final class ChunkStore {
   private boolean isCompacting;
 
   /** Reads the existing files, so it blocks. */
-  public ChunkStore(EventLoop loop, Disk disk) {
+  public ChunkStore(EventLoop loop, Disk disk, WorkerDisk space) {
+    admission = new ChunkAdmission(space, index);
     this.loop = loop;
     this.disk = disk;
     List<String> names =
@@ -100,6 +104,14 @@ public final class ChunkStore {
     for (StateDelta.Chunk chunk : request.chunks()) {
       byteCount += chunk.bytes().length;
       chunks.add(new NamedChunk(request.writer(), request.firstSequence() + chunks.size(), chunk));
+    }
+    TermflowException refusal = admission.reserveBytes(request.writer().viewId(), byteCount);
+    if (refusal != null) {
+      return CompletableFuture.supplyAsync(
+          () -> {
+            throw refusal;
+          },
+          loop);
     }
     long nowMillis = loop.getMonotonicMillis();
     boolean isPartnerDue = deltaPredictor.recordWrite(request.writer(), nowMillis);

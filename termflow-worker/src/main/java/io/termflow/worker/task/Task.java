@@ -96,7 +96,9 @@ final class Task implements Scheduler.Job {
                 : List.of(),
             error ->
                 failTask(
-                    FailureKind.WORKER,
+                    error.getSqlState() == SqlState.DISK_FULL
+                        ? FailureKind.CAPACITY
+                        : FailureKind.WORKER,
                     new TermflowException(
                         error.getSqlState(), "cannot write a checkpoint: " + error.getMessage()),
                     null));
@@ -201,7 +203,7 @@ final class Task implements Scheduler.Job {
   /** Returns false if a failure may have interrupted an operation on the state. */
   boolean isStateIntact() {
     return failure == null
-        || (failure.kind() != FailureKind.QUERY && failure.kind() != FailureKind.MEMORY);
+        || (failure.kind() != FailureKind.QUERY && failure.kind() != FailureKind.CAPACITY);
   }
 
   void handleBarrier(Barrier barrier) {

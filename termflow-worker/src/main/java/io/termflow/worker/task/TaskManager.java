@@ -180,7 +180,7 @@ public final class TaskManager {
       refuseTask(
           new TaskFailed(
               id,
-              FailureKind.MEMORY,
+              FailureKind.CAPACITY,
               SqlState.OUT_OF_MEMORY,
               arbiter.describeShortage(expectedBytes, arbiter.countTaskBytes()),
               null,
@@ -263,7 +263,8 @@ public final class TaskManager {
     TaskId id = task.getDeployment().task();
     tasks.remove(id.viewId());
     task.getState().close();
-    task.failTask(FailureKind.MEMORY, new TermflowException(SqlState.OUT_OF_MEMORY, message), null);
+    task.failTask(
+        FailureKind.CAPACITY, new TermflowException(SqlState.OUT_OF_MEMORY, message), null);
     task.getMemory().close();
     fenceView(id.viewId(), id.term() + 1);
     removedTaskFailures.put(id.viewId(), requireNonNull(task.getFailure()));

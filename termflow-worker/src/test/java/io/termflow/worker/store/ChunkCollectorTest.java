@@ -18,6 +18,7 @@ import io.termflow.protocol.runtime.NodeConfig.Role;
 import io.termflow.simulation.SimulatedCluster;
 import io.termflow.simulation.SimulatedMachine;
 import io.termflow.simulation.SimulatedProcess;
+import io.termflow.worker.runtime.WorkerDisk;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -31,7 +32,8 @@ class ChunkCollectorTest {
   private final SimulatedCluster cluster = new SimulatedCluster(1, 1, 1);
   private final SimulatedMachine machine = cluster.addMachine("worker-0", Role.WORKER, "host-0");
   private final SimulatedProcess process = machine.startProcess();
-  private final ChunkStore store = new ChunkStore(process, machine.getDisk());
+  private final ChunkStore store =
+      new ChunkStore(process, machine.getDisk(), new WorkerDisk(process, machine.getDisk()));
   private CompletableFuture<NeededChunks> response =
       CompletableFuture.failedFuture(
           new TermflowException(SqlState.CANNOT_CONNECT_NOW, "no leader"));

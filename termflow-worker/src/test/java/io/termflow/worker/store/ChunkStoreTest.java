@@ -18,6 +18,8 @@ import io.termflow.protocol.runtime.Disk;
 import io.termflow.protocol.runtime.NodeConfig.Role;
 import io.termflow.simulation.SimulatedCluster;
 import io.termflow.simulation.SimulatedMachine;
+import io.termflow.simulation.SimulatedProcess;
+import io.termflow.worker.runtime.WorkerDisk;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Random;
@@ -39,7 +41,8 @@ class ChunkStoreTest {
   }
 
   private void startStore() {
-    store = new ChunkStore(machine.startProcess(), machine.getDisk());
+    SimulatedProcess process = machine.startProcess();
+    store = new ChunkStore(process, machine.getDisk(), new WorkerDisk(process, machine.getDisk()));
   }
 
   private static byte[] createPayload(long sequence, int maxLength) {
