@@ -20,7 +20,12 @@ import picocli.CommandLine.Parameters;
     description = "Generate further workloads, and time the interfaces that they do not use.",
     version = Commands.VERSION,
     mixinStandardHelpOptions = true,
-    subcommands = {WorkloadCommand.Generate.class, InterfacesCommand.class, FanOutCommand.class})
+    subcommands = {
+      WorkloadCommand.Generate.class,
+      InterfacesCommand.class,
+      FanOutCommand.class,
+      IngestCommand.class
+    })
 public final class WorkloadCommand {
   private static final int MAX_SIZE = 1000;
 
