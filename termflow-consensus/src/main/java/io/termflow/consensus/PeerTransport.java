@@ -66,6 +66,7 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
   private final Map<Integer, LogAppender> appenders = new ConcurrentHashMap<>();
   private final Set<Integer> appendingPeers = ConcurrentHashMap.newKeySet();
   private volatile RaftServer.@Nullable Division division;
+  private volatile boolean isSeeding;
 
   PeerTransport(
       GroupLayout layout, RaftLogFiles logFiles, VoteGuard guard, LeaderDiskMonitor diskMonitor)
@@ -75,6 +76,11 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
     this.guard = guard;
     listener = new PeerListener(layout);
     layout.getPeerIndexes().forEach(index -> clients.put(index, new PeerClient(layout, index)));
+  }
+
+  /** Set while this member starts the group from a {@link GroupSeed}. */
+  void setSeeding(boolean newIsSeeding) {
+    isSeeding = newIsSeeding;
   }
 
   Parameters createParameters() {
@@ -230,8 +236,11 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     checkVote(request);
     syncVote(request);
-    return RequestVoteReplyProto.parseFrom(
-        sendRequest(request.getServerRequest(), FrameKind.REQUEST_VOTE, request.toByteArray()));
+    RequestVoteReplyProto reply =
+        RequestVoteReplyProto.parseFrom(
+            sendRequest(request.getServerRequest(), FrameKind.REQUEST_VOTE, request.toByteArray()));
+    // Ratis ignores the vote of a member that reports an empty log, as all new members do.
+    return isSeeding ? reply.toBuilder().clearLastEntry().build() : reply;
   }
 
   @Override

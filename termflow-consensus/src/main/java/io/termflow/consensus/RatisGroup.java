@@ -69,6 +69,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
   private final ExecutorService submitter =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("raft-submit").factory());
   private volatile RaftServer.@Nullable Division division;
+  private volatile @Nullable GroupSeed seed;
   private volatile boolean isClosed;
   private volatile long openingMillis;
   private volatile boolean hasWaitingReads;
@@ -105,6 +106,10 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
     this.snapshotIntervalBytes = snapshotIntervalBytes;
     marker =
         new StorageMarker(environment.getDisk(), environment.getConfig().dataDirectory(), layout);
+    seed =
+        GroupSeed.isStored(environment.getDisk())
+            ? GroupSeed.readSeed(environment.getDisk())
+            : null;
     logFiles = new RaftLogFiles(marker.getGroupDirectory());
     guard =
         new VoteGuard(layout.getMemberCount(), marker.verifyStorage(), loop::getMonotonicMillis);
@@ -114,6 +119,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
     this.failureHandler = failureHandler;
     diskMonitor = new LeaderDiskMonitor(loop::getMonotonicMillis);
     transport = new PeerTransport(layout, logFiles, guard, diskMonitor);
+    transport.setSeeding(seed != null);
     stateMachine =
         new RatisStateMachine(loop, target, this, logFiles, snapshotIntervalBytes, appliedEntry);
   }
@@ -416,7 +422,21 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
   }
 
   @Override
+  public @Nullable GroupSeed getSeed() {
+    return seed;
+  }
+
+  @Override
   public void handleLeaderReady(long term) {
+    if (seed != null) {
+      seed = null;
+      transport.setSeeding(false);
+      loop.observe(
+          loop.runBlocking(
+              Executors.callable(() -> GroupSeed.deleteSeed(environment.getDisk()), true)),
+          _ -> {},
+          this::handleFailure);
+    }
     handleRoleChange();
     if (leaderTerm == 0 && isLeading(term)) {
       leaderTerm = term;

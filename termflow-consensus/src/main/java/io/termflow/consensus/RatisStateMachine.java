@@ -16,6 +16,7 @@ import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.exceptions.StateMachineException;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
@@ -36,7 +37,7 @@ final class RatisStateMachine extends BaseStateMachine {
   /** Counted per entry, so that small entries also lead to a snapshot. */
   private static final int ENTRY_OVERHEAD_BYTES = 2048;
 
-  /** What the group learns; all but the last two methods are called on the loop. */
+  /** What the group learns; all but the last three methods are called on the loop. */
   interface Listener {
     void handleEntryApplied(long term);
 
@@ -48,6 +49,9 @@ final class RatisStateMachine extends BaseStateMachine {
     boolean isSubmissionCurrent();
 
     void handleFailure(Throwable failure);
+
+    /** Returns null once the group has committed an entry, or if it began empty. */
+    @Nullable GroupSeed getSeed();
   }
 
   private final EventLoop loop;
@@ -110,6 +114,14 @@ final class RatisStateMachine extends BaseStateMachine {
       throws IOException {
     super.initialize(server, groupId, raftStorage);
     storage.init(raftStorage);
+    GroupSeed seed = listener.getSeed();
+    if (seed != null && storage.getLatestSnapshot() == null) {
+      raftStorage
+          .getMetadataFile()
+          .persist(RaftStorageMetadata.valueOf(seed.position.term(), null));
+      logFiles.syncVote();
+      SnapshotFiles.writeSnapshot(storage, seed.position, seed.state);
+    }
     SingleFileSnapshotInfo snapshot = storage.getLatestSnapshot();
     mayHaveSnapshot = snapshot != null;
     loadSnapshot(snapshot);

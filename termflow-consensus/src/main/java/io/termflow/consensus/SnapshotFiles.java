@@ -39,13 +39,7 @@ final class SnapshotFiles {
       throws IOException {
     Path path = storage.getSnapshotFile(position.term(), position.index()).toPath();
     Path temporaryPath = path.resolveSibling("snapshot-in-progress");
-    byte[] content =
-        ByteBuffer.allocate(HEADER_BYTES + state.length)
-            .putInt(DiskFormat.RAFT_SNAPSHOT.getVersion())
-            .putInt(computeChecksum(state))
-            .put(state)
-            .array();
-    Files.write(temporaryPath, content);
+    Files.write(temporaryPath, encodeContent(state));
     syncPath(temporaryPath);
     Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
     MD5Hash digest = MD5FileUtil.computeAndSaveMd5ForFile(path.toFile());
@@ -62,7 +56,19 @@ final class SnapshotFiles {
     syncPath(path);
     syncPath(directory);
     syncPath(requireNonNull(directory.getParent()));
-    ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(path));
+    return decodeContent(Files.readAllBytes(path), path.toString());
+  }
+
+  static byte[] encodeContent(byte[] state) {
+    return ByteBuffer.allocate(HEADER_BYTES + state.length)
+        .putInt(DiskFormat.RAFT_SNAPSHOT.getVersion())
+        .putInt(computeChecksum(state))
+        .put(state)
+        .array();
+  }
+
+  static byte[] decodeContent(byte[] bytes, String path) {
+    ByteBuffer content = ByteBuffer.wrap(bytes);
     if (content.remaining() >= HEADER_BYTES) {
       DiskFormat.RAFT_SNAPSHOT.checkVersion(content.getInt(), "snapshot " + path);
       byte[] state = Arrays.copyOfRange(content.array(), HEADER_BYTES, content.limit());

@@ -24,6 +24,7 @@ import org.slf4j.LoggerFactory;
  */
 final class StorageMarker {
   private static final Pattern VERSION_PATTERN = Pattern.compile("format (\\d{1,9})");
+  private static final String RAFT_DIRECTORY = "raft";
   private static final String IDENTITY_PATH = "raft-identity";
   private static final String RECOVERED_PATH = "raft-recovered";
   private static final String TEMPORARY_PATH = RECOVERED_PATH + ".tmp";
@@ -47,7 +48,7 @@ final class StorageMarker {
                 layout.selfIndex(),
                 layout.getMemberCount(),
                 layout.groupId());
-    if (!disk.exists(IDENTITY_PATH)) {
+    if (!disk.exists(IDENTITY_PATH) || (GroupSeed.isStored(disk) && isSingleMember(disk))) {
       disk.replaceFile(IDENTITY_PATH, identity.getBytes(StandardCharsets.UTF_8));
     }
     String storedIdentity = readText(IDENTITY_PATH);
@@ -65,12 +66,27 @@ final class StorageMarker {
               + storedIdentity
               + "), but this node is ("
               + identity
-              + "); the member count and order cannot change");
+              + "); the count and order of replicated members cannot change");
+    }
+  }
+
+  /** Returns whether {@code disk} has the storage of a group of one member. */
+  static boolean isSingleMember(Disk disk) {
+    return disk.exists(IDENTITY_PATH)
+        && new String(disk.readFile(IDENTITY_PATH), StandardCharsets.UTF_8)
+            .contains("member 0 of 1,");
+  }
+
+  /** Ratis would start every group in its directory, so the single member's log is moved aside. */
+  static void retireSingleMember(Disk disk) {
+    if (disk.exists(RAFT_DIRECTORY)) {
+      disk.renameFile(RAFT_DIRECTORY, RAFT_DIRECTORY + "-single");
+      disk.syncDirectory("");
     }
   }
 
   Path getRaftDirectory() {
-    return dataDirectory.resolve("raft");
+    return dataDirectory.resolve(RAFT_DIRECTORY);
   }
 
   /**

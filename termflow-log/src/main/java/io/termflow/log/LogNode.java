@@ -1,5 +1,6 @@
 package io.termflow.log;
 
+import io.termflow.consensus.GroupSeed;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.budget.Budget;
@@ -15,6 +16,7 @@ import io.termflow.protocol.client.LeaderClient;
 import io.termflow.protocol.client.NodeIdentity;
 import io.termflow.protocol.client.NodeSession;
 import io.termflow.protocol.message.MembershipMessage.LogStatus;
+import io.termflow.protocol.model.LogGroups;
 import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.ClusterClock;
 import io.termflow.protocol.runtime.ConsensusGroup;
@@ -112,20 +114,22 @@ public final class LogNode {
     return address;
   }
 
-  /** A single server's journal and a Raft log cannot replace each other. */
+  /** A single server can become a member of one replicated group, but not the reverse. */
   private static void checkServerCount(NodeEnvironment environment) {
     int serverCount = environment.getConfig().logServers().size();
     boolean hasJournal = LocalJournal.hasJournal(environment.getDisk());
-    if (serverCount > 1 && hasJournal) {
+    if (LogGroups.countGroups(environment.getConfig().logServers()) > 1 && hasJournal) {
       throw new TermflowException(
           SqlState.CONFIG_FILE_ERROR,
           "data directory "
               + environment.getConfig().dataDirectory()
               + " belongs to a single log server, but "
               + serverCount
-              + " log servers are configured");
+              + " log servers are configured; it can join a group of 3 or 5");
     }
-    if (serverCount <= 1 && !hasJournal && SegmentStores.hasPartitions(environment.getDisk())) {
+    if (serverCount <= 1
+        && (GroupSeed.isStored(environment.getDisk())
+            || (!hasJournal && SegmentStores.hasPartitions(environment.getDisk())))) {
       throw new TermflowException(
           SqlState.CONFIG_FILE_ERROR,
           "data directory "

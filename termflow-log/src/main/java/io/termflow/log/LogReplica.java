@@ -2,6 +2,7 @@ package io.termflow.log;
 
 import static java.util.Objects.requireNonNull;
 
+import io.termflow.consensus.GroupSeed;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.codec.DiskFormat;
@@ -101,6 +102,10 @@ final class LogReplica implements ConsensusGroup.StateMachine {
       group = new LocalJournal(environment, loop, this, limits.snapshotIntervalBytes());
       return;
     }
+    if (LocalJournal.hasJournal(getDisk())) {
+      loop.observe(convertJournal(), _ -> joinGroup(consensus, address), environment::halt);
+      return;
+    }
     peers = members.stream().filter(member -> !member.equals(address)).toList();
     recovery = new PeerRecovery(loop, stores, peers);
     group = consensus.joinGroup(environment, loop, members, this);
@@ -112,6 +117,22 @@ final class LogReplica implements ConsensusGroup.StateMachine {
                 : peers.stream()
                     .map(peer -> askProgress(connections.getConnection(peer)))
                     .toList());
+  }
+
+  /** Makes the state of a server that was the only one the seed of its replicated group. */
+  private CompletableFuture<?> convertJournal() {
+    CompletableFuture<?> seeded =
+        GroupSeed.isStored(getDisk())
+            ? CompletableFuture.completedFuture(Message.DONE)
+            : GroupSeed.createSeed(
+                getDisk(),
+                loop,
+                this,
+                () -> witness.requestAdmission(state.getEntryCount()),
+                recorder ->
+                    new LocalJournal(environment, loop, recorder, limits.snapshotIntervalBytes()));
+    return seeded.thenCompose(
+        _ -> stores.submitChange(() -> LocalJournal.deleteJournal(getDisk())));
   }
 
   GroupAssignment getAssignment() {

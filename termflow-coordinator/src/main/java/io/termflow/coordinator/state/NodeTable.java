@@ -124,7 +124,25 @@ public final class NodeTable {
     NodeInfo info = change.node();
     List<Address> addresses =
         change.logServers().isEmpty() ? List.of(info.address()) : change.logServers();
-    if (hasTables && !logServers.isEmpty() && addresses.size() != logServers.size()) {
+    boolean isReplicating =
+        logServers.size() == 1
+            && addresses.size() > 1
+            && LogGroups.countGroups(addresses) == 1
+            && addresses.containsAll(logServers);
+    if (hasTables && isReplicating && !logServers.contains(info.address())) {
+      throw new TermflowException(
+          SqlState.CANNOT_CONNECT_NOW,
+          "log server "
+              + info.nodeId()
+              + " waits until "
+              + logServers.getFirst()
+              + " is restarted with the log servers "
+              + addresses);
+    }
+    if (hasTables
+        && !isReplicating
+        && !logServers.isEmpty()
+        && addresses.size() != logServers.size()) {
       throw new TermflowException(
           SqlState.CONFIG_FILE_ERROR,
           "log server "

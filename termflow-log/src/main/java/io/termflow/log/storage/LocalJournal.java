@@ -58,6 +58,13 @@ public final class LocalJournal implements ConsensusGroup {
     return !disk.listFiles(JournalFiles.DIRECTORY).isEmpty();
   }
 
+  /** Deletes the files of a journal that is not in use, which blocks. */
+  public static void deleteJournal(Disk disk) {
+    disk.listFiles(JournalFiles.DIRECTORY)
+        .forEach(name -> disk.deleteFile(JournalFiles.DIRECTORY + "/" + name));
+    disk.syncDirectory(JournalFiles.DIRECTORY);
+  }
+
   @Override
   public CompletableFuture<?> appendEntry(long term, byte[] entry) {
     PendingEntry pendingEntry = new PendingEntry(entry, new CompletableFuture<>());
