@@ -38,6 +38,11 @@ public final class TemporaryMemory {
     }
   }
 
+  /** Runs a part of the current step, and then releases what that part reserved. */
+  public static <T> T runPart(Supplier<T> part) {
+    return CURRENT.isBound() ? runStep(CURRENT.get().account, part) : part.get();
+  }
+
   /** Precedes an allocation of {@code byteCount} bytes whose size depends on the data. */
   public static void reserveBytes(long byteCount) {
     if (CURRENT.isBound()) {

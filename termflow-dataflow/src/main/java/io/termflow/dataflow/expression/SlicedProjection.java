@@ -2,6 +2,7 @@ package io.termflow.dataflow.expression;
 
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Vector;
+import io.termflow.core.budget.TemporaryMemory;
 import io.termflow.dataflow.value.BatchTooLargeException;
 import java.util.List;
 
@@ -30,7 +31,11 @@ public final class SlicedProjection {
       Batch slice = input.slice(startRow, Math.min(input.rowCount(), startRow + maxRowCount));
       try {
         List<Vector> columns =
-            expressions.stream().map(expression -> expression.evaluate(slice, nowMicros)).toList();
+            TemporaryMemory.runPart(
+                () ->
+                    expressions.stream()
+                        .map(expression -> expression.evaluate(slice, nowMicros))
+                        .toList());
         startRow += slice.rowCount();
         return new Batch(slice.rowCount(), columns, slice.weights());
       } catch (BatchTooLargeException failure) {

@@ -6,7 +6,7 @@ import io.termflow.core.TermflowException;
 /** Bounds on computed values, which keep one expression from exhausting a worker's memory. */
 public final class Limits {
   public static final int MAX_VALUE_LENGTH = 16 << 20;
-  public static final int MAX_VECTOR_LENGTH = 64 << 20;
+  public static final int MAX_VECTOR_LENGTH = MAX_VALUE_LENGTH;
 
   private Limits() {}
 
