@@ -103,7 +103,8 @@ final class StateQueries {
                         state.getCatalog().getView(view.viewId()).name(),
                         view.state(),
                         view.term(),
-                        view.getCommittedEpoch(),
+                        view.getCommittedEpoch()
+                            + state.getCatalog().getView(view.viewId()).getEpochOffset(),
                         Math.max(0, wallMicros - views.getFreshMicros(view.viewId())) / 1000,
                         view.getStateBytes(),
                         ViewInputs.findError(state, view),

@@ -144,6 +144,21 @@ final class KafkaInputTest {
   }
 
   @Test
+  void recordsFollowAlteredColumnsAndTombstonesAreSkipped() throws Exception {
+    broker.createTopic("altered", 1);
+    createTable("altered", "id integer, note text NOT NULL", "json");
+    produceValues("altered", null, "{\"id\":1,\"note\":\"a\"}");
+    sql.waitForResult("TABLE altered", "1|a");
+    sql.execute("ALTER TABLE altered ADD speed integer, DROP note");
+    produceValues("altered", "{\"id\":2,\"speed\":80}");
+    sql.waitForResult("SELECT id, coalesce(speed, 0) FROM altered ORDER BY id", "1|0\n2|80");
+    assertEquals(
+        "0",
+        sql.execute("SELECT count(*) FROM termflow.kafka_errors WHERE table_name = 'altered'"));
+    sql.execute("DROP TABLE altered");
+  }
+
+  @Test
   void restoredTableKeepsExpiredRecordsAndContinuesAtItsPosition() throws Exception {
     String errors =
         "SELECT kind, first_offset FROM termflow.kafka_errors WHERE table_name = 'saved' ORDER BY 2";
@@ -231,7 +246,7 @@ final class KafkaInputTest {
     String rows = "SELECT id FROM gaps ORDER BY id";
     broker.createTopic("gaps", 1);
     createTable("gaps", "id integer", "csv");
-    produceValues("gaps", "0", null);
+    produceValues("gaps", "0", "x");
     sql.waitForResult(rows, "0");
     sql.waitForResult(
         "SELECT next_offset FROM termflow.kafka_partitions WHERE table_name = 'gaps'", "2");

@@ -25,6 +25,7 @@ import io.termflow.protocol.message.MembershipMessage.ResetStatus;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.PartitionRange;
+import io.termflow.protocol.model.Predecessor;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.model.WorkerEndpoint;
@@ -37,6 +38,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -330,16 +332,29 @@ public final class ClusterState {
         checkParallelism(parallelism);
         long relationId = catalog.createRelation(relation);
         if (relation instanceof Relation.View) {
-          views.put(relationId, ViewRecord.create(relationId, parallelism));
+          views.put(
+              relationId,
+              ViewRecord.create(
+                  relationId, parallelism == 0 ? findInheritedParallelism(relation) : parallelism));
         }
         return relationId;
       }
-      case DropRelations(List<Long> relationIds, boolean isCascade) -> {
-        catalog.dropRelations(relationIds, isCascade).forEach(id -> removeView(id, wallMicros));
-        resets.retainViews(
-            views.keySet().stream()
-                .map(id -> catalog.getView(id).name())
-                .collect(Collectors.toSet()));
+      case DropRelations(List<Long> relationIds, boolean isCascade) ->
+          removeViews(catalog.dropRelations(relationIds, isCascade), wallMicros);
+      case CatalogMessage.AlterSchema alteration -> {
+        String oldName = catalog.getRelation(alteration.relationId()).name();
+        Set<Long> droppedIds = catalog.alterSchema(alteration);
+        resets.renameView(oldName, alteration.name());
+        removeViews(droppedIds, wallMicros);
+      }
+      case CatalogMessage.ReplaceViews(Map<Long, Long> replacementIds) -> {
+        catalog.replaceViews(replacementIds, this::describePredecessor);
+        for (long id : replacementIds.values()) {
+          String name = catalog.getRelation(id).name();
+          resets.renameView(name, "");
+          resets.renameView(name + Relation.REPLACEMENT_SUFFIX, name);
+        }
+        removeViews(replacementIds.keySet(), wallMicros);
       }
       case SetRetention(long tableId, long retentionMillis) ->
           catalog.setRetention(tableId, retentionMillis);
@@ -361,6 +376,33 @@ public final class ClusterState {
       case CatalogMessage.RoleChange roleChange -> catalog.changeRoles(roleChange);
     }
     return 0;
+  }
+
+  /** A replacement keeps the parallelism that the user chose for its view. */
+  private int findInheritedParallelism(Relation view) {
+    Relation replaced =
+        view.isReplacement()
+            ? catalog.findRelation(view.name().replace(Relation.REPLACEMENT_SUFFIX, ""))
+            : null;
+    ViewRecord record = replaced == null ? null : views.get(replaced.id());
+    return record != null && record.isParallelismFixed() ? record.parallelism() : 0;
+  }
+
+  private Predecessor describePredecessor(Relation.View view) {
+    CommittedEpoch last = getView(view.id()).committed();
+    return last == null
+        ? new Predecessor(view.getFirstViewId(), view.getEpochOffset(), 0, List.of())
+        : new Predecessor(
+            view.getFirstViewId(),
+            view.getEpochOffset() + last.epoch(),
+            last.timeMicros(),
+            last.offsets());
+  }
+
+  private void removeViews(Set<Long> relationIds, long wallMicros) {
+    relationIds.forEach(id -> removeView(id, wallMicros));
+    resets.retainViews(
+        catalog.listRelations().stream().map(Relation::name).collect(Collectors.toSet()));
   }
 
   private static void checkParallelism(int parallelism) {

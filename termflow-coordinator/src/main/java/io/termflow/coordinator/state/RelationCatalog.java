@@ -4,8 +4,10 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.protocol.message.CatalogMessage;
+import io.termflow.protocol.model.InputBinding;
 import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.PartitionRange;
+import io.termflow.protocol.model.Predecessor;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.SqlRole;
 import java.util.List;
@@ -13,8 +15,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The replicated tables, views and roles. A method that throws has changed nothing. */
 public final class RelationCatalog {
@@ -82,16 +86,6 @@ public final class RelationCatalog {
         : List.of();
   }
 
-  /** Returns the relations that cannot be dropped while {@code relation} exists. */
-  private static List<Long> listDependencyIds(Relation relation) {
-    return switch (relation) {
-      case Relation.Table _ -> List.of();
-      case Relation.PlainView view -> view.inputIds();
-      case Relation.View view ->
-          Stream.concat(listInputIds(view).stream(), view.dependencyIds().stream()).toList();
-    };
-  }
-
   public Relation getRelation(long relationId) {
     Relation relation = relations.get(relationId);
     if (relation == null) {
@@ -101,12 +95,86 @@ public final class RelationCatalog {
     return relation;
   }
 
-  long createRelation(Relation template) {
-    if (relations.values().stream().anyMatch(other -> other.name().equals(template.name()))) {
+  private void checkNameIsFree(String name) {
+    if (findRelation(name) != null) {
       throw new TermflowException(
-          SqlState.DUPLICATE_TABLE, "relation \"" + template.name() + "\" already exists");
+          SqlState.DUPLICATE_TABLE, "relation \"" + name + "\" already exists");
     }
-    for (long inputId : listDependencyIds(template)) {
+  }
+
+  @Nullable Relation findRelation(String name) {
+    return relations.values().stream()
+        .filter(relation -> relation.name().equals(name))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** The dependents keep the names that their queries use. Returns the ids of the dropped views. */
+  Set<Long> alterSchema(CatalogMessage.AlterSchema change) {
+    Relation relation = getRelation(change.relationId());
+    if (version != change.expectedVersion()) {
+      throw createConflict(relation);
+    }
+    if (!change.name().equals(relation.name())) {
+      checkNameIsFree(change.name());
+    }
+    Set<Long> droppedIds = dropRelations(change.droppedViewIds(), true);
+    for (Relation dependent : listRelations()) {
+      if (dependent.listDependencyIds().contains(relation.id())) {
+        List<InputBinding> bindings = dependent.listBindingsWith(relation);
+        putRelation(
+            dependent instanceof Relation.View view
+                ? view.withInputBindings(bindings)
+                : ((Relation.PlainView) dependent).withInputBindings(bindings));
+      }
+    }
+    putRelation(
+        switch (relation) {
+          case Relation.Table table -> table.withSchema(change.name(), change.columns());
+          case Relation.PlainView view -> view.withSchema(change.name(), change.columns());
+          case Relation.View view ->
+              view.withSchema(change.name(), change.columns(), change.indexes());
+        });
+    return droppedIds;
+  }
+
+  /** Every dependent of a replaced view must be replaced too. */
+  void replaceViews(
+      Map<Long, Long> replacementIds, Function<Relation.View, Predecessor> describeView) {
+    replacementIds.forEach(
+        (replacedId, replacementId) -> {
+          getRelation(replacedId);
+          getRelation(replacementId);
+        });
+    for (Relation relation : relations.values()) {
+      for (long inputId : relation.listDependencyIds()) {
+        if (replacementIds.containsKey(inputId) && !replacementIds.containsKey(relation.id())) {
+          throw createConflict(getRelation(inputId));
+        }
+      }
+    }
+    replacementIds.forEach(
+        (replacedId, replacementId) -> {
+          String name = getRelation(replacedId).name();
+          Relation replacement = getRelation(replacementId);
+          putRelation(
+              replacement instanceof Relation.View view
+                  ? view.withSchema(name, view.columns(), view.indexes())
+                      .withPredecessor(describeView.apply(getView(replacedId)))
+                  : ((Relation.PlainView) replacement).withSchema(name, replacement.columns()));
+          relations.remove(replacedId);
+        });
+  }
+
+  private static TermflowException createConflict(Relation relation) {
+    return new TermflowException(
+        SqlState.WRITE_CONFLICT,
+        "could not change \"" + relation.name() + "\" due to a concurrent change of the catalog");
+  }
+
+  long createRelation(Relation template) {
+    checkNameIsFree(template.name());
+    for (long inputId : template.listDependencyIds()) {
       getRelation(inputId);
     }
     long id = ++lastRelationId;
@@ -124,7 +192,7 @@ public final class RelationCatalog {
     getRelation(viewId);
     view.inputIds().forEach(this::getRelation);
     for (Relation relation : Stream.concat(relations.values().stream(), Stream.of(view)).toList()) {
-      if (listDependencyIds(relation).contains(viewId)) {
+      if (relation.listDependencyIds().contains(viewId)) {
         throw TermflowException.createUnsupported(
             "replacing view \""
                 + view.name()
@@ -159,7 +227,7 @@ public final class RelationCatalog {
     relationIds.forEach(id -> droppedIds.add(getRelation(id).id()));
     // A view's id is above those of its inputs, so one ascending pass finds all dependents.
     for (Relation relation : relations.values()) {
-      for (long inputId : listDependencyIds(relation)) {
+      for (long inputId : relation.listDependencyIds()) {
         if (droppedIds.contains(inputId) && droppedIds.add(relation.id()) && !isCascade) {
           throw new TermflowException(
               SqlState.DEPENDENT_OBJECTS_STILL_EXIST,

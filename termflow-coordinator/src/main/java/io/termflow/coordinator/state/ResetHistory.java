@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,24 @@ final class ResetHistory {
   /** Removes the ended resets of dropped views, which a new view of the same name would inherit. */
   void retainViews(Set<String> viewNames) {
     ended.removeIf(reset -> !viewNames.contains(reset.viewName()));
+  }
+
+  void renameView(String oldName, String newName) {
+    UnaryOperator<ResetStatus> renameReset =
+        reset ->
+            reset.viewName().equals(oldName)
+                ? new ResetStatus(
+                    newName,
+                    reset.term(),
+                    reset.cause(),
+                    reset.startedMicros(),
+                    reset.finishedMicros(),
+                    reset.outcome())
+                : reset;
+    for (int count = ended.size(); count > 0; count--) {
+      ended.add(renameReset.apply(ended.remove()));
+    }
+    inProgress.replaceAll((_, reset) -> renameReset.apply(reset));
   }
 
   @Nullable ResetStatus findResetInProgress(long viewId) {

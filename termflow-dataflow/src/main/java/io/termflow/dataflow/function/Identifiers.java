@@ -4,7 +4,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 
 /** The function quote_ident. */
-final class Identifiers {
+public final class Identifiers {
   private static final Pattern PLAIN_NAME = Pattern.compile("[a-z_][a-z0-9_]*");
 
   /** The keywords that PostgreSQL reserves in at least one position. */
@@ -30,7 +30,7 @@ final class Identifiers {
 
   private Identifiers() {}
 
-  static String quoteIfNeeded(String name) {
+  public static String quoteIfNeeded(String name) {
     return PLAIN_NAME.matcher(name).matches() && !KEYWORDS.contains(name)
         ? name
         : '"' + name.replace("\"", "\"\"") + '"';

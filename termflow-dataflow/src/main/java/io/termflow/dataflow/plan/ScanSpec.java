@@ -1,5 +1,6 @@
 package io.termflow.dataflow.plan;
 
+import io.termflow.core.codec.Added;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,10 +12,25 @@ import org.jspecify.annotations.Nullable;
  * @param order with {@code limit}, on the relation's columns; empty in the plan of a view
  * @param limit the reader needs only the first rows in {@code order}; -1 for all
  * @param timeZone the time zone in which {@code filter} is evaluated
+ * @param indexes the columns of each index of a view that the read may use
  */
 public record ScanSpec(
     List<Integer> columns,
     @Nullable Expression filter,
     List<SortKey> order,
     long limit,
-    String timeZone) {}
+    String timeZone,
+    @Added List<List<Integer>> indexes) {
+  public ScanSpec(
+      List<Integer> columns,
+      @Nullable Expression filter,
+      List<SortKey> order,
+      long limit,
+      String timeZone) {
+    this(columns, filter, order, limit, timeZone, List.of());
+  }
+
+  public ScanSpec withIndexes(List<List<Integer>> newIndexes) {
+    return new ScanSpec(columns, filter, order, limit, timeZone, newIndexes);
+  }
+}

@@ -19,6 +19,17 @@ final class IndexLookup {
 
   /** Returns a superset of the matching row ids at {@code version}, or null if no index applies. */
   static int @Nullable [] findRows(ResultTable result, Expression filter, long version) {
+    Batch key = result.table().isKeyPartial() ? null : findKey(result, filter, result.keyColumns());
+    boolean isChainKey = key == null;
+    if (isChainKey && result.table().hasChains()) {
+      key = findKey(result, filter, result.readerColumns().subList(0, 1));
+    }
+    return key == null ? null : result.table().findCandidateRows(key, isChainKey, version);
+  }
+
+  /** Returns the one row of values that {@code filter} allows in {@code readerColumns}, or null. */
+  static @Nullable Batch findKey(
+      ResultTable result, Expression filter, List<Integer> readerColumns) {
     Map<Integer, Expression.Literal> literalsByReaderColumn = new HashMap<>();
     for (Expression conjunct : Expressions.splitConjuncts(filter)) {
       List<Expression> operands = Expressions.getArguments(conjunct);
@@ -30,14 +41,9 @@ final class IndexLookup {
         }
       }
     }
-    boolean isChainKey =
-        result.table().isKeyPartial()
-            || !literalsByReaderColumn.keySet().containsAll(result.keyColumns());
-    if (isChainKey && !result.table().hasChains()) {
-      return null;
-    }
+
     List<Vector> key = new ArrayList<>();
-    for (int column : isChainKey ? result.readerColumns().subList(0, 1) : result.keyColumns()) {
+    for (int column : readerColumns) {
       Expression.Literal literal = literalsByReaderColumn.get(column);
       if (literal == null) {
         return null;
@@ -46,7 +52,7 @@ final class IndexLookup {
       builder.appendValue(literal.value());
       key.add(builder.build());
     }
-    return result.table().findCandidateRows(new Batch(1, key, null), isChainKey, version);
+    return new Batch(1, key, null);
   }
 
   private static boolean isPhysicalEquality(DataType left, DataType right) {

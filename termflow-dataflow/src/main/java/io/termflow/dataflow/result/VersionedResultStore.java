@@ -2,10 +2,16 @@ package io.termflow.dataflow.result;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Batch;
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
+import io.termflow.dataflow.operator.ColumnLists;
+import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.ScanSpec;
+import io.termflow.dataflow.state.StateStore;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +27,12 @@ public final class VersionedResultStore implements ResultStore {
   /** In addition, an unbounded numeric is usually computed from a sum for each read. */
   private static final int NUMERIC_VALUE_WEIGHT = 12;
 
+  /** About an hour. It also ends the maintenance of an index that was dropped. */
+  private static final int MAX_UNUSED_INDEX_EPOCH_COUNT = 12_000;
+
   private final ResultTable result;
+  private final StateStore state;
+  private final Map<List<Integer>, SecondaryIndex> indexes = new LinkedHashMap<>();
   private final FirstRowsCache firstRowsCache;
   private final TreeMap<Long, Long> versionsByEpoch = new TreeMap<>();
   private final TreeMap<Long, Integer> cursorCountsByVersion = new TreeMap<>();
@@ -29,19 +40,30 @@ public final class VersionedResultStore implements ResultStore {
   /** Until this epoch, older versions are retained for the readers of changes. */
   private long extensionEndEpoch;
 
-  public VersionedResultStore(ResultTable result) {
+  public VersionedResultStore(ResultTable result, StateStore state) {
+    this.state = state;
     this.result = result;
     firstRowsCache = new FirstRowsCache(result);
   }
 
   /** Makes the table's last completed version readable as {@code epoch}. */
   public void publishEpoch(long epoch) {
-    versionsByEpoch.put(epoch, result.table().getUndoLog().getVersion());
+    long version = result.table().getUndoLog().getVersion();
+    for (SecondaryIndex index : indexes.values()) {
+      index.addVersion(getLatestVersion(), version, MAX_UNUSED_INDEX_EPOCH_COUNT);
+    }
+    versionsByEpoch.put(epoch, version);
+  }
+
+  private long getLatestVersion() {
+    return versionsByEpoch.lastEntry().getValue();
   }
 
   /** Discards the epochs that a rollback to {@code epoch} aborts. */
   public void discardEpochsAfter(long epoch) {
     versionsByEpoch.tailMap(epoch, false).clear();
+    // Their tables were dropped with the operators' transient ones.
+    indexes.clear();
   }
 
   @Override
@@ -70,7 +92,51 @@ public final class VersionedResultStore implements ResultStore {
 
   @Override
   public Cursor openCursor(long epoch, ScanSpec scan, RowSlice slice) {
-    return openVersion(getVersion(epoch), scan, slice, null);
+    long version = getVersion(epoch);
+    Expression filter = scan.filter();
+    for (List<Integer> columns : scan.indexes()) {
+      List<Integer> readerColumns = ColumnLists.selectItems(result.readerColumns(), columns);
+      Batch key =
+          filter == null || IndexLookup.findRows(result, filter, version) != null
+              ? null
+              : IndexLookup.findKey(result, filter, readerColumns);
+      if (key != null) {
+        return openIndexCursor(version, scan, slice, readerColumns, key);
+      }
+    }
+    return openVersion(version, scan, slice, null);
+  }
+
+  /** Completes the index in steps, and then reads only the rows that it finds. */
+  private Cursor openIndexCursor(
+      long version, ScanSpec scan, RowSlice slice, List<Integer> readerColumns, Batch key) {
+    return new Cursor() {
+      private Cursor rows = openVersion(version, scan, slice, new int[0]);
+      private boolean hasCandidates;
+
+      @Override
+      public @Nullable Batch readBatch() {
+        if (!hasCandidates) {
+          SecondaryIndex index =
+              indexes.computeIfAbsent(
+                  readerColumns, _ -> new SecondaryIndex(result, readerColumns, state));
+          if (!index.runBuildStep(getLatestVersion())) {
+            return Batch.fromRows(
+                ColumnLists.selectItems(result.types(), scan.columns()), List.of());
+          }
+          Cursor placeholder = rows;
+          rows = openVersion(version, scan, slice, index.findRows(key, version));
+          placeholder.close();
+          hasCandidates = true;
+        }
+        return rows.readBatch();
+      }
+
+      @Override
+      public void close() {
+        rows.close();
+      }
+    };
   }
 
   @Override

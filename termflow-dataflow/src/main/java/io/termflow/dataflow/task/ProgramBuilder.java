@@ -67,7 +67,7 @@ final class ProgramBuilder {
   }
 
   OperatorProgram buildProgram() {
-    return createProgram(new VersionedResultStore(buildResult()));
+    return createProgram(new VersionedResultStore(buildResult(), state));
   }
 
   private OperatorProgram createProgram(VersionedResultStore result) {

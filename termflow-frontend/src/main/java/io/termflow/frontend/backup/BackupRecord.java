@@ -1,8 +1,10 @@
 package io.termflow.frontend.backup;
 
 import io.termflow.core.batch.Batch;
+import io.termflow.core.codec.Added;
 import io.termflow.core.codec.StoredName;
 import io.termflow.protocol.message.LogMessage.ProducerPosition;
+import io.termflow.protocol.model.InputBinding;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.SqlRole;
 import java.util.List;
@@ -34,7 +36,10 @@ public sealed interface BackupRecord {
       List<Relation.ColumnDefinition> columns,
       String query,
       String timeZone,
-      boolean isMaterialized)
+      boolean isMaterialized,
+      @Added long id,
+      @Added List<InputBinding> inputBindings,
+      @Added List<Relation.Index> indexes)
       implements BackupRecord {}
 
   @StoredName("SavedRole")

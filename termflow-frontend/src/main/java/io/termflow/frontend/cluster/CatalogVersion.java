@@ -42,13 +42,7 @@ public final class CatalogVersion {
       shared.add(
           relation instanceof Relation.View view
                   && relationsById.get(view.id()) instanceof Relation.View previous
-              ? new Relation.View(
-                  view.id(),
-                  view.name(),
-                  view.columns(),
-                  view.query(),
-                  previous.plan(),
-                  view.dependencyIds())
+              ? view.withPlan(previous.plan())
               : relation);
     }
     return new CatalogVersion(snapshot.version(), List.copyOf(shared), snapshot.roles());

@@ -30,7 +30,7 @@ final class KafkaReader {
   private static final long MAX_BACKOFF_NANOS = 5_000_000_000L;
 
   private final ClusterGateway cluster;
-  private final Relation.Table table;
+  private volatile Relation.Table table;
   private final int readerIndex;
   private final Path connectionDirectory;
   private final AtomicLong errorCount = new AtomicLong();
@@ -66,6 +66,11 @@ final class KafkaReader {
 
   boolean isStopped() {
     return isStopped;
+  }
+
+  /** Sets the definition for the next session. */
+  void setTable(Relation.Table newTable) {
+    table = newTable;
   }
 
   ReaderStatus getStatus() {

@@ -3,8 +3,10 @@ package io.termflow.frontend.kafka;
 import io.termflow.core.Checks;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.cluster.ClusterGateway;
 import io.termflow.frontend.copy.RecordDecoder;
+import io.termflow.protocol.message.KafkaMessage.GetKafkaTables;
 import io.termflow.protocol.message.KafkaMessage.PartitionStatus;
 import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.Relation;
@@ -57,6 +59,8 @@ final class ReaderSession {
   private final Map<TopicPartition, PartitionWriter> writers = new LinkedHashMap<>();
   private final Map<TopicPartition, String> truncations = new HashMap<>();
   private String topicId = "";
+  private Relation.Table latestTable;
+  private long catalogVersion;
   private @Nullable CompletableFuture<TopicDescription> metadataRequest;
   private long metadataNanos = System.nanoTime();
   private long statusNanos = System.nanoTime() - STATUS_INTERVAL_NANOS;
@@ -71,6 +75,7 @@ final class ReaderSession {
       AtomicLong errorCount) {
     this.cluster = cluster;
     this.table = table;
+    latestTable = table;
     this.readerIndex = readerIndex;
     this.connection = connection;
     this.admin = admin;
@@ -80,12 +85,17 @@ final class ReaderSession {
     decoder = new RecordDecoder(table, source);
   }
 
-  /** Runs until {@code reader} stops, or throws. */
+  /** Runs until {@code reader} stops or the table is altered, or throws. */
   void copyRecords(KafkaReader reader) {
     applyMetadata(connection.describeTopic(admin).join());
     while (!reader.isStopped()) {
       refreshMetadata();
       pollRecords();
+      if (!latestTable.equals(table)) {
+        reader.setTable(latestTable);
+        writers.values().forEach(PartitionWriter::storeRecords);
+        return;
+      }
       writers.values().forEach(PartitionWriter::submitIfDue);
       while (countUnstoredBytes() > MAX_UNSTORED_BYTES) {
         Collections.max(
@@ -185,6 +195,10 @@ final class ReaderSession {
       handleMissingOffsets(failure);
       return;
     }
+    refreshTable();
+    if (!latestTable.equals(table)) {
+      return;
+    }
     if (!records.nextOffsets().isEmpty() && connection.pollMetadataUpdate()) {
       // Records do not name their topic's id, and those of a successor would be stored twice.
       applyMetadata(connection.describeTopic(admin).join());
@@ -199,6 +213,19 @@ final class ReaderSession {
               decodeRecords(partition, records.records(partition), next.offset());
               truncations.remove(partition);
             });
+  }
+
+  /** Follows each poll, so that a record sent after ADD COLUMN is decoded with that column. */
+  private void refreshTable() {
+    long version = cluster.getLeasedEpochs(List.of(), new Cancellation()).catalogVersion();
+    if (version != catalogVersion) {
+      latestTable =
+          cluster.callCoordinator(new GetKafkaTables(), new Cancellation()).tables().stream()
+              .filter(current -> current.id() == table.id())
+              .findFirst()
+              .orElse(table);
+      catalogVersion = version;
+    }
   }
 
   private void decodeRecords(

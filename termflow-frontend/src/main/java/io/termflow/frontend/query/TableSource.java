@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class TableSource implements BatchSource {
   private final ClusterGateway cluster;
   private final Cancellation cancellation;
+  private final Relation.Table table;
   private final ScanSpec scan;
   private final Deque<PartitionRange> remainingRanges;
   private final Deque<Batch> fetchedBatches = new ArrayDeque<>();
@@ -28,10 +29,12 @@ public final class TableSource implements BatchSource {
   private TableSource(
       ClusterGateway cluster,
       Cancellation cancellation,
+      Relation.Table table,
       ScanSpec scan,
       List<PartitionRange> ranges) {
     this.cluster = cluster;
     this.cancellation = cancellation;
+    this.table = table;
     this.scan = scan;
     this.remainingRanges = new ArrayDeque<>(ranges);
   }
@@ -55,7 +58,7 @@ public final class TableSource implements BatchSource {
     ScanSpec logScan =
         new ScanSpec(
             columns, isFilterDeferred ? null : scan.filter(), List.of(), -1, scan.timeZone());
-    BatchSource rows = new TableSource(cluster, cancellation, logScan, ranges);
+    BatchSource rows = new TableSource(cluster, cancellation, table, logScan, ranges);
     if (isMutable) {
       rows =
           runner.consolidateChanges(
@@ -87,7 +90,8 @@ public final class TableSource implements BatchSource {
               range.partition(),
               range.startOffset(),
               range.endOffset(),
-              List.of(scan)),
+              List.of(scan),
+              table.listMissingValues()),
           cancellation);
     } catch (TermflowException failure) {
       if (failure.getSqlState() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE) {

@@ -23,6 +23,7 @@ import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.read.EpochClient;
+import io.termflow.sql.binder.ViewDefinition;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -142,16 +143,18 @@ final class BackupExecutor {
         snapshot.catalog().getRelations().stream()
             .sorted(Comparator.comparingLong(Relation::id))
             .toList()) {
-      switch (relation) {
-        case Relation.View view ->
-            sendRecord(
-                new BackupRecord.SavedView(
-                    view.name(), view.columns(), view.query(), view.plan().timeZone(), true));
-        case Relation.PlainView view ->
-            sendRecord(
-                new BackupRecord.SavedView(
-                    view.name(), view.columns(), view.query(), view.timeZone(), false));
-        case Relation.Table _ -> {}
+      if (!(relation instanceof Relation.Table) && !relation.isReplacement()) {
+        ViewDefinition view = ViewDefinition.fromView(relation);
+        sendRecord(
+            new BackupRecord.SavedView(
+                view.name(),
+                view.columns(),
+                view.query(),
+                view.timeZone(),
+                view.isMaterialized(),
+                relation.id(),
+                view.inputBindings(),
+                relation instanceof Relation.View indexed ? indexed.indexes() : List.of()));
       }
     }
   }

@@ -13,6 +13,7 @@ import io.termflow.frontend.cluster.ClusterGateway;
 import io.termflow.frontend.cluster.ViewWaiter;
 import io.termflow.frontend.kafka.KafkaService;
 import io.termflow.frontend.system.SystemTables;
+import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.message.CatalogMessage.CatalogChange;
 import io.termflow.protocol.message.CatalogMessage.CatalogChanged;
 import io.termflow.protocol.message.CatalogMessage.CreateRelation;
@@ -28,6 +29,7 @@ import io.termflow.sql.ast.QualifiedName;
 import io.termflow.sql.binder.BoundStatement;
 import io.termflow.sql.optimizer.Planner;
 import io.termflow.sql.optimizer.QueryPlan;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -82,6 +84,11 @@ final class CatalogExecutor {
     }
     DataflowPlan plan = planView(create.query());
     Relation.View view = create.createRelation(plan);
+    if (create.replaced() != null) {
+      new ViewReplacement(execution, create.allowsRemovedRows())
+          .replaceView(create.replaced(), view, create.parallelism());
+      return Result.fromTag(CREATE_VIEW);
+    }
     CatalogChanged created = createRelation(view, create.parallelism(), create.isIfNotExists());
     if (created != null) {
       session
@@ -98,6 +105,40 @@ final class CatalogExecutor {
       awaitNewView(create.name(), created);
     }
     return Result.fromTag(CREATE_VIEW);
+  }
+
+  Result alterSchema(BoundStatement.AlterSchema alter) {
+    Relation relation = alter.relation();
+    List<Relation.ColumnDefinition> columns = new ArrayList<>();
+    for (Relation.ColumnDefinition column : relation.columns()) {
+      if (column.missingValue() == null) {
+        columns.add(column);
+        continue;
+      }
+      Value value = execution.evaluateConstant(column.missingValue());
+      if (value.isNull() && column.isNotNull()) {
+        throw new TermflowException(
+            SqlState.NOT_NULL_VIOLATION,
+            "added column \""
+                + column.name()
+                + "\" of relation \""
+                + relation.name()
+                + "\" is NOT NULL, so it needs a default that is not null");
+      }
+      columns.add(column.withMissingValue(new Expression.Literal(value, column.type())));
+    }
+    Result result =
+        applyChange(
+            alter.commandTag(),
+            new CatalogMessage.AlterSchema(
+                execution.plan.catalog().getVersion(),
+                relation.id(),
+                relation.name(),
+                columns,
+                relation instanceof Relation.View view ? view.indexes() : List.of(),
+                alter.droppedViews().stream().map(Relation::id).toList()));
+    alter.notices().forEach(session.client::sendNotice);
+    return result;
   }
 
   Result createPlainView(BoundStatement.CreatePlainView create) {

@@ -19,7 +19,7 @@ final class DeferredDefinitions {
         yield "CREATE TABLE";
       }
       case BoundStatement.CreateView create -> {
-        checkNameIsFree(plan, create.name(), create.isIfNotExists());
+        checkNameIsFree(plan, create.name(), create.isIfNotExists() || create.replaced() != null);
         yield "CREATE MATERIALIZED VIEW";
       }
       case BoundStatement.CreatePlainView create -> {
@@ -27,6 +27,7 @@ final class DeferredDefinitions {
         yield "CREATE VIEW";
       }
       case BoundStatement.DropRelations drop -> "DROP " + drop.kind().getKeywords();
+      case BoundStatement.AlterSchema alter -> alter.commandTag();
       case BoundStatement.SetRetention _ -> "ALTER TABLE";
       case BoundStatement.SetParallelism _, BoundStatement.ResetView _ -> "ALTER MATERIALIZED VIEW";
       default -> null;

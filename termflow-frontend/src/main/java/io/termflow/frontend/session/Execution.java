@@ -14,12 +14,14 @@ import io.termflow.frontend.memory.MemoryPool;
 import io.termflow.protocol.message.CatalogMessage.AwaitOffsets;
 import io.termflow.protocol.message.CatalogMessage.Epochs;
 import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
+import io.termflow.protocol.model.Predecessor;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.read.EpochClient;
 import io.termflow.sql.binder.BoundStatement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a statement: its parameters, its time, and the epochs of the views that it reads. */
@@ -100,7 +102,8 @@ final class Execution {
         && plan.binding().statement() instanceof BoundStatement.Query
         && !views.viewIds().isEmpty()
         && views.areAllRelations()
-        && transaction.pinnedViews.keySet().containsAll(views.viewIds());
+        && views.views().stream()
+            .allMatch(view -> transaction.pinnedViews.containsKey(view.getFirstViewId()));
   }
 
   /** Learns the latest committed epochs, and returns the current catalog version. */
@@ -113,8 +116,11 @@ final class Execution {
   ViewEpoch getEpoch(Relation.View view) {
     Transaction transaction = session.transaction;
     Transaction.PinnedView pinned =
-        transaction == null ? null : transaction.pinnedViews.get(view.id());
+        transaction == null ? null : transaction.pinnedViews.get(view.getFirstViewId());
     if (pinned != null) {
+      if (pinned.view().viewId() != view.id()) {
+        throw createReplacedError(view);
+      }
       return pinned.view();
     }
     ViewEpoch epoch = EpochClient.findView(requireNonNull(epochs), view.id());
@@ -124,9 +130,43 @@ final class Execution {
     }
     if (transaction != null) {
       transaction.pinnedViews.put(
-          view.id(), new Transaction.PinnedView(epoch, cluster.getMonotonicMillis()));
+          view.getFirstViewId(), new Transaction.PinnedView(epoch, cluster.getMonotonicMillis()));
     }
     return epoch;
+  }
+
+  private static TermflowException createReplacedError(Relation.View view) {
+    return new TermflowException(
+        SqlState.SERIALIZATION_FAILURE,
+        "materialized view \""
+            + view.name()
+            + "\" was replaced after this transaction pinned its epoch");
+  }
+
+  /** Waits until no view that the statement reads is behind the view that it has replaced. */
+  void awaitPredecessors() {
+    for (Relation.View view : views.views()) {
+      Predecessor predecessor = view.predecessor();
+      while (predecessor != null && epochs != null) {
+        ViewEpoch epoch = EpochClient.findView(epochs, view.id());
+        if (epoch == null || !predecessor.isAheadOf(requireNonNull(epoch.committed()))) {
+          break;
+        }
+        if (epoch.errorState() != null) {
+          throw new TermflowException(
+              SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+              "materialized view \""
+                  + view.name()
+                  + "\" failed before it caught up with the definition that it replaced: "
+                  + epoch.lastError());
+        }
+        cluster.callCoordinator(
+            new AwaitOffsets(List.of(view.id()), predecessor.offsets()), cancellation);
+        // No request waits for an epoch's time.
+        LockSupport.parkNanos(5_000_000);
+        loadEpochs();
+      }
+    }
   }
 
   /** Waits until each view that the statement reads has committed its first epoch. */

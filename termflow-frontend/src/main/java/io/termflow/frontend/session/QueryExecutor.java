@@ -103,6 +103,7 @@ final class QueryExecutor {
 
   private ResultRows computeResult() {
     execution.awaitFirstCommits();
+    execution.awaitPredecessors();
     warnOfSuspendedViews();
     long deadlineMillis = cluster.getMonotonicMillis() + STATEMENT_RETRY_MILLIS;
     while (true) {
@@ -248,7 +249,13 @@ final class QueryExecutor {
             (missingTasks, maxWholeValueCount) ->
                 cluster.readTasks(
                     new ViewReader.ViewRead(
-                        view.id(), view.name(), epoch, missingTasks, scan, retryMillis),
+                        view.id(),
+                        view.name(),
+                        epoch,
+                        missingTasks,
+                        scan.withIndexes(
+                            view.indexes().stream().map(Relation.Index::positions).toList()),
+                        retryMillis),
                     maxWholeValueCount,
                     execution.memory,
                     execution.cancellation));
@@ -259,7 +266,7 @@ final class QueryExecutor {
       return UNPINNED_RETRY_MILLIS;
     }
     long pinnedMillis =
-        requireNonNull(session.transaction.pinnedViews.get(view.id())).pinnedMillis();
+        requireNonNull(session.transaction.pinnedViews.get(view.getFirstViewId())).pinnedMillis();
     return Math.max(
         MIN_PINNED_RETRY_MILLIS,
         pinnedMillis + CommittedEpoch.PIN_MILLIS - cluster.getMonotonicMillis());

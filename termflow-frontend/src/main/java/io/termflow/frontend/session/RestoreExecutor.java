@@ -27,23 +27,19 @@ import io.termflow.protocol.message.LogMessage.ProducerPosition;
 import io.termflow.protocol.message.LogMessage.RecordWriteId;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.message.LogMessage.WriteResult;
+import io.termflow.protocol.model.InputBinding;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.SqlRole;
 import io.termflow.protocol.model.ViewState;
-import io.termflow.sql.binder.Binder;
-import io.termflow.sql.binder.BoundStatement;
-import io.termflow.sql.optimizer.Planner;
-import io.termflow.sql.parser.SqlParser;
+import io.termflow.sql.binder.ViewDefinition;
 import java.io.IOException;
 import java.io.InputStream;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Loads a backup from COPY data into a cluster without relations, and rebuilds its views. */
@@ -59,6 +55,9 @@ final class RestoreExecutor {
 
   /** By new id. */
   private final Map<Long, BackupRecord.SavedView> views = new LinkedHashMap<>();
+
+  /** By id in the source cluster. */
+  private final Map<Long, Long> newViewIds = new HashMap<>();
 
   private final List<SqlRole> roles = new ArrayList<>();
   private final List<Batch> pendingRows = new ArrayList<>();
@@ -227,24 +226,23 @@ final class RestoreExecutor {
   }
 
   private void createView(BackupRecord.SavedView saved) {
-    String sql =
-        (saved.isMaterialized() ? "CREATE MATERIALIZED VIEW " : "CREATE VIEW ")
-            + quoteIdentifier(saved.name())
-            + saved.columns().stream()
-                .map(column -> quoteIdentifier(column.name()))
-                .collect(Collectors.joining(", ", " (", ") AS "))
-            + saved.query();
-    BoundStatement statement =
-        Binder.bindStatement(
-                SqlParser.parseStatements(sql).getFirst(),
-                List.of(),
-                SessionCatalog.createForRestore(getCatalog(), session.getSettings()),
-                ZoneId.of(saved.timeZone()))
-            .statement();
+    List<InputBinding> bindings =
+        saved.inputBindings().stream()
+            .map(
+                binding -> binding.mapColumns(getNewId(binding.relationId()), position -> position))
+            .toList();
     Relation view =
-        statement instanceof BoundStatement.CreateView create
-            ? create.createRelation(Planner.planView(create.query().plan(), saved.timeZone()))
-            : ((BoundStatement.CreatePlainView) statement).view();
+        new ViewDefinition(
+                saved.name(),
+                saved.columns(),
+                saved.query(),
+                saved.timeZone(),
+                saved.isMaterialized(),
+                bindings)
+            .createRelation(SessionCatalog.createForRestore(getCatalog(), session.getSettings()));
+    if (view instanceof Relation.View materialized) {
+      view = materialized.withSchema(view.name(), view.columns(), saved.indexes());
+    }
     if (!view.columns().equals(saved.columns())) {
       throw new TermflowException(
           SqlState.DATATYPE_MISMATCH,
@@ -252,11 +250,14 @@ final class RestoreExecutor {
               + saved.name()
               + "\" yields other column types than in the backup");
     }
-    views.put(cluster.changeCatalog(new CreateRelation(view, 0)).relationId(), saved);
+    long id = cluster.changeCatalog(new CreateRelation(view, 0)).relationId();
+    views.put(id, saved);
+    newViewIds.put(saved.id(), id);
   }
 
-  private static String quoteIdentifier(String name) {
-    return '"' + name.replace("\"", "\"\"") + '"';
+  private long getNewId(long savedId) {
+    Long viewId = newViewIds.get(savedId);
+    return viewId == null ? getTable(savedId).id() : viewId;
   }
 
   /** A suspended view is kept, as in the source cluster, so that it cannot prevent the restore. */

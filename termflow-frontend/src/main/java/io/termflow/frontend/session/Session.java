@@ -155,10 +155,7 @@ public final class Session implements AutoCloseable {
     }
     MemoryPool.Reservation memory = createReservation();
     try {
-      Execution execution =
-          memory.runStep(() -> binder.createExecution(statement, parameters, memory));
-      authorizeStatement(statement.parsed.node, false);
-      Result result = StatementDispatcher.dispatchOrDefer(execution);
+      Result result = bindAndDispatch(statement, parameters, memory);
       if (transaction != null && transaction.hasDeferredStatement()) {
         transaction.deferredNode = statement.parsed.node;
       }
@@ -176,6 +173,34 @@ public final class Session implements AutoCloseable {
     } catch (RuntimeException | Error failure) {
       memory.close();
       throw failure;
+    }
+  }
+
+  /** Repeats a statement that a concurrent catalog change has failed before it had any effect. */
+  private Result bindAndDispatch(
+      PreparedStatement statement, List<RawParameter> parameters, MemoryPool.Reservation memory) {
+    StatementNode node = requireNonNull(statement.parsed.node);
+    while (true) {
+      Execution execution =
+          memory.runStep(() -> binder.createExecution(statement, parameters, memory));
+      authorizeStatement(node, false);
+      try {
+        return StatementDispatcher.dispatchOrDefer(execution);
+      } catch (TermflowException failure) {
+        boolean isRepeatable =
+            switch (node) {
+              case StatementNode.Query _ -> failure.getSqlState() == SqlState.UNDEFINED_TABLE;
+              case StatementNode.AlterSchema _, StatementNode.DropIndex _ ->
+                  failure.getSqlState() == SqlState.WRITE_CONFLICT;
+              default -> false;
+            };
+        if (!isRepeatable
+            || services.catalogCache().getCurrent(cancellation).getVersion()
+                == execution.plan.catalog().getVersion()) {
+          throw failure;
+        }
+        memory.releaseAll();
+      }
     }
   }
 

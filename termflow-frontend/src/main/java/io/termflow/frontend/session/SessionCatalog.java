@@ -52,6 +52,11 @@ final class SessionCatalog implements Catalog {
   }
 
   @Override
+  public List<Relation> listRelations() {
+    return catalog.getRelations();
+  }
+
+  @Override
   public @Nullable Relation findRelation(@Nullable String schema, String name) {
     if (schema != null && !schema.equals(USER_SCHEMA)) {
       return SystemTables.findRelation(schema, name);

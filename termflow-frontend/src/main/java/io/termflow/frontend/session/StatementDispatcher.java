@@ -38,6 +38,7 @@ final class StatementDispatcher {
       case BoundStatement.CreatePlainView create ->
           new CatalogExecutor(execution).createPlainView(create);
       case BoundStatement.DropRelations drop -> new CatalogExecutor(execution).dropRelations(drop);
+      case BoundStatement.AlterSchema alter -> new CatalogExecutor(execution).alterSchema(alter);
       case BoundStatement.SetRetention alter ->
           new CatalogExecutor(execution)
               .applyChange(

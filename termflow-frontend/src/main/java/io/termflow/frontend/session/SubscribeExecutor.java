@@ -65,7 +65,10 @@ final class SubscribeExecutor {
   /** Ends only with an error, such as a cancellation. */
   Result streamChanges() {
 
-    long sentEpoch = Math.max(0, subscribe.fromEpoch());
+    long sentEpoch = Math.max(0, subscribe.fromEpoch() - subscribe.view().getEpochOffset());
+    if (subscribe.fromEpoch() > 0 && sentEpoch == 0) {
+      throw createReplacedError();
+    }
     EpochSteps next = awaitStep(sentEpoch);
     client.beginCopyOut(
         subscribe.options().format() == CopyOptions.Format.BINARY, 2 + viewTypes.size());
@@ -79,11 +82,34 @@ final class SubscribeExecutor {
     }
   }
 
+  private TermflowException createReplacedError() {
+    return new TermflowException(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+        "materialized view \""
+            + subscribe.view().name()
+            + "\" was replaced; subscribe without FROM EPOCH to receive a new snapshot");
+  }
+
   /** A subscription has no end, so its role is checked again before each step is sent. */
   private EpochSteps awaitStep(long fromEpoch) {
-    EpochSteps steps =
-        execution.cluster.callCoordinator(
-            new AwaitNextEpoch(subscribe.view().id(), fromEpoch), execution.cancellation);
+    EpochSteps steps;
+    try {
+      steps =
+          execution.cluster.callCoordinator(
+              new AwaitNextEpoch(subscribe.view().id(), fromEpoch), execution.cancellation);
+    } catch (TermflowException failure) {
+      throw failure.getSqlState() == SqlState.UNDEFINED_TABLE
+              && execution
+                      .session
+                      .services
+                      .catalogCache()
+                      .getCurrent(execution.cancellation)
+                      .findRelation(subscribe.view().name())
+                  instanceof Relation.View view
+              && view.getFirstViewId() == subscribe.view().getFirstViewId()
+          ? createReplacedError()
+          : failure;
+    }
     Privileges.getCurrentRole(
         execution.session.getSettings().getLoginRole(),
         execution.session.services.catalogCache().getCurrent(execution.cancellation));
@@ -92,7 +118,7 @@ final class SubscribeExecutor {
 
   /** Returns false if nothing was sent, because no worker can serve the step now. */
   private boolean sendStep(EpochStep step, List<WorkerEndpoint> workers) {
-    long epoch = step.to().epoch();
+    long epoch = subscribe.view().getEpochOffset() + step.to().epoch();
     ChangeReader reader =
         execution.cluster.createChangeReader(step, workers, scan, execution.memory);
     try {

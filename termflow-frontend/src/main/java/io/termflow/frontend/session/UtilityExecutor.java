@@ -167,7 +167,7 @@ final class UtilityExecutor {
         cluster,
         catalog,
         catalog.getRelations().stream()
-            .filter(Relation.View.class::isInstance)
+            .filter(relation -> relation instanceof Relation.View && !relation.isReplacement())
             .map(Relation::id)
             .toList(),
         session.getCancellation());

@@ -6,13 +6,13 @@ import static io.termflow.frontend.system.SystemTable.define;
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.function.Identifiers;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.binder.Catalog;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -133,6 +133,11 @@ final class CatalogTables {
                                   view.name(),
                                   Catalog.DATABASE_NAME,
                                   ((Relation.PlainView) view).query()))),
+          define(
+              PG_CATALOG,
+              "pg_indexes",
+              "schemaname, tablename, indexname, indexdef",
+              snapshot -> snapshot.getRelations().stream().flatMap(CatalogTables::describeIndexes)),
           define(PG_CATALOG, "pg_am", "oid bigint, amname", _ -> Stream.of()),
           define(
               PG_CATALOG,
@@ -181,8 +186,8 @@ final class CatalogTables {
     return listRelations(snapshot)
         .flatMap(
             relation ->
-                IntStream.range(0, relation.columns().size())
-                    .mapToObj(
+                relation.listVisiblePositions().stream()
+                    .map(
                         index ->
                             new RelationColumn(relation, index, relation.columns().get(index))));
   }
@@ -216,6 +221,28 @@ final class CatalogTables {
               key.isEmpty() ? null : key,
               null);
     };
+  }
+
+  private static Stream<List<?>> describeIndexes(Relation relation) {
+    List<Relation.Index> indexes =
+        relation instanceof Relation.View view ? view.indexes() : List.of();
+    return indexes.stream()
+        .map(
+            index ->
+                createRow(
+                    PUBLIC,
+                    relation.name(),
+                    index.name(),
+                    "CREATE INDEX "
+                        + Identifiers.quoteIfNeeded(index.name())
+                        + " ON public."
+                        + Identifiers.quoteIfNeeded(relation.name())
+                        + index.positions().stream()
+                            .map(
+                                position ->
+                                    Identifiers.quoteIfNeeded(
+                                        relation.columns().get(position).name()))
+                            .collect(Collectors.joining(", ", " USING hash (", ")"))));
   }
 
   private static List<?> describeColumn(RelationColumn column) {

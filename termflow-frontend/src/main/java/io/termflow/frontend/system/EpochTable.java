@@ -66,12 +66,16 @@ public final class EpochTable {
     BytesVectorBuilder names = new BytesVectorBuilder(rowCount);
     for (int row = 0; row < rowCount; row++) {
       PartitionRange range = ranges.get(row);
-      longs[0][row] = epoch.epoch();
+      longs[0][row] = view.getEpochOffset() + epoch.epoch();
       longs[1][row] = epoch.timeMicros();
       names.appendBytes(Utf8.encode(catalog.getRelation(range.relationId()).name()));
       longs[3][row] = range.partition();
       longs[4][row] = range.startOffset();
-      longs[5][row] = range.endOffset();
+      longs[5][row] =
+          range.endOffset()
+              + (catalog.getRelation(range.relationId()) instanceof Relation.View input
+                  ? input.getEpochOffset()
+                  : 0);
     }
     List<Vector> columns = new ArrayList<>(longs.length);
     for (int column = 0; column < longs.length; column++) {

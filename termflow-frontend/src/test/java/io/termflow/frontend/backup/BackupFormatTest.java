@@ -44,7 +44,8 @@ final class BackupFormatTest {
             new BackupRecord.SavedKafkaErrors(
                 1, Batch.fromRows(List.of(DataType.TEXT), List.of(List.of(Value.of("GAP"))))),
             new BackupRecord.SavedProducers(List.of(new ProducerPosition(1, "loader", 7, 2))),
-            new BackupRecord.SavedView("notes", columns, "TABLE events", "Z", true),
+            new BackupRecord.SavedView(
+                "notes", columns, "TABLE events", "Z", true, 1, List.of(), List.of()),
             new BackupRecord.SavedRole(
                 new SqlRole(
                     1,

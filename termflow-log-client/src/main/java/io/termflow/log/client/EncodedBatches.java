@@ -7,6 +7,7 @@ import io.termflow.core.codec.BatchCodec;
 import io.termflow.core.codec.ByteReader;
 import io.termflow.core.codec.ByteWriter;
 import io.termflow.core.codec.RecordCodec;
+import io.termflow.dataflow.plan.Expression;
 import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import io.termflow.protocol.message.LogMessage.EncodedRows;
 import java.util.ArrayList;
@@ -80,6 +81,19 @@ public final class EncodedBatches {
     scratch.truncate(0);
     BatchCodec.writeVector(scratch, vector, rowCount);
     return scratch.toByteArray();
+  }
+
+  /** Appends a constant column for each of {@code missingValues} that {@code batch} lacks. */
+  public static EncodedBatch addMissingColumns(
+      EncodedBatch batch, List<Expression.Literal> missingValues) {
+    List<byte[]> columns = new ArrayList<>(batch.columns());
+    while (columns.size() < missingValues.size()) {
+      Expression.Literal literal = missingValues.get(columns.size());
+      Batch row = Batch.fromRows(List.of(literal.type()), List.of(List.of(literal.value())));
+      columns.addAll(
+          encodeBatch(row.gather(new int[batch.rowCount()], batch.rowCount())).columns());
+    }
+    return new EncodedBatch(batch.rowCount(), columns, batch.weights());
   }
 
   public static Batch decodeBatch(EncodedBatch batch) {

@@ -245,14 +245,19 @@ final class StatementWriter {
   private CompletableFuture<KeyedTable.Outcome> executeKeyedStatement(
       TableQueue queue, Statement statement) {
     KeyedTable table = queue.table;
-    if (table == null || table.isClosed()) {
+    if (table == null || table.needsReload(statement.getTable())) {
       // The table is loaded from the log, so the statements before this one must be applied.
       return appender
           .submitCommand(new LogCommand.NoOperation())
           .thenCompose(
               _ ->
                   loop.runBlocking(
-                      () -> new KeyedTable(statement.getTable(), state, pageCache, limits)))
+                      () -> {
+                        if (table != null) {
+                          table.close();
+                        }
+                        return new KeyedTable(statement.getTable(), state, pageCache, limits);
+                      }))
           .thenCompose(
               loaded -> {
                 queue.table = loaded;

@@ -6,6 +6,7 @@ import io.termflow.log.state.Block;
 import io.termflow.log.state.ReadPlan;
 import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import io.termflow.protocol.message.LogMessage.EncodedPartitionData;
+import io.termflow.protocol.message.LogMessage.PartitionRead;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,7 +32,8 @@ final class BlockScanner {
    * {@code maxBytes}.
    */
   EncodedPartitionData scanBlocks(
-      ReadPlan plan, List<Block> blocks, List<ScanSpec> scans, long maxRowCount, long maxBytes) {
+      ReadPlan plan, List<Block> blocks, PartitionRead read, long maxRowCount, long maxBytes) {
+    List<ScanSpec> scans = read.scans();
     List<CompiledFilter> scanFilters = new ArrayList<>(scans.size());
     List<ScanOutput> outputs = new ArrayList<>(scans.size());
     for (ScanSpec scan : scans) {
@@ -40,7 +42,8 @@ final class BlockScanner {
     }
     long offset = plan.startOffset();
     boolean isStatementEnd = false;
-    for (Block block : blocks) {
+    for (Block stored : blocks) {
+      Block block = stored.addMissingColumns(read.missingValues());
       int startRow = (int) (offset - block.getStartOffset());
       offset = Math.min(block.getEndOffset(), plan.stopOffset());
       int endRow = (int) (offset - block.getStartOffset());

@@ -112,7 +112,7 @@ public final class FetchService {
               plan,
               backlog.loadBlocks(
                   getPartitionId(reads.get(index)), plan, (long) (share * MAX_DISK_BYTES)),
-              reads.get(index).scans(),
+              reads.get(index),
               Math.max(Batch.TARGET_ROW_COUNT, (long) (share * MAX_SCANNED_ROW_COUNT)),
               maxBytes));
     }

@@ -1,8 +1,10 @@
 package io.termflow.log.state;
 
 import io.termflow.core.codec.EncodedVector;
+import io.termflow.dataflow.plan.Expression;
 import io.termflow.log.client.EncodedBatches;
 import io.termflow.protocol.message.LogMessage.StoredBlock;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -46,6 +48,18 @@ public final class Block implements ColumnSource {
 
   public StoredBlock getStored() {
     return stored;
+  }
+
+  /** Returns this block, or a temporary copy if it was written before a column was added. */
+  public Block addMissingColumns(List<Expression.Literal> missingValues) {
+    return columns.length() >= missingValues.size()
+        ? this
+        : new Block(
+            new StoredBlock(
+                stored.startOffset(),
+                EncodedBatches.addMissingColumns(stored.rows(), missingValues),
+                stored.isStatementEnd(),
+                stored.timeMicros()));
   }
 
   public long getStartOffset() {

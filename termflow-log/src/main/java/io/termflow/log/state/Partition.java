@@ -149,7 +149,7 @@ public final class Partition {
   }
 
   private void addBlock(Block block) {
-    if (block.getRowCount() >= MIN_SEALED_ROW_COUNT) {
+    if (block.getRowCount() >= MIN_SEALED_ROW_COUNT || !hasColumnsOfTail(block)) {
       sealTail();
     }
     block.enableSubsets();
@@ -162,6 +162,12 @@ public final class Partition {
     } else if (openBlocks.size() >= MAX_OPEN_BLOCK_COUNT) {
       mergeTail();
     }
+  }
+
+  private boolean hasColumnsOfTail(Block block) {
+    return openBlocks.isEmpty()
+        || openBlocks.getFirst().getStored().rows().columns().size()
+            == block.getStored().rows().columns().size();
   }
 
   private void mergeTail() {

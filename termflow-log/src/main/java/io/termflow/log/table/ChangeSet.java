@@ -12,7 +12,6 @@ import io.termflow.dataflow.expression.CompiledPredicate;
 import io.termflow.dataflow.expression.ExpressionCompiler;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.value.ValueFormat;
-import io.termflow.log.client.EncodedBatches;
 import io.termflow.log.limits.StatementMemory;
 import io.termflow.protocol.message.LogMessage.ConflictAction;
 import io.termflow.protocol.message.LogMessage.EncodedBatch;
@@ -70,7 +69,7 @@ final class ChangeSet {
     List<CompiledExpression> newValues =
         compileValues(onConflict == null ? List.of() : onConflict.newValues());
     for (EncodedBatch encoded : batches) {
-      Batch batch = EncodedBatches.decodeBatch(encoded);
+      Batch batch = AddedColumns.decodeRows(encoded, table);
       for (int index = 0; index < batch.rowCount(); index++) {
         Value[] row = KeyedRows.copyRow(batch.columns(), index);
         checkNotNull(row);

@@ -54,9 +54,10 @@ public final class KeyedTable {
     changeRows(() -> loadRows(state));
   }
 
-  /** Returns whether the rows were discarded, so that the table must be loaded again. */
-  public boolean isClosed() {
-    return isClosed;
+  /** Returns whether the rows were discarded, or {@code definition} can be a newer one. */
+  public boolean needsReload(Relation.Table definition) {
+    return isClosed
+        || (definition.columns().size() >= table.columns().size() && !definition.equals(table));
   }
 
   /** Discards the rows, which blocks. */
@@ -90,7 +91,7 @@ public final class KeyedTable {
         bounds.endOffset() - (bounds.bases().isEmpty() ? 0 : bounds.bases().getLast().endOffset());
     for (long offset = bounds.startOffset(); offset < bounds.endOffset(); ) {
       for (Block block : state.planRead(id, offset, -1).loadBlocks(LOAD_STEP_BYTES)) {
-        Batch batch = EncodedBatches.decodeBatch(block.getStored().rows());
+        Batch batch = AddedColumns.decodeRows(block.getStored().rows(), table);
         for (int row = (int) (offset - block.getStartOffset()); row < batch.rowCount(); row++) {
           if (batch.getWeight(row) < 0) {
             rows.removeRow(KeyedRows.copyRow(batch.columns(), row));
@@ -205,11 +206,11 @@ public final class KeyedTable {
       case InsertRows insert -> {
         changes = new ChangeSet(rows, insert.timeZone(), memory);
 
-        changes.insertRows(input, insert.onConflict());
+        changes.insertRows(input, AddedColumns.extendAction(insert.onConflict(), table));
       }
       case UpdateRows update -> {
         changes = new ChangeSet(rows, update.timeZone(), memory);
-        changes.replaceRows(update.filter(), update.newValues());
+        changes.replaceRows(update.filter(), AddedColumns.extendValues(update.newValues(), table));
       }
       case DeleteRows delete -> {
         changes = new ChangeSet(rows, delete.timeZone(), memory);

@@ -14,6 +14,7 @@ import io.termflow.protocol.model.SqlRole;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.model.WorkerEndpoint;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Requests to the coordinator leader about tables and views. All reads are linearizable. */
@@ -86,6 +87,25 @@ public sealed interface CatalogMessage extends Message {
   /** Drops a plain view without dependents and creates {@code view}, with a new id, atomically. */
   @StoredName("ReplacePlainView")
   record ReplacePlainView(long viewId, Relation.PlainView view) implements CatalogChange {}
+
+  /**
+   * Requires the catalog version {@code expectedVersion}.
+   *
+   * @param droppedViewIds views that use a dropped column; they are dropped with their dependents
+   */
+  @StoredName("AlterSchema")
+  record AlterSchema(
+      long expectedVersion,
+      long relationId,
+      String name,
+      List<Relation.ColumnDefinition> columns,
+      List<Relation.Index> indexes,
+      List<Long> droppedViewIds)
+      implements CatalogChange {}
+
+  /** Atomically drops views and gives their names to their replacements, by the id of each view. */
+  @StoredName("ReplaceViews")
+  record ReplaceViews(Map<Long, Long> replacementIds) implements CatalogChange {}
 
   /** {@code target} is a node id or host id. */
   record GetMoveProgress(String target) implements CatalogMessage, Request<MoveProgress> {}

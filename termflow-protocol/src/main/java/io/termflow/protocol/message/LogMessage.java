@@ -83,11 +83,23 @@ public sealed interface LogMessage extends Message {
    *
    * @param fromOffset -1 for the oldest retained offset
    * @param toOffset the end of a statement, or -1 for the committed end
+   * @param missingValues see {@link Relation.Table#listMissingValues}
    */
   record PartitionRead(
-      long tableId, int partition, long fromOffset, long toOffset, List<ScanSpec> scans) {
+      long tableId,
+      int partition,
+      long fromOffset,
+      long toOffset,
+      List<ScanSpec> scans,
+      List<Expression.Literal> missingValues) {
     /** As {@code fromOffset}: reads no rows, and only reports the committed end. */
     public static final long END = -2;
+
+    /** A read of columns that every stored row has. */
+    public PartitionRead(
+        long tableId, int partition, long fromOffset, long toOffset, List<ScanSpec> scans) {
+      this(tableId, partition, fromOffset, toOffset, scans, List.of());
+    }
   }
 
   /**

@@ -1,14 +1,21 @@
 package io.termflow.protocol.model;
 
+import io.termflow.core.batch.Value;
+import io.termflow.core.codec.Added;
 import io.termflow.core.codec.StoredName;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.plan.Expression;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A table or view of the catalog. Its id is positive and is never reused. */
 public sealed interface Relation {
+  /** Ends the name of a view's new definition, until that takes the view's place. */
+  String REPLACEMENT_SUFFIX = " (replacement)";
+
   long id();
 
   String name();
@@ -19,8 +26,88 @@ public sealed interface Relation {
     return columns().stream().map(ColumnDefinition::type).toList();
   }
 
+  /** Returns the indexes of the columns that were not dropped. */
+  default List<Integer> listVisiblePositions() {
+    return IntStream.range(0, columns().size())
+        .filter(position -> !columns().get(position).isDropped())
+        .boxed()
+        .toList();
+  }
+
+  /** Returns the index of a column, or -1. */
+  default int findPosition(String columnName) {
+    for (int position = 0; position < columns().size(); position++) {
+      if (columns().get(position).name().equals(columnName)) {
+        return position;
+      }
+    }
+    return -1;
+  }
+
+  default boolean isReplacement() {
+    return name().endsWith(REPLACEMENT_SUFFIX);
+  }
+
+  /** Returns the relations that cannot be dropped while this one exists. */
+  default List<Long> listDependencyIds() {
+    return switch (this) {
+      case Table _ -> List.of();
+      case PlainView view -> view.inputIds();
+      case View view ->
+          Stream.concat(
+                  view.plan().sources().stream().map(DataflowPlan.Source::relationId),
+                  view.dependencyIds().stream())
+              .distinct()
+              .toList();
+    };
+  }
+
+  /** Returns the inputs of a view that have changed since its creation. */
+  default List<InputBinding> inputBindings() {
+    return List.of();
+  }
+
+  /** Returns {@link #inputBindings}, with the current names of {@code input} if it has none. */
+  default List<InputBinding> listBindingsWith(Relation input) {
+    return inputBindings().stream().anyMatch(binding -> binding.relationId() == input.id())
+        ? inputBindings()
+        : Stream.concat(inputBindings().stream(), Stream.of(InputBinding.fromRelation(input)))
+            .toList();
+  }
+
+  /**
+   * A column. Stored rows and plans refer to its index, so a dropped column keeps that.
+   *
+   * @param missingValue of an added column, the literal for the rows that were written without it
+   */
   record ColumnDefinition(
-      String name, DataType type, boolean isNotNull, @Nullable Expression defaultValue) {}
+      String name,
+      DataType type,
+      boolean isNotNull,
+      @Nullable Expression defaultValue,
+      @Added @Nullable Expression missingValue,
+      @Added boolean isDropped) {
+    public ColumnDefinition(
+        String name, DataType type, boolean isNotNull, @Nullable Expression defaultValue) {
+      this(name, type, isNotNull, defaultValue, null, false);
+    }
+
+    public ColumnDefinition withName(String newName) {
+      return new ColumnDefinition(newName, type, isNotNull, defaultValue, missingValue, isDropped);
+    }
+
+    public ColumnDefinition withMissingValue(Expression value) {
+      return new ColumnDefinition(name, type, isNotNull, defaultValue, value, isDropped);
+    }
+
+    /** No identifier can have the result's name. */
+    public ColumnDefinition markDropped() {
+      return new ColumnDefinition("", type, false, null, missingValue, true);
+    }
+  }
+
+  /** A hash index on columns of a materialized view. */
+  record Index(String name, List<Integer> positions) {}
 
   /**
    * An append-only stream or, with a primary key, a mutable table with one partition.
@@ -47,6 +134,24 @@ public sealed interface Relation {
         int partitionCount,
         long retentionMillis) {
       this(id, name, columns, primaryKey, partitionCount, retentionMillis, null);
+    }
+
+    /** Returns a value for each column that a stored row can lack; none if no column was added. */
+    public List<Expression.Literal> listMissingValues() {
+      if (columns.getLast().missingValue() == null) {
+        return List.of();
+      }
+      return columns.stream()
+          .map(
+              column ->
+                  column.missingValue() instanceof Expression.Literal literal
+                      ? literal
+                      : new Expression.Literal(Value.NULL, column.type()))
+          .toList();
+    }
+
+    public Table withSchema(String newName, List<ColumnDefinition> newColumns) {
+      return new Table(id, newName, newColumns, primaryKey, partitionCount, retentionMillis, kafka);
     }
 
     public Table withId(long newId) {
@@ -76,14 +181,17 @@ public sealed interface Relation {
       List<ColumnDefinition> columns,
       String query,
       DataflowPlan plan,
-      List<Long> dependencyIds)
+      List<Long> dependencyIds,
+      @Added List<InputBinding> inputBindings,
+      @Added List<Index> indexes,
+      @Added @Nullable Predecessor predecessor)
       implements Relation {
     public static final int MAX_PARALLELISM = 1024;
 
     /** A materialized view that depends only on the sources of {@code plan}. */
     public View(
         long id, String name, List<ColumnDefinition> columns, String query, DataflowPlan plan) {
-      this(id, name, columns, query, plan, List.of());
+      this(id, name, columns, query, plan, List.of(), List.of(), List.of(), null);
     }
 
     /** Returns whether {@code plan} scans the relation itself, and not only through other views. */
@@ -92,7 +200,47 @@ public sealed interface Relation {
     }
 
     public View withId(long newId) {
-      return new View(newId, name, columns, query, plan, dependencyIds);
+      return new View(
+          newId, name, columns, query, plan, dependencyIds, inputBindings, indexes, predecessor);
+    }
+
+    public View withSchema(
+        String newName, List<ColumnDefinition> newColumns, List<Index> newIndexes) {
+      return new View(
+          id,
+          newName,
+          newColumns,
+          query,
+          plan,
+          dependencyIds,
+          inputBindings,
+          newIndexes,
+          predecessor);
+    }
+
+    public View withPlan(DataflowPlan newPlan) {
+      return new View(
+          id, name, columns, query, newPlan, dependencyIds, inputBindings, indexes, predecessor);
+    }
+
+    public View withInputBindings(List<InputBinding> bindings) {
+      return new View(
+          id, name, columns, query, plan, dependencyIds, bindings, indexes, predecessor);
+    }
+
+    public View withPredecessor(Predecessor replaced) {
+      return new View(
+          id, name, columns, query, plan, dependencyIds, inputBindings, indexes, replaced);
+    }
+
+    /** Returns what clients see added to each epoch number, which therefore never decreases. */
+    public long getEpochOffset() {
+      return predecessor == null ? 0 : predecessor.lastEpoch();
+    }
+
+    /** Returns an id that a replacement preserves. */
+    public long getFirstViewId() {
+      return predecessor == null ? id : predecessor.firstViewId();
     }
   }
 
@@ -109,10 +257,19 @@ public sealed interface Relation {
       List<ColumnDefinition> columns,
       String query,
       String timeZone,
-      List<Long> inputIds)
+      List<Long> inputIds,
+      @Added List<InputBinding> inputBindings)
       implements Relation {
     public PlainView withId(long newId) {
-      return new PlainView(newId, name, columns, query, timeZone, inputIds);
+      return new PlainView(newId, name, columns, query, timeZone, inputIds, inputBindings);
+    }
+
+    public PlainView withSchema(String newName, List<ColumnDefinition> newColumns) {
+      return new PlainView(id, newName, newColumns, query, timeZone, inputIds, inputBindings);
+    }
+
+    public PlainView withInputBindings(List<InputBinding> bindings) {
+      return new PlainView(id, name, columns, query, timeZone, inputIds, bindings);
     }
   }
 }

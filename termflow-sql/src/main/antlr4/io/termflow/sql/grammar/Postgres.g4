@@ -39,13 +39,19 @@ statement
     | 'CREATE' 'TABLE' ifNotExists? qualifiedName
       '(' (tableElement (',' tableElement)*)? ')' ('WITH' optionList)? tableSuffix? # createTable
     | 'CREATE' 'TABLE' ifNotExists? qualifiedName 'AS' {refuse("CREATE TABLE AS");} # createTableAs
-    | 'CREATE' 'MATERIALIZED' 'VIEW' ifNotExists? qualifiedName identifierList?
+    | 'CREATE' (replace='OR' 'REPLACE')? 'MATERIALIZED' 'VIEW' ifNotExists? qualifiedName identifierList?
       ('WITH' optionList)? 'AS' query ('WITH' noData='NO'? 'DATA')?            # createView
     | 'CREATE' (replace='OR' 'REPLACE')? 'VIEW' qualifiedName identifierList?
       ('WITH' {refuse("CREATE VIEW ... WITH");})? 'AS' query
       ('WITH' {refuse("WITH CHECK OPTION");})?                                 # createPlainView
+    | 'ALTER' (relationKind | 'VIEW') ifExists? qualifiedName
+      schemaAction (',' schemaAction)*                                         # alterSchema
+    | 'CREATE' 'INDEX' 'CONCURRENTLY'? ifNotExists? identifier? 'ON' qualifiedName
+      ('USING' label)? '(' sortItem (',' sortItem)* ')'
+      ((IDENTIFIER | 'WHERE' | 'WITH') {refuse("CREATE INDEX ... " + getPreviousWord());})? # createIndex
+    | 'DROP' 'INDEX' 'CONCURRENTLY'? ifExists? qualifiedName ('CASCADE' | 'RESTRICT')? # dropIndex
     | 'ALTER' relationKind ifExists? qualifiedName
-      ('SET' optionList | isReset='RESET' optionList? | alterAction)             # alterRelation
+      ('SET' optionList | isReset='RESET' optionList?)                           # alterRelation
     | 'DROP' (relationKind | 'VIEW') ifExists? qualifiedName (',' qualifiedName)*
       (cascade='CASCADE' | 'RESTRICT')?                                        # dropRelations
     | 'COPY' qualifiedName identifierList? direction=('FROM' | 'TO') copyTail  # copyTable
@@ -78,12 +84,20 @@ utilityStatement
 ifExists : 'IF' 'EXISTS' ;
 ifNotExists : 'IF' 'NOT' 'EXISTS' ;
 relationKind : 'TABLE' | view='MATERIALIZED' 'VIEW' ;
-alterAction : (IDENTIFIER | 'ALTER' | 'DROP' | 'SET' (IDENTIFIER | 'SCHEMA')) {refuse("ALTER ... " + getPreviousWord());} ;
+alterAction : (IDENTIFIER | 'ALTER' | 'SET' (IDENTIFIER | 'SCHEMA')) {refuse("ALTER ... " + getPreviousWord());} ;
 tableSuffix : (IDENTIFIER | 'PARTITION' | 'USING' | 'ON') {refuse("CREATE TABLE ... " + getPreviousWord());} ;
 targetTable : 'ONLY'? qualifiedName ('AS'? identifier)? ;
 returning : 'RETURNING' {refuseReturning();} ;
 assignments : assignment (',' assignment)* ;
 assignment : (identifier | identifierList) '=' expression ;
+
+schemaAction
+    : 'ADD' 'COLUMN'? ifNotExists? tableElement                                # addColumn
+    | 'DROP' ('COLUMN'? ifExists? identifier (cascade='CASCADE' | 'RESTRICT')?
+      | 'CONSTRAINT' {refuse("ALTER ... DROP CONSTRAINT");})                   # dropColumn
+    | 'RENAME' ('COLUMN'? oldName=identifier)? 'TO' newName=identifier         # rename
+    | alterAction                                                              # otherAction
+    ;
 
 onConflict
     : 'ON' 'CONFLICT' (identifierList | 'ON' 'CONSTRAINT' identifier)?
@@ -303,7 +317,8 @@ identifier : IDENTIFIER | QUOTED_IDENTIFIER | nonReserved ;
 label : identifier | reserved ;
 
 nonReserved
-    : 'ABORT' | 'ALTER' | 'AT' | 'BEGIN' | 'BETWEEN' | 'BY' | 'CALL' | 'CASCADE' | 'CHAIN' | 'CHAR'
+    : 'ADD' | 'CONCURRENTLY' | 'INDEX' | 'RENAME'
+    | 'ABORT' | 'ALTER' | 'AT' | 'BEGIN' | 'BETWEEN' | 'BY' | 'CALL' | 'CASCADE' | 'CHAIN' | 'CHAR'
     | 'CHARACTER' | 'CHARACTERISTICS' | 'COMMIT' | 'COMMITTED' | 'CONFLICT' | 'COPY' | 'CSV' | 'CUBE'
     | 'CURRENT' | 'DATA' | 'DAY' | 'DEALLOCATE' | 'DELETE' | 'DELIMITER' | 'DISCARD' | 'DOUBLE' | 'DROP'
     | 'ENCODING' | 'ENCRYPTED' | 'EPOCH' | 'ESCAPE' | 'EXCLUDE' | 'EXISTS' | 'EXPLAIN' | 'EXTRACT'

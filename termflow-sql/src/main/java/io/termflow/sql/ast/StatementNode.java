@@ -14,6 +14,8 @@ public sealed interface StatementNode
         StatementNode.CreateView,
         StatementNode.CreatePlainView,
         StatementNode.AlterRelation,
+        StatementNode.AlterSchema,
+        StatementNode.DropIndex,
         StatementNode.DropRelations,
         StatementNode.CopyFrom,
         StatementNode.CopyTo,
@@ -68,6 +70,7 @@ public sealed interface StatementNode
 
   record CreateView(
       QualifiedName name,
+      boolean isReplace,
       boolean isIfNotExists,
       List<String> columnNames,
       List<Option> options,
@@ -87,6 +90,16 @@ public sealed interface StatementNode
   record AlterRelation(
       QualifiedName name, boolean isView, boolean isIfExists, boolean isReset, List<Option> options)
       implements StatementNode {}
+
+  /** {@code kind} is null for CREATE INDEX. */
+  record AlterSchema(
+      QualifiedName name,
+      @Nullable RelationKind kind,
+      boolean isIfExists,
+      List<SchemaAction> actions)
+      implements StatementNode {}
+
+  record DropIndex(QualifiedName name, boolean isIfExists) implements StatementNode {}
 
   record DropRelations(
       List<QualifiedName> names, RelationKind kind, boolean isIfExists, boolean isCascade)

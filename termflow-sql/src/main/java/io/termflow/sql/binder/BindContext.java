@@ -13,6 +13,7 @@ import io.termflow.dataflow.function.CastContext;
 import io.termflow.dataflow.function.FunctionResolver;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Column;
+import io.termflow.protocol.model.InputBinding;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.ast.QualifiedName;
 import io.termflow.sql.ast.QueryNode;
@@ -53,6 +54,9 @@ final class BindContext {
 
   private @Nullable String sessionFunction;
   private long expandedLength;
+
+  /** Those of the view whose query text is being bound. */
+  private List<InputBinding> inputBindings = List.of();
 
   BindContext(
       Catalog catalog,
@@ -146,7 +150,10 @@ final class BindContext {
                 ((StatementNode.Query) SqlParser.parseStatements(view.query()).getFirst()).query());
     FunctionResolver outerResolver = resolver;
     resolver = new FunctionResolver(ZoneId.of(view.timeZone()), zone);
+    List<InputBinding> outerBindings = inputBindings;
+    inputBindings = view.inputBindings();
     LogicalPlan plan = QueryBinder.bindQuery(query, Environment.createRoot(this)).plan();
+    inputBindings = outerBindings;
     resolver = outerResolver;
     if (!plan.getColumns().stream().map(Column::type).toList().equals(view.getColumnTypes())) {
       throw createError(
@@ -182,6 +189,33 @@ final class BindContext {
   @Nullable Relation findRelation(QualifiedName name) {
     checkDatabase(name);
     return catalog.findRelation(name.getQualifier(), name.getName());
+  }
+
+  void setInputBindings(List<InputBinding> bindings) {
+    inputBindings = bindings;
+  }
+
+  /** Returns null if {@code name} has its current meaning. */
+  @Nullable InputBinding findInputBinding(QualifiedName name) {
+    if (name.getQualifier() == null || name.getQualifier().equals(Catalog.USER_SCHEMA)) {
+      for (InputBinding binding : inputBindings) {
+        if (binding.name().equals(name.getName())) {
+          return binding;
+        }
+      }
+    }
+    return null;
+  }
+
+  Relation getRelation(InputBinding binding) {
+    return catalog.listRelations().stream()
+        .filter(relation -> relation.id() == binding.relationId())
+        .findFirst()
+        .orElseThrow(
+            () ->
+                createError(
+                    SqlState.UNDEFINED_TABLE,
+                    "relation " + quoteName(binding.name()) + " was dropped"));
   }
 
   Relation getRelation(QualifiedName name) {

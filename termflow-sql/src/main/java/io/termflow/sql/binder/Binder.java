@@ -4,6 +4,7 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
+import io.termflow.protocol.model.InputBinding;
 import io.termflow.sql.ast.FromNode;
 import io.termflow.sql.ast.QueryNode;
 import io.termflow.sql.ast.StatementNode;
@@ -21,8 +22,9 @@ import java.util.Set;
 public final class Binder {
   private final BindContext context;
 
-  private Binder(BindContext context) {
+  private Binder(BindContext context, List<InputBinding> inputBindings) {
     this.context = context;
+    context.setInputBindings(inputBindings);
   }
 
   /**
@@ -47,6 +49,16 @@ public final class Binder {
       Map<Integer, Optional<List<Value>>> arrayValues,
       Catalog catalog,
       ZoneId zone) {
+    return bindStatement(statement, parameterTypes, arrayValues, List.of(), catalog, zone);
+  }
+
+  static Binding bindStatement(
+      StatementNode statement,
+      List<DataType> parameterTypes,
+      Map<Integer, Optional<List<Value>>> arrayValues,
+      List<InputBinding> inputBindings,
+      Catalog catalog,
+      ZoneId zone) {
     Set<QueryNode.CommonTable> sharedTables = Collections.newSetFromMap(new IdentityHashMap<>());
     Map<Long, QueryNode> viewQueries = new HashMap<>();
     BindContext context =
@@ -56,7 +68,7 @@ public final class Binder {
             new StatementParameters(parameterTypes, arrayValues),
             sharedTables,
             viewQueries);
-    BoundStatement bound = new Binder(context).bindNode(statement);
+    BoundStatement bound = new Binder(context, inputBindings).bindNode(statement);
     if (context.getParameters().hasUntypedParameter() || !sharedTables.isEmpty()) {
       // The first pass inferred the parameter types and counted the references to WITH queries.
       context =
@@ -66,7 +78,7 @@ public final class Binder {
               new StatementParameters(context.getParameters().getParameterTypes(), arrayValues),
               sharedTables,
               viewQueries);
-      bound = new Binder(context).bindNode(statement);
+      bound = new Binder(context, inputBindings).bindNode(statement);
     }
     return new Binding(
         bound,
@@ -88,6 +100,8 @@ public final class Binder {
       case StatementNode.CreatePlainView create ->
           new DefinitionBinder(context).bindCreatePlainView(create);
       case StatementNode.AlterRelation alter -> new DefinitionBinder(context).bindAlter(alter);
+      case StatementNode.AlterSchema alter -> new SchemaBinder(context).bindAlter(alter);
+      case StatementNode.DropIndex drop -> new SchemaBinder(context).bindDropIndex(drop);
       case StatementNode.DropRelations drop -> new DefinitionBinder(context).bindDrop(drop);
       case StatementNode.CopyFrom copy -> bindCopyFrom(copy);
       case StatementNode.CopyTo copy -> {

@@ -51,11 +51,14 @@ public sealed interface BoundStatement {
       String queryText,
       int parallelism,
       boolean isIfNotExists,
-      List<Long> dependencyIds)
+      List<Long> dependencyIds,
+      Relation.@Nullable View replaced,
+      boolean allowsRemovedRows)
       implements BoundStatement {
     /** Returns the catalog's entry, with id 0. */
     public Relation.View createRelation(DataflowPlan plan) {
-      return new Relation.View(0, name, getColumns(), queryText, plan, dependencyIds);
+      return new Relation.View(
+          0, name, getColumns(), queryText, plan, dependencyIds, List.of(), List.of(), null);
     }
 
     public List<Relation.ColumnDefinition> getColumns() {
@@ -75,6 +78,14 @@ public sealed interface BoundStatement {
 
   /** {@code parallelism} is 0 to let the coordinator choose. */
   record SetParallelism(Relation.View view, int parallelism) implements BoundStatement {}
+
+  /**
+   * {@code relation} has its new name, columns and indexes. The caller evaluates the missing values
+   * of added columns. {@code droppedViews} use a column that is dropped with CASCADE.
+   */
+  record AlterSchema(
+      String commandTag, Relation relation, List<Relation> droppedViews, List<String> notices)
+      implements BoundStatement {}
 
   record ResetView(Relation.View view) implements BoundStatement {}
 

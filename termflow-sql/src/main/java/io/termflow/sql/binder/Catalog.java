@@ -16,6 +16,11 @@ public interface Catalog {
   /** The schema of all tables and views. */
   String USER_SCHEMA = "public";
 
+  /** Returns the tables and views. */
+  default List<Relation> listRelations() {
+    return List.of();
+  }
+
   /**
    * Returns a table, view or virtual relation, or null. {@code schema} is null if it was not given.
    */

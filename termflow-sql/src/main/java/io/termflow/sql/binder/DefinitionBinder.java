@@ -98,6 +98,12 @@ final class DefinitionBinder {
     }
     Options options = createOptions(create.options());
     int parallelism = options.takeCount("parallelism", Relation.View.MAX_PARALLELISM, 0);
+    boolean allowsRemovedRows = options.takeBoolean("allow_removed_rows");
+    if (create.isReplace() && create.isIfNotExists()) {
+      throw createSyntaxError("OR REPLACE cannot be combined with IF NOT EXISTS");
+    }
+    boolean isReplacing =
+        create.isReplace() && context.getCatalog().findRelation(Catalog.USER_SCHEMA, name) != null;
     options.checkAllTaken();
     return new BoundStatement.CreateView(
         name,
@@ -105,7 +111,9 @@ final class DefinitionBinder {
         create.queryText(),
         parallelism,
         create.isIfNotExists(),
-        context.getDependencyIds());
+        context.getDependencyIds(),
+        isReplacing ? getView(create.name()) : null,
+        allowsRemovedRows);
   }
 
   BoundStatement bindCreatePlainView(StatementNode.CreatePlainView create) {
@@ -122,7 +130,8 @@ final class DefinitionBinder {
             query.getColumns(),
             create.queryText(),
             context.getZone().getId(),
-            context.getDependencyIds());
+            context.getDependencyIds(),
+            List.of());
     Relation existing =
         create.isReplace() ? context.getCatalog().findRelation(Catalog.USER_SCHEMA, name) : null;
     if (existing == null) {
@@ -212,7 +221,7 @@ final class DefinitionBinder {
         checkKind(context.getRelation(name), name, RelationKind.MATERIALIZED_VIEW);
   }
 
-  private ColumnDefinition bindColumn(StatementNode.ColumnNode column, boolean isKey) {
+  ColumnDefinition bindColumn(StatementNode.ColumnNode column, boolean isKey) {
     DataType type = TypeBinder.bindType(column.type());
     if (column.collation() != null) {
       TypeBinder.checkCollation(column.collation(), type);
@@ -258,7 +267,7 @@ final class DefinitionBinder {
     return millis;
   }
 
-  private void checkSessionIndependent(String construct) {
+  void checkSessionIndependent(String construct) {
     if (context.getParameters().hasParameter()) {
       throw TermflowException.createUnsupported("a parameter in " + construct);
     }
@@ -268,7 +277,12 @@ final class DefinitionBinder {
     }
   }
 
-  private String bindNewName(QualifiedName name) {
+  String bindNewName(QualifiedName name) {
+    if (name.getName().endsWith(Relation.REPLACEMENT_SUFFIX)) {
+      throw createError(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "name " + quoteName(name) + " is reserved for CREATE OR REPLACE MATERIALIZED VIEW");
+    }
     context.checkDatabase(name);
     String schema = name.getQualifier();
     if (schema != null && !schema.equals(Catalog.USER_SCHEMA)) {
@@ -281,7 +295,7 @@ final class DefinitionBinder {
     return name.getName();
   }
 
-  private static void checkColumnNames(List<String> names, String relationName) {
+  static void checkColumnNames(List<String> names, String relationName) {
     if (names.isEmpty()) {
       throw TermflowException.createUnsupported(
           "relation " + quoteName(relationName) + " without columns");
@@ -304,7 +318,7 @@ final class DefinitionBinder {
     }
   }
 
-  private static Relation checkKind(Relation relation, QualifiedName name, RelationKind kind) {
+  static Relation checkKind(Relation relation, QualifiedName name, RelationKind kind) {
     if (RelationKind.fromRelation(relation) != kind) {
       throw createError(
           SqlState.WRONG_OBJECT_TYPE, quoteName(name) + " is not a " + kind.getDisplayName());

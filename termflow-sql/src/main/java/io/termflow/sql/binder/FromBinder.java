@@ -8,6 +8,7 @@ import io.termflow.core.TermflowException;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Column;
+import io.termflow.protocol.model.InputBinding;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.ast.ExpressionNode;
 import io.termflow.sql.ast.FromNode;
@@ -78,7 +79,7 @@ final class FromBinder {
                     new Scope(
                         List.of(),
                         Scope.createFields(relation.names(), relation.plan().getColumns())))
-                : createSource(relation.plan(), relation.names(), table.alias(), List.of());
+                : createSource(relation.plan(), relation.names(), table.alias());
           }
           case FromNode.FunctionTable function -> bindFunction(function, lateral);
           case FromNode.Join join -> bindJoin(join, bindItem(join.left(), lateral), lateral);
@@ -89,8 +90,7 @@ final class FromBinder {
                 context.createProject(
                     joined.plan(), fields.stream().map(Scope.Field::value).toList()),
                 fields.stream().map(Scope.Field::name).toList(),
-                alias,
-                List.of());
+                alias);
           }
         };
     context.getComplexity().changeDepth(-1);
@@ -104,20 +104,33 @@ final class FromBinder {
             ? environment.findCommonTable(table.name().getName())
             : null;
     if (commonTable == null) {
-      return bindScan(context.getRelation(table.name()), alias);
+      InputBinding binding = context.findInputBinding(table.name());
+      return binding == null
+          ? bindScan(context.getRelation(table.name()), alias)
+          : bindScan(context.getRelation(binding), binding, alias);
     }
     BoundRelation relation = QueryBinder.bindCommonTable(commonTable);
-    return createSource(relation.plan(), relation.names(), alias, List.of());
+    return createSource(relation.plan(), relation.names(), alias);
   }
 
   private Source bindScan(Relation relation, Alias alias) {
-    return createSource(
+    return bindScan(relation, InputBinding.fromRelation(relation), alias);
+  }
+
+  private Source bindScan(Relation relation, InputBinding binding, Alias alias) {
+    LogicalPlan plan =
         relation instanceof Relation.PlainView view
             ? context.expandView(view)
-            : context.createScan(relation),
-        relation.columns().stream().map(Relation.ColumnDefinition::name).toList(),
-        alias,
-        relation instanceof Relation.Table table ? table.primaryKey() : List.of());
+            : context.createScan(relation);
+    List<Scope.Field> fields =
+        Scope.createFields(
+            renameColumns(alias.name(), binding.columnNames(), alias.columnNames()),
+            binding.positions().stream().map(plan.getColumns()::get).toList());
+    List<Integer> primaryKey =
+        relation instanceof Relation.Table table
+            ? table.primaryKey().stream().map(binding.positions()::indexOf).toList()
+            : List.of();
+    return new Source(plan, Scope.createForRelation(alias.name(), fields, primaryKey));
   }
 
   /** A function other than a table function yields one row. */
@@ -146,8 +159,7 @@ final class FromBinder {
       return createSource(
           plan,
           ordinality == null ? List.of(alias.name()) : List.of(alias.name(), "ordinality"),
-          alias,
-          List.of());
+          alias);
     }
     if (function.hasOrdinality()) {
       throw TermflowException.createUnsupported("WITH ORDINALITY for function " + function.name());
@@ -166,8 +178,7 @@ final class FromBinder {
     return createSource(
         context.createProject(clause.attachSteps(LogicalPlan.SINGLE_ROW), List.of(value)),
         List.of(alias.name()),
-        alias,
-        List.of());
+        alias);
   }
 
   private static boolean isConstant(ExpressionNode node) {
@@ -186,12 +197,11 @@ final class FromBinder {
     return new JoinBinder(environment, join, left, right, leftClause.isReferenced()).bindJoin();
   }
 
-  private static Source createSource(
-      LogicalPlan plan, List<String> names, Alias alias, List<Integer> primaryKey) {
+  private static Source createSource(LogicalPlan plan, List<String> names, Alias alias) {
     List<Scope.Field> fields =
         Scope.createFields(
             renameColumns(alias.name(), names, alias.columnNames()), plan.getColumns());
-    return new Source(plan, Scope.createForRelation(alias.name(), fields, primaryKey));
+    return new Source(plan, Scope.createForRelation(alias.name(), fields, List.of()));
   }
 
   private static Alias getAlias(@Nullable Alias alias, QualifiedName name) {

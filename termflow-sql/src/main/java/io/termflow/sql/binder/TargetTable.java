@@ -69,24 +69,27 @@ record TargetTable(Relation.Table table, BindContext context) {
   }
 
   int getPosition(String columnName) {
-    for (int position = 0; position < table.columns().size(); position++) {
-      if (table.columns().get(position).name().equals(columnName)) {
-        return position;
-      }
+    return getPosition(table, columnName);
+  }
+
+  static int getPosition(Relation relation, String columnName) {
+    int position = relation.findPosition(columnName);
+    if (position < 0) {
+      throw createError(
+          SqlState.UNDEFINED_COLUMN,
+          "column "
+              + quoteName(columnName)
+              + " of relation "
+              + quoteName(relation.name())
+              + " does not exist");
     }
-    throw createError(
-        SqlState.UNDEFINED_COLUMN,
-        "column "
-            + quoteName(columnName)
-            + " of relation "
-            + quoteName(table.name())
-            + " does not exist");
+    return position;
   }
 
   /** Returns the positions of a column list; all positions if it is empty. */
   List<Integer> getPositions(List<String> columnNames) {
     if (columnNames.isEmpty()) {
-      return IntStream.range(0, table.columns().size()).boxed().toList();
+      return table.listVisiblePositions();
     }
     Set<Integer> positions = new LinkedHashSet<>();
     for (String name : columnNames) {

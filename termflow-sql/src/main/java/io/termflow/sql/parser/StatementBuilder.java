@@ -14,6 +14,7 @@ import io.termflow.sql.ast.ExpressionNode;
 import io.termflow.sql.ast.FromNode;
 import io.termflow.sql.ast.QualifiedName;
 import io.termflow.sql.ast.RelationKind;
+import io.termflow.sql.ast.SchemaAction;
 import io.termflow.sql.ast.StatementNode;
 import io.termflow.sql.ast.StatementNode.AlterRelation;
 import io.termflow.sql.ast.StatementNode.Assignment;
@@ -33,6 +34,7 @@ import io.termflow.sql.ast.StatementNode.Option;
 import io.termflow.sql.ast.StatementNode.Query;
 import io.termflow.sql.ast.StatementNode.Subscribe;
 import io.termflow.sql.ast.StatementNode.Update;
+import io.termflow.sql.grammar.PostgresParser;
 import io.termflow.sql.grammar.PostgresParser.AlterRelationContext;
 import io.termflow.sql.grammar.PostgresParser.AssignmentContext;
 import io.termflow.sql.grammar.PostgresParser.AssignmentsContext;
@@ -111,6 +113,7 @@ final class StatementBuilder {
         QueryContext query = create.query();
         yield new CreateView(
             buildQualifiedName(create.qualifiedName()),
+            create.replace != null,
             create.ifNotExists() != null,
             buildNames(create.identifierList()),
             OptionBuilder.buildOptions(create.optionList()),
@@ -124,6 +127,18 @@ final class StatementBuilder {
               buildNames(create.identifierList()),
               queries.buildQuery(create.query()),
               getText(create.query()));
+      case PostgresParser.AlterSchemaContext alter ->
+          new StatementNode.AlterSchema(
+              buildQualifiedName(alter.qualifiedName()),
+              buildKind(alter.relationKind()),
+              alter.ifExists() != null,
+              alter.schemaAction().stream().map(this::buildAction).toList());
+      case PostgresParser.CreateIndexContext create ->
+          new StatementNode.AlterSchema(
+              buildQualifiedName(create.qualifiedName()), null, false, List.of(buildIndex(create)));
+      case PostgresParser.DropIndexContext drop ->
+          new StatementNode.DropIndex(
+              buildQualifiedName(drop.qualifiedName()), drop.ifExists() != null);
       case AlterRelationContext alter ->
           new AlterRelation(
               buildQualifiedName(alter.qualifiedName()),
@@ -134,11 +149,7 @@ final class StatementBuilder {
       case DropRelationsContext drop ->
           new DropRelations(
               drop.qualifiedName().stream().map(NameBuilder::buildQualifiedName).toList(),
-              drop.relationKind() == null
-                  ? RelationKind.VIEW
-                  : drop.relationKind().view != null
-                      ? RelationKind.MATERIALIZED_VIEW
-                      : RelationKind.TABLE,
+              buildKind(drop.relationKind()),
               drop.ifExists() != null,
               drop.cascade != null);
       case CopyTableContext copy -> {
@@ -178,6 +189,50 @@ final class StatementBuilder {
       }
       default -> throw ExpressionBuilder.createUnexpected(context);
     };
+  }
+
+  private static RelationKind buildKind(PostgresParser.@Nullable RelationKindContext context) {
+    return context == null
+        ? RelationKind.VIEW
+        : context.view != null ? RelationKind.MATERIALIZED_VIEW : RelationKind.TABLE;
+  }
+
+  private SchemaAction buildAction(PostgresParser.SchemaActionContext context) {
+    return switch (context) {
+      case PostgresParser.AddColumnContext add -> {
+        List<List<String>> keys = new ArrayList<>();
+        ColumnNode column =
+            add.tableElement().typeName() == null ? null : buildColumn(add.tableElement(), keys);
+        if (column == null || !keys.isEmpty()) {
+          throw TermflowException.createUnsupported("ALTER ... ADD PRIMARY KEY");
+        }
+        yield new SchemaAction.AddColumn(column, add.ifNotExists() != null);
+      }
+      case PostgresParser.DropColumnContext drop ->
+          new SchemaAction.DropColumn(
+              buildName(drop.identifier()), drop.ifExists() != null, drop.cascade != null);
+      case PostgresParser.RenameContext rename ->
+          rename.oldName == null
+              ? new SchemaAction.RenameRelation(buildName(rename.newName))
+              : new SchemaAction.RenameColumn(buildName(rename.oldName), buildName(rename.newName));
+      default -> throw ExpressionBuilder.createUnexpected(context);
+    };
+  }
+
+  private SchemaAction buildIndex(PostgresParser.CreateIndexContext context) {
+    if (context.label() != null && !buildName(context.label()).matches("btree|hash")) {
+      throw TermflowException.createUnsupported("index method " + buildName(context.label()));
+    }
+    List<String> columnNames = new ArrayList<>();
+    for (PostgresParser.SortItemContext item : context.sortItem()) {
+      if (!(expressions.buildExpression(item.expression())
+          instanceof ExpressionNode.ColumnReference column)) {
+        throw TermflowException.createUnsupported("an index on an expression");
+      }
+      columnNames.add(column.name().getName());
+    }
+    return new SchemaAction.AddIndex(
+        buildOptionalName(context.identifier()), columnNames, context.ifNotExists() != null);
   }
 
   private String getText(QueryContext query) {

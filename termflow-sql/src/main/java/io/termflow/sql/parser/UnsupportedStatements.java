@@ -110,7 +110,14 @@ final class UnsupportedStatements {
       Set.of("table", "materialized view", "role", "user");
 
   private static final Set<String> SUPPORTED_COMMANDS =
-      Set.of("create view", "create or replace view", "drop view");
+      Set.of(
+          "create view",
+          "create or replace view",
+          "drop view",
+          "alter view",
+          "create or replace materialized view",
+          "create index",
+          "drop index");
 
   private UnsupportedStatements() {}
 

@@ -6,6 +6,7 @@ import io.termflow.core.Checks;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.plan.DataflowPlan;
+import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.dataflow.task.TaskProgram;
 import io.termflow.log.client.LogClient;
@@ -38,6 +39,7 @@ final class SourceReader {
 
   private static final class Partition {
     final long tableId;
+    final List<Expression.Literal> missingValues;
     final int index;
     final boolean hasPrimaryKey;
     final List<Integer> sourceIndexes;
@@ -53,6 +55,7 @@ final class SourceReader {
 
     Partition(Relation.Table table, int index, List<Integer> sourceIndexes, List<ScanSpec> scans) {
       tableId = table.id();
+      missingValues = table.listMissingValues();
       hasPrimaryKey = !table.primaryKey().isEmpty();
       this.index = index;
       this.sourceIndexes = sourceIndexes;
@@ -264,7 +267,8 @@ final class SourceReader {
                 partition.index,
                 partition.offset,
                 partition.targetOffset > partition.offset ? partition.targetOffset : -1,
-                partition.scans));
+                partition.scans,
+                partition.missingValues));
       }
     }
     isEpochFetched = reads.isEmpty();

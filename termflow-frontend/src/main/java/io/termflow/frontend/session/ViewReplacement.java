@@ -1,0 +1,260 @@
+package io.termflow.frontend.session;
+
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.frontend.cluster.CatalogVersion;
+import io.termflow.frontend.cluster.ClusterGateway;
+import io.termflow.frontend.cluster.ViewWaiter;
+import io.termflow.protocol.message.CatalogMessage;
+import io.termflow.protocol.message.CatalogMessage.Epochs;
+import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
+import io.termflow.protocol.model.InputBinding;
+import io.termflow.protocol.model.PartitionRange;
+import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.read.EpochClient;
+import io.termflow.sql.binder.ViewDefinition;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Runs CREATE OR REPLACE MATERIALIZED VIEW. The new definition, and a copy of every dependent view,
+ * run as ordinary views under reserved names. Once all have caught up, one catalog change gives
+ * them the old views' names. Until then a failure leaves the old views untouched.
+ */
+final class ViewReplacement {
+  private static final long MAX_FINAL_WAIT_MILLIS = 250;
+
+  private final Execution execution;
+  private final ClusterGateway cluster;
+  private final CatalogVersion oldCatalog;
+  private final boolean allowsRemovedRows;
+
+  /** By the id of the view that each replaces. */
+  private final Map<Long, Relation> replacements = new LinkedHashMap<>();
+
+  ViewReplacement(Execution execution, boolean allowsRemovedRows) {
+    this.execution = execution;
+    this.allowsRemovedRows = allowsRemovedRows;
+    cluster = execution.cluster;
+    oldCatalog = execution.plan.catalog();
+  }
+
+  void replaceView(Relation.View replaced, Relation.View definition, int parallelism) {
+    List<Relation> oldViews = listWithDependents(replaced);
+    for (Relation view : oldViews) {
+      if (definition.listDependencyIds().contains(view.id())) {
+        throw new TermflowException(
+            SqlState.INVALID_TABLE_DEFINITION,
+            "the new definition of \""
+                + replaced.name()
+                + "\" would depend on itself through \""
+                + view.name()
+                + "\"");
+      }
+    }
+    checkRemovedRows(replaced, cluster.getOffsets(listStreams(definition), execution.cancellation));
+    dropAbandonedReplacements(oldViews);
+    try {
+      createReplacement(replaced, definition, parallelism);
+      oldViews.stream().skip(1).forEach(view -> createReplacement(view, bindDependent(view), 0));
+      awaitReplacements();
+      Map<Long, Long> ids = new LinkedHashMap<>();
+      replacements.forEach((id, replacement) -> ids.put(id, replacement.id()));
+      cluster.changeCatalog(new CatalogMessage.ReplaceViews(ids));
+    } catch (TermflowException failure) {
+      // After a retryable error the switch may have happened, so the new views must stay.
+      Relation first = replacements.get(replaced.id());
+      if (!failure.getSqlState().isRetryable() && first != null) {
+        try {
+          cluster.changeCatalog(new CatalogMessage.DropRelations(List.of(first.id()), true));
+        } catch (TermflowException cleanupFailure) {
+          failure.addSuppressed(cleanupFailure);
+        }
+      }
+      throw failure;
+    }
+  }
+
+  /** The catalog lists each view after its inputs. */
+  private List<Relation> listWithDependents(Relation view) {
+    Map<Long, Relation> views = new LinkedHashMap<>(Map.of(view.id(), view));
+    for (Relation relation : oldCatalog.getRelations()) {
+      if (!relation.isReplacement()
+          && relation.listDependencyIds().stream().anyMatch(views::containsKey)) {
+        views.put(relation.id(), relation);
+      }
+    }
+    return List.copyOf(views.values());
+  }
+
+  private List<Relation.Table> listStreams(Relation.View view) {
+    return oldCatalog.getRelations().stream()
+        .filter(relation -> isStream(relation) && view.hasSource(relation.id()))
+        .map(Relation.Table.class::cast)
+        .toList();
+  }
+
+  private static boolean isStream(Relation relation) {
+    return relation instanceof Relation.Table table && table.primaryKey().isEmpty();
+  }
+
+  private void dropAbandonedReplacements(List<Relation> views) {
+    List<Long> ids =
+        views.stream()
+            .map(view -> oldCatalog.findRelation(view.name() + Relation.REPLACEMENT_SUFFIX))
+            .filter(Objects::nonNull)
+            .map(Relation::id)
+            .toList();
+    if (!ids.isEmpty()) {
+      cluster.changeCatalog(new CatalogMessage.DropRelations(ids, true));
+    }
+  }
+
+  private void createReplacement(Relation replaced, Relation definition, int parallelism) {
+    execution.cancellation.throwIfCanceled();
+    String name = replaced.name() + Relation.REPLACEMENT_SUFFIX;
+    Relation relation =
+        definition instanceof Relation.View view
+            ? view.withSchema(name, view.columns(), mapIndexes((Relation.View) replaced, view))
+            : ((Relation.PlainView) definition).withSchema(name, definition.columns());
+    long id =
+        cluster
+            .changeCatalog(new CatalogMessage.CreateRelation(relation, parallelism))
+            .relationId();
+    replacements.put(
+        replaced.id(),
+        relation instanceof Relation.View view
+            ? view.withId(id)
+            : ((Relation.PlainView) relation).withId(id));
+  }
+
+  private List<Relation.Index> mapIndexes(Relation.View replaced, Relation definition) {
+    List<Relation.Index> indexes = new ArrayList<>();
+    for (Relation.Index index : replaced.indexes()) {
+      List<Integer> positions =
+          index.positions().stream()
+              .map(position -> mapPosition(replaced, position, definition))
+              .toList();
+      if (positions.contains(-1)) {
+        execution.session.client.sendNotice(
+            "index \"" + index.name() + "\" is dropped with its column");
+      } else {
+        indexes.add(new Relation.Index(index.name(), positions));
+      }
+    }
+    return indexes;
+  }
+
+  private static int mapPosition(Relation replaced, int position, Relation replacement) {
+    return replacement.findPosition(replaced.columns().get(position).name());
+  }
+
+  /**
+   * Binds the view's query to the replacements of its inputs, whose columns are matched by name.
+   */
+  private Relation bindDependent(Relation view) {
+    SessionCatalog names =
+        SessionCatalog.createForRestore(getCatalog(), execution.session.getSettings());
+    Map<Long, InputBinding> bindings = new LinkedHashMap<>();
+    view.inputBindings().forEach(binding -> bindings.put(binding.relationId(), binding));
+    for (long inputId : view.listDependencyIds()) {
+      Relation input = oldCatalog.getRelation(inputId);
+      Relation replacement = replacements.get(inputId);
+      if (replacement == null) {
+        continue;
+      }
+      for (int position : input.listVisiblePositions()) {
+        if (mapPosition(input, position, replacement) < 0
+            && ViewDefinition.usesColumn(view, input, position, names)) {
+          throw new TermflowException(
+              SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+              "the new definition of \""
+                  + input.name()
+                  + "\" has no column \""
+                  + input.columns().get(position).name()
+                  + "\", on which view \""
+                  + view.name()
+                  + "\" depends");
+        }
+      }
+      bindings.put(
+          inputId,
+          bindings
+              .getOrDefault(inputId, InputBinding.fromRelation(input))
+              .mapColumns(replacement.id(), position -> mapPosition(input, position, replacement)));
+    }
+    return ViewDefinition.fromView(view)
+        .withInputBindings(List.copyOf(bindings.values()))
+        .createRelation(names);
+  }
+
+  private void awaitReplacements() {
+    List<Long> ids =
+        replacements.values().stream()
+            .filter(Relation.View.class::isInstance)
+            .map(Relation::id)
+            .toList();
+    // Input arrives during each wait. Readers wait for what remains after the last one.
+    long waitMillis = Long.MAX_VALUE;
+    for (boolean isConverging = true; isConverging; ) {
+      long startMillis = cluster.getMonotonicMillis();
+      ViewWaiter.awaitViews(cluster, getCatalog(), ids, execution.cancellation);
+      long elapsedMillis = cluster.getMonotonicMillis() - startMillis;
+      isConverging = elapsedMillis > MAX_FINAL_WAIT_MILLIS && elapsedMillis < waitMillis;
+      waitMillis = elapsedMillis;
+    }
+    Epochs epochs = cluster.getEpochs(ids, execution.cancellation);
+    replacements.forEach(
+        (replacedId, replacement) -> {
+          Relation replaced = oldCatalog.getRelation(replacedId);
+          ViewEpoch epoch = EpochClient.findView(epochs, replacement.id());
+          if (epoch != null && epoch.errorState() != null) {
+            throw new TermflowException(
+                epoch.errorState(),
+                "the replacement of materialized view \""
+                    + replaced.name()
+                    + "\" failed on its input: "
+                    + epoch.lastError());
+          } else if (epoch != null) {
+            checkRemovedRows(replaced, requireNonNull(epoch.committed()).offsets());
+          }
+        });
+  }
+
+  /** {@code newRanges} start at the first offsets that the replacement reads. */
+  private void checkRemovedRows(Relation replaced, List<PartitionRange> newRanges) {
+    ViewEpoch epoch =
+        EpochClient.findView(
+            cluster.getEpochs(List.of(replaced.id()), execution.cancellation), replaced.id());
+    if (allowsRemovedRows || epoch == null || epoch.committed() == null) {
+      return;
+    }
+    for (PartitionRange old : epoch.committed().offsets()) {
+      Relation input = oldCatalog.getRelation(old.relationId());
+      if (isStream(input)
+          && newRanges.stream()
+              .anyMatch(
+                  range ->
+                      range.relationId() == old.relationId()
+                          && range.partition() == old.partition()
+                          && range.startOffset() > old.startOffset())) {
+        throw new TermflowException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "retention has removed rows of table \""
+                + input.name()
+                + "\" that materialized view \""
+                + replaced.name()
+                + "\" has read; to compute it from the retained rows only, add WITH (allow_removed_rows = true)");
+      }
+    }
+  }
+
+  private CatalogVersion getCatalog() {
+    return execution.session.services.catalogCache().getCurrent(execution.cancellation);
+  }
+}

@@ -1,0 +1,106 @@
+package io.termflow.sql.binder;
+
+import io.termflow.core.TermflowException;
+import io.termflow.protocol.model.InputBinding;
+import io.termflow.protocol.model.Relation;
+import io.termflow.sql.ast.QualifiedName;
+import io.termflow.sql.ast.QueryNode;
+import io.termflow.sql.ast.StatementNode;
+import io.termflow.sql.optimizer.Planner;
+import io.termflow.sql.parser.SqlParser;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Map;
+
+/** What it takes to bind a stored view again. */
+public record ViewDefinition(
+    String name,
+    List<Relation.ColumnDefinition> columns,
+    String query,
+    String timeZone,
+    boolean isMaterialized,
+    List<InputBinding> inputBindings) {
+  public static ViewDefinition fromView(Relation relation) {
+    return switch (relation) {
+      case Relation.View view ->
+          new ViewDefinition(
+              view.name(),
+              view.columns(),
+              view.query(),
+              view.plan().timeZone(),
+              true,
+              view.inputBindings());
+      case Relation.PlainView view ->
+          new ViewDefinition(
+              view.name(),
+              view.columns(),
+              view.query(),
+              view.timeZone(),
+              false,
+              view.inputBindings());
+      case Relation.Table table -> throw new IllegalArgumentException(table.name() + " is a table");
+    };
+  }
+
+  public ViewDefinition withInputBindings(List<InputBinding> bindings) {
+    return new ViewDefinition(name, columns, query, timeZone, isMaterialized, bindings);
+  }
+
+  /** Returns the view with id 0, the stored column names, and the types that its query has now. */
+  public Relation createRelation(Catalog catalog) {
+    QueryNode node = parseQuery().query();
+    List<String> names = columns.stream().map(Relation.ColumnDefinition::name).toList();
+    if (!isMaterialized) {
+      BoundStatement bound =
+          bindStatement(
+              new StatementNode.CreatePlainView(QualifiedName.of(name), false, names, node, query),
+              catalog);
+      return ((BoundStatement.CreatePlainView) bound).view().withInputBindings(inputBindings);
+    }
+    var create =
+        (BoundStatement.CreateView)
+            bindStatement(
+                new StatementNode.CreateView(
+                    QualifiedName.of(name), false, false, names, List.of(), node, query),
+                catalog);
+    return create
+        .createRelation(Planner.planView(create.query().plan(), timeZone))
+        .withInputBindings(inputBindings);
+  }
+
+  /** Returns whether the query of {@code view} fails, or means something else, without a column. */
+  public static boolean usesColumn(Relation view, Relation input, int position, Catalog catalog) {
+    if (!view.listDependencyIds().contains(input.id())) {
+      return false;
+    }
+    ViewDefinition definition = fromView(view);
+    ViewDefinition withoutColumn =
+        definition.withInputBindings(
+            view.listBindingsWith(input).stream()
+                .map(
+                    binding ->
+                        binding.relationId() == input.id()
+                            ? binding.mapColumns(
+                                input.id(), index -> index == position ? -1 : index)
+                            : binding)
+                .toList());
+    StatementNode node = definition.parseQuery();
+    try {
+      return !definition
+          .bindStatement(node, catalog)
+          .equals(withoutColumn.bindStatement(node, catalog));
+    } catch (TermflowException _) {
+      return true;
+    }
+  }
+
+  private StatementNode.Query parseQuery() {
+    return (StatementNode.Query) SqlParser.parseStatements(query).getFirst();
+  }
+
+  private BoundStatement bindStatement(StatementNode node, Catalog catalog) {
+    return Binder.bindStatement(
+            node, List.of(), Map.of(), inputBindings, catalog, ZoneId.of(timeZone))
+        .statement();
+  }
+}

@@ -1,0 +1,278 @@
+package io.termflow.testkit;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.termflow.benchmark.client.SqlClient;
+import io.termflow.cli.Commands;
+import io.termflow.cli.backup.BackupCommand;
+import io.termflow.cli.backup.RestoreCommand;
+import io.termflow.cli.cluster.ClusterLayout;
+import io.termflow.cli.cluster.ClusterSize;
+import io.termflow.cli.cluster.LocalCluster;
+import io.termflow.cli.cluster.Ports;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Alters tables and replaces views on a running cluster. */
+@Timeout(value = 10, unit = TimeUnit.MINUTES)
+final class SchemaChangeTest {
+  @TempDir static Path directory;
+  private static LocalCluster cluster;
+
+  private final SqlClient client = new SqlClient(cluster.getLayout().getSqlAddresses(), 0);
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    cluster =
+        LocalCluster.start(
+            directory.resolve("cluster"),
+            ClusterLayout.create(new ClusterSize(2, 2, 1, 1, 1), Ports.findFreeRange(1), false));
+  }
+
+  @AfterAll
+  static void killCluster() {
+    if (cluster != null) {
+      cluster.killAll();
+    }
+  }
+
+  @AfterEach
+  void dropTables() {
+    client.execute("DROP TABLE IF EXISTS events, keyed, renamed CASCADE");
+    client.close();
+  }
+
+  @Test
+  void alterationsKeepViewsExactThroughKillAndRestore() throws Exception {
+    execute(
+        """
+        CREATE TABLE events (id int, unused text NOT NULL, amount int) WITH (partitions = 1);
+        CREATE TABLE keyed (unused int NOT NULL, id int PRIMARY KEY, label text);
+        INSERT INTO events VALUES (1, 'x', 10);
+        INSERT INTO keyed VALUES (0, 1, 'a'), (0, 2, 'b');
+        CREATE VIEW plain AS SELECT label, amount FROM public.events JOIN keyed USING (id);
+        CREATE MATERIALIZED VIEW totals AS SELECT label, sum(amount) AS total FROM plain GROUP BY label;
+        CREATE VIEW natural_count AS SELECT count(*) FROM events NATURAL JOIN (SELECT 'x' AS unused) AS other""");
+    assertFails("2BP01", "ALTER TABLE events DROP amount");
+    assertFails("2BP01", "ALTER TABLE events DROP unused");
+    assertFails("0A000", "ALTER TABLE keyed DROP id");
+    assertFails("23502", "ALTER TABLE events ADD required int NOT NULL");
+    assertFails("42701", "ALTER TABLE events RENAME id TO amount");
+    assertFails("42P07", "ALTER TABLE events RENAME TO keyed");
+    assertFails("42809", "ALTER TABLE totals ADD extra int");
+    execute(
+        """
+        ALTER TABLE events DROP unused CASCADE, ADD COLUMN label text NOT NULL DEFAULT 'old';
+        ALTER TABLE keyed DROP COLUMN unused;
+        CREATE VIEW all_keyed AS TABLE keyed;
+        ALTER TABLE keyed ADD weight numeric DEFAULT 1.5, ADD added_at timestamptz DEFAULT now();
+        ALTER TABLE events RENAME amount TO cents;
+        ALTER TABLE events RENAME TO renamed;
+        ALTER MATERIALIZED VIEW totals RENAME total TO cents;
+        ALTER MATERIALIZED VIEW totals RENAME TO sums;
+        CREATE TABLE events (other int);
+        CREATE MATERIALIZED VIEW weights AS SELECT r.label, sum(weight) FROM renamed r JOIN keyed USING (id) GROUP BY 1;
+        INSERT INTO renamed VALUES (2, 20, 'new');
+        INSERT INTO keyed VALUES (3, 'c', 3);
+        UPDATE keyed SET weight = weight + 1 WHERE id = 2;
+        FLUSH""");
+    assertRows("SELECT DISTINCT term FROM termflow.views", "1");
+    Runnable checkResults =
+        () -> {
+          assertRows("TABLE renamed", "1|10|old", "2|20|new");
+          assertRows("SELECT id FROM renamed WHERE label = 'old'", "1");
+          assertRows("TABLE all_keyed", "1|a", "2|b", "3|c");
+          assertRows("SELECT count(DISTINCT added_at) FROM keyed", "2");
+          assertRows("TABLE plain", "a|10", "b|20");
+          assertRows("SELECT label, cents FROM sums", "a|10", "b|20");
+          assertRows("TABLE weights", "new|2.5", "old|1.5");
+        };
+    checkResults.run();
+    restartCluster();
+    execute(
+        "UPDATE keyed SET label = 'z' WHERE id = 1; UPDATE keyed SET label = 'a' WHERE id = 1; FLUSH");
+    checkResults.run();
+    String[] arguments = {
+      directory.resolve("backup").toString(),
+      "--frontend=" + cluster.getLayout().getSqlAddresses().getFirst()
+    };
+    assertEquals(0, Commands.execute(new BackupCommand(), arguments));
+    dropTables();
+    assertEquals(0, Commands.execute(new RestoreCommand(), arguments));
+    checkResults.run();
+  }
+
+  @Test
+  void writeThatWasBoundBeforeAddColumnKeepsThatColumn() throws SQLException {
+    execute("CREATE TABLE keyed (id int PRIMARY KEY, amount int); INSERT INTO keyed VALUES (1, 1)");
+    try (Connection connection = openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute(
+          "BEGIN; INSERT INTO keyed VALUES (1, 10), (2, 20) ON CONFLICT (id) DO UPDATE SET amount = keyed.amount + excluded.amount WHERE excluded.id = 1");
+      execute("ALTER TABLE keyed ADD extra int DEFAULT 7; UPDATE keyed SET extra = 8");
+      statement.execute("COMMIT");
+    }
+    assertRows("TABLE keyed", "1|11|8", "2|20|7");
+  }
+
+  @Test
+  void replacementSwitchesReadersAndDependentsWithoutGoingBack() throws Exception {
+    execute(
+        """
+        CREATE TABLE events (amount int);
+        CREATE MATERIALIZED VIEW totals WITH (parallelism = 2) AS SELECT count(*) AS row_count, 0 AS revision FROM events;
+        CREATE VIEW plain AS TABLE totals;
+        CREATE MATERIALIZED VIEW dependent AS SELECT * FROM plain;
+        CREATE INDEX by_revision ON totals (revision)""");
+    var isStopped = new AtomicBoolean();
+    var reader =
+        new FutureTask<>(
+            () -> {
+              long[] previous = new long[4];
+              try (Connection connection = openConnection();
+                  Statement statement = connection.createStatement()) {
+                while (!isStopped.get()) {
+                  statement.execute("INSERT INTO events VALUES (1)");
+                  ResultSet row =
+                      statement.executeQuery(
+                          "SELECT row_count, revision, epoch, extract(epoch FROM epoch_time)::bigint FROM dependent, termflow.get_epoch('dependent')");
+                  assertTrue(row.next());
+                  for (int column = 0; column < previous.length; column++) {
+                    assertTrue(
+                        row.getLong(column + 1) >= previous[column],
+                        "column " + column + " decreased");
+                    previous[column] = row.getLong(column + 1);
+                  }
+                }
+              }
+              return previous[0];
+            });
+    Thread.ofPlatform().daemon().start(reader);
+    try {
+      for (int revision = 1; revision <= 5; revision++) {
+        execute(
+            "FLUSH; CREATE OR REPLACE MATERIALIZED VIEW totals AS SELECT "
+                + revision
+                + " AS revision, max(amount), count(*) AS row_count FROM events");
+      }
+    } finally {
+      isStopped.set(true);
+    }
+    assertTrue(reader.get() > 0);
+    String replace = "CREATE OR REPLACE MATERIALIZED VIEW totals AS ";
+    assertFails("2BP01", replace + "SELECT 1 AS revision");
+    assertFails("42P16", replace + "TABLE dependent");
+    assertFails(
+        "22012", replace + "SELECT 1 AS revision, sum(1 / (amount - 1)) AS row_count FROM events");
+    assertRows("SELECT view_name FROM termflow.views", "dependent", "totals");
+    assertRows("SELECT count(*) FROM termflow.tasks WHERE view_name = 'totals'", "2");
+    restartCluster();
+    execute("INSERT INTO events VALUES (1); FLUSH");
+    assertRows("SELECT revision, row_count = (SELECT count(*) FROM events) FROM dependent", "5|t");
+    assertRows(
+        "SELECT indexdef FROM pg_indexes",
+        "CREATE INDEX by_revision ON public.totals USING hash (revision)");
+    try (Connection connection = openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute("BEGIN; TABLE dependent");
+      execute(replace + "SELECT 6 AS revision, count(*) AS row_count FROM events; TABLE totals");
+      assertEquals(
+          "40001",
+          assertThrows(SQLException.class, () -> statement.execute("TABLE dependent"))
+              .getSQLState());
+    }
+  }
+
+  @Test
+  void replacementRefusesToLoseRowsThatRetentionRemoved() throws Exception {
+    execute(
+        """
+        CREATE TABLE events (amount int) WITH (retention = '1 millisecond');
+        CREATE MATERIALIZED VIEW totals AS SELECT sum(amount) FROM events;
+        INSERT INTO events VALUES (300)""");
+    while (!QueryLines.queryLines(client, "TABLE events", "|").isEmpty()) {
+      Thread.sleep(100);
+    }
+    assertFails(
+        "55000", "CREATE OR REPLACE MATERIALIZED VIEW totals AS SELECT count(*) FROM events");
+    assertRows("TABLE totals", "300");
+    execute(
+        "CREATE OR REPLACE MATERIALIZED VIEW totals WITH (allow_removed_rows) AS SELECT count(*) FROM events");
+    assertRows("TABLE totals", "0");
+  }
+
+  @Test
+  void indexLookupsEqualTableScansThroughUpdatesAndResets() throws SQLException {
+    execute(
+        """
+        CREATE TABLE keyed (id int PRIMARY KEY, code text, region int);
+        INSERT INTO keyed SELECT id, 'c' || id % 5000, id % 3 FROM generate_series(1, 40000) AS id;
+        CREATE MATERIALIZED VIEW latest AS SELECT id, max(code) AS code, sum(region) AS region FROM keyed GROUP BY id;
+        CREATE INDEX ON latest (code, region);
+        CREATE INDEX ON latest (code)""");
+    assertFails("42P07", "CREATE INDEX latest_code_idx ON latest (region)");
+    for (int round = 0; round < 8; round++) {
+      execute(
+          "UPDATE keyed SET code = 'c' || (id + "
+              + round
+              + ") % 5000 WHERE id % 2 = 0; DELETE FROM keyed WHERE id % 97 = "
+              + round
+              + (round == 1 ? "; ALTER MATERIALIZED VIEW latest RESET" : "")
+              + "; FLUSH");
+      for (int code = 0; code < 10; code++) {
+        String filter = " WHERE code = 'c" + code + (code < 5 ? "'" : "' AND region = 1");
+        assertEquals(
+            QueryLines.queryLines(client, "SELECT * FROM keyed" + filter, "|"),
+            QueryLines.queryLines(client, "SELECT * FROM latest" + filter, "|"));
+      }
+    }
+    execute("DROP INDEX latest_code_idx");
+    assertRows("SELECT indexname FROM pg_indexes", "latest_code_region_idx");
+  }
+
+  private void restartCluster() throws IOException {
+    client.close();
+    cluster.killAll();
+    cluster = LocalCluster.start(directory.resolve("cluster"), cluster.getLayout());
+  }
+
+  private static Connection openConnection() throws SQLException {
+    return DriverManager.getConnection(
+        "jdbc:postgresql://"
+            + cluster.getLayout().getSqlAddresses().getFirst()
+            + "/termflow?user=termflow");
+  }
+
+  private static void execute(String sql) throws SQLException {
+    try (Connection connection = openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+
+  private static void assertFails(String sqlState, String sql) {
+    SQLException failure = assertThrows(SQLException.class, () -> execute(sql));
+    assertEquals(sqlState, failure.getSQLState(), failure.getMessage());
+  }
+
+  private void assertRows(String sql, String... expected) {
+    assertEquals(List.of(expected), QueryLines.queryLines(client, sql, "|"), sql);
+  }
+}
