@@ -89,7 +89,12 @@ public abstract sealed class PageSet permits WordPages, BytePages {
     return page == null ? getResidentWordCount(pageIndex) : page.wordCount;
   }
 
-  public final boolean hasSpilledPages() {
+  /** Returns whether every allocated page is resident. */
+  public final boolean isResident() {
+    return byteCount == residentBytes && !space.hasFailed();
+  }
+
+  final boolean hasSpilledPages() {
     return byteCount != residentBytes;
   }
 

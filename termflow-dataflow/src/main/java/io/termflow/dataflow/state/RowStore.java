@@ -201,17 +201,46 @@ public sealed class RowStore permits StateTable {
 
   /** Copies one word of each of {@code rows[0..count)} to {@code words}. */
   public final void gatherWords(int column, int[] rows, int count, long[] words) {
-    // The quick compiler would load the fields again for each row.
-    long[] @Nullable [] allPages = pages;
-    int rowWords = stride;
-    for (int index = 0; index < count; index++) {
-      int row = rows[index];
-      long[] page = allPages[row >>> PAGE_BITS];
-      words[index] =
-          page != null
-              ? page[(row & (PAGE_ROW_COUNT - 1)) * rowWords + column]
-              : getSpilledWord(row, column);
+    long[][] allPages = findResidentPages();
+    if (allPages != null) {
+      PageKernels.gatherWords(allPages, stride, column, rows, count, words);
+      return;
     }
+    for (int index = 0; index < count; index++) {
+      words[index] = getWord(rows[index], column);
+    }
+  }
+
+  /** Adds to a word, and returns the sum. */
+  public final long addToWord(int row, int column, long addend) {
+    long[] page = pages[row >>> PAGE_BITS];
+    if (page != null) {
+      return page[getPageOffset(row) + column] += addend;
+    }
+    return pinBlock(row)[getBlockOffset(row) + column] += addend;
+  }
+
+  /** Adds 1 to one word of each of {@code rows[0..count)}. */
+  public final void incrementWords(int column, int[] rows, int count) {
+    long[][] allPages = findResidentPages();
+    if (allPages != null) {
+      PageKernels.incrementWords(allPages, stride, column, rows, count);
+      return;
+    }
+    for (int index = 0; index < count; index++) {
+      addToWord(rows[index], column, 1);
+    }
+  }
+
+  /**
+   * For a prefix of {@code rows[0..count)}, sets the word {@code column} to 1 and adds a value to
+   * the next word. Returns the length of that prefix, which ends before any overflow.
+   */
+  public final int addToMarkedSums(int column, int[] rows, int count, long[] values) {
+    long[][] allPages = findResidentPages();
+    return allPages == null
+        ? 0
+        : PageKernels.addToMarkedSums(allPages, stride, column, rows, count, values);
   }
 
   public final Vector gatherColumn(int column, int[] rows, int count) {
@@ -259,19 +288,17 @@ public sealed class RowStore permits StateTable {
 
   /** Loads both ends of each row without branching on them, so that the cache misses overlap. */
   public final void prefetchRows(int[] rows, int count) {
-    if (stride == 0) {
+    long[][] allPages = findResidentPages();
+    if (stride == 0 || allPages == null) {
       return;
     }
-    long[] @Nullable [] allPages = pages;
     int rowWords = stride;
     long checksum = 0;
     for (int index = 0; index < count; index++) {
       int row = rows[index];
       long[] page = allPages[row >>> PAGE_BITS];
       int offset = (row & (PAGE_ROW_COUNT - 1)) * rowWords;
-      if (page != null) {
-        checksum += page[offset] + page[offset + rowWords - 1];
-      }
+      checksum += page[offset] + page[offset + rowWords - 1];
     }
     prefetchChecksum = checksum;
   }
@@ -298,10 +325,9 @@ public sealed class RowStore permits StateTable {
       words = ((LongVector) vector).values();
     }
     boolean[] nulls = vector.nulls();
-    if (nulls == null && !containsNullWord(words, count)) {
-      for (int index = 0; index < count; index++) {
-        setWord(rows[index], column, words[index]);
-      }
+    long[][] allPages = findResidentPages();
+    if (allPages != null && nulls == null && !containsNullWord(words, count)) {
+      PageKernels.scatterWords(allPages, stride, column, rows, count, words);
       return;
     }
     for (int index = 0; index < count; index++) {
@@ -346,13 +372,22 @@ public sealed class RowStore permits StateTable {
   }
 
   private void copyWords(int row, RowStore source, int sourceRow, int wordCount) {
-    long[] page = getPage(row);
-    int offset = getOffset(row);
-    System.arraycopy(
-        source.getPage(sourceRow), source.getOffset(sourceRow), page, offset, wordCount);
+    long[] page = pages[row >>> PAGE_BITS];
+    long[] sourcePage = source.pages[sourceRow >>> PAGE_BITS];
+    if (page != null && sourcePage != null) {
+      System.arraycopy(
+          sourcePage, source.getPageOffset(sourceRow), page, getPageOffset(row), wordCount);
+    } else {
+      System.arraycopy(
+          source.getPage(sourceRow),
+          source.getOffset(sourceRow),
+          getPage(row),
+          getOffset(row),
+          wordCount);
+    }
     if (hasLiteralCells || source.hasLiteralCells) {
       for (int column = 0; column < types.size(); column++) {
-        storeWord(row, column, page[offset + column], source.isNull(sourceRow, column));
+        storeWord(row, column, getWord(row, column), source.isNull(sourceRow, column));
       }
     }
   }
@@ -402,6 +437,12 @@ public sealed class RowStore permits StateTable {
       }
     }
     return false;
+  }
+
+  /** Returns null if a page is spilled. */
+  @SuppressWarnings("NullAway")
+  private long @Nullable [][] findResidentPages() {
+    return storage.isResident() ? pages : null;
   }
 
   private int getPageOffset(int row) {

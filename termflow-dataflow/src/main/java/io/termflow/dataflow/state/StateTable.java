@@ -245,7 +245,7 @@ public final class StateTable extends RowStore {
   /** Adds to the weight column, and returns the new weight. */
   public long addWeight(int row, long weight) {
     markUpdated(row);
-    return getPage(row)[getOffset(row) + spec.weightColumn] += weight;
+    return addToWord(row, spec.weightColumn, weight);
   }
 
   /** Deletes those of {@code rows}, which may repeat and are overwritten, whose weight is 0. */

@@ -45,7 +45,7 @@ final class CountAccumulator extends Accumulator {
   void flushBuffer(StateTable table, long[] buffer, int groupCount) {
     for (int row = 0; row < groupCount; row++) {
       if (buffer[row] != 0) {
-        table.getPage(row)[table.getOffset(row) + column] += buffer[row];
+        table.addToWord(row, column, buffer[row]);
       }
     }
   }
@@ -71,11 +71,13 @@ final class CountAccumulator extends Accumulator {
       int count,
       long @Nullable [] weights,
       boolean @Nullable [] nulls) {
+    if (weights == null && nulls == null) {
+      table.incrementWords(column, rows, count);
+      return;
+    }
     for (int position = 0; position < count; position++) {
-      int row = rows[position];
       long weight = weights == null ? 1 : weights[position];
-      table.getPage(row)[table.getOffset(row) + column] +=
-          nulls != null && nulls[position] ? 0 : weight;
+      table.addToWord(rows[position], column, nulls != null && nulls[position] ? 0 : weight);
     }
   }
 }

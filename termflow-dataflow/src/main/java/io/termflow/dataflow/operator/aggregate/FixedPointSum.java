@@ -72,7 +72,11 @@ final class FixedPointSum extends SumAccumulator {
     long[] values = getWords(batch, argument);
     boolean[] nulls = batch.getColumn(argument).nulls();
     long[] weights = batch.weights();
-    for (int position = 0; position < batch.rowCount(); position++) {
+    int addedCount =
+        isInputAppendOnly && nulls == null && weights == null
+            ? table.addToMarkedSums(column, rows, batch.rowCount(), values)
+            : 0;
+    for (int position = addedCount; position < batch.rowCount(); position++) {
       if (nulls == null || !nulls[position]) {
         long[] page = table.getPage(rows[position]);
         int offset = table.getOffset(rows[position]) + column;
