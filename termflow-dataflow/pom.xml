@@ -29,12 +29,5 @@
       <artifactId>re2j</artifactId>
       <version>1.8</version>
     </dependency>
-    <dependency>
-      <groupId>org.rocksdb</groupId>
-      <artifactId>rocksdbjni</artifactId>
-      <version>9.10.0</version>
-      <classifier>linux64</classifier>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 </project>

@@ -26,11 +26,11 @@ import java.util.function.LongUnaryOperator;
  * empty directory, the memory in MiB and the number of keys.
  */
 public final class SpillBenchmark {
-  static final int ROW_WORD_COUNT = 8;
+  private static final int ROW_WORD_COUNT = 8;
   private static final int BATCH_ROW_COUNT = 1000;
   private static final int UPDATE_COUNT = 2_000_000;
 
-  interface Counters {
+  private interface Counters {
     /** Adds 1 to the counter of each key, and returns the number of new keys. */
     int incrementCounters(long[] keys);
 
@@ -49,14 +49,7 @@ public final class SpillBenchmark {
             StandardOpenOption.READ,
             StandardOpenOption.WRITE,
             StandardOpenOption.DELETE_ON_CLOSE)) {
-      Counters counters =
-          switch (arguments[3]) {
-            case "rocksdb" -> new AlternativeColdTiers.RocksCounters(arguments[0], limitBytes);
-            case "mapped" -> createTable(new AlternativeColdTiers.MappedFile(channel), limitBytes);
-            case "direct" ->
-                createTable(new AlternativeColdTiers.DirectFile(arguments[0]), limitBytes);
-            default -> createTable(new ChannelFile(channel), limitBytes);
-          };
+      Counters counters = createTable(new ChannelFile(channel), limitBytes);
       SplittableRandom random = new SplittableRandom(1);
       measurePhase("new keys", counters, keyCount, keyCount, index -> index);
       for (int round = 0; round < 2; round++) {
