@@ -9,7 +9,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One end of a simulated TCP connection. It carries the same encoded frames as a real one. */
 public final class SimulatedConnection extends FramedConnection {
-  private static final long RETRANSMISSION_MICROS = 50_000;
+  private static final long MIN_RETRANSMISSION_MICROS = 200_000;
+  private static final int MAX_BACKOFF_EXPONENT = 9;
+
+  /** Of SYN segments, and of the keepalive probes that discover a close. */
+  private static final long PROBE_INTERVAL_MICROS = 1_000_000;
+
   private static final byte[] END_OF_STREAM = new byte[0];
 
   private final SimulatedCluster cluster;
@@ -19,6 +24,7 @@ public final class SimulatedConnection extends FramedConnection {
   private @Nullable SimulatedConnection peer;
   private boolean isDeliveryScheduled;
   private long nextDeliveryMicros;
+  private int retransmissionCount;
 
   private SimulatedConnection(
       SimulatedCluster cluster, SimulatedProcess process, String peerName, Handler handler) {
@@ -93,7 +99,7 @@ public final class SimulatedConnection extends FramedConnection {
     if (network.isBlocked(process.getName(), peerName)
         || (peer == null && network.isBlocked(peerName, process.getName()))) {
       if (peer != null || isOpen()) {
-        scheduleDelivery(RETRANSMISSION_MICROS);
+        scheduleRetransmission();
       }
       return;
     }
@@ -104,10 +110,11 @@ public final class SimulatedConnection extends FramedConnection {
         framesInFlight.clear();
         closeByPeer();
       } else if (isOpen() && process.isAlive()) {
-        scheduleDelivery(RETRANSMISSION_MICROS);
+        scheduleRetransmission();
       }
       return;
     }
+    retransmissionCount = 0;
     for (int count = 1 + cluster.getRandom().nextInt(2 * framesInFlight.size() + 1);
         count > 0 && !framesInFlight.isEmpty();
         count--) {
@@ -119,6 +126,25 @@ public final class SimulatedConnection extends FramedConnection {
       }
     }
     scheduleDelivery(network.drawDelayMicros());
+  }
+
+  /** Backs off as TCP does, and closes a stalled connection as the real transport does. */
+  private void scheduleRetransmission() {
+    if (peer == null || !isOpen()) {
+      scheduleDelivery(PROBE_INTERVAL_MICROS);
+      return;
+    }
+    if (retransmissionCount == MAX_RETRANSMISSION_COUNT && hasStallDetection()) {
+      process.schedule(
+          cluster.getRandom().nextLong(STALL_CHECK_INTERVAL_MILLIS),
+          () -> {
+            framesInFlight.clear();
+            closeWithReason(STALL_REASON);
+            enqueueFrame(END_OF_STREAM);
+          });
+    }
+    scheduleDelivery(
+        MIN_RETRANSMISSION_MICROS << Math.min(retransmissionCount++, MAX_BACKOFF_EXPONENT));
   }
 
   private @Nullable SimulatedConnection acceptAtPeer() {

@@ -222,6 +222,7 @@ public final class Membership {
       gracePeriod.recordWorker(isNewProcess, isNewIncarnation, clock.getMillis());
       requireNonNull(listener).handleWorkerRegistered(node, isNewIncarnation, request.tasks());
     }
+    connection.disableStallDetection();
     if (!connection.isOpen()) {
       handleClose(connection);
     }

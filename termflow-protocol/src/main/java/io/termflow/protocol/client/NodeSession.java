@@ -179,6 +179,7 @@ public final class NodeSession {
         registered -> {
           if (target == connection) {
             isRegistered = true;
+            target.disableStallDetection();
             incarnation = registered.incarnation();
             heartbeats.startSending(
                 leader.address(), incarnation, finder::startSearch, target::close);

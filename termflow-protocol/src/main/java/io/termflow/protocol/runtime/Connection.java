@@ -9,6 +9,8 @@ import java.util.concurrent.CompletableFuture;
 /**
  * An ordered message stream between two nodes, used on its event loop. A message is lost only if
  * the connection closes, and then all later ones are lost too. A message is at most 256 MiB.
+ *
+ * <p>A connection closes itself about 2 s after the peer's machine stops acknowledging its data.
  */
 public interface Connection {
   /** Receives what the peer sends. */
@@ -44,6 +46,12 @@ public interface Connection {
    * 2 ms for others to share the thread handoff.
    */
   default void moveSocket(EventLoop socketLoop) {}
+
+  /**
+   * Keeps this end open through a partition. It is for a session, whose close means that the node
+   * is dead, and whose heartbeats detect a partition instead.
+   */
+  default void disableStallDetection() {}
 
   boolean isOpen();
 

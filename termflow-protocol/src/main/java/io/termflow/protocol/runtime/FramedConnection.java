@@ -27,6 +27,12 @@ import org.slf4j.LoggerFactory;
 public abstract class FramedConnection implements Connection {
   public static final int MAX_FRAME_BYTES = 256 << 20;
 
+  /** Linux sends the third retransmission after 1.4 s, and the fourth after 3 s. */
+  public static final int MAX_RETRANSMISSION_COUNT = 3;
+
+  public static final long STALL_CHECK_INTERVAL_MILLIS = 1000;
+  public static final String STALL_REASON = "the peer's machine acknowledges no data";
+
   private static final Logger LOGGER = LoggerFactory.getLogger(FramedConnection.class);
   private static final int PROTOCOL_VERSION = 1;
   private static final int HELLO = 0;
@@ -49,6 +55,7 @@ public abstract class FramedConnection implements Connection {
   private EventLoop.@Nullable Timer expiryTimer;
   private long expiryMillis;
   private boolean isPeerAccepted;
+  private boolean hasStallDetection = true;
   private @Nullable String closeReason;
 
   protected FramedConnection(EventLoop loop, Handler handler, String clusterId, String peerName) {
@@ -96,6 +103,15 @@ public abstract class FramedConnection implements Connection {
     pendingCalls.put(callId, call);
     scheduleExpiry(call.deadlineMillis());
     return (CompletableFuture<R>) future;
+  }
+
+  @Override
+  public final void disableStallDetection() {
+    hasStallDetection = false;
+  }
+
+  public final boolean hasStallDetection() {
+    return hasStallDetection;
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.termflow.core.codec.ByteReader;
 import io.termflow.core.codec.ByteWriter;
 import io.termflow.protocol.message.StatusMessage.ProcessUsage;
@@ -59,12 +60,19 @@ final class NettyConnection extends FramedConnection {
   /** Sends whole frames, and releases {@code frames} when they are written. */
   void writeFrames(ByteBuf frames) {
     ProcessMeter.addSentBytes(frames.readableBytes());
+    watchForStall();
     if (!isActive || isMoving) {
       unsentFrames.add(frames);
     } else if (relay == null) {
       writeToChannel(frames);
     } else {
       relay.runOnSocketLoop(() -> writeToChannel(frames));
+    }
+  }
+
+  private void watchForStall() {
+    if (isActive && channel instanceof EpollSocketChannel socket) {
+      loop.getStallDetector().watchConnection(this, socket);
     }
   }
 
@@ -175,6 +183,7 @@ final class NettyConnection extends FramedConnection {
       unsentFrames.forEach(context::write);
       unsentFrames.clear();
       context.flush();
+      watchForStall();
     }
 
     @Override

@@ -47,7 +47,9 @@ import java.util.random.RandomGenerator;
 final class NettyEventLoop implements EventLoop {
   static final ByteBufAllocator ALLOCATOR = PooledByteBufAllocator.DEFAULT;
 
-  private static final int CONNECT_TIMEOUT_MILLIS = 3000;
+  /** Older kernels wait 2 s after the second SYN, which a new attempt avoids. */
+  private static final int CONNECT_TIMEOUT_MILLIS = 2000;
+
   private static final int MAX_UNSENT_BYTES = 2 * FramedConnection.MAX_FRAME_BYTES;
   static final int MAX_REUSED_BUFFER_BYTES = 16 << 20;
   private static final int MAX_REUSED_BUFFER_COUNT = 4;
@@ -59,6 +61,7 @@ final class NettyEventLoop implements EventLoop {
   private final Deque<ByteWriter> receiveBuffers = new ArrayDeque<>();
   private final OutputBuffer outputBuffer = new OutputBuffer(this);
   private final Map<NettyEventLoop, SocketRelay> relays = new HashMap<>();
+  private final StallDetector stallDetector = new StallDetector(this);
   private ByteWriter sendBuffer = new ByteWriter(1024);
 
   NettyEventLoop(SystemEnvironment environment, String name) {
@@ -159,8 +162,7 @@ final class NettyEventLoop implements EventLoop {
             new ChannelInitializer<>() {
               @Override
               protected void initChannel(Channel channel) {
-                environment.secureChannel(channel, true);
-                configureChannel(channel, connection);
+                configureChannel(channel, true, connection);
               }
             })
         .connect(address)
@@ -174,9 +176,9 @@ final class NettyEventLoop implements EventLoop {
 
   /** Takes over a channel that a server socket accepted. */
   void acceptChannel(Channel channel, Connection.Handler handler) {
-    environment.secureChannel(channel, false);
     configureChannel(
         channel,
+        false,
         new NettyConnection(
             this,
             handler,
@@ -185,9 +187,10 @@ final class NettyEventLoop implements EventLoop {
     nettyLoop.register(channel);
   }
 
-  private static void configureChannel(Channel channel, NettyConnection connection) {
+  private void configureChannel(Channel channel, boolean isClient, NettyConnection connection) {
+    environment.secureChannel(channel, isClient);
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
-    channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+    StallDetector.enableKeepalive(channel, isClient);
     channel
         .config()
         .setAllocator(ALLOCATOR)
@@ -207,6 +210,10 @@ final class NettyEventLoop implements EventLoop {
 
   SocketRelay getRelay(NettyEventLoop socketLoop) {
     return relays.computeIfAbsent(socketLoop, _ -> new SocketRelay(this, socketLoop));
+  }
+
+  StallDetector getStallDetector() {
+    return stallDetector;
   }
 
   OutputBuffer getOutputBuffer() {

@@ -53,6 +53,10 @@ class SystemEnvironmentTest {
   @TempDir Path directory;
 
   private SystemEnvironment openNode(String clusterId, String nodeId) {
+    return openNode(directory, clusterId, nodeId);
+  }
+
+  static SystemEnvironment openNode(Path directory, String clusterId, String nodeId) {
     return SystemEnvironment.open(
         new NodeConfig(
             clusterId,
