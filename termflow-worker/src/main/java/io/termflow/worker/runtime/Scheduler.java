@@ -1,12 +1,25 @@
 package io.termflow.worker.runtime;
 
-import io.termflow.protocol.runtime.EventLoop;
-import java.util.LinkedHashSet;
+import static java.util.Objects.requireNonNull;
 
-/** Shares the worker's thread equally between jobs, and handles network events between slices. */
+import io.termflow.protocol.runtime.EventLoop;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+
+/**
+ * Gives each slice of the worker's thread to the ready job that has the lowest recent usage, and
+ * handles network events between slices. A light job thus waits for one slice, however many heavy
+ * ones there are, and those share the rest equally.
+ */
 public final class Scheduler {
   private static final long SLICE_MICROS = 2000;
   private static final int MAX_STEPS_PER_SLICE = 512;
+
+  /** A longer slice usually contains a pause of the process, which is not the job's cost. */
+  private static final long MAX_CHARGED_MICROS = 4 * SLICE_MICROS;
 
   /** Work that proceeds in steps of about a millisecond at most. */
   public interface Job {
@@ -15,14 +28,36 @@ public final class Scheduler {
 
     default void finishSlice(long busyMicros) {}
 
+    /** A job that is woken repeatedly returns the same object, so that waking does not reset it. */
+    default Usage getUsage() {
+      return new Usage();
+    }
+
     /** Such jobs together get an eighth of the slices while other jobs are ready. */
     default boolean isBackground() {
       return false;
     }
   }
 
+  /** The processing time of a job, which halves every {@link #HALF_LIFE_MILLIS}. */
+  public static final class Usage {
+    private static final long HALF_LIFE_MILLIS = 250;
+
+    private long micros;
+    private long period;
+
+    private long getMicros(long nowMillis) {
+      return micros >> Math.clamp(nowMillis / HALF_LIFE_MILLIS - period, 0, Long.SIZE - 1);
+    }
+
+    private void addMicros(long addedMicros, long nowMillis) {
+      micros = getMicros(nowMillis) + addedMicros;
+      period = nowMillis / HALF_LIFE_MILLIS;
+    }
+  }
+
   private final EventLoop loop;
-  private final LinkedHashSet<Job> readyJobs = new LinkedHashSet<>();
+  private final Map<Job, Usage> readyJobs = new LinkedHashMap<>();
   private final LinkedHashSet<Job> backgroundJobs = new LinkedHashSet<>();
   private int sliceCount;
   private long microsSinceYield;
@@ -33,12 +68,24 @@ public final class Scheduler {
   }
 
   public void wakeJob(Job job) {
-    (job.isBackground() ? backgroundJobs : readyJobs).add(job);
+    enqueueJob(job, job.getUsage());
+  }
+
+  private void enqueueJob(Job job, Usage usage) {
+    if (job.isBackground()) {
+      backgroundJobs.add(job);
+    } else {
+      readyJobs.putIfAbsent(job, usage);
+    }
     scheduleSlice();
   }
 
   /** Gives {@code job} one slice at once, ahead of the ready jobs. */
   public void runSlice(Job job) {
+    runSlice(job, job.getUsage());
+  }
+
+  private void runSlice(Job job, Usage usage) {
     long startMicros = loop.getWallMicros();
     long elapsedMicros = 0;
     boolean hasWork = true;
@@ -49,9 +96,11 @@ public final class Scheduler {
       elapsedMicros = Math.abs(loop.getWallMicros() - startMicros);
     }
     job.finishSlice(elapsedMicros);
-    microsSinceYield += hasWork ? SLICE_MICROS : elapsedMicros;
+    long sliceMicros = hasWork ? Math.max(SLICE_MICROS, elapsedMicros) : elapsedMicros;
+    microsSinceYield += sliceMicros;
+    usage.addMicros(Math.min(sliceMicros, MAX_CHARGED_MICROS), loop.getMonotonicMillis());
     if (hasWork) {
-      wakeJob(job);
+      enqueueJob(job, usage);
     }
   }
 
@@ -71,7 +120,17 @@ public final class Scheduler {
   private void runNextSlice() {
     boolean isBackground =
         !backgroundJobs.isEmpty() && (readyJobs.isEmpty() || ++sliceCount % 8 == 0);
-    runSlice((isBackground ? backgroundJobs : readyJobs).removeFirst());
+    if (isBackground) {
+      runSlice(backgroundJobs.removeFirst());
+    } else {
+      long nowMillis = loop.getMonotonicMillis();
+      Job job =
+          Collections.min(
+                  readyJobs.entrySet(),
+                  Comparator.comparingLong(entry -> entry.getValue().getMicros(nowMillis)))
+              .getKey();
+      runSlice(job, requireNonNull(readyJobs.remove(job)));
+    }
     isScheduled = false;
     scheduleSlice();
   }

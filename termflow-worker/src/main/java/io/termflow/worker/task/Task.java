@@ -45,6 +45,7 @@ final class Task implements Scheduler.Job {
   private final TaskChannels channels;
   private final TaskState state;
   private final TaskMemory memory;
+  private final Scheduler.Usage usage = new Scheduler.Usage();
   private final RecoveryTimeline timeline;
   private final SourceReader sources;
   private final ViewSourceReader viewSources;
@@ -261,6 +262,11 @@ final class Task implements Scheduler.Job {
       }
       return false;
     }
+  }
+
+  @Override
+  public Scheduler.Usage getUsage() {
+    return usage;
   }
 
   @Override

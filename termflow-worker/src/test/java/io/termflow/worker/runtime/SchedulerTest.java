@@ -1,0 +1,70 @@
+package io.termflow.worker.runtime;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.termflow.protocol.runtime.NodeConfig;
+import io.termflow.simulation.SimulatedCluster;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class SchedulerTest {
+  private final SimulatedCluster cluster = new SimulatedCluster(1, 1, 1);
+  private final Scheduler scheduler =
+      new Scheduler(
+          cluster.addMachine("worker-0", NodeConfig.Role.WORKER, "host-0").startProcess());
+  private final List<Integer> slices = new ArrayList<>();
+
+  /** Jobs 0 to 19 always have work; job 0 runs in the background. */
+  @BeforeEach
+  void startHeavyJobs() {
+    for (int index = 0; index < 20; index++) {
+      scheduler.wakeJob(new TestJob(index, true));
+    }
+    cluster.runFor(200);
+    slices.clear();
+  }
+
+  @Test
+  void lightJobRunsBeforeAllHeavyOnes() {
+    scheduler.wakeJob(new TestJob(20, false));
+    cluster.runFor(1);
+    assertEquals(20, slices.getFirst());
+  }
+
+  @Test
+  void heavyJobsShareEquallyWhatTheBackgroundLeaves() {
+    cluster.runFor(1000);
+    assertEquals(slices.size() / 8.0, Collections.frequency(slices, 0), 1);
+    for (int index = 1; index < 20; index++) {
+      assertEquals(slices.size() * 7.0 / 8 / 19, Collections.frequency(slices, index), 5);
+    }
+  }
+
+  private final class TestJob implements Scheduler.Job {
+    private final int index;
+    private final boolean hasWork;
+
+    TestJob(int index, boolean hasWork) {
+      this.index = index;
+      this.hasWork = hasWork;
+    }
+
+    @Override
+    public boolean runStep() {
+      return hasWork;
+    }
+
+    @Override
+    public boolean isBackground() {
+      return index == 0;
+    }
+
+    @Override
+    public void finishSlice(long busyMicros) {
+      slices.add(index);
+    }
+  }
+}
