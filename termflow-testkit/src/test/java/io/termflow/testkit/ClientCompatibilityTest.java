@@ -236,6 +236,17 @@ final class ClientCompatibilityTest {
   }
 
   @Test
+  void sqlAlchemyPandasAsyncpgAndAdbcWorkWithTheirDefaults() throws IOException {
+    String python = System.getenv().getOrDefault("TERMFLOW_CLIENT_PYTHON", "python3");
+    assumeInstalled(
+        "SQLAlchemy 2, psycopg, pandas, asyncpg and ADBC in the Python that TERMFLOW_CLIENT_PYTHON names",
+        python,
+        "-c",
+        "import sqlalchemy, psycopg, pandas, asyncpg, adbc_driver_postgresql");
+    assertEquals("", runClient(python, SCRIPTS.resolve("check_python_libraries.py").toString()));
+  }
+
+  @Test
   void nodePostgresWorks() throws IOException {
     assumeInstalled(
         "the npm package pg, in a directory of NODE_PATH", "node", "-e", "require('pg')");

@@ -341,6 +341,8 @@ public final class ClusterState {
       }
       case DropRelations(List<Long> relationIds, boolean isCascade) ->
           removeViews(catalog.dropRelations(relationIds, isCascade), wallMicros);
+      case CatalogMessage.PublishTables publication ->
+          removeViews(catalog.publishTables(publication), wallMicros);
       case CatalogMessage.AlterSchema alteration -> {
         String oldName = catalog.getRelation(alteration.relationId()).name();
         Set<Long> droppedIds = catalog.alterSchema(alteration);

@@ -138,6 +138,24 @@ public final class RelationCatalog {
     return droppedIds;
   }
 
+  /** Returns the ids of the dropped relations. */
+  Set<Long> publishTables(CatalogMessage.PublishTables change) {
+    for (Relation.Table table : change.tables()) {
+      Relation existing = findRelation(table.name());
+      if (existing != null && !change.droppedIds().contains(existing.id())) {
+        checkNameIsFree(table.name());
+      }
+      if (table.id() != 0) {
+        getTable(table.id());
+      }
+    }
+    Set<Long> droppedIds = dropRelations(change.droppedIds(), false);
+    change
+        .tables()
+        .forEach(table -> putRelation(table.id() == 0 ? table.withId(++lastRelationId) : table));
+    return droppedIds;
+  }
+
   /** Every dependent of a replaced view must be replaced too. */
   void replaceViews(
       Map<Long, Long> replacementIds, Function<Relation.View, Predecessor> describeView) {

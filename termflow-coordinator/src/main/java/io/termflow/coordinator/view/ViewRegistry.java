@@ -134,7 +134,10 @@ public final class ViewRegistry implements Membership.Listener {
           supervisor.synchronizeWithRecord(true);
         }
       }
-      case DropRelations _, CatalogMessage.AlterSchema _, CatalogMessage.ReplaceViews _ -> {
+      case DropRelations _,
+          CatalogMessage.AlterSchema _,
+          CatalogMessage.ReplaceViews _,
+          CatalogMessage.PublishTables _ -> {
         List.copyOf(supervisors.keySet()).stream()
             .filter(id -> context.state().findView(id) == null)
             .forEach(this::removeSupervisor);

@@ -40,7 +40,7 @@ public record DataType(TypeKind kind, int precision, int scale) {
     return switch (kind) {
       case BOOLEAN, SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, DATE, TIMESTAMP, TIMESTAMPTZ -> true;
       case NUMERIC -> precision > 0 && precision <= MAX_LONG_PRECISION;
-      case TEXT, VARCHAR, CHAR, INTERVAL, UUID, JSONB, UNKNOWN -> false;
+      case TEXT, VARCHAR, CHAR, INTERVAL, UUID, BYTEA, JSONB, UNKNOWN -> false;
     };
   }
 

@@ -31,6 +31,8 @@ public enum TypeKind {
   INTERVAL("interval", 1186),
   /** BYTES: 16, most significant first. */
   UUID("uuid", 2950),
+  /** BYTES. */
+  BYTEA("bytea", 17),
   /** BYTES: the canonical text. */
   JSONB("jsonb", 3802),
   /** BYTES: a string literal, NULL or parameter whose type the context has yet to decide. */

@@ -70,7 +70,7 @@ final class Casts {
     }
     return switch (source.kind()) {
       case TEXT, VARCHAR, CHAR, UNKNOWN -> parseTexts(arguments);
-      case BOOLEAN, INTERVAL, UUID -> arguments.getVector(0);
+      case BOOLEAN, INTERVAL, UUID, BYTEA -> arguments.getVector(0);
       case SMALLINT, INTEGER, BIGINT, NUMERIC ->
           source.isLong()
               ? castScaled(arguments, Math.max(0, source.scale()), target)

@@ -38,6 +38,7 @@ public abstract class ValueFormat {
       case TEXT, VARCHAR, CHAR, UNKNOWN -> new TextFormat(type);
       case DATE, TIMESTAMP, TIMESTAMPTZ -> new DateTimeFormat(type, zone);
       case INTERVAL -> new IntervalFormat();
+      case BYTEA -> new ByteaFormat();
       case UUID -> new UuidFormat();
       case JSONB -> new JsonbFormat();
     };

@@ -33,7 +33,7 @@ public enum ValueOrder {
       case INTERVAL -> INTERVAL;
       case JSONB -> JSONB;
       case CHAR -> PADDED;
-      case TEXT, VARCHAR, UUID, UNKNOWN -> BYTES;
+      case TEXT, VARCHAR, UUID, BYTEA, UNKNOWN -> BYTES;
       case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ -> INTEGER;
     };
   }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** The tables, views and roles at one version of the catalog. It is immutable. */
 public final class CatalogVersion {
   private final long version;
+  private final boolean isProvisional;
   private final List<Relation> relations;
   private final Map<String, Relation> relationsByName = new HashMap<>();
   private final Map<Long, Relation> relationsById = new HashMap<>();
@@ -23,6 +24,12 @@ public final class CatalogVersion {
   private final Map<String, SqlRole> rolesByName = new LinkedHashMap<>();
 
   public CatalogVersion(long version, List<Relation> relations, List<SqlRole> roles) {
+    this(version, relations, roles, false);
+  }
+
+  private CatalogVersion(
+      long version, List<Relation> relations, List<SqlRole> roles, boolean isProvisional) {
+    this.isProvisional = isProvisional;
     roles.forEach(role -> rolesByName.put(role.name(), role));
     this.version = version;
     this.relations = relations;
@@ -46,6 +53,16 @@ public final class CatalogVersion {
               : relation);
     }
     return new CatalogVersion(snapshot.version(), List.copyOf(shared), snapshot.roles());
+  }
+
+  /** Returns this version as one transaction block sees it. */
+  public CatalogVersion createProvisional(List<Relation> visibleRelations) {
+    return new CatalogVersion(version, visibleRelations, getRoles(), true);
+  }
+
+  /** Returns whether a plan for this catalog is valid for {@code other}. */
+  public boolean isEquivalentTo(CatalogVersion other) {
+    return this == other || (version == other.version && !isProvisional && !other.isProvisional);
   }
 
   public long getVersion() {

@@ -1,5 +1,6 @@
 package io.termflow.frontend.compatibility;
 
+import io.termflow.frontend.system.PostgresTypes;
 import java.util.List;
 import java.util.function.Function;
 import java.util.regex.Matcher;
@@ -13,13 +14,13 @@ import java.util.stream.Stream;
  * other text is left unchanged.
  */
 public final class ClientQueries {
-  private static final int MAX_QUERY_LENGTH = 8192;
+  private static final int MAX_QUERY_LENGTH = 16_384;
   private static final String OID = "'(\\d+)'";
   private static final String STRING = "('(?:[^']|'')*+')";
-  private static final String NO_ROWS = "SELECT 1 WHERE false";
+  static final String NO_ROWS = "SELECT 1 WHERE false";
 
   /** The pattern matches a whole query, in which each run of white space is one space. */
-  private record Rule(Pattern pattern, Function<Matcher, String> rewriter) {}
+  record Rule(Pattern pattern, Function<Matcher, String> rewriter) {}
 
   private static final List<Rule> RULES =
       List.of(
@@ -113,14 +114,22 @@ public final class ClientQueries {
 
   private ClientQueries() {}
 
+  /** Returns the parameter types of {@code sql}, which its replacement cannot express. */
+  public static List<Integer> completeParameterOids(String sql, List<Integer> declaredOids) {
+    return declaredOids.isEmpty() && sql.startsWith(PythonClientQueries.ASYNCPG_TYPE_QUERY)
+        ? List.of(PostgresTypes.OID_ARRAY_OID)
+        : declaredOids;
+  }
+
   public static String rewriteQuery(String sql) {
     if (sql.length() > MAX_QUERY_LENGTH
-        || !sql.regionMatches(true, 0, "SELECT", 0, 6)
-        || !(sql.contains("pg_catalog.") || sql.contains("information_schema."))) {
+        || !(sql.stripLeading().regionMatches(true, 0, "SELECT", 0, 6)
+            || sql.startsWith(PythonClientQueries.ASYNCPG_TYPE_QUERY))
+        || !(sql.contains("pg_") || sql.contains("information_schema."))) {
       return sql;
     }
     String normalized = sql.replaceAll("\\s+", " ").strip();
-    for (Rule rule : RULES) {
+    for (Rule rule : Stream.concat(RULES.stream(), PythonClientQueries.RULES.stream()).toList()) {
       Matcher match = rule.pattern().matcher(normalized);
       if (match.matches()) {
         return rule.rewriter().apply(match);
@@ -129,11 +138,11 @@ public final class ClientQueries {
     return sql;
   }
 
-  private static Rule createRule(String pattern, String replacement) {
+  static Rule createRule(String pattern, String replacement) {
     return createRule(pattern, match -> match.replaceFirst(replacement));
   }
 
-  private static Rule createRule(String pattern, Function<Matcher, String> rewriter) {
+  static Rule createRule(String pattern, Function<Matcher, String> rewriter) {
     return new Rule(Pattern.compile(pattern), rewriter);
   }
 

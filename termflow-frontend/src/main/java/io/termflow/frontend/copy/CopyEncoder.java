@@ -30,6 +30,7 @@ public final class CopyEncoder {
   private final byte[] nullText;
   private final boolean[] forceQuote;
   private final ByteWriter field = new ByteWriter(64);
+  private boolean isBinaryHeaderPending;
 
   public CopyEncoder(
       List<String> columnNames, List<DataType> types, CopyOptions options, ZoneId zone) {
@@ -47,8 +48,7 @@ public final class CopyEncoder {
   /** Appends nothing if the format has no header. */
   public void writeHeader(ByteWriter output) {
     if (options.format() == CopyOptions.Format.BINARY) {
-      output.writeRaw(BinarySplitter.SIGNATURE, 0, BinarySplitter.SIGNATURE.length);
-      output.writeLong(0);
+      isBinaryHeaderPending = true;
     } else if (options.header() != CopyOptions.Header.ABSENT) {
       int start = output.getLength();
       for (int column = 0; column < columnNames.size(); column++) {
@@ -64,6 +64,7 @@ public final class CopyEncoder {
 
   public void writeRow(Batch batch, int row, ByteWriter output) {
     if (options.format() == CopyOptions.Format.BINARY) {
+      writePendingHeader(output);
       RowEncoder.writeFields(batch, row, valueFormats, _ -> true, output);
       return;
     }
@@ -86,7 +87,17 @@ public final class CopyEncoder {
   /** Appends nothing if the format has no trailer. */
   public void writeTrailer(ByteWriter output) {
     if (options.format() == CopyOptions.Format.BINARY) {
+      writePendingHeader(output);
       RowEncoder.writeShort(-1, output);
+    }
+  }
+
+  /** ADBC relies on PostgreSQL sending the binary header in one message with what follows it. */
+  private void writePendingHeader(ByteWriter output) {
+    if (isBinaryHeaderPending) {
+      isBinaryHeaderPending = false;
+      output.writeRaw(BinarySplitter.SIGNATURE, 0, BinarySplitter.SIGNATURE.length);
+      output.writeLong(0);
     }
   }
 

@@ -58,6 +58,10 @@ public final class Privileges {
           UtilityStatement.SetTransaction _,
           UtilityStatement.Begin _,
           UtilityStatement.Rollback _,
+          UtilityStatement.CreateSavepoint _,
+          UtilityStatement.ReleaseSavepoint _,
+          UtilityStatement.RollbackToSavepoint _,
+          UtilityStatement.ReleaseResources _,
           UtilityStatement.Deallocate _,
           UtilityStatement.Discard _,
           UtilityStatement.Flush _ ->

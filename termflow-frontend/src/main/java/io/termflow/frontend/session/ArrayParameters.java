@@ -55,7 +55,8 @@ final class ArrayParameters {
     if (dimensionCount > 1) {
       throw TermflowException.createUnsupported("a multidimensional array");
     }
-    if (elementOid != PostgresTypes.getOid(elementType)) {
+    if (elementOid != PostgresTypes.getOid(elementType)
+        && !(elementOid == PostgresTypes.OID_OID && elementType.equals(DataType.INTEGER))) {
       throw createMalformed(
           "the elements have the type OID "
               + elementOid

@@ -231,7 +231,7 @@ final class QueryExecutor {
     return session.transaction == null
         ? rows
         : rows.concatenate(
-            BatchSource.fromBatches(session.transaction.getPendingRows(table.id()))
+            BatchSource.fromBatches(session.transaction.writes.getAppendedRows(table.id()))
                 .applyScan(scan));
   }
 

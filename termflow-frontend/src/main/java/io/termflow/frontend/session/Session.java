@@ -4,13 +4,16 @@ import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.core.type.DataType;
 import io.termflow.frontend.cluster.Cancellation;
+import io.termflow.frontend.compatibility.ClientQueries;
 import io.termflow.frontend.memory.MemoryPool;
 import io.termflow.frontend.security.Privileges;
 import io.termflow.sql.ast.StatementNode;
 import io.termflow.sql.ast.UtilityStatement;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one SQL connection, and the entry points for its statements. One thread uses it. */
@@ -75,8 +78,7 @@ public final class Session implements AutoCloseable {
   /** Marks the transaction block, if there is one, as failed. */
   public void abortTransaction() {
     if (transaction != null) {
-      transaction.isFailed = true;
-      transaction.close();
+      transaction.markFailed();
     }
   }
 
@@ -106,7 +108,9 @@ public final class Session implements AutoCloseable {
       throw new TermflowException(
           SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
     }
-    PreparedStatement statement = new PreparedStatement(parsed.getFirst(), parameterOids);
+    PreparedStatement statement =
+        new PreparedStatement(
+            parsed.getFirst(), ClientQueries.completeParameterOids(sql, parameterOids));
     beginStatement(statement);
     if (requiresCatalog(statement)) {
       binder.bindWithCachedCatalog(statement);
@@ -156,15 +160,14 @@ public final class Session implements AutoCloseable {
     MemoryPool.Reservation memory = createReservation();
     try {
       Result result = bindAndDispatch(statement, parameters, memory);
-      if (transaction != null && transaction.hasDeferredStatement()) {
+      if (transaction != null
+          && Stream.of("CREATE", "ALTER", "DROP").anyMatch(result.commandTag()::startsWith)) {
         transaction.deferredNode = statement.parsed.node;
       }
       if (isDescribed) {
         statement.describedColumns = result.columns();
-      } else if (statement.describedColumns != null
-          && !statement.describedColumns.equals(result.columns())) {
-        throw new TermflowException(
-            SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
+      } else {
+        checkResultType(statement, result.columns());
       }
       if (result.columns() == null) {
         memory.close();
@@ -174,6 +177,24 @@ public final class Session implements AutoCloseable {
       memory.close();
       throw failure;
     }
+  }
+
+  /** Only the kinds count, because an array parameter's values can narrow a precision. */
+  private static void checkResultType(
+      PreparedStatement statement, @Nullable List<ResultColumn> columns) {
+    List<ResultColumn> described = statement.describedColumns;
+    if (described != null
+        && !described.equals(columns)
+        && (columns == null || !removeModifiers(described).equals(removeModifiers(columns)))) {
+      throw new TermflowException(
+          SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
+    }
+  }
+
+  private static List<ResultColumn> removeModifiers(List<ResultColumn> columns) {
+    return columns.stream()
+        .map(column -> new ResultColumn(column.name(), DataType.of(column.type().kind())))
+        .toList();
   }
 
   /** Repeats a statement that a concurrent catalog change has failed before it had any effect. */
@@ -208,7 +229,9 @@ public final class Session implements AutoCloseable {
   public void close() {
     pipelinedInserts.close();
     preparedStatements.removeAll();
-    abortTransaction();
+    if (transaction != null) {
+      transaction.close();
+    }
   }
 
   void checkWritable(String command) {
@@ -239,7 +262,7 @@ public final class Session implements AutoCloseable {
         utility instanceof UtilityStatement.Commit
             && transaction != null
             && !transaction.isFailed
-            && (transaction.getPendingTable() != null || transaction.hasDeferredStatement());
+            && transaction.hasChanges();
     try {
       if (hasPendingWrite
           || utility instanceof UtilityStatement.RoleStatement
@@ -267,7 +290,8 @@ public final class Session implements AutoCloseable {
     if (isTransactionFailed()
         && node != null
         && !(node instanceof UtilityStatement.Commit
-            || node instanceof UtilityStatement.Rollback)) {
+            || node instanceof UtilityStatement.Rollback
+            || node instanceof UtilityStatement.RollbackToSavepoint)) {
       throw new TermflowException(
           SqlState.IN_FAILED_SQL_TRANSACTION,
           "current transaction is aborted, commands ignored until end of transaction block");

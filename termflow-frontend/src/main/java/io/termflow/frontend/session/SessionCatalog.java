@@ -96,6 +96,7 @@ final class SessionCatalog implements Catalog {
           Expressions.createText(settings.getLoginRole().name());
       case "pg_get_userbyid/1" -> Expressions.createText(SqlRole.INITIAL.name());
       case "pg_type_is_visible/1" -> Expressions.TRUE;
+      case "pg_advisory_unlock_all/0" -> Expressions.createText("");
       case "pg_is_in_recovery/0" -> Expressions.FALSE;
       case "obj_description/1", "obj_description/2", "col_description/2", "shobj_description/2" ->
           Expressions.createNull(DataType.TEXT);

@@ -197,6 +197,18 @@ public final class Settings {
     installValues(startupValues);
   }
 
+  /** The values that ROLLBACK TO restores. */
+  record Savepoint(Map<String, String> values, Map<String, String> sessionValues) {}
+
+  Savepoint createSavepoint() {
+    return new Savepoint(values, sessionValues);
+  }
+
+  void restoreSavepoint(Savepoint savepoint) {
+    sessionValues = savepoint.sessionValues();
+    installValues(savepoint.values());
+  }
+
   void beginTransaction() {
     rollbackValues = sessionValues;
   }

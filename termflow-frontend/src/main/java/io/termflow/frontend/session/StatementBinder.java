@@ -71,7 +71,9 @@ final class StatementBinder {
     }
   }
 
-  private StatementPlan bindWithCatalog(PreparedStatement statement, CatalogVersion catalog) {
+  private StatementPlan bindWithCatalog(PreparedStatement statement, CatalogVersion committed) {
+    CatalogVersion catalog =
+        session.transaction == null ? committed : session.transaction.getCatalog(committed);
     Privileges.getCurrentRole(session.getSettings().getLoginRole(), catalog);
     StatementPlan plan = statement.plan;
     if (plan == null || !plan.isValidFor(statement.declaredTypes, catalog, session.getZone())) {

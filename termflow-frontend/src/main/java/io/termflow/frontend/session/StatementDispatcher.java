@@ -3,6 +3,7 @@ package io.termflow.frontend.session;
 import io.termflow.protocol.message.CatalogMessage.ResetView;
 import io.termflow.protocol.message.CatalogMessage.SetParallelism;
 import io.termflow.protocol.message.CatalogMessage.SetRetention;
+import io.termflow.protocol.model.Relation;
 import io.termflow.sql.binder.BoundStatement;
 
 /** Passes a bound statement to its executor. */
@@ -18,8 +19,24 @@ final class StatementDispatcher {
       return dispatchStatement(execution);
     }
     session.checkWritable(command);
-    transaction.checkDeferrable(command, session.getSettings());
-    transaction.deferStatement(command, 0, () -> dispatchStatement(execution));
+    switch (execution.plan.binding().statement()) {
+      case BoundStatement.CreateTable(Relation.Table table, _) when table.kafka() == null -> {
+        if (execution.plan.catalog().findRelation(table.name()) == null) {
+          transaction.changeTables(command, tables -> tables.addTable(table));
+        } else {
+          session.client.sendNotice("relation \"" + table.name() + "\" already exists, skipping");
+        }
+      }
+      case BoundStatement.DropRelations drop -> {
+        drop.notices().forEach(session.client::sendNotice);
+        transaction.changeTables(
+            command, tables -> tables.dropRelations(drop, execution.plan.catalog()));
+      }
+      default -> {
+        transaction.checkDeferrable(command, null, session.getSettings());
+        transaction.deferStatement(command, () -> dispatchStatement(execution));
+      }
+    }
     return Result.fromTag(command);
   }
 

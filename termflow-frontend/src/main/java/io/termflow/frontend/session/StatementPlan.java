@@ -80,7 +80,7 @@ record StatementPlan(
   }
 
   boolean isValidFor(List<DataType> types, CatalogVersion currentCatalog, ZoneId currentZone) {
-    return catalog.getVersion() == currentCatalog.getVersion()
+    return catalog.isEquivalentTo(currentCatalog)
         && declaredTypes.equals(types)
         && zone.equals(currentZone)
         && !binding.usesSessionFunctions();

@@ -2,7 +2,7 @@ package io.termflow.frontend.session;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
-import io.termflow.core.batch.Batch;
+import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.memory.MemoryPool;
 import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
 import io.termflow.protocol.message.LogMessage.WriteId;
@@ -13,78 +13,86 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A transaction block. It pins the epoch of each view at its first use, and buffers appends to one
- * table, which COMMIT sends as one atomic write. Any other write must be the block's only one, and
- * is deferred until COMMIT, so ROLLBACK undoes everything.
+ * A transaction block. It pins the epoch of each view at its first use, and changes nothing before
+ * COMMIT. It accepts only what COMMIT can apply atomically: writes to one table; or drops and new
+ * tables, with writes to one of those; or one other definition.
  */
 final class Transaction implements AutoCloseable {
   /** {@code pinnedMillis} is monotonic time. */
   record PinnedView(ViewEpoch view, long pinnedMillis) {}
 
+  private record Savepoint(
+      String name,
+      PendingWrites.Position writes,
+      PendingTables tables,
+      @Nullable String deferredCommand,
+      Settings.Savepoint settings) {}
+
+  private static final int SAVEPOINT_BYTES = 512;
+
+  final PendingWrites writes;
   final long startMicros;
   final Map<Long, PinnedView> pinnedViews = new HashMap<>();
   final Map<Long, List<PartitionRange>> pinnedTables = new HashMap<>();
   boolean isFailed;
 
-  /** The deferred statement, which COMMIT authorizes again. */
+  /** The latest definition, which COMMIT authorizes again. */
   @Nullable StatementNode deferredNode;
 
   private final MemoryPool.Reservation memory;
-  private final List<Batch> pendingRows = new ArrayList<>();
-  private final List<Batch> smallBatches = new ArrayList<>();
-  private Relation.@Nullable Table pendingTable;
-  private @Nullable WriteId writeId;
-  private long pendingBytes;
+  private final List<Savepoint> savepoints = new ArrayList<>();
+  private PendingTables tables = PendingTables.NONE;
+  private @Nullable CatalogVersion provisionalCatalog;
   private @Nullable String deferredCommand;
   private Runnable deferredAction = () -> {};
 
   Transaction(long startMicros, MemoryPool.Reservation memory) {
     this.startMicros = startMicros;
     this.memory = memory;
+    writes = new PendingWrites(memory);
   }
 
-  void appendRows(Relation.Table table, List<Batch> rows, @Nullable WriteId statementWriteId) {
-    if (pendingTable != null && pendingTable.id() != table.id()) {
-      throw new TermflowException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "a transaction block cannot write to both \""
-              + pendingTable.name()
-              + "\" and \""
-              + table.name()
-              + "\" atomically; commit between the writes");
+  /** Returns {@code committed} with the block's own drops and tables. */
+  CatalogVersion getCatalog(CatalogVersion committed) {
+    if (tables.isEmpty()) {
+      return committed;
     }
-    if (pendingTable == null) {
-      pendingTable = table;
-      writeId = statementWriteId;
-    } else if (statementWriteId != null) {
-      throw new TermflowException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "a transaction block is one write; set termflow.write_id before its first INSERT or COPY");
+    if (provisionalCatalog == null || provisionalCatalog.getVersion() != committed.getVersion()) {
+      provisionalCatalog = tables.applyTo(committed);
     }
-    for (Batch batch : rows) {
-      pendingBytes += batch.estimateBytes();
-      WriteExecutor.checkWriteSize(table, pendingBytes);
-      memory.reserveWrittenRows(batch);
-      smallBatches.add(batch);
-      if (batch.rowCount() >= Batch.TARGET_ROW_COUNT / 8
-          || smallBatches.size() >= Batch.TARGET_ROW_COUNT) {
-        mergeSmallBatches();
-      }
-    }
+    return provisionalCatalog;
   }
 
-  /** Refuses {@code command} unless running it at COMMIT keeps the block atomic and isolated. */
-  void checkDeferrable(String command, Settings settings) {
-    if (pendingTable != null) {
-      throw new TermflowException(
-          SqlState.ACTIVE_SQL_TRANSACTION,
-          command
-              + " must be the only write of its transaction block, which has already written to \""
-              + pendingTable.name()
-              + "\"; commit first, or enable autocommit in the client");
+  void changeTables(String command, UnaryOperator<PendingTables> change) {
+    PendingTables changed = change.apply(tables);
+    Relation.Table written = writes.getTable();
+    if (written != null && !changed.createdTables().contains(written)) {
+      throw createNotAtomicError(command);
+    }
+    tables = changed;
+    provisionalCatalog = null;
+  }
+
+  void beginWrite(Relation.Table table, @Nullable WriteId writeId) {
+    if (!tables.isEmpty() && !PendingTables.isProvisional(table)) {
+      throw createNotAtomicError("a write to the existing table \"" + table.name() + "\"");
+    }
+    writes.beginStatement(table, writeId);
+  }
+
+  /**
+   * Refuses {@code command} unless running it on {@code table} at COMMIT keeps the block atomic and
+   * isolated.
+   */
+  void checkDeferrable(String command, Relation.@Nullable Table table, Settings settings) {
+    Relation.Table written = writes.getTable();
+    if (table == null ? hasChanges() : written != null && written.id() != table.id()) {
+      throw createNotAtomicError(command);
     }
     if (settings.getValue("transaction_isolation").equals("repeatable read")
         && !(pinnedViews.isEmpty() && pinnedTables.isEmpty())) {
@@ -95,9 +103,14 @@ final class Transaction implements AutoCloseable {
     }
   }
 
-  /** {@code action} holds {@code byteCount} bytes of rows. */
-  void deferStatement(String command, long byteCount, Runnable action) {
-    memory.reserveBytes(MemoryPool.WRITTEN_ROW_COPY_COUNT * byteCount);
+  private static TermflowException createNotAtomicError(String command) {
+    return new TermflowException(
+        SqlState.ACTIVE_SQL_TRANSACTION,
+        command
+            + " cannot commit atomically with the earlier changes of its transaction block; commit first, or enable autocommit in the client");
+  }
+
+  void deferStatement(String command, Runnable action) {
     deferredCommand = command;
     deferredAction = action;
   }
@@ -112,42 +125,75 @@ final class Transaction implements AutoCloseable {
     }
   }
 
-  boolean hasDeferredStatement() {
-    return deferredCommand != null;
+  boolean hasChanges() {
+    return writes.getTable() != null || !tables.isEmpty() || deferredCommand != null;
   }
 
-  void runDeferredStatement() {
-    deferredAction.run();
+  void commitChanges(Session session) {
+    Consumer<Relation.Table> writer =
+        table ->
+            session
+                .getSettings()
+                .setLastWrite(
+                    session
+                        .services
+                        .cluster()
+                        .write(
+                            table,
+                            writes.createMutation(session.getZone().getId()),
+                            writes.getWriteId()));
+    if (deferredCommand != null) {
+      deferredAction.run();
+    } else if (!tables.isEmpty()) {
+      tables.commitChanges(session, writes.getTable(), writer);
+    } else if (writes.getTable() != null) {
+      writer.accept(writes.getTable());
+    }
   }
 
-  Relation.@Nullable Table getPendingTable() {
-    return pendingTable;
+  void createSavepoint(String name, Settings settings) {
+    Settings.Savepoint values = settings.createSavepoint();
+    memory.reserveBytes(SAVEPOINT_BYTES + 2L * (name.length() + values.toString().length()));
+    savepoints.add(new Savepoint(name, writes.getPosition(), tables, deferredCommand, values));
   }
 
-  @Nullable WriteId getWriteId() {
-    return writeId;
+  void releaseSavepoint(String name) {
+    savepoints.subList(findSavepoint(name), savepoints.size()).clear();
   }
 
-  List<Batch> getPendingRows(long tableId) {
-    mergeSmallBatches();
-    return pendingTable != null && pendingTable.id() == tableId
-        ? List.copyOf(pendingRows)
-        : List.of();
+  void rollBackToSavepoint(String name, Settings settings) {
+    savepoints.subList(findSavepoint(name) + 1, savepoints.size()).clear();
+    Savepoint savepoint = savepoints.getLast();
+    writes.restorePosition(savepoint.writes());
+    tables = savepoint.tables();
+    provisionalCatalog = null;
+    deferredCommand = savepoint.deferredCommand();
+    settings.restoreSavepoint(savepoint.settings());
+    isFailed = false;
+  }
+
+  private int findSavepoint(String name) {
+    for (int index = savepoints.size() - 1; index >= 0; index--) {
+      if (savepoints.get(index).name().equals(name)) {
+        return index;
+      }
+    }
+    throw new TermflowException(
+        SqlState.INVALID_SAVEPOINT_SPECIFICATION, "savepoint \"" + name + "\" does not exist");
+  }
+
+  /** Keeps the changes only if a savepoint can still need them. */
+  void markFailed() {
+    isFailed = true;
+    if (savepoints.isEmpty()) {
+      close();
+    }
   }
 
   @Override
   public void close() {
     memory.close();
     deferredAction = () -> {};
-    pendingRows.clear();
-    smallBatches.clear();
-  }
-
-  /** Single-row INSERTs become large batches, which every later stage processes faster. */
-  private void mergeSmallBatches() {
-    if (!smallBatches.isEmpty()) {
-      pendingRows.add(Batch.concatenate(smallBatches));
-      smallBatches.clear();
-    }
+    writes.restorePosition(PendingWrites.START);
   }
 }

@@ -1,12 +1,12 @@
 package io.termflow.frontend.session;
 
 import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.cluster.ClusterGateway;
 import io.termflow.frontend.cluster.ViewWaiter;
-import io.termflow.protocol.message.LogMessage.InsertRows;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.ast.UtilityStatement;
 import java.util.List;
@@ -49,9 +49,31 @@ final class UtilityExecutor {
       case UtilityStatement.Rollback _ -> finishTransaction(false);
       case UtilityStatement.Deallocate deallocate -> deallocateStatement(deallocate.name());
       case UtilityStatement.Discard discard -> discardState(discard.target());
+      case UtilityStatement.CreateSavepoint(String name) -> {
+        getTransaction("SAVEPOINT").createSavepoint(name, settings);
+        yield Result.fromTag("SAVEPOINT");
+      }
+      case UtilityStatement.ReleaseSavepoint(String name) -> {
+        getTransaction("RELEASE SAVEPOINT").releaseSavepoint(name);
+        yield Result.fromTag("RELEASE");
+      }
+      case UtilityStatement.RollbackToSavepoint(String name) -> {
+        getTransaction("ROLLBACK TO SAVEPOINT").rollBackToSavepoint(name, settings);
+        session.getPendingWriteId().finishTransaction(false);
+        yield Result.fromTag("ROLLBACK");
+      }
+      case UtilityStatement.ReleaseResources(String tag) -> Result.fromTag(tag);
       case UtilityStatement.Flush _ -> flushViews();
       case UtilityStatement.RoleStatement role -> new RoleExecutor(session).executeStatement(role);
     };
+  }
+
+  private Transaction getTransaction(String command) {
+    if (session.transaction == null) {
+      throw new TermflowException(
+          SqlState.NO_ACTIVE_SQL_TRANSACTION, command + " can only be used in transaction blocks");
+    }
+    return session.transaction;
   }
 
   private Result setVariable(String tag, String name, @Nullable String value, boolean isLocal) {
@@ -121,17 +143,8 @@ final class UtilityExecutor {
       session.transaction = null;
       boolean isCommitted = false;
       try (transaction) {
-        Relation.Table table = transaction.getPendingTable();
-        if (isCommit && table != null) {
-          settings.setLastWrite(
-              cluster.write(
-                  table,
-                  new InsertRows(
-                      transaction.getPendingRows(table.id()), null, session.getZone().getId()),
-                  transaction.getWriteId()));
-        }
         if (isCommit) {
-          transaction.runDeferredStatement();
+          transaction.commitChanges(session);
         }
         isCommitted = isCommit;
       } finally {

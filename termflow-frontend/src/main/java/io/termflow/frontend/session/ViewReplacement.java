@@ -67,16 +67,23 @@ final class ViewReplacement {
       replacements.forEach((id, replacement) -> ids.put(id, replacement.id()));
       cluster.changeCatalog(new CatalogMessage.ReplaceViews(ids));
     } catch (TermflowException failure) {
-      // After a retryable error the switch may have happened, so the new views must stay.
       Relation first = replacements.get(replaced.id());
-      if (!failure.getSqlState().isRetryable() && first != null) {
-        try {
-          cluster.changeCatalog(new CatalogMessage.DropRelations(List.of(first.id()), true));
-        } catch (TermflowException cleanupFailure) {
-          failure.addSuppressed(cleanupFailure);
-        }
+      if (first != null) {
+        dropAfterFailure(cluster, first.id(), failure);
       }
       throw failure;
+    }
+  }
+
+  /** After a retryable error the replacement may have taken its final name, so it must stay. */
+  static void dropAfterFailure(
+      ClusterGateway cluster, long replacementId, TermflowException failure) {
+    if (!failure.getSqlState().isRetryable()) {
+      try {
+        cluster.changeCatalog(new CatalogMessage.DropRelations(List.of(replacementId), true));
+      } catch (TermflowException cleanupFailure) {
+        failure.addSuppressed(cleanupFailure);
+      }
     }
   }
 

@@ -11,7 +11,6 @@ import io.termflow.frontend.copy.CopyDecoder;
 import io.termflow.frontend.copy.CopyInput;
 import io.termflow.frontend.limits.Limits;
 import io.termflow.frontend.query.BatchSource;
-import io.termflow.protocol.message.LogMessage.CheckedMutation;
 import io.termflow.protocol.message.LogMessage.ConflictAction;
 import io.termflow.protocol.message.LogMessage.DeleteRows;
 import io.termflow.protocol.message.LogMessage.InsertRows;
@@ -177,7 +176,8 @@ final class WriteExecutor {
       return writeMutation(table, new InsertRows(rows, null, timeZone));
     }
     execution.memory.releaseAll();
-    session.transaction.appendRows(table, rows, writeId);
+    session.transaction.beginWrite(table, writeId);
+    session.transaction.writes.appendRows(rows);
     return countRows();
   }
 
@@ -191,37 +191,50 @@ final class WriteExecutor {
     if (transaction == null) {
       return writeMutation(table, mutation);
     }
-    transaction.checkDeferrable(command, session.getSettings());
-    long rowCount = predictRowCount(table, mutation);
-    transaction.deferStatement(
-        command, rowBytes, () -> writeMutation(table, new CheckedMutation(mutation, rowCount)));
-    return rowCount;
+    transaction.checkDeferrable(command, table, session.getSettings());
+    transaction.beginWrite(table, writeId);
+    execution.memory.releaseAll();
+    PendingWrites writes = transaction.writes;
+    ConflictAction conflict = mutation instanceof InsertRows insert ? insert.onConflict() : null;
+    // An unconditional upsert affects each of its rows, so a batch of them needs no dry runs.
+    boolean affectsAllRows =
+        conflict != null && conflict.filter() == null && !conflict.newValues().isEmpty();
+    return writes.addStep(
+        conflict == null ? mutation : new InsertRows(List.of(), conflict, timeZone),
+        rows,
+        dryRun ->
+            affectsAllRows
+                ? writes.getRowCount() + countRows()
+                : predictRowCount(table, dryRun.get(), writes.getWriteId()));
   }
 
   /**
    * A repeat reports its original's count, because its dry run sees the original's changes. The id
    * is looked up last, so that an original which commits meanwhile is found too.
    */
-  private long predictRowCount(Relation.Table table, Mutation mutation) {
+  private long predictRowCount(Relation.Table table, Mutation dryRun, @Nullable WriteId blockId) {
+    if (PendingTables.isProvisional(table)) {
+      throw new TermflowException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "the row count of this statement depends on table \""
+              + table.name()
+              + "\", whose creation is not committed; commit first");
+    }
     long rowCount;
     try {
-      rowCount =
-          execution
-              .cluster
-              .write(table, new CheckedMutation(mutation, CheckedMutation.DRY_RUN), null)
-              .rowCount();
+      rowCount = execution.cluster.write(table, dryRun, null).rowCount();
     } catch (TermflowException failure) {
-      return findOriginalRowCount(table).orElseThrow(() -> failure);
+      return findOriginalRowCount(table, blockId).orElseThrow(() -> failure);
     }
-    return findOriginalRowCount(table).orElse(rowCount);
+    return findOriginalRowCount(table, blockId).orElse(rowCount);
   }
 
-  private Optional<Long> findOriginalRowCount(Relation.Table table) {
-    if (writeId != null) {
+  private Optional<Long> findOriginalRowCount(Relation.Table table, @Nullable WriteId blockId) {
+    if (blockId != null) {
       for (ProducerPosition position :
           execution.cluster.getPositions(List.of(table), execution.cancellation).producers()) {
-        if (position.producer().equals(writeId.producer())
-            && position.sequence() == writeId.sequence()) {
+        if (position.producer().equals(blockId.producer())
+            && position.sequence() == blockId.sequence()) {
           return Optional.of(position.rowCount());
         }
       }

@@ -9,6 +9,10 @@ import java.util.UUID;
 
 /** How PostgreSQL's protocol and catalog describe types. */
 public final class PostgresTypes {
+  /** The OIDs of the type oid and of its array, whose parameters are read as integers. */
+  public static final int OID_OID = 26;
+
+  public static final int OID_ARRAY_OID = 1028;
   private static final int NAME_OID = 19;
 
   private static final int MODIFIER_OFFSET = 4;
@@ -30,6 +34,7 @@ public final class PostgresTypes {
     }
     return switch (oid) {
       case 0 -> DataType.UNKNOWN;
+      case OID_OID, OID_ARRAY_OID -> DataType.INTEGER;
       case NAME_OID -> DataType.TEXT;
       default ->
           throw TermflowException.createUnsupported("a parameter of the type with OID " + oid);
@@ -62,6 +67,7 @@ public final class PostgresTypes {
       case TIMESTAMPTZ -> 1185;
       case INTERVAL -> 1187;
       case UUID -> 2951;
+      case BYTEA -> 1001;
       case JSONB -> 3807;
     };
   }
@@ -76,7 +82,17 @@ public final class PostgresTypes {
       case REAL -> "float4";
       case DOUBLE -> "float8";
       case CHAR -> "bpchar";
-      case NUMERIC, TEXT, VARCHAR, DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL, UUID, JSONB, UNKNOWN ->
+      case NUMERIC,
+          TEXT,
+          VARCHAR,
+          DATE,
+          TIMESTAMP,
+          TIMESTAMPTZ,
+          INTERVAL,
+          UUID,
+          JSONB,
+          BYTEA,
+          UNKNOWN ->
           kind.name().toLowerCase(Locale.ROOT);
     };
   }
@@ -89,7 +105,7 @@ public final class PostgresTypes {
       case INTEGER, REAL, DATE -> 4;
       case BIGINT, DOUBLE, TIMESTAMP, TIMESTAMPTZ -> 8;
       case INTERVAL, UUID -> 16;
-      case NUMERIC, TEXT, VARCHAR, CHAR, JSONB, UNKNOWN -> -1;
+      case NUMERIC, TEXT, VARCHAR, CHAR, JSONB, BYTEA, UNKNOWN -> -1;
     };
   }
 

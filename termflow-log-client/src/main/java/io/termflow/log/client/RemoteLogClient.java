@@ -14,6 +14,7 @@ import io.termflow.protocol.message.LogMessage.InsertRows;
 import io.termflow.protocol.message.LogMessage.LogOffsets;
 import io.termflow.protocol.message.LogMessage.LogPositions;
 import io.termflow.protocol.message.LogMessage.Mutation;
+import io.termflow.protocol.message.LogMessage.MutationSequence;
 import io.termflow.protocol.message.LogMessage.PartitionData;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
 import io.termflow.protocol.message.LogMessage.WriteId;
@@ -72,7 +73,11 @@ public final class RemoteLogClient implements LogClient {
         mutation instanceof CheckedMutation checked ? checked.mutation() : mutation;
     byte[] payload =
         EncodedBatches.encodePayload(
-            statement instanceof InsertRows insert ? insert.rows() : List.of());
+            switch (statement) {
+              case InsertRows insert -> insert.rows();
+              case MutationSequence sequence -> sequence.rows();
+              default -> List.of();
+            });
     if (payload.length > MAX_STATEMENT_BYTES) {
       return CompletableFuture.failedFuture(
           new TermflowException(
@@ -102,6 +107,7 @@ public final class RemoteLogClient implements LogClient {
   private static Mutation removeRows(Mutation mutation) {
     return switch (mutation) {
       case InsertRows insert -> new InsertRows(List.of(), insert.onConflict(), insert.timeZone());
+      case MutationSequence sequence -> new MutationSequence(List.of(), sequence.steps());
       case CheckedMutation checked ->
           new CheckedMutation(removeRows(checked.mutation()), checked.expectedRowCount());
       default -> mutation;

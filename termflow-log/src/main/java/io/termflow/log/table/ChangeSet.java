@@ -14,7 +14,6 @@ import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.value.ValueFormat;
 import io.termflow.log.limits.StatementMemory;
 import io.termflow.protocol.message.LogMessage.ConflictAction;
-import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import io.termflow.protocol.model.Relation;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -62,14 +61,15 @@ final class ChangeSet {
   }
 
   /** Handles the rows in order, so each sees the effect of the earlier ones, as in PostgreSQL. */
-  void insertRows(List<EncodedBatch> batches, @Nullable ConflictAction onConflict) {
+  void insertRows(InputRows source, long maxRowCount, @Nullable ConflictAction onConflict) {
     List<DataType> pairTypes = new ArrayList<>(table.getColumnTypes());
     pairTypes.addAll(table.getColumnTypes());
     CompiledPredicate filter = compileFilter(onConflict == null ? null : onConflict.filter());
     List<CompiledExpression> newValues =
         compileValues(onConflict == null ? List.of() : onConflict.newValues());
-    for (EncodedBatch encoded : batches) {
-      Batch batch = AddedColumns.decodeRows(encoded, table);
+    long remainingCount = maxRowCount;
+    for (Batch batch; (batch = source.takeRows(remainingCount)) != null; ) {
+      remainingCount -= batch.rowCount();
       for (int index = 0; index < batch.rowCount(); index++) {
         Value[] row = KeyedRows.copyRow(batch.columns(), index);
         checkNotNull(row);
@@ -135,6 +135,44 @@ final class ChangeSet {
         });
     affectedRowCount = removed.size();
     replacements.forEach(this::addRow);
+  }
+
+  /**
+   * Fails with 40001 unless the statement affects {@code expectedRowCount} rows, or that is
+   * negative.
+   */
+  void checkRowCount(long expectedRowCount) {
+    if (expectedRowCount >= 0 && expectedRowCount != affectedRowCount) {
+      throw new TermflowException(
+          SqlState.WRITE_CONFLICT,
+          "could not serialize access to table \""
+              + table.name()
+              + "\" due to a concurrent write: the statement reported "
+              + expectedRowCount
+              + " rows, but would now affect "
+              + affectedRowCount);
+    }
+  }
+
+  /** Adds the changes of a statement that saw these ones. */
+  void addChanges(ChangeSet later) {
+    for (Value[] row : later.removed) {
+      if (!added.remove(row)) {
+        removed.add(row);
+      }
+    }
+    added.addAll(later.added);
+    affectedRowCount += later.affectedRowCount;
+  }
+
+  void applyChanges() {
+    removed.forEach(rows::removeRow);
+    added.forEach(rows::addRow);
+  }
+
+  void revertChanges() {
+    added.forEach(rows::removeRow);
+    removed.forEach(rows::addRow);
   }
 
   /** Drops the pairs that replace a row by identical values. */

@@ -1,6 +1,5 @@
 package io.termflow.log.table;
 
-import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Value;
@@ -13,9 +12,10 @@ import io.termflow.log.state.PartitionBounds;
 import io.termflow.log.storage.PartitionId;
 import io.termflow.protocol.message.LogMessage.CheckedMutation;
 import io.termflow.protocol.message.LogMessage.DeleteRows;
-import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import io.termflow.protocol.message.LogMessage.InsertRows;
 import io.termflow.protocol.message.LogMessage.Mutation;
+import io.termflow.protocol.message.LogMessage.MutationSequence;
+import io.termflow.protocol.message.LogMessage.MutationStep;
 import io.termflow.protocol.message.LogMessage.RecordWriteId;
 import io.termflow.protocol.message.LogMessage.UpdateRows;
 import io.termflow.protocol.model.Relation;
@@ -126,6 +126,9 @@ public final class KeyedTable {
       case UpdateRows update -> KeyLookup.findKeys(table, update.filter()) != null;
       case DeleteRows delete -> KeyLookup.findKeys(table, delete.filter()) != null;
       case RecordWriteId _ -> true;
+      case MutationSequence sequence ->
+          sequence.steps().size() == 1
+              && isQuick(sequence.steps().getFirst().mutation(), inputRowCount);
       case CheckedMutation checked -> isQuick(checked.mutation(), inputRowCount);
     };
   }
@@ -138,7 +141,11 @@ public final class KeyedTable {
     try {
       return applyChanges(
           mutation,
-          computeChanges(mutation, EncodedBatches.decodePayload(payload), memory),
+          computeChanges(
+              mutation,
+              new InputRows(EncodedBatches.decodePayload(payload), table),
+              Long.MAX_VALUE,
+              memory),
           memory);
     } finally {
       rows.lock.unlock();
@@ -151,26 +158,13 @@ public final class KeyedTable {
         return new Outcome(
             EncodedBatches.encodePayload(List.of()), changes.getAffectedRowCount(), -1);
       }
-      if (expectedRowCount != changes.getAffectedRowCount()) {
-        throw new TermflowException(
-            SqlState.WRITE_CONFLICT,
-            "could not serialize access to table \""
-                + table.name()
-                + "\" due to a concurrent write: the statement reported "
-                + expectedRowCount
-                + " rows, but would now affect "
-                + changes.getAffectedRowCount());
-      }
+      changes.checkRowCount(expectedRowCount);
     }
     List<Batch> batches = new ArrayList<>();
     appendBatches(changes.getRemoved()::forEach, -1, batches, memory);
     appendBatches(changes.getAdded()::forEach, 1, batches, memory);
     boolean isCompactionDue = !batches.isEmpty() && isCompactionDue();
-    changeRows(
-        () -> {
-          changes.getRemoved().forEach(rows::removeRow);
-          changes.getAdded().forEach(rows::addRow);
-        });
+    changeRows(changes::applyChanges);
     changeCountSinceBase += (long) changes.getRemoved().size() + changes.getAdded().size();
     boolean isCompacting = isCompactionDue && tryAppendBase(batches, memory);
     return new Outcome(
@@ -200,13 +194,14 @@ public final class KeyedTable {
   }
 
   private ChangeSet computeChanges(
-      Mutation mutation, List<EncodedBatch> input, StatementMemory memory) {
+      Mutation mutation, InputRows input, long inputRowCount, StatementMemory memory) {
     ChangeSet changes;
     switch (mutation) {
       case InsertRows insert -> {
         changes = new ChangeSet(rows, insert.timeZone(), memory);
 
-        changes.insertRows(input, AddedColumns.extendAction(insert.onConflict(), table));
+        changes.insertRows(
+            input, inputRowCount, AddedColumns.extendAction(insert.onConflict(), table));
       }
       case UpdateRows update -> {
         changes = new ChangeSet(rows, update.timeZone(), memory);
@@ -216,13 +211,35 @@ public final class KeyedTable {
         changes = new ChangeSet(rows, delete.timeZone(), memory);
         changes.replaceRows(delete.filter(), List.of());
       }
+      case MutationSequence sequence -> changes = computeSequence(sequence, input, memory);
       case RecordWriteId _ -> changes = new ChangeSet(rows, "Z", memory);
       case CheckedMutation checked -> {
-        return computeChanges(checked.mutation(), input, memory);
+        return computeChanges(checked.mutation(), input, inputRowCount, memory);
       }
     }
     changes.removeUnchangedRows();
     return changes;
+  }
+
+  /** Applies each step for the later ones to see, and reverts them all at the end. */
+  private ChangeSet computeSequence(
+      MutationSequence sequence, InputRows input, StatementMemory memory) {
+    ChangeSet total = new ChangeSet(rows, "Z", memory);
+    ChangeSet latest = new ChangeSet(rows, "Z", memory);
+    try {
+      for (MutationStep step : sequence.steps()) {
+        changeRows(latest::applyChanges);
+        total.addChanges(latest);
+        latest = computeChanges(step.mutation(), input, step.inputRowCount(), memory);
+        latest.checkRowCount(step.expectedRowCount());
+      }
+    } finally {
+      if (!isClosed) {
+        changeRows(total::revertChanges);
+      }
+    }
+    total.addChanges(latest);
+    return total;
   }
 
   private void appendBatches(

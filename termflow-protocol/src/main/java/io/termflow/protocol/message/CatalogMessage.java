@@ -103,6 +103,14 @@ public sealed interface CatalogMessage extends Message {
       List<Long> droppedViewIds)
       implements CatalogChange {}
 
+  /**
+   * Atomically drops relations, and then creates {@code tables}. One with an id exists under
+   * another name already, and is renamed.
+   */
+  @StoredName("PublishTables")
+  record PublishTables(List<Long> droppedIds, List<Relation.Table> tables)
+      implements CatalogChange {}
+
   /** Atomically drops views and gives their names to their replacements, by the id of each view. */
   @StoredName("ReplaceViews")
   record ReplaceViews(Map<Long, Long> replacementIds) implements CatalogChange {}

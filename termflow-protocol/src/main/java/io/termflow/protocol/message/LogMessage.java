@@ -70,6 +70,19 @@ public sealed interface LogMessage extends Message {
   }
 
   /**
+   * The statements of a transaction block on a table with a primary key; each sees the earlier
+   * ones.
+   */
+  record MutationSequence(List<Batch> rows, List<MutationStep> steps) implements Mutation {}
+
+  /**
+   * {@code mutation} has no rows of its own, and inserts the sequence's next {@code inputRowCount}.
+   * The sequence fails with 40001 unless it affects {@code expectedRowCount} rows, or that is
+   * negative.
+   */
+  record MutationStep(Mutation mutation, long inputRowCount, long expectedRowCount) {}
+
+  /**
    * Changes no row, and records the statement's write id as that of a write of {@code rowCount}
    * rows.
    */

@@ -73,7 +73,11 @@ utilityStatement
     | 'SHOW' variableName                                                      # showVariable
     | ('BEGIN' ('WORK' | 'TRANSACTION')? | 'START' 'TRANSACTION') transactionModes? # begin
     | verb=('COMMIT' | 'END' | 'ROLLBACK' | 'ABORT') ('WORK' | 'TRANSACTION')?
-      ('AND' noChain='NO'? chain='CHAIN' | 'TO' {refuse("ROLLBACK TO SAVEPOINT");})? # endTransaction
+      ('AND' noChain='NO'? chain='CHAIN' )?                                    # endTransaction
+    | (verb='SAVEPOINT' | verb='RELEASE' 'SAVEPOINT'?
+      | verb='ROLLBACK' ('WORK' | 'TRANSACTION')? 'TO' 'SAVEPOINT'?) identifier # savepoint
+    | (close='CLOSE' 'ALL' | 'UNLISTEN' ('*' | identifier))                    # releaseResources
+    | 'CLOSE' identifier {refuse("CLOSE of a cursor");}                        # closeCursor
     | 'DEALLOCATE' 'PREPARE'? (identifier | 'ALL')                             # deallocate
     | 'DISCARD' label                                                          # discard
     | 'FLUSH'                                                                  # flush
@@ -317,7 +321,7 @@ identifier : IDENTIFIER | QUOTED_IDENTIFIER | nonReserved ;
 label : identifier | reserved ;
 
 nonReserved
-    : 'ADD' | 'CONCURRENTLY' | 'INDEX' | 'RENAME'
+    : 'ADD' | 'CLOSE' | 'CONCURRENTLY' | 'INDEX' | 'RELEASE' | 'RENAME' | 'SAVEPOINT' | 'UNLISTEN'
     | 'ABORT' | 'ALTER' | 'AT' | 'BEGIN' | 'BETWEEN' | 'BY' | 'CALL' | 'CASCADE' | 'CHAIN' | 'CHAR'
     | 'CHARACTER' | 'CHARACTERISTICS' | 'COMMIT' | 'COMMITTED' | 'CONFLICT' | 'COPY' | 'CSV' | 'CUBE'
     | 'CURRENT' | 'DATA' | 'DAY' | 'DEALLOCATE' | 'DELETE' | 'DELIMITER' | 'DISCARD' | 'DOUBLE' | 'DROP'

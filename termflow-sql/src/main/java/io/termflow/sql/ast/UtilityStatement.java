@@ -37,6 +37,15 @@ public sealed interface UtilityStatement extends StatementNode {
   /** {@code target} is ALL, PLANS, SEQUENCES or TEMP. */
   record Discard(String target) implements UtilityStatement {}
 
+  record CreateSavepoint(String name) implements UtilityStatement {}
+
+  record ReleaseSavepoint(String name) implements UtilityStatement {}
+
+  record RollbackToSavepoint(String name) implements UtilityStatement {}
+
+  /** CLOSE ALL or UNLISTEN, which pools send. A session has neither cursors nor channels. */
+  record ReleaseResources(String commandTag) implements UtilityStatement {}
+
   record Flush() implements UtilityStatement {}
 
   /** A component is null if it is absent. {@code password} is empty for PASSWORD NULL. */

@@ -177,7 +177,7 @@ public final class AggregateSignatures {
       case "mode" -> createSignature(type, type);
       case "min", "max" ->
           switch (kind) {
-            case BOOLEAN, UUID, JSONB -> null;
+            case BOOLEAN, UUID, BYTEA, JSONB -> null;
             case VARCHAR -> createSignature(DataType.TEXT, DataType.TEXT);
             default -> createSignature(type, type);
           };

@@ -14,7 +14,6 @@ final class UnsupportedStatements {
           "analyse",
           "analyze",
           "checkpoint",
-          "close",
           "cluster",
           "comment",
           "declare",
@@ -33,12 +32,9 @@ final class UnsupportedStatements {
           "reassign",
           "refresh",
           "reindex",
-          "release",
           "revoke",
-          "savepoint",
           "security",
           "truncate",
-          "unlisten",
           "vacuum");
   private static final Set<String> DEFINITION_VERBS = Set.of("create", "alter", "drop");
   private static final Set<String> QUALIFIERS =

@@ -24,6 +24,7 @@ import io.termflow.sql.ast.UtilityStatement.SetTransaction;
 import io.termflow.sql.ast.UtilityStatement.SetVariable;
 import io.termflow.sql.ast.UtilityStatement.ShowVariable;
 import io.termflow.sql.ast.UtilityStatement.TransactionModes;
+import io.termflow.sql.grammar.PostgresParser;
 import io.termflow.sql.grammar.PostgresParser.BeginContext;
 import io.termflow.sql.grammar.PostgresParser.DeallocateContext;
 import io.termflow.sql.grammar.PostgresParser.DefineRoleContext;
@@ -85,6 +86,17 @@ final class UtilityBuilder {
       case DeallocateContext deallocate ->
           new Deallocate(buildOptionalName(deallocate.identifier()));
       case DiscardContext discard -> buildDiscard(buildName(discard.label()));
+      case PostgresParser.SavepointContext savepoint -> {
+        String name = buildName(savepoint.identifier());
+        yield hasText(savepoint.verb, "savepoint")
+            ? new UtilityStatement.CreateSavepoint(name)
+            : hasText(savepoint.verb, "release")
+                ? new UtilityStatement.ReleaseSavepoint(name)
+                : new UtilityStatement.RollbackToSavepoint(name);
+      }
+      case PostgresParser.ReleaseResourcesContext release ->
+          new UtilityStatement.ReleaseResources(
+              release.close == null ? "UNLISTEN" : "CLOSE CURSOR ALL");
       case FlushContext _ -> new Flush();
       case DefineRoleContext role ->
           hasText(role.verb, "create")

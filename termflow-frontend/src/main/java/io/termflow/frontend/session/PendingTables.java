@@ -1,0 +1,98 @@
+package io.termflow.frontend.session;
+
+import io.termflow.core.TermflowException;
+import io.termflow.frontend.cluster.CatalogVersion;
+import io.termflow.frontend.cluster.ClusterGateway;
+import io.termflow.protocol.message.CatalogMessage;
+import io.termflow.protocol.model.Relation;
+import io.termflow.sql.binder.BoundStatement;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The DROP and CREATE TABLE statements of a transaction block, which its later statements see.
+ *
+ * @param createdTables with provisional ids, which no relation of the cluster has
+ */
+record PendingTables(List<Long> droppedIds, List<Relation.Table> createdTables) {
+  static final PendingTables NONE = new PendingTables(List.of(), List.of());
+  private static final long FIRST_PROVISIONAL_ID = 1L << 30;
+
+  static boolean isProvisional(Relation table) {
+    return table.id() >= FIRST_PROVISIONAL_ID;
+  }
+
+  boolean isEmpty() {
+    return equals(NONE);
+  }
+
+  PendingTables addTable(Relation.Table table) {
+    long id = createdTables.isEmpty() ? FIRST_PROVISIONAL_ID : createdTables.getLast().id() + 1;
+    return new PendingTables(
+        droppedIds, Stream.concat(createdTables.stream(), Stream.of(table.withId(id))).toList());
+  }
+
+  PendingTables dropRelations(BoundStatement.DropRelations drop, CatalogVersion catalog) {
+    Set<Long> ids = new TreeSet<>(droppedIds);
+    drop.relations().forEach(relation -> ids.add(relation.id()));
+    for (Relation relation : catalog.getRelations()) {
+      if (drop.isCascade() && relation.listDependencyIds().stream().anyMatch(ids::contains)) {
+        ids.add(relation.id());
+      }
+    }
+    return new PendingTables(
+        ids.stream().filter(id -> id < FIRST_PROVISIONAL_ID).toList(),
+        createdTables.stream().filter(table -> !ids.contains(table.id())).toList());
+  }
+
+  CatalogVersion applyTo(CatalogVersion catalog) {
+    return catalog.createProvisional(
+        Stream.concat(
+                catalog.getRelations().stream()
+                    .filter(relation -> !droppedIds.contains(relation.id())),
+                createdTables.stream())
+            .toList());
+  }
+
+  /**
+   * Applies all statements at once. {@code writer} fills {@code writtenTable} under a reserved name
+   * before that.
+   */
+  void commitChanges(
+      Session session, Relation.@Nullable Table writtenTable, Consumer<Relation.Table> writer) {
+    ClusterGateway cluster = session.services.cluster();
+    if (writtenTable == null) {
+      cluster.changeCatalog(createChange(null, 0));
+      return;
+    }
+    Relation.Table template =
+        writtenTable
+            .withId(0)
+            .withSchema(writtenTable.name() + Relation.REPLACEMENT_SUFFIX, writtenTable.columns());
+    Relation abandoned = session.services.catalogCache().getCached().findRelation(template.name());
+    if (abandoned != null) {
+      cluster.changeCatalog(new CatalogMessage.DropRelations(List.of(abandoned.id()), false));
+    }
+    long id = cluster.changeCatalog(new CatalogMessage.CreateRelation(template, 0)).relationId();
+    try {
+      writer.accept(writtenTable.withId(id));
+      cluster.changeCatalog(createChange(writtenTable, id));
+    } catch (TermflowException failure) {
+      ViewReplacement.dropAfterFailure(cluster, id, failure);
+      throw failure;
+    }
+  }
+
+  private CatalogMessage.PublishTables createChange(
+      Relation.@Nullable Table writtenTable, long writtenId) {
+    return new CatalogMessage.PublishTables(
+        droppedIds,
+        createdTables.stream()
+            .map(table -> table.withId(table.equals(writtenTable) ? writtenId : 0))
+            .toList());
+  }
+}

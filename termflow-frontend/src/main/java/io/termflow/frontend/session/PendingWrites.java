@@ -1,0 +1,220 @@
+package io.termflow.frontend.session;
+
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Batch;
+import io.termflow.core.codec.RecordCodec;
+import io.termflow.frontend.memory.MemoryPool;
+import io.termflow.protocol.message.LogMessage.CheckedMutation;
+import io.termflow.protocol.message.LogMessage.InsertRows;
+import io.termflow.protocol.message.LogMessage.Mutation;
+import io.termflow.protocol.message.LogMessage.MutationSequence;
+import io.termflow.protocol.message.LogMessage.MutationStep;
+import io.termflow.protocol.message.LogMessage.WriteId;
+import io.termflow.protocol.model.Relation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The writes of a transaction block, which are all to one table and commit as one mutation. */
+final class PendingWrites {
+  /** What a savepoint restores. */
+  record Position(
+      Relation.@Nullable Table table,
+      int batchCount,
+      int stepCount,
+      long appendedRowCount,
+      long rowCount,
+      long byteCount) {}
+
+  static final Position START = new Position(null, 0, 0, 0, 0, 0);
+
+  /** A dry run repeats all earlier steps, so this allows 1,000 statements that each need one. */
+  private static final int MAX_DRY_RUN_STEP_COUNT = 500_500;
+
+  private static final long MAX_STEP_BYTES = 16 << 20;
+
+  /** How much larger expressions are in memory than encoded. */
+  private static final int STEP_MEMORY_FACTOR = 8;
+
+  private static final InsertRows APPEND = new InsertRows(List.of(), null, "Z");
+
+  private final MemoryPool.Reservation memory;
+  private final List<Batch> batches = new ArrayList<>();
+  private final List<Batch> smallBatches = new ArrayList<>();
+  private final List<MutationStep> steps = new ArrayList<>();
+  private Relation.@Nullable Table table;
+  private @Nullable WriteId writeId;
+
+  /** The rows of INSERT and COPY statements after the last step. */
+  private long appendedRowCount;
+
+  private long rowCount;
+  private long byteCount;
+  private long stepBytes;
+  private long dryRunStepCount;
+
+  PendingWrites(MemoryPool.Reservation memory) {
+    this.memory = memory;
+  }
+
+  Relation.@Nullable Table getTable() {
+    return table;
+  }
+
+  @Nullable WriteId getWriteId() {
+    return writeId;
+  }
+
+  /** Returns the sum of the row counts that the statements have reported. */
+  long getRowCount() {
+    return rowCount;
+  }
+
+  /** Starts a write statement. The first one's id covers the block. */
+  void beginStatement(Relation.Table target, @Nullable WriteId statementWriteId) {
+    if (table == null) {
+      table = target;
+      writeId = statementWriteId;
+    } else if (table.id() != target.id()) {
+      throw new TermflowException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "a transaction block cannot write to both \""
+              + table.name()
+              + "\" and \""
+              + target.name()
+              + "\" atomically; commit between the writes");
+    } else if (statementWriteId != null) {
+      throw new TermflowException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "a transaction block is one write; set termflow.write_id before its first write statement");
+    } else if (!table.columns().equals(target.columns())) {
+      throw new TermflowException(
+          SqlState.WRITE_CONFLICT,
+          "table \"" + target.name() + "\" was altered during the transaction block");
+    }
+  }
+
+  void appendRows(List<Batch> rows) {
+    long addedCount = addBatches(rows);
+    appendedRowCount += addedCount;
+    rowCount += addedCount;
+  }
+
+  /**
+   * Adds an UPDATE, DELETE or INSERT ... ON CONFLICT, and returns its row count. {@code countRows}
+   * gets a supplier of a dry run of the block so far, and returns the rows that the block would
+   * affect.
+   */
+  long addStep(
+      Mutation withoutRows, List<Batch> rows, ToLongFunction<Supplier<Mutation>> countRows) {
+    int encodedBytes = RecordCodec.encode(Mutation.class, withoutRows).length;
+    stepBytes += encodedBytes;
+    checkLimit(stepBytes, MAX_STEP_BYTES, "bytes of UPDATE, DELETE and ON CONFLICT expressions");
+    memory.reserveBytes((long) STEP_MEMORY_FACTOR * encodedBytes);
+    finishAppendStep();
+    long inputRowCount = addBatches(rows);
+    steps.add(new MutationStep(withoutRows, inputRowCount, CheckedMutation.DRY_RUN));
+    long stepRowCount = Math.max(0, countRows.applyAsLong(this::createDryRun) - rowCount);
+    steps.set(steps.size() - 1, new MutationStep(withoutRows, inputRowCount, stepRowCount));
+    rowCount += stepRowCount;
+    return stepRowCount;
+  }
+
+  /** Ends the block's writes. */
+  Mutation createMutation(String timeZone) {
+    if (steps.isEmpty()) {
+      return new InsertRows(listBatches(), null, timeZone);
+    }
+    finishAppendStep();
+    return new MutationSequence(listBatches(), List.copyOf(steps));
+  }
+
+  /** Returns the rows that a query on the table sees in addition to the stored ones. */
+  List<Batch> getAppendedRows(long tableId) {
+    if (table == null || table.id() != tableId) {
+      return List.of();
+    }
+    if (!steps.isEmpty()) {
+      throw new TermflowException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "UPDATE, DELETE and ON CONFLICT take effect at COMMIT, so their transaction block cannot read \""
+              + table.name()
+              + "\" afterwards; commit first, or enable autocommit in the client");
+    }
+    return listBatches();
+  }
+
+  Position getPosition() {
+    mergeSmallBatches();
+    return new Position(table, batches.size(), steps.size(), appendedRowCount, rowCount, byteCount);
+  }
+
+  void restorePosition(Position position) {
+    smallBatches.clear();
+    batches.subList(position.batchCount(), batches.size()).clear();
+    steps.subList(position.stepCount(), steps.size()).clear();
+    table = position.table();
+    appendedRowCount = position.appendedRowCount();
+    rowCount = position.rowCount();
+    byteCount = position.byteCount();
+  }
+
+  private Mutation createDryRun() {
+    dryRunStepCount += steps.size();
+    checkLimit(
+        dryRunStepCount,
+        MAX_DRY_RUN_STEP_COUNT,
+        "statements in dry runs, of which each UPDATE, DELETE or conditional upsert needs one with all earlier writes");
+    return new CheckedMutation(
+        new MutationSequence(listBatches(), List.copyOf(steps)), CheckedMutation.DRY_RUN);
+  }
+
+  private static void checkLimit(long count, long limit, String unit) {
+    if (count > limit) {
+      throw new TermflowException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "transaction block exceeds the limit of " + limit + " " + unit + "; commit more often");
+    }
+  }
+
+  private void finishAppendStep() {
+    if (appendedRowCount > 0) {
+      steps.add(new MutationStep(APPEND, appendedRowCount, appendedRowCount));
+      appendedRowCount = 0;
+    }
+  }
+
+  private long addBatches(List<Batch> rows) {
+    long addedCount = 0;
+    for (Batch batch : rows) {
+      addedCount += batch.rowCount();
+      byteCount += batch.estimateBytes();
+      WriteExecutor.checkWriteSize(requireNonNull(table), byteCount);
+      memory.reserveWrittenRows(batch);
+      smallBatches.add(batch);
+      if (batch.rowCount() >= Batch.TARGET_ROW_COUNT / 8
+          || smallBatches.size() >= Batch.TARGET_ROW_COUNT) {
+        mergeSmallBatches();
+      }
+    }
+    return addedCount;
+  }
+
+  private List<Batch> listBatches() {
+    mergeSmallBatches();
+    return List.copyOf(batches);
+  }
+
+  /** Single-row INSERTs become large batches, which every later stage processes faster. */
+  private void mergeSmallBatches() {
+    if (!smallBatches.isEmpty()) {
+      batches.add(Batch.concatenate(smallBatches));
+      smallBatches.clear();
+    }
+  }
+}
