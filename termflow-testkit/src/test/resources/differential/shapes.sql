@@ -1,5 +1,9 @@
 -- One template per line. ShapeGenerator describes the placeholders.
 
+-- Set-returning functions on jsonb
+SELECT a.c0, e.* FROM {a} [|LEFT] JOIN [jsonb_each|jsonb_each_text|jsonb_object_keys](CASE WHEN {a.?} THEN jsonb_build_object('k', {a.JSONB}, 'é', a.c1) END) [|WITH ORDINALITY] e ON true
+SELECT a.c0, [jsonb_array_elements[|_text](jsonb_build_array({a.JSONB}, a.c1)) FROM {a}|value, e FROM {a}, jsonb_array_elements[|_text]([{a.JSONB}|jsonb_build_array({a.JSONB}, a.c1)]) e]
+
 -- Equal values that are not identical
 SELECT c0, (SELECT [max|min](concat(v, '/', b.c0)) FROM {b} [|WHERE {b.?}|WHERE {b.EQUAL} = v|WHERE b.c0 = o.c0]) FROM (SELECT a.c0, {a.EQUAL} AS v FROM {a}) o
 SELECT o.c0, r.* FROM (SELECT a.c0, {a.EQUAL} AS v FROM {a}) o [|LEFT] JOIN LATERAL (SELECT concat(v, '/', b.c0) AS label[ FROM {b} ORDER BY 1 LIMIT 2|, count(*) OVER () FROM {b}|, count(DISTINCT b.c1) FROM {b} GROUP BY 1| FROM {b} UNION SELECT concat(v, '.')| FROM {b} FULL JOIN (SELECT v AS w, 1 AS c0) f USING (c0)]) r ON true

@@ -94,6 +94,22 @@ final class TranscendentalFunctions {
               .define(DOUBLE, DOUBLE, DOUBLE)
               .markInfallible()
               .computeDouble(row -> StrictMath.atan2(row.getDouble(0), row.getDouble(1)));
+      case "sind" -> defineBounded(name, functions, Trigonometry::computeSine);
+      case "cosd" -> defineBounded(name, functions, Trigonometry::computeCosine);
+      case "tand" -> defineBounded(name, functions, Trigonometry::computeTangent);
+      case "cotd" -> defineBounded(name, functions, Trigonometry::computeCotangent);
+      case "asind" -> defineBounded(name, functions, Trigonometry::computeArcSine);
+      case "acosd" -> defineBounded(name, functions, Trigonometry::computeArcCosine);
+      case "asinh" -> defineBounded(name, functions, Trigonometry::computeAreaSine);
+      case "acosh" -> defineBounded(name, functions, Trigonometry::computeAreaCosine);
+      case "atanh" -> defineBounded(name, functions, Trigonometry::computeAreaTangent);
+      case "atand" -> defineUnary(functions, value -> Math.toDegrees(StrictMath.atan(value)));
+      case "atan2d" ->
+          functions
+              .define(DOUBLE, DOUBLE, DOUBLE)
+              .markInfallible()
+              .computeDouble(
+                  row -> Math.toDegrees(StrictMath.atan2(row.getDouble(0), row.getDouble(1))));
       case "sinh" -> defineUnary(functions, StrictMath::sinh);
       case "cosh" -> defineUnary(functions, StrictMath::cosh);
       case "tanh" -> defineUnary(functions, StrictMath::tanh);

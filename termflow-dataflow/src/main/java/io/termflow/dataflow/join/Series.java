@@ -14,6 +14,7 @@ import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.value.DateTimes;
 import io.termflow.dataflow.value.Interval;
 import io.termflow.dataflow.value.Intervals;
+import io.termflow.dataflow.value.Json;
 import io.termflow.dataflow.value.Numerics;
 import io.termflow.dataflow.value.ValueOrder;
 import java.math.BigDecimal;
@@ -25,7 +26,7 @@ import java.util.function.IntFunction;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 
-/** The values of one call of generate_series. */
+/** The values of one call of a set-returning function. */
 @FunctionalInterface
 interface Series {
   /** Appends the next value, or returns false at the end of the series. */
@@ -50,6 +51,29 @@ interface Series {
         starts.isNull(row) || stops.isNull(row) || steps.isNull(row)
             ? _ -> false
             : factory.apply(row);
+  }
+
+  /** Returns [key, value] for each member of a jsonb object, or [element] for those of an array. */
+  static Series expandDocument(Value value, boolean expectsObject) {
+    if (value.isNull()) {
+      return _ -> false;
+    }
+    Json document = Json.parse(value.getBytes(), 0, value.getBytes().length);
+    Stream<List<Json>> rows =
+        switch (document) {
+          case Json.JsonObject object when expectsObject ->
+              object.members().entrySet().stream()
+                  .map(member -> List.of(new Json.JsonString(member.getKey()), member.getValue()));
+          case Json.JsonArray array when !expectsObject -> array.elements().stream().map(List::of);
+          default ->
+              throw new TermflowException(
+                  SqlState.INVALID_PARAMETER_VALUE,
+                  "cannot extract "
+                      + (expectsObject ? "members" : "elements")
+                      + " from a jsonb "
+                      + document.getTypeName());
+        };
+    return fromValues(rows.map(row -> Value.of(Json.format(new Json.JsonArray(row)))).iterator());
   }
 
   private static Series createNumericSeries(

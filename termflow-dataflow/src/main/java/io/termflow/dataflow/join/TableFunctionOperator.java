@@ -42,11 +42,18 @@ public final class TableFunctionOperator implements Operator {
   public void addInput(int inputIndex, Batch batch) {
     input = batch;
     row = 0;
-    if (function.kind() != PlanNode.TableFunction.Kind.UNNEST) {
+    if (function.kind() == PlanNode.TableFunction.Kind.GENERATE_SERIES) {
       List<Integer> arguments = function.argumentColumns();
       List<DataType> types = ColumnLists.selectItems(function.input().getOutputTypes(), arguments);
       seriesFactory =
           Series.createFactory(batch.selectColumns(arguments), types, function.type(), zone);
+    } else if (function.kind() != PlanNode.TableFunction.Kind.UNNEST) {
+      Vector documents = batch.getColumn(function.argumentColumns().getFirst());
+      seriesFactory =
+          index ->
+              Series.expandDocument(
+                  documents.getValue(index),
+                  function.kind() == PlanNode.TableFunction.Kind.JSONB_EACH);
     }
   }
 

@@ -259,7 +259,11 @@ public sealed interface PlanNode {
       /** Arguments: start, stop and step. */
       GENERATE_SERIES,
       /** Yields each argument in turn. */
-      UNNEST
+      UNNEST,
+      /** Yields each element of a jsonb array, in an array of its own. */
+      JSONB_ARRAY_ELEMENTS,
+      /** Yields an array of the key and the value for each member of a jsonb object. */
+      JSONB_EACH
     }
 
     @Override

@@ -4,12 +4,12 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Value;
-import io.termflow.core.batch.Vector;
 import io.termflow.core.budget.TemporaryMemory;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.CompiledExpression;
 import io.termflow.dataflow.expression.CompiledPredicate;
 import io.termflow.dataflow.expression.ExpressionCompiler;
+import io.termflow.dataflow.expression.SlicedProjection;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.value.ValueFormat;
 import io.termflow.log.limits.StatementMemory;
@@ -92,7 +92,10 @@ final class ChangeSet {
           Batch input = Batch.fromRows(pairTypes, List.of(pair));
           if (filter == null || selectRows(filter, input, new int[1]) == 1) {
             removed.add(reserveRow(existing));
-            addRow(reserveRow(KeyedRows.copyRow(evaluateValues(newValues, input), 0)));
+            addRow(
+                reserveRow(
+                    KeyedRows.copyRow(
+                        computeSlice(new SlicedProjection(newValues, input, 0)).columns(), 0)));
             affectedRowCount++;
           }
         }
@@ -124,12 +127,15 @@ final class ChangeSet {
         (batch, batchRows) -> {
           int[] selected = IntStream.range(0, batch.rowCount()).toArray();
           int count = predicate == null ? selected.length : selectRows(predicate, batch, selected);
-          List<Vector> columns =
-              count == 0 ? List.of() : evaluateValues(evaluators, batch.gather(selected, count));
+
           for (int index = 0; index < count; index++) {
             removed.add(reserveRow(batchRows.get(selected[index])));
-            if (!columns.isEmpty()) {
-              replacements.add(reserveRow(KeyedRows.copyRow(columns, index)));
+          }
+          var slices = new SlicedProjection(evaluators, batch.gather(selected, count), 0);
+          while (!evaluators.isEmpty() && slices.hasRows()) {
+            Batch slice = computeSlice(slices);
+            for (int index = 0; index < slice.rowCount(); index++) {
+              replacements.add(reserveRow(KeyedRows.copyRow(slice.columns(), index)));
             }
           }
         });
@@ -239,9 +245,7 @@ final class ChangeSet {
         memory::reserveBytes, () -> predicate.selectRows(input, 0, selectedRows));
   }
 
-  private List<Vector> evaluateValues(List<CompiledExpression> evaluators, Batch input) {
-    return TemporaryMemory.runStep(
-        memory::reserveBytes,
-        () -> evaluators.stream().map(evaluator -> evaluator.evaluate(input, 0)).toList());
+  private Batch computeSlice(SlicedProjection slices) {
+    return TemporaryMemory.runStep(memory::reserveBytes, slices::computeSlice);
   }
 }

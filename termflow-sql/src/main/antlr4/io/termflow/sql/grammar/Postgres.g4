@@ -295,7 +295,7 @@ primary
     | '(' expressionList ')' ('.' {refuse("field selection");})?                # parenthesized
     ;
 
-argument : (identifier '=>' {refuse("a named argument");})? expression ;
+argument : (identifier '=>')? expression ;
 whenClause : 'WHEN' expression 'THEN' expression ;
 withinGroup : 'WITHIN' 'GROUP' '(' orderBy ')' ;
 

@@ -5,10 +5,12 @@ import static io.termflow.sql.binder.Errors.quoteName;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.function.CastContext;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Column;
+import io.termflow.sql.ast.ExpressionNode;
 import io.termflow.sql.ast.ExpressionNode.CallModifiers;
 import io.termflow.sql.ast.ExpressionNode.FunctionCall;
 import io.termflow.sql.ast.QualifiedName;
@@ -115,8 +117,13 @@ final class CallBinder {
               () -> {
                 SetFunction function = SetFunction.bindCall(name, call.arguments(), binder);
                 Column column = context.createColumn(function.type());
-                clause.addSetFunction(name, function.arguments(), column);
-                return new Clause.Subquery(column, name);
+                List<Expression> values = JsonSetFunctions.listValues(name, column, context);
+                if (values.size() > 1) {
+                  throw TermflowException.createUnsupported(name + " outside FROM");
+                }
+                clause.addSetFunction(
+                    JsonSetFunctions.getSourceName(name), function.arguments(), column);
+                return new Clause.Subquery(values.getFirst(), name);
               })
           .value();
     }
@@ -149,7 +156,7 @@ final class CallBinder {
       throw createError(
           SqlState.GROUPING_ERROR, "aggregate function calls cannot contain window function calls");
     }
-    List<Expression> arguments = input.bindAll(call.arguments());
+    List<Expression> arguments = bindAggregateArguments(call, input);
     List<OrderKey> order = input.bindOrder(modifiers.order());
     if (modifiers.isDistinct()
         && !order.stream().allMatch(key -> arguments.contains(key.expression()))) {
@@ -162,9 +169,11 @@ final class CallBinder {
       arguments.forEach(grouping::checkDirectArgument);
       order.forEach(key -> arguments.add(key.expression()));
     }
+    List<DataType> types = arguments.stream().map(Expression::type).toList();
     AggregateSignatures.Signature signature =
-        AggregateSignatures.resolveAggregate(
-            name, arguments.stream().map(Expression::type).toList());
+        directCount > call.arguments().size()
+            ? new AggregateSignatures.Signature(types, DataType.BIGINT)
+            : AggregateSignatures.resolveAggregate(name, types);
     List<Expression> coerced = coerceArguments(context, arguments, signature);
     if (modifiers.isWithinGroup()) {
       if (order.size() != 1) {
@@ -173,6 +182,10 @@ final class CallBinder {
             "ordered-set aggregate " + name + " takes one WITHIN GROUP key, not " + order.size());
       }
       order = List.of(order.getFirst().withExpression(coerced.getLast()));
+    } else if (modifiers.isDistinct()
+        && order.isEmpty()
+        && AggregateSignatures.JSON_AGGREGATES.contains(name)) {
+      order = coerced.stream().map(argument -> new OrderKey(argument, false, false)).toList();
     } else if (modifiers.isDistinct()) {
       order =
           order.stream()
@@ -191,6 +204,19 @@ final class CallBinder {
             signature.resultType()));
   }
 
+  /** The row in count(DISTINCT (a, b)) is never NULL, so it becomes TRUE and then its fields. */
+  private static List<Expression> bindAggregateArguments(
+      FunctionCall call, ExpressionBinder input) {
+    if (call.name().getName().equals("count")
+        && call.arguments().size() == 1
+        && call.arguments().getFirst() instanceof ExpressionNode.RowConstructor row) {
+      List<Expression> arguments = input.bindAll(row.fields());
+      arguments.addFirst(Expressions.TRUE);
+      return arguments;
+    }
+    return input.bindAll(call.arguments());
+  }
+
   static List<Expression> coerceArguments(
       BindContext context, List<Expression> arguments, AggregateSignatures.Signature signature) {
     return IntStream.range(0, arguments.size())
@@ -207,7 +233,7 @@ final class CallBinder {
   private Clause findOwner(FunctionCall call) {
     Clause probe = clause.createProbe();
     ExpressionBinder input = new ExpressionBinder(probe);
-    input.bindAll(call.arguments());
+    bindAggregateArguments(call, input);
     input.bindOrder(call.modifiers().order());
     if (call.modifiers().filter() != null) {
       input.bindExpression(call.modifiers().filter());

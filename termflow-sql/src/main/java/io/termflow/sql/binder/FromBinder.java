@@ -15,6 +15,7 @@ import io.termflow.sql.ast.FromNode;
 import io.termflow.sql.ast.FromNode.Alias;
 import io.termflow.sql.ast.QualifiedName;
 import io.termflow.sql.logical.LogicalPlan;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -147,19 +148,24 @@ final class FromBinder {
       LogicalPlan plan =
           new LogicalPlan.TableFunction(
               clause.attachSteps(LogicalPlan.SINGLE_ROW),
-              name,
+              JsonSetFunctions.getSourceName(name),
               call.arguments(),
               column,
               ordinality);
-      if (!clause.getSteps().isEmpty()) {
-        plan =
-            context.createProject(
-                plan, ordinality == null ? List.of(column) : List.of(column, ordinality));
+      List<Expression> values = new ArrayList<>(JsonSetFunctions.listValues(name, column, context));
+      List<String> names = new ArrayList<>(JsonSetFunctions.listColumnNames(name, alias.name()));
+      if (ordinality != null) {
+        values.add(ordinality);
+        names.add("ordinality");
       }
-      return createSource(
-          plan,
-          ordinality == null ? List.of(alias.name()) : List.of(alias.name(), "ordinality"),
-          alias);
+      Source source =
+          createSource(
+              values.equals(plan.getColumns()) ? plan : context.createProject(plan, values),
+              names,
+              alias);
+      return values.size() > 1
+          ? source
+          : new Source(source.plan(), Scope.createForScalar(alias.name(), source.scope().fields()));
     }
     if (function.hasOrdinality()) {
       throw TermflowException.createUnsupported("WITH ORDINALITY for function " + function.name());

@@ -23,8 +23,17 @@ record Scope(List<NamedRelation> relations, List<Field> fields) {
 
   record Field(String name, Expression value) {}
 
-  /** {@code primaryKey} is empty unless the relation is a table that has one. */
-  record NamedRelation(String name, List<Field> fields, List<Expression> primaryKey) {}
+  /**
+   * One item of a FROM clause.
+   *
+   * @param primaryKey empty unless the relation is a table that has one
+   * @param scalarValue what the name alone denotes, for a function that returns one column
+   */
+  record NamedRelation(
+      String name,
+      List<Field> fields,
+      List<Expression> primaryKey,
+      @Nullable Expression scalarValue) {}
 
   static Scope createForRelation(String name, List<Field> fields, List<Integer> primaryKey) {
     return new Scope(
@@ -32,8 +41,15 @@ record Scope(List<NamedRelation> relations, List<Field> fields) {
             new NamedRelation(
                 name,
                 fields,
-                primaryKey.stream().map(index -> fields.get(index).value()).toList())),
+                primaryKey.stream().map(index -> fields.get(index).value()).toList(),
+                null)),
         fields);
+  }
+
+  /** Returns the scope of a function whose {@code name} also denotes its first field. */
+  static Scope createForScalar(String name, List<Field> fields) {
+    return new Scope(
+        List.of(new NamedRelation(name, fields, List.of(), fields.getFirst().value())), fields);
   }
 
   static List<Field> createFields(List<String> names, List<? extends Expression> values) {
@@ -71,7 +87,9 @@ record Scope(List<NamedRelation> relations, List<Field> fields) {
   @Nullable Expression findColumn(QualifiedName name) {
     String qualifier = name.getQualifier();
     if (qualifier == null) {
-      return findField(fields, name.getName());
+      Expression field = findField(fields, name.getName());
+      NamedRelation function = findRelation(name.getName());
+      return field != null || function == null ? field : function.scalarValue();
     }
     NamedRelation relation = findRelation(qualifier);
     if (relation == null) {

@@ -18,15 +18,20 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * A call of generate_series or unnest, with the arguments that {@link LogicalPlan.TableFunction}
+ * A call of a set-returning function, with the arguments that {@link LogicalPlan.TableFunction}
  * takes.
  */
 record SetFunction(List<Expression> arguments, DataType type) {
   static boolean isSetFunction(String name) {
-    return name.equals("generate_series") || name.equals("unnest");
+    return name.equals("generate_series")
+        || name.equals("unnest")
+        || JsonSetFunctions.isDefined(name);
   }
 
   static SetFunction bindCall(String name, List<ExpressionNode> nodes, ExpressionBinder binder) {
+    if (JsonSetFunctions.isDefined(name)) {
+      return JsonSetFunctions.bindCall(name, binder.bindAll(nodes), binder.getContext());
+    }
     return name.equals("unnest")
         ? bindUnnest(nodes, binder)
         : bindSeries(binder.bindAll(nodes), binder.getContext());
@@ -74,13 +79,7 @@ record SetFunction(List<Expression> arguments, DataType type) {
                 index ->
                     FunctionResolver.canCast(
                         arguments.get(index).type(), types.get(index), CastContext.IMPLICIT))) {
-      String typeNames =
-          given.stream()
-              .map(argument -> argument.type().kind().getSqlName())
-              .collect(Collectors.joining(", "));
-      throw createError(
-          SqlState.UNDEFINED_FUNCTION,
-          "function generate_series(" + typeNames + ") does not exist");
+      throw createUndefined("generate_series", given);
     }
     return new SetFunction(
         IntStream.range(0, 3)
@@ -89,5 +88,14 @@ record SetFunction(List<Expression> arguments, DataType type) {
                     context.coerceTo(arguments.get(index), types.get(index), CastContext.IMPLICIT))
             .toList(),
         type);
+  }
+
+  static TermflowException createUndefined(String name, List<Expression> arguments) {
+    String typeNames =
+        arguments.stream()
+            .map(argument -> argument.type().kind().getSqlName())
+            .collect(Collectors.joining(", "));
+    return createError(
+        SqlState.UNDEFINED_FUNCTION, "function " + name + "(" + typeNames + ") does not exist");
   }
 }

@@ -31,6 +31,10 @@ public final class AggregateSignatures {
           "regr_slope",
           "regr_intercept",
           "regr_r2");
+
+  /** The aggregates that also keep NULL arguments. */
+  public static final Set<String> JSON_AGGREGATES = Set.of("jsonb_agg", "jsonb_object_agg");
+
   private static final Set<String> ORDERED_SETS =
       Set.of("percentile_cont", "percentile_disc", "mode");
   private static final Set<String> PLAIN_AGGREGATES =
@@ -48,14 +52,8 @@ public final class AggregateSignatures {
           "bit_or",
           "bit_xor");
   private static final Set<String> UNSUPPORTED_AGGREGATES =
-      Set.of(
-          "array_agg",
-          "json_agg",
-          "jsonb_agg",
-          "json_object_agg",
-          "jsonb_object_agg",
-          "xmlagg",
-          "range_agg");
+      Set.of("array_agg", "json_agg", "json_object_agg", "xmlagg", "range_agg");
+
   private static final Set<String> WINDOW_FUNCTIONS =
       Set.of(
           "row_number",
@@ -74,6 +72,7 @@ public final class AggregateSignatures {
 
   public static boolean isAggregate(String name) {
     return PLAIN_AGGREGATES.contains(name)
+        || JSON_AGGREGATES.contains(name)
         || VARIANCES.contains(name)
         || REGRESSIONS.contains(name)
         || ORDERED_SETS.contains(name)
@@ -174,6 +173,7 @@ public final class AggregateSignatures {
     }
     return switch (name) {
       case "count" -> createSignature(DataType.BIGINT, type);
+      case "jsonb_agg" -> createSignature(DataType.JSONB, type);
       case "mode" -> createSignature(type, type);
       case "min", "max" ->
           switch (kind) {
@@ -212,6 +212,9 @@ public final class AggregateSignatures {
               DataType.DOUBLE,
               DataType.DOUBLE)
           : null;
+    }
+    if (name.equals("jsonb_object_agg")) {
+      return createSignature(DataType.JSONB, resolveUnknown(first), resolveUnknown(second));
     }
     if (name.equals("string_agg")) {
       return isText(first) && isText(second)

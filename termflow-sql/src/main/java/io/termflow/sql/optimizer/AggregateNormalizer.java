@@ -135,7 +135,8 @@ final class AggregateNormalizer {
   }
 
   private Expression reduceFunction(AggregateFunction function, BitSet notNullIds) {
-    List<Expression> arguments = function.arguments();
+    List<Expression> arguments =
+        AggregateReducer.addRowMarker(function.name(), function.arguments());
     List<OrderKey> order = function.order();
     if (AggregateSignatures.isOrderedSetAggregate(function.name())) {
       arguments = Lists.concatenate(List.of(order.getFirst().expression()), arguments);

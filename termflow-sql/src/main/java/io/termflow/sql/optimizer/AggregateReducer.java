@@ -37,6 +37,15 @@ final class AggregateReducer {
         (Expression argument) -> keepIf(filter, argument));
   }
 
+  /**
+   * Appends an argument that only a filter makes NULL, if the aggregate {@code name} keeps NULLs.
+   */
+  static List<Expression> addRowMarker(String name, List<Expression> arguments) {
+    return AggregateSignatures.JSON_AGGREGATES.contains(name)
+        ? Lists.concatenate(arguments, List.of(Expressions.TRUE))
+        : arguments;
+  }
+
   /** Returns the value of the aggregate {@code name} as an expression on the sink's columns. */
   Expression reduceFunction(String name, List<Expression> arguments, DataType type) {
     Expression result =
@@ -48,6 +57,8 @@ final class AggregateReducer {
           case "bool_and", "every" -> sink.addCall("min", arguments, type);
           case "bool_or" -> sink.addCall("max", arguments, type);
           case "min", "max" -> reduceExtreme(name, arguments.getFirst(), type);
+          case "jsonb_agg" -> reduceDocument("jsonb_build_array", arguments, "[", "]");
+          case "jsonb_object_agg" -> reduceDocument("jsonb_build_object", arguments, "{", "}");
           case "avg" -> reduceAverage(arguments.getFirst(), type);
           case String _ when AggregateSignatures.VARIANCES.contains(name) ->
               reduceVariance(name, arguments.getFirst());
@@ -56,6 +67,33 @@ final class AggregateReducer {
           default -> sink.addCall(name, arguments, type);
         };
     return Expressions.createCast(result, type);
+  }
+
+  /** Joins the contents of the documents that {@code builder} creates from the marked rows. */
+  private Expression reduceDocument(
+      String builder, List<Expression> arguments, String prefix, String suffix) {
+    Expression document =
+        context
+            .resolver()
+            .resolveCast(
+                context.resolver().resolveCall(builder, arguments.subList(0, arguments.size() - 1)),
+                DataType.TEXT);
+    Expression minusOne = Expressions.createNumber("-1");
+    Expression content =
+        context.createCall("left", context.createCall("right", document, minusOne), minusOne);
+    Expression joined =
+        sink.addCall(
+            "string_agg",
+            List.of(keepIf(arguments.getLast(), content), Expressions.createText(",")),
+            DataType.TEXT);
+    return context
+        .resolver()
+        .resolveCast(
+            context.createCall(
+                "||",
+                context.createCall("||", Expressions.createText(prefix), joined),
+                Expressions.createText(suffix)),
+            DataType.JSONB);
   }
 
   private Expression addCount(Expression argument) {

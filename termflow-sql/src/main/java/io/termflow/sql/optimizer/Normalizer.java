@@ -149,7 +149,9 @@ final class Normalizer {
               function.column(),
               reducer.reduceFunction(
                   function.name(),
-                  AggregateReducer.applyFilter(function.arguments(), function.filter()),
+                  AggregateReducer.applyFilter(
+                      AggregateReducer.addRowMarker(function.name(), function.arguments()),
+                      function.filter()),
                   function.column().type())));
     }
     LogicalPlan reduced =

@@ -1,6 +1,7 @@
 package io.termflow.sql.optimizer;
 
 import io.termflow.sql.logical.AggregateFunction;
+import io.termflow.sql.logical.AggregateSignatures;
 import io.termflow.sql.logical.Assignment;
 import io.termflow.sql.logical.ColumnAllocator;
 import io.termflow.sql.logical.LogicalPlan;
@@ -120,7 +121,8 @@ final class OrderInheritance {
   }
 
   private static boolean needsOrder(AggregateFunction function) {
-    return function.name().equals("string_agg")
+    return (function.name().equals("string_agg")
+            || AggregateSignatures.JSON_AGGREGATES.contains(function.name()))
         && function.order().isEmpty()
         && !function.isDistinct();
   }

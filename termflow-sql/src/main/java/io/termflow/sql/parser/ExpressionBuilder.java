@@ -378,7 +378,14 @@ final class ExpressionBuilder {
 
   private ExpressionNode buildCall(FunctionCallContext context) {
     List<ExpressionNode> arguments =
-        buildAll(context.argument().stream().map(ArgumentContext::expression).toList());
+        NamedArguments.orderArguments(
+            buildFunctionName(context.functionName()).getName(),
+            context.argument().stream()
+                .map(
+                    argument ->
+                        argument.identifier() == null ? "" : buildName(argument.identifier()))
+                .toList(),
+            buildAll(context.argument().stream().map(ArgumentContext::expression).toList()));
     WithinGroupContext withinGroup = context.withinGroup();
     if (withinGroup != null && (context.orderBy() != null || context.distinct != null)) {
       throw SyntaxException.createNear(

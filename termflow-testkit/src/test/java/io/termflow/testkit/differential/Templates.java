@@ -32,6 +32,8 @@ final class Templates {
       TIMESTAMP {TIMESTAMP} + INTERVAL '1 month 3 hours' ; {DATE} - INTERVAL '1 day' ; date_trunc('month', {TIMESTAMP}) ; {TIMESTAMPTZ} AT TIME ZONE 'Asia/Kolkata' ; {TIMESTAMPTZ}::timestamp ; localtimestamp
       TIMESTAMPTZ {TIMESTAMPTZ} + INTERVAL '1 day' ; {TIMESTAMPTZ} - INTERVAL '20 seconds' ; date_trunc('minute', {TIMESTAMPTZ}) ; date_trunc('day', {TIMESTAMPTZ}) ; date_bin('10 seconds', {TIMESTAMPTZ}, '1900-01-01Z') ; {TIMESTAMP}::timestamptz ; {TIMESTAMPTZ}::timestamptz(0) ; now() ; now() - INTERVAL '15 seconds'
       INTERVAL {INTERVAL} + {INTERVAL} ; - {INTERVAL} ; {INTERVAL} * {INTEGER} ; {TIMESTAMPTZ} - {TIMESTAMPTZ} ; age({TIMESTAMP}, {TIMESTAMP}) ; make_interval(0, 0, 0, {INTEGER}::integer)
+      NUMERIC round((sind({FLOAT} * 30) + cosd({INTEGER} * 60) + tand({INTEGER} * 2 + 45))::numeric, 7) ; round((asind({INTEGER} % 3 / 2.0) + acosd({INTEGER} % 2) + atan2d({INTEGER}, {INTEGER}) + atand({FLOAT}))::numeric, 7) ; round((asinh({FLOAT}) + acosh(abs({FLOAT}) + 1) + atanh({INTEGER} % 3 / 3.0))::numeric, 7)
+      INTERVAL make_interval(mins => {INTEGER}::integer) ; make_interval(1, secs => {FLOAT}, days => {INTEGER}::integer)
       UUID md5({TEXT})::uuid
       JSONB {JSONB} -> 'a' ; {JSONB} -> 0 ; {JSONB} || {JSONB} ; to_jsonb({TEXT}) ; jsonb_build_object('a', {INTEGER})
       """;
@@ -53,6 +55,8 @@ final class Templates {
   static final String ORDERED_AGGREGATES =
       """
       TEXT string_agg({D}{TEXT}::text, ',' ORDER BY {S}::text DESC){F} ; string_agg(DISTINCT {TEXT}::varchar(40), ',' ORDER BY {S}::varchar(40)){F} ; string_agg({TEXT}, '' ORDER BY {T}, {S}){F}
+      INTEGER count(DISTINCT ({T}, {INTEGER})){F}
+      JSONB jsonb_agg({D}{INTEGER} ORDER BY {S} DESC){F} ; jsonb_agg(DISTINCT {DATE}){F} ; jsonb_object_agg(coalesce({TEXT}::text, ''), length({S}::text)){F}
       FLOAT percentile_cont(0.25) WITHIN GROUP (ORDER BY {FLOAT}){F} ; percentile_cont(0.5) WITHIN GROUP (ORDER BY {INTEGER} DESC){F}
       T percentile_disc(0.5) WITHIN GROUP (ORDER BY {T}){F} ; mode() WITHIN GROUP (ORDER BY {T}){F}
       """;
