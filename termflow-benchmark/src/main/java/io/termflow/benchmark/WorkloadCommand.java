@@ -67,15 +67,24 @@ public final class WorkloadCommand {
         description = "For ledger, the number of groups in the state.")
     int accountCount = 20_000_000;
 
+    @Option(
+        names = "--active-percent",
+        paramLabel = "N",
+        description = "For ledger, the share of the accounts, newest first, that postings change.")
+    int activePercent = 100;
+
     @Override
     public Integer call() throws IOException {
       checkSize(size);
       CommandException.check(
           accountCount >= 1, "--accounts is " + accountCount + "; it must be at least 1");
+      CommandException.check(
+          activePercent >= 1 && activePercent <= 100,
+          "--active-percent is " + activePercent + "; it must be from 1 to 100");
       StepSource source =
           switch (workload) {
             case "storefront" -> new StorefrontGenerator(seed, size);
-            case "ledger" -> new LedgerGenerator(seed, size, accountCount);
+            case "ledger" -> new LedgerGenerator(seed, size, accountCount, activePercent);
             case "nexmark" -> new NexmarkGenerator(seed, 200_000, 15 * size);
             default ->
                 throw new CommandException(

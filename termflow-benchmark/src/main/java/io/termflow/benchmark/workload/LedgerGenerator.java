@@ -19,9 +19,11 @@ public final class LedgerGenerator implements StepSource {
 
   private final long seed;
   private final int accountCount;
+  private final int activePercent;
   private final List<Step> steps = new ArrayList<>();
 
-  public LedgerGenerator(long seed, int size, int accountCount) {
+  public LedgerGenerator(long seed, int size, int accountCount, int activePercent) {
+    this.activePercent = activePercent;
     this.seed = seed;
     this.accountCount = accountCount;
     for (int round = 0; round < ROUNDS_PER_SIZE * size; round++) {
@@ -43,8 +45,11 @@ public final class LedgerGenerator implements StepSource {
           ((long) step.index() * OPENINGS_PER_ROUND + Math.min(row, OPENINGS_PER_ROUND))
               * ACCOUNTS_PER_OPENING;
       boolean isOpening = row < OPENINGS_PER_ROUND && openCount < accountCount;
+      long endAccount = Math.min(openCount, accountCount);
       long firstAccount =
-          isOpening ? openCount : random.nextLong(Math.min(openCount, accountCount));
+          isOpening
+              ? openCount
+              : random.nextLong(endAccount * (100 - activePercent) / 100, endAccount);
       output.appendLong(firstAccount);
       output.appendLong(
           isOpening ? Math.min(openCount + ACCOUNTS_PER_OPENING, accountCount) - 1 : firstAccount);

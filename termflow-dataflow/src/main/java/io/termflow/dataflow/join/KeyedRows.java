@@ -8,6 +8,7 @@ import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.CompiledExpression;
 import io.termflow.dataflow.expression.ExpressionCompiler;
 import io.termflow.dataflow.operator.OperatorContext;
+import io.termflow.dataflow.paging.PagedLongArray;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.state.ChainWalker;
 import io.termflow.dataflow.state.IntList;
@@ -16,7 +17,6 @@ import io.termflow.dataflow.state.StateTable;
 import io.termflow.dataflow.state.TableSpec;
 import java.time.ZoneId;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +29,6 @@ import org.jspecify.annotations.Nullable;
 public final class KeyedRows {
   private static final long HAD_MATCH = 1;
   private static final int PREVIOUS_WEIGHT_SHIFT = 1;
-  private static final int INITIAL_STATE_LENGTH = 32;
 
   private final StateTable table;
   private final int columnCount;
@@ -48,7 +47,7 @@ public final class KeyedRows {
    * For each touched row, its pending change and then its weight and flags at the start of the
    * epoch.
    */
-  private long[] touchStates = new long[INITIAL_STATE_LENGTH];
+  private final PagedLongArray touchStates;
 
   private long timeMicros;
 
@@ -81,6 +80,7 @@ public final class KeyedRows {
                     .setWeightColumn(weightColumn)
                     .setPartitionColumns(input.partitionKeys())
                     .setDerivedWordCount(1));
+    touchStates = new PagedLongArray(table.getSpace());
     table.setDerivedWordCleaner(this::clearTouchWords);
   }
 
@@ -97,7 +97,7 @@ public final class KeyedRows {
     int count = table.pollExpiredRows(OperatorContext.getEpochSecond(timeMicros), rowIds);
     for (int index = 0; index < count; index++) {
       int state = touchRow(rowIds[index]);
-      touchStates[state] = -getWeight(rowIds[index]);
+      touchStates.setWord(state, -getWeight(rowIds[index]));
     }
   }
 
@@ -111,7 +111,7 @@ public final class KeyedRows {
     table.storeRows(batch, rowIds, /* maxDuplicateCount= */ 0);
     for (int index = 0; index < batch.rowCount(); index++) {
       int state = touchRow(rowIds[index]);
-      touchStates[state] += batch.getWeight(index);
+      touchStates.addToWord(state, batch.getWeight(index));
     }
   }
 
@@ -135,12 +135,12 @@ public final class KeyedRows {
 
   public long getDelta(int row) {
     int state = findState(row);
-    return state < 0 ? 0 : touchStates[state];
+    return state < 0 ? 0 : touchStates.getWord(state);
   }
 
   /** Returns the pending change of the row at {@code index} of {@link #getTouchedRows}. */
   long getDeltaAt(int index) {
-    return touchStates[2 * index];
+    return touchStates.getWord(2 * index);
   }
 
   /** Adds the row's change to its weight, and returns the new weight. */
@@ -150,7 +150,7 @@ public final class KeyedRows {
         weight >= 0, "an operator received the retraction of a row that it does not store");
     int state = findState(row);
     if (state >= 0) {
-      touchStates[state] = 0;
+      touchStates.setWord(state, 0);
     }
     return weight;
   }
@@ -200,7 +200,7 @@ public final class KeyedRows {
     }
     if (touchedRows.isEmpty() && touchedRows.getArray().length > 64 * Batch.TARGET_ROW_COUNT) {
       touchedRows = new IntList();
-      touchStates = new long[INITIAL_STATE_LENGTH];
+      touchStates.freePages();
     }
     table.deleteZeroWeightRows(rows, count);
   }
@@ -213,7 +213,7 @@ public final class KeyedRows {
 
   /** Returns this epoch's change in the row's copies that have a match, or that have none. */
   long getChange(int row, boolean isMatched) {
-    long previous = touchStates[findState(row) + 1];
+    long previous = touchStates.getWord(findState(row) + 1);
     long oldWeight =
         ((previous & HAD_MATCH) != 0) == isMatched ? previous >>> PREVIOUS_WEIGHT_SHIFT : 0;
     return (hasMatch(row) == isMatched ? getWeight(row) : 0) - oldWeight;
@@ -221,6 +221,7 @@ public final class KeyedRows {
 
   /** The list's array also holds the rows that were taken but not finished. */
   private void clearTouchWords() {
+    touchStates.freePages();
     for (int row : touchedRows.getArray()) {
       if (row < table.getRowLimit()) {
         table.setWord(row, touchWord, 0);
@@ -239,12 +240,10 @@ public final class KeyedRows {
       state = 2 * touchedRows.size();
       touchedRows.add(row);
       table.setWord(row, touchWord, touchedRows.size());
-      if (state == touchStates.length) {
-        touchStates = Arrays.copyOf(touchStates, 2 * state);
-      }
-      touchStates[state] = 0;
-      touchStates[state + 1] =
-          getWeight(row) << PREVIOUS_WEIGHT_SHIFT | (hasMatch(row) ? HAD_MATCH : 0);
+      touchStates.ensureCapacity(state + 2L);
+      touchStates.setWord(state, 0);
+      touchStates.setWord(
+          state + 1, getWeight(row) << PREVIOUS_WEIGHT_SHIFT | (hasMatch(row) ? HAD_MATCH : 0));
     }
     return state;
   }

@@ -19,6 +19,7 @@ final class BlockFile {
   private final SlotAllocator allocator = new SlotAllocator();
   private byte[] buffer = {};
   private long fileSlotCount;
+  private long lastPrefetchPosition = -1;
   private long readBlockCount;
   private long writtenBlockCount;
 
@@ -60,6 +61,14 @@ final class BlockFile {
     }
     wrapWords(bytes).get(words, 0, length);
     readBlockCount++;
+  }
+
+  void prefetchBlock(SpilledPage page, int blockIndex) {
+    long position = getPosition(page, blockIndex);
+    if (position != lastPrefetchPosition) {
+      lastPrefetchPosition = position;
+      file.prefetchRange(position, page.getBlockLength(blockIndex) * Long.BYTES);
+    }
   }
 
   void freePage(SpilledPage page) {

@@ -98,6 +98,19 @@ public abstract sealed class PageSet permits WordPages, BytePages {
     return byteCount != residentBytes;
   }
 
+  /**
+   * Starts reading the block of a word if it is only in the file, so that a batch's reads overlap.
+   */
+  public final void prefetchWord(int pageIndex, int offset) {
+    SpilledPage page = spilledPages[pageIndex];
+    int blockIndex = offset / blockWordCount;
+    if (page != null
+        && page.frames[blockIndex] == null
+        && page.checksums[blockIndex] != SpilledPage.UNWRITTEN) {
+      space.getPool().file.prefetchBlock(page, blockIndex);
+    }
+  }
+
   final long getResidentBytes() {
     return residentBytes;
   }

@@ -48,6 +48,11 @@ public final class PagedLongArray {
     return addToSpilledWord(index, addend);
   }
 
+  /** See {@link PageSet#prefetchWord}. */
+  public void prefetchWord(int index) {
+    pages.prefetchWord(index >>> PAGE_BITS, index & OFFSET_MASK);
+  }
+
   public void ensureCapacity(long wordCount) {
     while (capacity < wordCount) {
       if (capacity < PAGE_WORD_COUNT) {

@@ -7,6 +7,9 @@ package io.termflow.dataflow.paging;
 public interface SpillFile {
   byte[] readBytes(long position, int length);
 
+  /** Hints that a range will be read soon, without waiting for it. */
+  default void prefetchRange(long position, int length) {}
+
   /** Writes {@code bytes[0..length)}, possibly beyond the end of the file. */
   void writeBytes(long position, byte[] bytes, int length);
 

@@ -147,6 +147,11 @@ public final class BytesPool {
     int[] codes = new int[count];
     int[] entryIds = new int[count];
     int[] offsets = new int[count + 2];
+    for (int row = 0; row < count && space.getSpilledBytes() > 0; row++) {
+      if (nulls == null || !nulls[row]) {
+        entries.prefetchWord(2 * (int) ids[row]);
+      }
+    }
     Map<Integer, Integer> longValueCodes = new HashMap<>();
     int entryCount = 0;
     for (int row = 0; row < count; row++) {
@@ -168,6 +173,7 @@ public final class BytesPool {
         codes[row] = code;
       }
     }
+    prefetchBlocks(entryIds, entryCount);
     byte[] data = new byte[offsets[entryCount]];
     for (int code = 0; code < entryCount; code++) {
       long location = getLocation(entryIds[code]);
@@ -281,7 +287,23 @@ public final class BytesPool {
     return ids;
   }
 
+  /** Starts reading the spilled values of those of {@code ids[0..count)} that are not negative. */
+  private void prefetchBlocks(int[] ids, int count) {
+    for (int offset = 0; offset < count && !pages.isResident(); offset++) {
+      if (ids[offset] >= 0) {
+        long location = getLocation(ids[offset]);
+        pages.prefetchWord(getPageIndex(location), (int) location / Long.BYTES);
+      }
+    }
+  }
+
   private void prefetchValues(int count) {
+    for (int offset = 0; offset < count && space.getSpilledBytes() > 0; offset++) {
+      if (windowIds[offset] >= 0) {
+        entries.prefetchWord(2 * windowIds[offset]);
+      }
+    }
+    prefetchBlocks(windowIds, count);
     int checksum = 0;
     for (int offset = 0; offset < count; offset++) {
       int id = windowIds[offset];

@@ -39,6 +39,9 @@ public final class ChainWalker {
     for (int visitedCount = 0; activeCount > 0 && visitedCount + activeCount <= BATCH_SIZE; ) {
       visitedCount += activeCount;
       int remainingCount = 0;
+      for (int index = 0; activeCount > 1 && index < activeCount && !table.isResident(); index++) {
+        table.prefetchBlock(cursors[activeProbes[index]]);
+      }
       for (int index = 0; index < activeCount; index++) {
         int probe = activeProbes[index];
         int row = cursors[probe];

@@ -301,6 +301,11 @@ final class HashIndex {
 
   /** Also loads a slot a few positions on, as probes often continue into the next cache line. */
   private void loadSlots(int[] hashes, int start, int end) {
+    for (int index = start; index < end && !pages.isResident(); index++) {
+      if (segments[hashes[index] & segmentMask] == null) {
+        getSpilledSegment(hashes[index]).prefetchEntries(hashes[index]);
+      }
+    }
     long[] @Nullable [] allSlots = segments;
     int mask = segmentMask;
     long checksum = 0;

@@ -22,6 +22,7 @@ final class KeyIndex {
     int count = keys.count;
     keys.computeHashes();
     hashIndex.findFirstIds(keys.hashes, count, rows);
+    store.prefetchBlocks(rows, count);
     for (int position = 0; position < columns.length; position++) {
       long[] words = keys.words[position];
       int column = columns[position];

@@ -206,6 +206,7 @@ public sealed class RowStore permits StateTable {
       PageKernels.gatherWords(allPages, stride, column, rows, count, words);
       return;
     }
+    prefetchBlocks(rows, count);
     for (int index = 0; index < count; index++) {
       words[index] = getWord(rows[index], column);
     }
@@ -290,6 +291,7 @@ public sealed class RowStore permits StateTable {
   public final void prefetchRows(int[] rows, int count) {
     long[][] allPages = findResidentPages();
     if (stride == 0 || allPages == null) {
+      prefetchBlocks(rows, count);
       return;
     }
     int rowWords = stride;
@@ -301,6 +303,23 @@ public sealed class RowStore permits StateTable {
       checksum += page[offset] + page[offset + rowWords - 1];
     }
     prefetchChecksum = checksum;
+  }
+
+  /** Starts reading the spilled blocks of those of {@code rows[0..count)} that are not negative. */
+  final void prefetchBlocks(int[] rows, int count) {
+    for (int index = 0; index < count && !isResident(); index++) {
+      if (rows[index] >= 0) {
+        prefetchBlock(rows[index]);
+      }
+    }
+  }
+
+  final void prefetchBlock(int row) {
+    storage.prefetchWord(row >>> PAGE_BITS, getPageOffset(row));
+  }
+
+  final boolean isResident() {
+    return storage.isResident();
   }
 
   /** Returns which of the gathered {@code words} are NULL, or null if none is. */

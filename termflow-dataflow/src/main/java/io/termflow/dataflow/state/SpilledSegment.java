@@ -44,6 +44,14 @@ final class SpilledSegment {
     return getId(entry);
   }
 
+  void prefetchEntries(int hash) {
+    if (isInFilter(hash) && overlay.getEntry(overlay.findFirstSlot(hash)) == 0) {
+      spilled
+          .pages()
+          .prefetchWord(spilled.pageIndex(), (hash >>> spilled.shift()) & (spilled.length() - 1));
+    }
+  }
+
   int findNext(int hash, int id) {
     int slot = findOverlaySlot(hash, id);
     return getId(overlay.getEntry(overlay.findSlot(hash, slot + 1)));

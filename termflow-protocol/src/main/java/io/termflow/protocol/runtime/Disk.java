@@ -15,6 +15,9 @@ public interface Disk {
     /** Reads exactly {@code length} bytes. */
     byte[] read(long position, int length);
 
+    /** Hints that a range will be read soon, so that the reads of many ranges overlap. */
+    default void prefetchRange(long position, int length) {}
+
     void write(long position, byte[] bytes, int start, int length);
 
     void truncate(long size);

@@ -15,6 +15,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link Disk} on a directory of the local file system. */
 public final class FileSystemDisk implements Disk {
@@ -144,7 +145,24 @@ public final class FileSystemDisk implements Disk {
     }
   }
 
-  private record ChannelFile(Path path, FileChannel channel) implements File {
+  private static final class ChannelFile implements File {
+    private final Path path;
+    private final FileChannel channel;
+    private @Nullable FilePrefetcher prefetcher;
+
+    ChannelFile(Path path, FileChannel channel) {
+      this.path = path;
+      this.channel = channel;
+    }
+
+    @Override
+    public synchronized void prefetchRange(long position, int length) {
+      if (prefetcher == null) {
+        prefetcher = new FilePrefetcher(path);
+      }
+      prefetcher.prefetchRange(position, length);
+    }
+
     @Override
     public long getSize() {
       return runOperation(channel::size);
@@ -201,7 +219,11 @@ public final class FileSystemDisk implements Disk {
     }
 
     @Override
-    public void close() {
+    public synchronized void close() {
+      if (prefetcher != null) {
+        prefetcher.close();
+        prefetcher = null;
+      }
       runOperation(
           () -> {
             channel.close();

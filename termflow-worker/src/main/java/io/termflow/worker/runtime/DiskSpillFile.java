@@ -27,6 +27,11 @@ public final class DiskSpillFile implements SpillFile {
   }
 
   @Override
+  public void prefetchRange(long position, int length) {
+    getFile().prefetchRange(position, length);
+  }
+
+  @Override
   public void writeBytes(long position, byte[] bytes, int length) {
     if (position + length > allowedBytes) {
       allowGrowth(position + length + GROWTH_BYTES);

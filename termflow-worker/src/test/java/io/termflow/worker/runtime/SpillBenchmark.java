@@ -1,20 +1,20 @@
-package io.termflow.dataflow.paging;
+package io.termflow.worker.runtime;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.termflow.core.Checks;
-import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.LongVector;
 import io.termflow.core.budget.Budget;
+import io.termflow.dataflow.paging.BufferPool;
+import io.termflow.dataflow.paging.PageSpace;
+import io.termflow.dataflow.paging.SpillFile;
 import io.termflow.dataflow.state.StateStore;
 import io.termflow.dataflow.state.StateTable;
 import io.termflow.dataflow.state.TableSpec;
-import java.io.IOException;
+import io.termflow.protocol.runtime.Disk;
+import io.termflow.protocol.system.FileSystemDisk;
 import java.lang.management.ManagementFactory;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -37,19 +37,36 @@ public final class SpillBenchmark {
     String describeStorage();
   }
 
+  private record UnlimitedFile(Disk.File file) implements SpillFile {
+    @Override
+    public byte[] readBytes(long position, int length) {
+      return file.read(position, length);
+    }
+
+    @Override
+    public void prefetchRange(long position, int length) {
+      file.prefetchRange(position, length);
+    }
+
+    @Override
+    public void writeBytes(long position, byte[] bytes, int length) {
+      file.write(position, bytes, 0, length);
+    }
+
+    @Override
+    public void truncateFile(long size) {
+      file.truncate(size);
+    }
+  }
+
   private SpillBenchmark() {}
 
   public static void main(String[] arguments) throws Exception {
     long limitBytes = Long.parseLong(arguments[1]) << 20;
     int keyCount = Integer.parseInt(arguments[2]);
-    try (FileChannel channel =
-        FileChannel.open(
-            Path.of(arguments[0], "spill"),
-            StandardOpenOption.CREATE_NEW,
-            StandardOpenOption.READ,
-            StandardOpenOption.WRITE,
-            StandardOpenOption.DELETE_ON_CLOSE)) {
-      Counters counters = createTable(new ChannelFile(channel), limitBytes);
+    Disk disk = new FileSystemDisk(Path.of(arguments[0]));
+    try (Disk.File file = disk.openFile("spill")) {
+      Counters counters = createTable(new UnlimitedFile(file), limitBytes);
       SplittableRandom random = new SplittableRandom(1);
       measurePhase("new keys", counters, keyCount, keyCount, index -> index);
       for (int round = 0; round < 2; round++) {
@@ -62,6 +79,12 @@ public final class SpillBenchmark {
             "every 20th", counters, UPDATE_COUNT, 0, _ -> 20 * random.nextLong(keyCount / 20));
       }
       measurePhase("uniform", counters, UPDATE_COUNT, 0, _ -> random.nextLong(keyCount));
+      file.sync();
+      // This removes the file from the kernel's page cache.
+      new ProcessBuilder("dd", "if=" + Path.of(arguments[0], "spill"), "iflag=nocache", "count=0")
+          .start()
+          .waitFor();
+      measurePhase("from disk", counters, UPDATE_COUNT / 100, 0, _ -> random.nextLong(keyCount));
     }
   }
 
@@ -125,31 +148,5 @@ public final class SpillBenchmark {
             + pool.getStatistics();
       }
     };
-  }
-
-  private record ChannelFile(FileChannel channel) implements SpillFile {
-    @Override
-    public byte[] readBytes(long position, int length) {
-      ByteBuffer buffer = ByteBuffer.allocate(length);
-      try {
-        Checks.checkState(channel.read(buffer, position) == length, "short read");
-      } catch (IOException failure) {
-        throw TermflowException.from(failure);
-      }
-      return buffer.array();
-    }
-
-    @Override
-    public void writeBytes(long position, byte[] bytes, int length) {
-      try {
-        Checks.checkState(
-            channel.write(ByteBuffer.wrap(bytes, 0, length), position) == length, "short write");
-      } catch (IOException failure) {
-        throw TermflowException.from(failure);
-      }
-    }
-
-    @Override
-    public void truncateFile(long size) {}
   }
 }
