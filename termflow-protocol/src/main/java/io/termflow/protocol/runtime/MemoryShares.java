@@ -5,7 +5,15 @@ public final class MemoryShares {
   /** The directories and bitmaps of a spilled state take about this fraction of its size. */
   private static final int STATE_BYTES_PER_UNPAGED_BYTE = 64;
 
+  /** A worker's classes, channel windows and chunks in transit, which no budget covers. */
+  private static final long FIXED_WORKER_BYTES = 48L << 20;
+
   private MemoryShares() {}
+
+  /** Returns the memory for state, above which a worker spills. */
+  public static long getBufferPoolBytes(long memoryBytes) {
+    return Math.clamp(memoryBytes * 70 / 100 - FIXED_WORKER_BYTES, memoryBytes / 4, getAdmissionLimitBytes(memoryBytes));
+  }
 
   /**
    * Returns the memory that a state of {@code stateBytes} needs if all of its pages are spilled.

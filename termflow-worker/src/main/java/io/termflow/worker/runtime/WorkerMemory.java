@@ -33,7 +33,7 @@ public final class WorkerMemory {
     bufferPool =
         new BufferPool(
             spillFile,
-            MemoryShares.getAdmissionLimitBytes(memoryBytes),
+            MemoryShares.getBufferPoolBytes(memoryBytes),
             budget.createReservation("state pages"));
   }
 
