@@ -12,7 +12,10 @@ public final class MemoryShares {
 
   /** Returns the memory for state, above which a worker spills. */
   public static long getBufferPoolBytes(long memoryBytes) {
-    return Math.clamp(memoryBytes * 70 / 100 - FIXED_WORKER_BYTES, memoryBytes / 4, getAdmissionLimitBytes(memoryBytes));
+    return Math.clamp(
+        memoryBytes * 70 / 100 - FIXED_WORKER_BYTES,
+        memoryBytes / 4,
+        getAdmissionLimitBytes(memoryBytes));
   }
 
   /**

@@ -59,6 +59,7 @@ final class Task implements Scheduler.Job {
   private long committedEpoch;
   private long stepCount;
   private long busyMicros;
+  private long partialDeltaBytes;
 
   private boolean isStopped;
   private @Nullable TaskFailed failure;
@@ -325,6 +326,14 @@ final class Task implements Scheduler.Job {
       finishEpoch(barrier);
       return true;
     }
+    if (checkpoints.countPendingBytes() > services.memory().getMaxUploadBytes()) {
+      return false;
+    }
+    StateDelta partialDelta = program.pollPartialDelta();
+    if (partialDelta != null) {
+      partialDeltaBytes += partialDelta.countBytes();
+      checkpoints.writeDelta(partialDelta, 0, _ -> services.scheduler().wakeJob(this));
+    }
     return program.runStep()
         || channels.feedProgram(program, deployment.plan().sources().size())
         || viewSources.feedProgram(program)
@@ -355,7 +364,8 @@ final class Task implements Scheduler.Job {
     List<PartitionRange> offsets = sources.getOffsets();
     viewSources.collectOffsets(offsets);
     boolean hasBacklog = sources.hasBacklog();
-    long deltaBytes = delta.countBytes();
+    long deltaBytes = partialDeltaBytes + delta.countBytes();
+    partialDeltaBytes = 0;
     long epochBusyMicros = busyMicros;
     busyMicros = 0;
     checkpoints.writeDelta(
@@ -378,6 +388,9 @@ final class Task implements Scheduler.Job {
           }
           openAcknowledgements.add(acknowledgement);
           services.coordinatorOutput().accept(acknowledgement);
+          if (runningBarrier != null) {
+            services.scheduler().wakeJob(this);
+          }
         });
   }
 }
