@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.sun.net.httpserver.HttpServer;
 import io.termflow.cli.Commands;
 import io.termflow.cli.backup.BackupCommand;
 import io.termflow.cli.backup.RestoreCommand;
@@ -14,13 +15,18 @@ import io.termflow.cli.cluster.LocalCluster;
 import io.termflow.cli.cluster.NodeProcess.Signal;
 import io.termflow.cli.cluster.Ports;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -141,6 +147,151 @@ final class KafkaInputTest {
           text);
     }
     sql.execute("DROP TABLE events CASCADE");
+  }
+
+  @Test
+  void upsertsAndTombstonesStayExactThroughFrontendKills() throws Exception {
+    broker.createTopic("upserts", 3);
+    createTable("upserts", "id integer PRIMARY KEY, speed integer NOT NULL", "json");
+    sql.execute("CREATE MATERIALIZED VIEW speeds AS SELECT count(*), sum(speed) FROM upserts");
+    Map<Integer, Integer> expected = new HashMap<>();
+    var random = new Random(1);
+    try (var producer = broker.createProducer(Map.of())) {
+      for (String frontend : FRONTENDS) {
+        for (int speed = 0; speed < 20_000; speed++) {
+          int id = random.nextInt(500);
+          Integer value = random.nextInt(4) == 0 ? null : speed;
+          expected.compute(id, (_, _) -> value);
+          producer.send(
+              new ProducerRecord<>(
+                  "upserts",
+                  id % 2 == 0 ? String.valueOf(id) : "{\"id\":" + id + "}",
+                  value == null ? null : "{\"id\":" + id + ",\"speed\":" + speed + ".0}"));
+        }
+        producer.flush();
+        cluster.signalNode(frontend, Signal.KILL);
+        cluster.startNode(frontend);
+        sql.waitForResult(
+            "TABLE speeds",
+            expected.size() + "|" + expected.values().stream().mapToLong(speed -> speed).sum());
+      }
+    }
+    sql.execute("DROP TABLE upserts CASCADE");
+  }
+
+  @Test
+  void debeziumEventsMaintainTableWithPrimaryKey() throws Exception {
+    broker.createTopic("changes", 1);
+    createTable(
+        "changes",
+        "id integer PRIMARY KEY, day date, seen timestamp NOT NULL",
+        "json",
+        ", envelope = 'debezium', timestamp_unit = 'microseconds'");
+    produceValues(
+        "changes",
+        "{\"before\":null,\"after\":{\"id\":1,\"seen\":0},\"op\":\"r\"}",
+        "{\"after\":{\"id\":2,\"seen\":0},\"op\":\"c\",\"source\":{}}",
+        "{\"after\":{\"id\":3,\"seen\":0},\"op\":\"c\"}",
+        "{\"op\":\"t\"}",
+        "{\"before\":{\"id\":1,\"seen\":null},\"after\":null,\"op\":\"d\"}",
+        "{\"schema\":{},\"payload\":{\"after\":{\"id\":2,\"day\":31,\"seen\":1500000},\"op\":\"u\"}}");
+    try (var producer = broker.createProducer(Map.of())) {
+      producer
+          .send(new ProducerRecord<>("changes", "{\"schema\":{},\"payload\":{\"id\":3}}", null))
+          .get();
+    }
+    sql.waitForResult("TABLE changes", "2|1970-02-01|1970-01-01 00:00:01.5");
+    assertEquals(
+        "3",
+        sql.execute("SELECT first_offset FROM termflow.kafka_errors WHERE table_name = 'changes'"));
+    sql.execute("DROP TABLE changes");
+  }
+
+  @Test
+  void readingStartsAtOffsetOrTime() throws Exception {
+    broker.createTopic("started", 1);
+    Instant start = Instant.now().minusSeconds(600);
+    try (var producer = broker.createProducer(Map.of())) {
+      for (int index = 0; index < 4; index++) {
+        producer
+            .send(
+                new ProducerRecord<>(
+                    "started",
+                    0,
+                    start.plusSeconds(index).toEpochMilli(),
+                    null,
+                    "{\"seen\":" + index * 1000 + "}"))
+            .get();
+      }
+    }
+    String seconds = "SELECT extract(epoch FROM seen)::integer FROM started ORDER BY 1";
+    for (String option :
+        List.of("start_offset = 2", "start_time = '" + start.plusMillis(1500) + "'")) {
+      createTable("started", "seen timestamptz", "json", ", " + option);
+      sql.waitForResult(seconds, "2\n3");
+      sql.execute("DROP TABLE started");
+    }
+    createTable("started", "seen timestamptz", "json", ", start_offset = 'latest'");
+    produceValues("started", "{\"seen\":9000}");
+    sql.waitForResult(seconds, "9");
+    sql.execute("DROP TABLE started");
+  }
+
+  @Test
+  void avroRecordsWaitForUnavailableSchemaRegistry() throws Exception {
+    String schema =
+        """
+   {"type":"record","name":"Reading","fields":[{"name":"vehicleId","type":"int"},\
+   {"name":"note","type":["null","string"]},{"name":"tags","type":{"type":"array","items":"int"}},\
+   {"name":"price","type":{"type":"bytes","logicalType":"decimal","precision":9,"scale":2}},\
+   {"name":"seen","type":{"type":"long","logicalType":"timestamp-millis"}}]}""";
+    var isAvailable = new AtomicBoolean();
+    HttpServer registry =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    registry.createContext(
+        "/",
+        exchange -> {
+          boolean isKnown = exchange.getRequestURI().getPath().equals("/schemas/ids/7");
+          exchange.sendResponseHeaders(!isAvailable.get() ? 503 : isKnown ? 200 : 404, 0);
+          try (var body = exchange.getResponseBody()) {
+            body.write(
+                (isKnown
+                        ? "{\"schema\":\"" + schema.replace("\"", "\\\"") + "\"}"
+                        : "{\"error_code\":40403}")
+                    .getBytes(StandardCharsets.UTF_8));
+          }
+        });
+    registry.start();
+    try {
+      broker.createTopic("readings", 1);
+      createTable(
+          "readings",
+          "vehicleId integer, note text, tags jsonb, price numeric, seen timestamp",
+          "avro",
+          ", schema_registry_url = 'http://127.0.0.1:" + registry.getAddress().getPort() + "'");
+      // Every byte is below 128, so a string carries it unchanged.
+      produceValues(
+          "readings",
+          "\0\0\0\0\7\2\2\4ab\4\2\4\0\2\177\12",
+          "\0\0\0\0\7\2\2\176",
+          "\0\0\0\0\10\2",
+          "{}",
+          "\0\0\0\0\7\4\0\0\2\0\0");
+      sql.waitForResult(
+          "SELECT count(*) FROM termflow.kafka_readers WHERE last_error LIKE '%schema registry%503%'",
+          "1");
+      isAvailable.set(true);
+      sql.waitForResult(
+          "SELECT concat_ws('|', vehicleId, note, tags, price, seen) FROM readings ORDER BY 1",
+          "1|ab|[1, 2]|1.27|1970-01-01 00:00:00.005\n2|[]|0.00|1970-01-01 00:00:00");
+      assertEquals(
+          "1\n2\n3",
+          sql.execute(
+              "SELECT first_offset FROM termflow.kafka_errors WHERE table_name = 'readings' ORDER BY 1"));
+      sql.execute("DROP TABLE readings");
+    } finally {
+      registry.stop(0);
+    }
   }
 
   @Test
@@ -366,9 +517,14 @@ final class KafkaInputTest {
   }
 
   private static void createTable(String name, String columns, String format) throws SQLException {
+    createTable(name, columns, format, "");
+  }
+
+  private static void createTable(String name, String columns, String format, String options)
+      throws SQLException {
     sql.execute(
-        "CREATE TABLE %1$s (%2$s) WITH (connector = 'kafka', topic = '%1$s', format = '%3$s', bootstrap_servers = '%4$s')"
-            .formatted(name, columns, format, broker.getAddress()));
+        "CREATE TABLE %1$s (%2$s) WITH (connector = 'kafka', topic = '%1$s', format = '%3$s', bootstrap_servers = '%4$s'%5$s)"
+            .formatted(name, columns, format, broker.getAddress(), options));
   }
 
   private static void writeConnectionFiles(String content) throws IOException {

@@ -216,6 +216,11 @@ final class SchemaChangeTest {
     execute(
         "CREATE OR REPLACE MATERIALIZED VIEW totals WITH (allow_removed_rows) AS SELECT count(*) FROM events");
     assertRows("TABLE totals", "0");
+    try (Connection connection = openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute("CREATE MATERIALIZED VIEW late AS SELECT count(*) FROM events");
+      assertTrue(statement.getWarnings().getMessage().contains("retention has removed"));
+    }
   }
 
   @Test

@@ -99,6 +99,7 @@ final class JsonRecordSplitter extends RecordSplitter {
         fieldStarts[column] =
             data[valueStart] == 'n' ? RowSplitter.NULL_FIELD : valueStart + quoteLength;
         fieldEnds[column] = valueEnd - quoteLength;
+        isNumber[column] = data[valueStart] >= '-' && data[valueStart] <= '9';
         nextColumn = column + 1;
       }
       position = skipWhitespace(data, valueEnd, end);
@@ -268,6 +269,7 @@ final class JsonRecordSplitter extends RecordSplitter {
           }
         }
         hasMatch = true;
+        isNumber[column] = token.isNumeric();
         fieldStarts[column] =
             token == JsonToken.VALUE_NULL ? RowSplitter.NULL_FIELD : decoded.getLength();
         if (token.isStructStart() || (token == JsonToken.VALUE_STRING && isJsonb[column])) {

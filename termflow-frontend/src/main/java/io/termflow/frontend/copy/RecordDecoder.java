@@ -4,6 +4,8 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.VectorBuilder;
+import io.termflow.core.type.DataType;
+import io.termflow.dataflow.value.Utf8;
 import io.termflow.dataflow.value.ValueFormat;
 import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.Relation;
@@ -18,8 +20,10 @@ import java.util.stream.IntStream;
  */
 public final class RecordDecoder {
   private final Relation.Table table;
+  private final KafkaSource source;
   private final RecordSplitter splitter;
   private final ValueFormat[] valueFormats;
+  private final DataType[] types;
   private final boolean[] isNotNull;
   private final VectorBuilder[] builders;
 
@@ -28,12 +32,14 @@ public final class RecordDecoder {
 
   public RecordDecoder(Relation.Table table, KafkaSource source) {
     this.table = table;
+    this.source = source;
     List<Relation.ColumnDefinition> columns = table.columns();
     splitter =
-        source.format() == KafkaSource.Format.JSON
+        source.format() != KafkaSource.Format.CSV
             ? new JsonRecordSplitter(columns)
             : CsvRecordSplitter.create((byte) source.delimiter(), columns.size());
     valueFormats = new ValueFormat[columns.size()];
+    types = table.getColumnTypes().toArray(DataType[]::new);
     isNotNull = new boolean[columns.size()];
     builders = new VectorBuilder[columns.size()];
     for (int column = 0; column < columns.size(); column++) {
@@ -54,15 +60,25 @@ public final class RecordDecoder {
    * Adds a row, or fails with a {@link TermflowException} that says what is wrong with the record.
    */
   public void appendRecord(byte[] data, int start, int end) {
+    appendFields(data, start, end, false);
+  }
+
+  /** Adds a row that has only the primary key of {@code record}. */
+  void appendKey(byte[] record) {
+    appendFields(record, 0, record.length, true);
+  }
+
+  private void appendFields(byte[] data, int start, int end, boolean isKeyOnly) {
     splitter.splitRecord(data, start, end);
-    byte[] fieldData = splitter.fieldData;
+
     int column = 0;
     try {
       for (; column < builders.length; column++) {
         int fieldStart = splitter.fieldStarts[column];
-        if (fieldStart != RowSplitter.NULL_FIELD) {
-          valueFormats[column].parseText(
-              fieldData, fieldStart, splitter.fieldEnds[column], builders[column]);
+        if (isKeyOnly && !table.primaryKey().contains(column)) {
+          builders[column].appendNull();
+        } else if (fieldStart != RowSplitter.NULL_FIELD) {
+          appendField(column, fieldStart, splitter.fieldEnds[column]);
         } else if (isNotNull[column]) {
           throw new TermflowException(
               SqlState.NOT_NULL_VIOLATION,
@@ -78,6 +94,18 @@ public final class RecordDecoder {
       throw new TermflowException(
           failure.getSqlState(),
           "column \"" + table.columns().get(column).name() + "\": " + failure.getMessage());
+    }
+  }
+
+  private void appendField(int column, int start, int end) {
+    byte[] data = splitter.fieldData;
+    if (splitter.isNumber[column] && JsonNumbers.needsConversion(types[column], data, start, end)) {
+      byte[] text =
+          Utf8.encode(
+              JsonNumbers.convertNumber(types[column], Utf8.decode(data, start, end), source));
+      valueFormats[column].parseText(text, 0, text.length, builders[column]);
+    } else {
+      valueFormats[column].parseText(data, start, end, builders[column]);
     }
   }
 

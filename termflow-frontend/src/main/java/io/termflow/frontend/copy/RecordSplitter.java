@@ -9,11 +9,16 @@ abstract class RecordSplitter {
   final int[] fieldStarts;
 
   final int[] fieldEnds;
+
+  /** Whether each field is a JSON number. */
+  final boolean[] isNumber;
+
   byte[] fieldData = new byte[0];
 
   RecordSplitter(int[] fieldStarts, int[] fieldEnds) {
     this.fieldStarts = fieldStarts;
     this.fieldEnds = fieldEnds;
+    isNumber = new boolean[fieldStarts.length];
   }
 
   /** Fails if the record is malformed; the next call is unaffected by that. */

@@ -16,12 +16,14 @@ import java.util.Objects;
 import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The client settings of one table. Secrets exist only here, read from a file of the frontend. That
@@ -37,7 +39,7 @@ final class KafkaConnection {
   private static final int POLL_RECORD_COUNT = 512;
 
   private static final Pattern SECRET_KEY =
-      Pattern.compile(".*(password|secret|jaas|keystore\\.key).*");
+      Pattern.compile(".*(password|secret|jaas|user\\.info|keystore\\.key).*");
 
   private final KafkaSource source;
   private final Properties settings = new Properties();
@@ -90,6 +92,21 @@ final class KafkaConnection {
             "allow.auto.create.topics",
             "false"));
     settings.remove("group.id");
+  }
+
+  /** Returns null for a text format. */
+  @Nullable UnaryOperator<byte[]> createJsonConverter() {
+    if (source.format() != KafkaSource.Format.AVRO) {
+      return null;
+    }
+    String url = settings.getProperty("schema.registry.url", source.schemaRegistryUrl());
+    if (url == null) {
+      throw new TermflowException(
+          SqlState.CONFIG_FILE_ERROR,
+          "Kafka connection \"" + source.connection() + "\" has no schema.registry.url");
+    }
+    SchemaRegistry registry = new SchemaRegistry(url, settings.getProperty("basic.auth.user.info"));
+    return record -> AvroTranscoder.convertToJson(record, registry::getSchema);
   }
 
   Admin createAdmin() {

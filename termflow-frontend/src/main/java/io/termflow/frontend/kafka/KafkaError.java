@@ -11,6 +11,7 @@ import io.termflow.protocol.message.LogMessage.PartitionData;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -60,8 +61,13 @@ public record KafkaError(
   }
 
   /** Returns the start of a record as text, with U+FFFD for invalid bytes. */
-  static String formatValue(byte[] data, int start, int end) {
-    return Utf8.decode(data, start, start + Math.min(end - start, MAX_VALUE_BYTES));
+  static @Nullable String formatValue(@Nullable ByteBuffer value) {
+    if (value == null) {
+      return null;
+    }
+    byte[] bytes = new byte[Math.min(value.remaining(), MAX_VALUE_BYTES)];
+    value.get(value.position(), bytes);
+    return Utf8.decode(bytes, 0, bytes.length);
   }
 
   /** Returns the definition under which the errors of {@code table} are written and read. */

@@ -72,13 +72,18 @@ public final class KafkaService implements Connection.Handler {
             });
   }
 
-  /** Fails unless this frontend can reach the topic of {@code source}. */
-  public static void checkSource(ClusterGateway cluster, KafkaSource source) {
+  /** Adds the offsets of its start. Fails unless this frontend can reach the topic. */
+  public static KafkaSource resolveSource(ClusterGateway cluster, KafkaSource source) {
+    KafkaSource.Start start = source.start();
     KafkaConnection connection =
         new KafkaConnection(
             source, getConnectionDirectory(cluster.getConfig()), cluster.getMemoryBudget());
     try (Admin admin = connection.createAdmin()) {
-      connection.describeTopic(admin).join();
+      int partitionCount = connection.describeTopic(admin).join().partitions().size();
+      return start == null
+          ? source
+          : source.withStartOffsets(
+              StartOffsets.listOffsets(admin, source.topic(), partitionCount, start));
     } catch (RuntimeException failure) {
       throw new TermflowException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,

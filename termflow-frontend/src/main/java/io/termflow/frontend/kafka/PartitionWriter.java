@@ -4,11 +4,16 @@ import io.termflow.core.batch.Batch;
 import io.termflow.frontend.cluster.ClusterGateway;
 import io.termflow.protocol.message.LogMessage.Continuation;
 import io.termflow.protocol.message.LogMessage.InsertRows;
+import io.termflow.protocol.message.LogMessage.MergeRows;
+import io.termflow.protocol.message.LogMessage.Mutation;
+import io.termflow.protocol.message.LogMessage.MutationSequence;
+import io.termflow.protocol.message.LogMessage.MutationStep;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.message.LogMessage.WriteResult;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.model.Relation;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,6 +33,9 @@ final class PartitionWriter {
   /** Limits the writes of a slow partition; a full batch does not wait. */
   private static final long MIN_WRITE_INTERVAL_NANOS = 20_000_000;
 
+  /** What the log server needs per value while it applies a write to a table with a primary key. */
+  private static final long KEYED_VALUE_BYTES = 64;
+
   static final String ROW_PRODUCER_PREFIX = "kafka-rows/";
 
   private final ClusterGateway cluster;
@@ -36,6 +44,10 @@ final class PartitionWriter {
   private final int groupCount;
   private final String streamName;
   private final AtomicLong errorCount;
+
+  /** For a table with a primary key: the runs of upserts and deletions in {@code batches}. */
+  private final List<MutationStep> steps = new ArrayList<>();
+
   private List<Batch> batches = new ArrayList<>();
   private List<KafkaError> errors = new ArrayList<>();
   private CompletableFuture<?> write = CompletableFuture.completedFuture(Message.DONE);
@@ -69,6 +81,13 @@ final class PartitionWriter {
     readOffset = sequences.getOrDefault(ROW_PRODUCER_PREFIX + streamName, 0L);
     submittedOffset = readOffset;
     storedOffset = readOffset;
+    List<Long> startOffsets = Objects.requireNonNull(table.kafka()).startOffsets();
+    // The start offsets are those of the first topic with this name.
+    if (readOffset == 0
+        && partition < startOffsets.size()
+        && TopicIdentity.listStoredIds(sequences.keySet()).stream().allMatch(topicId::equals)) {
+      readOffset = startOffsets.get(partition);
+    }
     submittedErrorOffset = sequences.getOrDefault("kafka-errors/" + streamName, 0L);
   }
 
@@ -92,9 +111,12 @@ final class PartitionWriter {
    * Adds the records up to {@code nextOffset}, which also passes transaction markers and aborted
    * records.
    */
-  void addRecords(Batch rows, List<KafkaError> malformed, long nextOffset) {
+  void addRecords(Batch rows, BitSet deletions, List<KafkaError> malformed, long nextOffset) {
     batches.add(rows);
     bufferedBytes += rows.estimateBytes();
+    if (!table.primaryKey().isEmpty()) {
+      addSteps(rows, deletions);
+    }
     for (KafkaError error : malformed) {
       if (Objects.requireNonNull(error.endOffset()) > submittedErrorOffset) {
         errors.add(error);
@@ -180,6 +202,16 @@ final class PartitionWriter {
         writeId);
   }
 
+  private void addSteps(Batch rows, BitSet deletions) {
+    bufferedBytes += KEYED_VALUE_BYTES * rows.rowCount() * (rows.columns().size() + 2);
+    for (int start = 0, end; start < rows.rowCount(); start = end) {
+      boolean isDeletion = deletions.get(start);
+      end = isDeletion ? deletions.nextClearBit(start) : deletions.nextSetBit(start);
+      end = end < 0 ? rows.rowCount() : end;
+      steps.add(new MutationStep(new MergeRows(isDeletion), (long) end - start, -1));
+    }
+  }
+
   private void submitRecords() {
     if (!hasUnsubmittedRecords()) {
       return;
@@ -192,7 +224,11 @@ final class PartitionWriter {
               .thenAccept(result -> errorCount.addAndGet(result.rowCount()));
       submittedErrorOffset = errorOffset;
     }
-    InsertRows insert = new InsertRows(batches, null, "UTC");
+    Mutation mutation =
+        table.primaryKey().isEmpty()
+            ? new InsertRows(batches, null, "UTC")
+            : new MutationSequence(batches, List.copyOf(steps));
+    steps.clear();
     WriteId writeId =
         new WriteId(
             ROW_PRODUCER_PREFIX + streamName,
@@ -200,7 +236,7 @@ final class PartitionWriter {
             new Continuation(submittedOffset, partition % table.partitionCount()));
     write =
         errorsStored
-            .thenCompose(_ -> cluster.startWrite(table, insert, writeId))
+            .thenCompose(_ -> cluster.startWrite(table, mutation, writeId))
             .thenRun(() -> storedOffset = writeId.sequence());
     writeNanos = System.nanoTime();
     submittedOffset = readOffset;

@@ -5,6 +5,7 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.cluster.ClusterGateway;
+import io.termflow.frontend.copy.ChangeDecoder;
 import io.termflow.frontend.copy.RecordDecoder;
 import io.termflow.protocol.message.KafkaMessage.GetKafkaTables;
 import io.termflow.protocol.message.KafkaMessage.PartitionStatus;
@@ -13,6 +14,7 @@ import io.termflow.protocol.model.Relation;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -55,6 +57,7 @@ final class ReaderSession {
   private final Admin admin;
   private final Consumer<ByteBuffer, ByteBuffer> consumer;
   private final RecordDecoder decoder;
+  private final ChangeDecoder changeDecoder;
   private final AtomicLong errorCount;
   private final Map<TopicPartition, PartitionWriter> writers = new LinkedHashMap<>();
   private final Map<TopicPartition, String> truncations = new HashMap<>();
@@ -83,6 +86,7 @@ final class ReaderSession {
     this.errorCount = errorCount;
     source = Objects.requireNonNull(table.kafka());
     decoder = new RecordDecoder(table, source);
+    changeDecoder = new ChangeDecoder(table, decoder, connection.createJsonConverter());
   }
 
   /** Runs until {@code reader} stops or the table is altered, or throws. */
@@ -234,26 +238,24 @@ final class ReaderSession {
       long nextOffset) {
     List<KafkaError> malformed = new ArrayList<>();
     decoder.beginBatch(records.size());
+    BitSet deletions = new BitSet();
+    int rowCount = 0;
     for (ConsumerRecord<ByteBuffer, ByteBuffer> record : records) {
-      ByteBuffer value = record.value();
-      if (value == null) {
-        // A tombstone has no row to append.
-        continue;
-      }
-      ByteBuffer bytes =
-          value.hasArray() ? value : ByteBuffer.allocate(value.remaining()).put(value).flip();
-      int start = bytes.arrayOffset() + bytes.position();
       try {
-        decoder.appendRecord(bytes.array(), start, start + bytes.remaining());
+        ChangeDecoder.Change change = changeDecoder.appendRecord(record.key(), record.value());
+        if (change == ChangeDecoder.Change.DELETE) {
+          deletions.set(rowCount);
+        }
+        rowCount += change == ChangeDecoder.Change.NONE ? 0 : 1;
       } catch (TermflowException failure) {
         malformed.add(
             createMalformed(
                 record,
                 failure.getMessage(),
-                KafkaError.formatValue(bytes.array(), start, start + bytes.remaining())));
+                KafkaError.formatValue(record.value() == null ? record.key() : record.value())));
       }
     }
-    getWriter(partition).addRecords(decoder.finishBatch(), malformed, nextOffset);
+    getWriter(partition).addRecords(decoder.finishBatch(), deletions, malformed, nextOffset);
   }
 
   private KafkaError createMalformed(

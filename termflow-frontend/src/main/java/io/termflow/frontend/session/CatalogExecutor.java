@@ -21,7 +21,9 @@ import io.termflow.protocol.message.CatalogMessage.DropRelations;
 import io.termflow.protocol.message.CatalogMessage.HoldChannels;
 import io.termflow.protocol.message.CatalogMessage.ReplacePlainView;
 import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
+import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.KafkaSource;
+import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.read.EpochClient;
@@ -67,9 +69,9 @@ final class CatalogExecutor {
                 .getCurrent(execution.cancellation)
                 .findRelation(create.table().name())
             == null) {
-      KafkaService.checkSource(cluster, kafka);
+      kafka = KafkaService.resolveSource(cluster, kafka);
     }
-    createRelation(create.table(), 0, create.isIfNotExists());
+    createRelation(create.table().withKafka(kafka), 0, create.isIfNotExists());
     return Result.fromTag("CREATE TABLE");
   }
 
@@ -255,6 +257,25 @@ final class CatalogExecutor {
     }
   }
 
+  private void warnOfRemovedRows(String name, CommittedEpoch epoch) {
+    for (long inputId :
+        epoch.offsets().stream()
+            .filter(range -> range.startOffset() > 0)
+            .map(PartitionRange::relationId)
+            .distinct()
+            .toList()) {
+      if (getRelation(inputId) instanceof Relation.Table table && table.primaryKey().isEmpty()) {
+        session.client.sendWarning(
+            SqlState.WARNING,
+            "retention has removed rows of table \""
+                + table.name()
+                + "\", which materialized view \""
+                + name
+                + "\" therefore does not contain");
+      }
+    }
+  }
+
   /** As in PostgreSQL, a CREATE that is canceled or fails on its data leaves no view behind. */
   private void awaitNewView(String name, CatalogChanged created) {
     List<Long> viewIds = List.of(created.relationId());
@@ -277,6 +298,7 @@ final class CatalogExecutor {
             requireNonNull(view.errorState()),
             "materialized view \"" + name + "\" failed on its input: " + view.lastError());
       }
+      warnOfRemovedRows(name, requireNonNull(view.committed()));
     } catch (TermflowException failure) {
       if (failure.getSqlState().isRetryable()) {
         throw new TermflowException(

@@ -29,7 +29,19 @@ final class BackupFormatTest {
     List<Relation.ColumnDefinition> columns =
         List.of(new Relation.ColumnDefinition("note", DataType.TEXT, true, defaultValue));
     KafkaSource kafka =
-        new KafkaSource("topic", "broker:9092", null, KafkaSource.Format.CSV, ',', 2, "Z");
+        new KafkaSource(
+            "topic",
+            "broker:9092",
+            null,
+            KafkaSource.Format.CSV,
+            ',',
+            2,
+            "Z",
+            false,
+            null,
+            List.of(),
+            1_000_000,
+            null);
     var frames = new ByteArrayOutputStream();
     for (BackupRecord record :
         List.of(

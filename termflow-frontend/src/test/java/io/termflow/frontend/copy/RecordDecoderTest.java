@@ -164,7 +164,20 @@ final class RecordDecoderTest {
 
   private static List<String> decodeRecords(
       KafkaSource.Format format, int expectedErrorCount, String... records) {
-    var source = new KafkaSource("topic", null, "connection", format, ',', 1, "UTC");
+    var source =
+        new KafkaSource(
+            "topic",
+            null,
+            "connection",
+            format,
+            ',',
+            1,
+            "UTC",
+            false,
+            null,
+            List.of(),
+            1_000_000,
+            null);
     var decoder =
         new RecordDecoder(
             new Relation.Table(1, "events", COLUMNS, List.of(), 1, -1, source), source);

@@ -67,40 +67,53 @@ final class ChangeSet {
     CompiledPredicate filter = compileFilter(onConflict == null ? null : onConflict.filter());
     List<CompiledExpression> newValues =
         compileValues(onConflict == null ? List.of() : onConflict.newValues());
-    long remainingCount = maxRowCount;
-    for (Batch batch; (batch = source.takeRows(remainingCount)) != null; ) {
-      remainingCount -= batch.rowCount();
-      for (int index = 0; index < batch.rowCount(); index++) {
-        Value[] row = KeyedRows.copyRow(batch.columns(), index);
-        checkNotNull(row);
-        Value[] existing = removed.contains(row) ? null : rows.findRow(row);
-        if (onConflict == null || (existing == null && !added.contains(row))) {
-          addRow(reserveRow(row));
-          affectedRowCount++;
-        } else if (!newValues.isEmpty()) {
-          if (existing == null) {
-            throw new TermflowException(
-                SqlState.CARDINALITY_VIOLATION,
-                "ON CONFLICT DO UPDATE command cannot affect row a second time: key "
-                    + formatKey(row)
-                    + " of table \""
-                    + table.name()
-                    + "\"");
-          }
-          List<Value> pair = new ArrayList<>(Arrays.asList(existing));
-          pair.addAll(Arrays.asList(row));
-          Batch input = Batch.fromRows(pairTypes, List.of(pair));
-          if (filter == null || selectRows(filter, input, new int[1]) == 1) {
-            removed.add(reserveRow(existing));
-            addRow(
-                reserveRow(
-                    KeyedRows.copyRow(
-                        computeSlice(new SlicedProjection(newValues, input, 0)).columns(), 0)));
+    source.takeRows(
+        maxRowCount,
+        row -> {
+          checkNotNull(row);
+          Value[] existing = removed.contains(row) ? null : rows.findRow(row);
+          if (onConflict == null || (existing == null && !added.contains(row))) {
+            addRow(reserveRow(row));
             affectedRowCount++;
+          } else if (!newValues.isEmpty()) {
+            if (existing == null) {
+              throw new TermflowException(
+                  SqlState.CARDINALITY_VIOLATION,
+                  "ON CONFLICT DO UPDATE command cannot affect row a second time: key "
+                      + formatKey(row)
+                      + " of table \""
+                      + table.name()
+                      + "\"");
+            }
+            List<Value> pair = new ArrayList<>(Arrays.asList(existing));
+            pair.addAll(Arrays.asList(row));
+            Batch input = Batch.fromRows(pairTypes, List.of(pair));
+            if (filter == null || selectRows(filter, input, new int[1]) == 1) {
+              removed.add(reserveRow(existing));
+              addRow(
+                  reserveRow(
+                      KeyedRows.copyRow(
+                          computeSlice(new SlicedProjection(newValues, input, 0)).columns(), 0)));
+              affectedRowCount++;
+            }
           }
-        }
-      }
-    }
+        });
+  }
+
+  void mergeRows(InputRows source, long rowCount, boolean isDeletion) {
+    source.takeRows(
+        rowCount,
+        row -> {
+          Value[] existing = rows.findRow(row);
+          if (existing != null) {
+            removed.add(reserveRow(existing));
+          }
+          added.remove(row);
+          if (!isDeletion) {
+            addRow(reserveRow(row));
+          }
+          affectedRowCount++;
+        });
   }
 
   /**

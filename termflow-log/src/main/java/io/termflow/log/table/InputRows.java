@@ -1,11 +1,12 @@
 package io.termflow.log.table;
 
 import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.Value;
 import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import io.termflow.protocol.model.Relation;
 import java.util.Iterator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 
 /** The inserted rows of a write, which are decoded as its statements take them. */
 final class InputRows {
@@ -19,14 +20,17 @@ final class InputRows {
     this.table = table;
   }
 
-  /** Returns from 1 to {@code maxRowCount} rows, or null if that is 0 or none are left. */
-  @Nullable Batch takeRows(long maxRowCount) {
-    if (nextRow == batch.rowCount() && encodedBatches.hasNext()) {
-      batch = AddedColumns.decodeRows(encodedBatches.next(), table);
-      nextRow = 0;
+  /** Passes the next {@code maxRowCount} rows, or all that are left, to {@code consumer}. */
+  void takeRows(long maxRowCount, Consumer<Value[]> consumer) {
+    for (long count = 0; count < maxRowCount; count++) {
+      if (nextRow == batch.rowCount()) {
+        if (!encodedBatches.hasNext()) {
+          return;
+        }
+        batch = AddedColumns.decodeRows(encodedBatches.next(), table);
+        nextRow = 0;
+      }
+      consumer.accept(KeyedRows.copyRow(batch.columns(), nextRow++));
     }
-    int startRow = nextRow;
-    nextRow += (int) Math.min(maxRowCount, (long) batch.rowCount() - nextRow);
-    return nextRow == startRow ? null : batch.slice(startRow, nextRow);
   }
 }

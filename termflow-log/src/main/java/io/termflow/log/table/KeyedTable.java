@@ -13,6 +13,7 @@ import io.termflow.log.storage.PartitionId;
 import io.termflow.protocol.message.LogMessage.CheckedMutation;
 import io.termflow.protocol.message.LogMessage.DeleteRows;
 import io.termflow.protocol.message.LogMessage.InsertRows;
+import io.termflow.protocol.message.LogMessage.MergeRows;
 import io.termflow.protocol.message.LogMessage.Mutation;
 import io.termflow.protocol.message.LogMessage.MutationSequence;
 import io.termflow.protocol.message.LogMessage.MutationStep;
@@ -122,7 +123,7 @@ public final class KeyedTable {
 
   private boolean isQuick(Mutation mutation, long inputRowCount) {
     return switch (mutation) {
-      case InsertRows _ -> inputRowCount <= MAX_QUICK_ROW_COUNT;
+      case InsertRows _, MergeRows _ -> inputRowCount <= MAX_QUICK_ROW_COUNT;
       case UpdateRows update -> KeyLookup.findKeys(table, update.filter()) != null;
       case DeleteRows delete -> KeyLookup.findKeys(table, delete.filter()) != null;
       case RecordWriteId _ -> true;
@@ -212,6 +213,10 @@ public final class KeyedTable {
         changes.replaceRows(delete.filter(), List.of());
       }
       case MutationSequence sequence -> changes = computeSequence(sequence, input, memory);
+      case MergeRows(boolean isDeletion) -> {
+        changes = new ChangeSet(rows, "Z", memory);
+        changes.mergeRows(input, inputRowCount, isDeletion);
+      }
       case RecordWriteId _ -> changes = new ChangeSet(rows, "Z", memory);
       case CheckedMutation checked -> {
         return computeChanges(checked.mutation(), input, inputRowCount, memory);

@@ -83,6 +83,12 @@ public sealed interface LogMessage extends Message {
   record MutationStep(Mutation mutation, long inputRowCount, long expectedRowCount) {}
 
   /**
+   * A step whose rows each replace the row with their key, or with {@code isDeletion} only remove
+   * it.
+   */
+  record MergeRows(boolean isDeletion) implements Mutation {}
+
+  /**
    * Changes no row, and records the statement's write id as that of a write of {@code rowCount}
    * rows.
    */

@@ -1,5 +1,7 @@
 package io.termflow.protocol.model;
 
+import io.termflow.core.codec.Added;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param readerCount reader {@code i} reads the Kafka partitions that are {@code i} modulo this
  *     count
  * @param timeZone for timestamps without an offset
+ * @param startOffsets by Kafka partition, where reading starts; 0 for the partitions after these
+ * @param timestampUnitNanos the unit of a number in a timestamp column
  */
 public record KafkaSource(
     String topic,
@@ -19,9 +23,34 @@ public record KafkaSource(
     Format format,
     int delimiter,
     int readerCount,
-    String timeZone) {
+    String timeZone,
+    @Added boolean isDebezium,
+    @Added @Nullable String schemaRegistryUrl,
+    @Added List<Long> startOffsets,
+    @Added("1000000") long timestampUnitNanos,
+    @Added @Nullable Start start) {
+  public KafkaSource withStartOffsets(List<Long> offsets) {
+    return new KafkaSource(
+        topic,
+        bootstrapServers,
+        connection,
+        format,
+        delimiter,
+        readerCount,
+        timeZone,
+        isDebezium,
+        schemaRegistryUrl,
+        offsets,
+        timestampUnitNanos,
+        start);
+  }
+
+  /** Where CREATE TABLE starts each partition: at {@code offset}, or else at {@code timeMillis}. */
+  public record Start(@Nullable Long offset, long timeMillis) {}
+
   public enum Format {
     JSON,
-    CSV
+    CSV,
+    AVRO
   }
 }

@@ -2,10 +2,15 @@ package io.termflow.sql.binder;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.core.type.DataType;
+import io.termflow.dataflow.value.Utf8;
+import io.termflow.dataflow.value.ValueFormat;
 import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.Relation;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the options of {@code CREATE TABLE ... WITH (connector = 'kafka', ...)}. */
@@ -26,9 +31,7 @@ final class KafkaOptions {
     if (!connector.equalsIgnoreCase("kafka")) {
       throw TermflowException.createUnsupported("connector \"" + connector + "\"");
     }
-    if (hasKey) {
-      throw TermflowException.createUnsupported("a primary key on a Kafka table");
-    }
+
     if (columns.stream().anyMatch(column -> column.defaultValue() != null)) {
       throw TermflowException.createUnsupported("a column DEFAULT on a Kafka table");
     }
@@ -42,7 +45,7 @@ final class KafkaOptions {
     String connection =
         takeMatching(
             options, "connection", "[\\w-]{1,100}", "a name of letters, digits, \"_\" and \"-\"");
-    String format = takeMatching(options, "format", "(?i)json|csv", "json or csv");
+    String format = takeMatching(options, "format", "(?i)json|csv|avro", "json, csv or avro");
     boolean isCsv = "csv".equalsIgnoreCase(format);
     String delimiter =
         isCsv
@@ -55,14 +58,81 @@ final class KafkaOptions {
           SqlState.INVALID_PARAMETER_VALUE,
           "a Kafka table needs the options \"topic\" and \"format\", and either \"bootstrap_servers\" or \"connection\"");
     }
+    String envelope =
+        takeMatching(options, "envelope", "(?i)upsert|debezium", "upsert or debezium");
+    if (hasKey && isCsv) {
+      throw TermflowException.createUnsupported("a primary key on a Kafka table in CSV");
+    }
+    if (envelope != null && !hasKey) {
+      throw new TermflowException(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "a Kafka table with envelope " + envelope + " needs a primary key");
+    }
+    // A connection file names its own registry, so that no statement can redirect its password.
+    boolean needsRegistry = format.equalsIgnoreCase("avro") && connection == null;
+    String registryUrl =
+        needsRegistry
+            ? takeMatching(
+                options,
+                "schema_registry_url",
+                "https?://[\\w.\\[\\]:/-]{1,500}",
+                "an HTTP URL without credentials")
+            : null;
+    if (needsRegistry && registryUrl == null) {
+      throw new TermflowException(
+          SqlState.INVALID_PARAMETER_VALUE, "format avro needs the option \"schema_registry_url\"");
+    }
+    String unit =
+        isCsv
+            ? null
+            : takeMatching(
+                options,
+                "timestamp_unit",
+                "(milli|micro|nano)?seconds",
+                "seconds, milliseconds, microseconds or nanoseconds");
     return new KafkaSource(
         topic,
         servers,
         connection,
-        isCsv ? KafkaSource.Format.CSV : KafkaSource.Format.JSON,
+        KafkaSource.Format.valueOf(format.toUpperCase(Locale.ROOT)),
         delimiter == null ? ',' : delimiter.charAt(0),
         readerCount,
-        zone.getId());
+        zone.getId(),
+        "debezium".equalsIgnoreCase(envelope),
+        registryUrl,
+        List.of(),
+        (unit == null ? TimeUnit.MILLISECONDS : TimeUnit.valueOf(unit.toUpperCase(Locale.ROOT)))
+            .toNanos(1),
+        takeStart(options, zone));
+  }
+
+  /** Returns null for the start of the topic. */
+  private static KafkaSource.@Nullable Start takeStart(Options options, ZoneId zone) {
+    String offset =
+        takeMatching(
+            options, "start_offset", "earliest|latest|\\d{1,18}", "earliest, latest or an offset");
+    String time = options.takeText("start_time");
+    if (offset != null && time != null) {
+      throw new TermflowException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "options \"start_offset\" and \"start_time\" exclude each other");
+    }
+    if (time != null) {
+      long micros =
+          ValueFormat.create(DataType.TIMESTAMPTZ, zone)
+              .parseValue(Utf8.encode(time), false)
+              .getLong();
+      return new KafkaSource.Start(null, Math.max(0, Math.ceilDiv(micros, 1000)));
+    }
+    return offset == null
+        ? null
+        : new KafkaSource.Start(
+            switch (offset) {
+              case "earliest" -> 0L;
+              case "latest" -> Long.MAX_VALUE;
+              default -> Long.parseLong(offset);
+            },
+            0);
   }
 
   /** The error omits the value, which could be a misplaced secret. */

@@ -1,0 +1,62 @@
+package io.termflow.frontend.copy;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.core.type.DataType;
+import io.termflow.protocol.model.KafkaSource;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.temporal.ChronoUnit;
+
+/** Converts the JSON numbers that are not in their column's text format. */
+final class JsonNumbers {
+  /** The year 10000. A later time results from a wrong unit. */
+  private static final BigDecimal MAX_MICROS = BigDecimal.valueOf(253_402_300_800_000_000L);
+
+  private static final int MAX_DIGIT_COUNT = 40;
+
+  private JsonNumbers() {}
+
+  static boolean needsConversion(DataType type, byte[] data, int start, int end) {
+    return switch (type.kind()) {
+      case DATE, TIMESTAMP, TIMESTAMPTZ -> true;
+      case SMALLINT, INTEGER, BIGINT -> hasFractionOrExponent(data, start, end);
+      default -> false;
+    };
+  }
+
+  /** Returns the value in the text format of {@code type}. */
+  static String convertNumber(DataType type, String text, KafkaSource source) {
+    BigDecimal number = text.length() > MAX_DIGIT_COUNT ? null : new BigDecimal(text);
+    if (number == null || Math.abs((long) number.scale()) > MAX_DIGIT_COUNT) {
+      return text;
+    }
+    return switch (type.kind()) {
+      case DATE ->
+          source.isDebezium() ? LocalDate.ofEpochDay(number.longValueExact()).toString() : text;
+      case TIMESTAMP, TIMESTAMPTZ -> {
+        BigDecimal micros = number.multiply(BigDecimal.valueOf(source.timestampUnitNanos(), 3));
+        if (micros.abs().compareTo(MAX_MICROS) >= 0) {
+          throw new TermflowException(
+              SqlState.DATETIME_FIELD_OVERFLOW,
+              "timestamp " + text + " is out of range; check the option timestamp_unit");
+        }
+        yield Instant.EPOCH
+            .plus(micros.setScale(0, RoundingMode.HALF_EVEN).longValue(), ChronoUnit.MICROS)
+            .toString();
+      }
+      default -> number.stripTrailingZeros().toPlainString();
+    };
+  }
+
+  private static boolean hasFractionOrExponent(byte[] data, int start, int end) {
+    for (int position = start + 1; position < end - 1; position++) {
+      if (data[position] == '.' || data[position] > '9') {
+        return true;
+      }
+    }
+    return false;
+  }
+}

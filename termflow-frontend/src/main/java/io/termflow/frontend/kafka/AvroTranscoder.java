@@ -1,0 +1,169 @@
+package io.termflow.frontend.kafka;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.temporal.ChronoUnit;
+import java.util.HexFormat;
+import java.util.Objects;
+import java.util.function.IntFunction;
+import org.apache.avro.AvroRuntimeException;
+import org.apache.avro.LogicalTypes;
+import org.apache.avro.Schema;
+import org.apache.avro.io.BinaryDecoder;
+import org.apache.avro.io.DecoderFactory;
+
+/**
+ * Converts an Avro record in Confluent's framing to JSON, with logical types in SQL's text formats.
+ * Unlike Avro's generic reader, it allocates nothing for a length that the record merely declares.
+ */
+final class AvroTranscoder {
+  private static final int HEADER_BYTES = 5;
+  private static final int MAX_JSON_BYTES = 16 << 20;
+  private static final JsonFactory JSON = new JsonFactory();
+
+  private final BinaryDecoder input;
+  private final int recordBytes;
+  private final ByteArrayOutputStream output = new ByteArrayOutputStream();
+
+  private AvroTranscoder(byte[] record) {
+    recordBytes = record.length;
+    input =
+        DecoderFactory.get()
+            .binaryDecoder(record, HEADER_BYTES, record.length - HEADER_BYTES, null);
+  }
+
+  static byte[] convertToJson(byte[] record, IntFunction<Schema> schemas) {
+    if (record.length < HEADER_BYTES || record[0] != 0) {
+      throw createError("it does not start with a zero byte and a schema id");
+    }
+    Schema schema = schemas.apply(ByteBuffer.wrap(record).getInt(1));
+    AvroTranscoder transcoder = new AvroTranscoder(record);
+    try (JsonGenerator json = JSON.createGenerator(transcoder.output)) {
+      transcoder.writeValue(schema, json);
+      if (!transcoder.input.isEnd()) {
+        throw createError("more data follows the value");
+      }
+    } catch (IOException
+        | AvroRuntimeException
+        | IndexOutOfBoundsException
+        | UnsupportedOperationException
+        | NumberFormatException
+        | ArithmeticException
+        | DateTimeException failure) {
+      throw createError(failure.toString());
+    }
+    return transcoder.output.toByteArray();
+  }
+
+  private void writeValue(Schema schema, JsonGenerator json) throws IOException {
+    if (output.size() > MAX_JSON_BYTES) {
+      throw createError("its values exceed " + MAX_JSON_BYTES + " bytes");
+    }
+    switch (schema.getType()) {
+      case NULL -> json.writeNull();
+      case BOOLEAN -> json.writeBoolean(input.readBoolean());
+      case INT, LONG -> writeInteger(schema, input.readLong(), json);
+      case FLOAT -> json.writeNumber(input.readFloat());
+      case DOUBLE -> json.writeNumber(input.readDouble());
+      case ENUM -> json.writeString(schema.getEnumSymbols().get(input.readEnum()));
+      case UNION -> writeValue(schema.getTypes().get(input.readIndex()), json);
+      case STRING -> {
+        byte[] text = readBytes(input.readLong());
+        json.writeUTF8String(text, 0, text.length);
+      }
+      case BYTES -> writeBytes(schema, readBytes(input.readLong()), json);
+      case FIXED -> writeBytes(schema, readBytes(schema.getFixedSize()), json);
+      case RECORD -> {
+        json.writeStartObject();
+        for (Schema.Field field : schema.getFields()) {
+          json.writeFieldName(field.name());
+          writeValue(field.schema(), json);
+        }
+        json.writeEndObject();
+      }
+      case ARRAY -> {
+        json.writeStartArray();
+        for (long count = input.readArrayStart();
+            count > 0;
+            count = count > 1 ? count - 1 : input.arrayNext()) {
+          writeValue(schema.getElementType(), json);
+        }
+        json.writeEndArray();
+      }
+      case MAP -> {
+        json.writeStartObject();
+        for (long count = input.readMapStart();
+            count > 0;
+            count = count > 1 ? count - 1 : input.mapNext()) {
+          json.writeFieldName(new String(readBytes(input.readLong()), StandardCharsets.UTF_8));
+          writeValue(schema.getValueType(), json);
+        }
+        json.writeEndObject();
+      }
+    }
+  }
+
+  /** Debezium names its temporal types in the property connect.name. */
+  private static void writeInteger(Schema schema, long value, JsonGenerator json)
+      throws IOException {
+    String typeName =
+        schema.getLogicalType() != null
+            ? schema.getLogicalType().getName()
+            : Objects.requireNonNullElse(schema.getProp("connect.name"), "");
+    ChronoUnit unit =
+        switch (typeName) {
+          case "date", "io.debezium.time.Date" -> ChronoUnit.DAYS;
+          case "timestamp-millis", "local-timestamp-millis", "io.debezium.time.Timestamp" ->
+              ChronoUnit.MILLIS;
+          case "timestamp-micros", "local-timestamp-micros", "io.debezium.time.MicroTimestamp" ->
+              ChronoUnit.MICROS;
+          case "timestamp-nanos", "local-timestamp-nanos", "io.debezium.time.NanoTimestamp" ->
+              ChronoUnit.NANOS;
+          default -> null;
+        };
+    if (unit == null) {
+      json.writeNumber(value);
+    } else {
+      json.writeString(
+          unit == ChronoUnit.DAYS
+              ? LocalDate.ofEpochDay(value).toString()
+              : Instant.EPOCH.plus(value, unit).toString());
+    }
+  }
+
+  private static void writeBytes(Schema schema, byte[] bytes, JsonGenerator json)
+      throws IOException {
+    if (schema.getLogicalType() instanceof LogicalTypes.Decimal decimal) {
+      json.writeNumber(new BigDecimal(new BigInteger(bytes), decimal.getScale()));
+    } else {
+      json.writeString(
+          (LogicalTypes.uuid().equals(schema.getLogicalType()) ? "" : "\\x")
+              + HexFormat.of().formatHex(bytes));
+    }
+  }
+
+  private byte[] readBytes(long length) throws IOException {
+    if (length < 0 || length > recordBytes) {
+      throw createError("a value has the length " + length);
+    }
+    byte[] bytes = new byte[(int) length];
+    input.readFixed(bytes);
+    return bytes;
+  }
+
+  private static TermflowException createError(String problem) {
+    return new TermflowException(
+        SqlState.INVALID_BINARY_REPRESENTATION, "invalid Avro record: " + problem);
+  }
+}
