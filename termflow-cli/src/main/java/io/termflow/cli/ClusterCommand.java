@@ -119,6 +119,13 @@ final class ClusterCommand {
             "The disk space of each node of a role. Default: the saved size, or what the file system has free.")
     Map<Role, String> diskSizes = new HashMap<>();
 
+    @Option(
+        names = "--replicas",
+        paramLabel = "N",
+        description =
+            "Turn a single coordinator and a single log server into groups of N, which is 3 or 5, and keep their data.")
+    @Nullable Integer replicaCount;
+
     @Override
     public Integer call() throws IOException {
       ClusterLayout layout;
@@ -136,6 +143,9 @@ final class ClusterCommand {
                 frontendCount);
         layout =
             ClusterLayout.create(size, port == null ? DEFAULT_PORT : port, isFaultInjectionEnabled);
+      }
+      if (replicaCount != null) {
+        layout = layout.withReplicas(replicaCount);
       }
       if (httpPort != null) {
         layout = layout.withHttpPort(httpPort);

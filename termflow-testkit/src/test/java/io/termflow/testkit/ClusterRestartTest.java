@@ -28,6 +28,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,6 +45,43 @@ final class ClusterRestartTest {
   void killCluster() throws IOException {
     if (LocalCluster.exists(directory)) {
       LocalCluster.open(directory).killAll();
+    }
+  }
+
+  @Test
+  void singleServersBecomeGroupsThatOutliveThem() throws Exception {
+    ClusterLayout layout =
+        ClusterLayout.create(new ClusterSize(2, 2, 1, 1, 1), Ports.findFreeRange(1), false);
+    LocalCluster cluster = LocalCluster.start(directory, layout);
+    try (var client = new SqlClient(layout.getSqlAddresses(), 0)) {
+      String firstWrite =
+          "SET termflow.write_id = 'loader:1'; INSERT INTO amounts SELECT i, i FROM generate_series(1, 50000) i";
+      client.execute("CREATE TABLE amounts (id integer PRIMARY KEY, amount bigint NOT NULL)");
+      client.execute("CREATE MATERIALIZED VIEW total AS SELECT sum(amount) AS amount FROM amounts");
+      client.execute(firstWrite);
+      cluster.killAll();
+
+      cluster = LocalCluster.start(directory, layout.withReplicas(3));
+      client.execute(firstWrite);
+      client.execute("SET termflow.write_id = 'loader:2'; DELETE FROM amounts WHERE id > 40000");
+      while (client
+              .queryRows(
+                  "SELECT count(*) FROM termflow.nodes WHERE state = 'ALIVE'",
+                  row -> row.getLong(1))
+              .getFirst()
+          < 9) {
+        Thread.sleep(100);
+      }
+      cluster.signalNode("coordinator-0", Signal.KILL);
+      cluster.signalNode("log-0", Signal.KILL);
+
+      client.execute("SET termflow.write_id = 'loader:3'; UPDATE amounts SET amount = 2");
+      client.execute("FLUSH");
+      assertEquals(
+          List.of(80_000L, 80_000L),
+          client.queryRows(
+              "SELECT amount FROM total UNION ALL SELECT sum(amount) FROM amounts",
+              row -> row.getLong(1)));
     }
   }
 

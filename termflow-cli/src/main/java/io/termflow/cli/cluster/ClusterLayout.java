@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -34,6 +35,8 @@ public record ClusterLayout(
     List<Node> nodes,
     @Nullable Path credentialsDirectory) {
   private static final String CREDENTIALS_PREFIX = "credentials ";
+  private static final List<Role> START_ORDER =
+      List.of(Role.COORDINATOR, Role.LOG, Role.FRONTEND, Role.WORKER);
 
   /**
    * One node. {@code port} is a frontend's HTTP port, and 0 for a worker, which selects a free one.
@@ -56,12 +59,12 @@ public record ClusterLayout(
       nextPort = Ports.findFreeRange(portCount);
     } while (nextPort < sqlPort + size.frontendCount() && sqlPort < nextPort + portCount);
     List<Node> nodes = new ArrayList<>();
-    for (Role role : List.of(Role.COORDINATOR, Role.LOG, Role.FRONTEND, Role.WORKER)) {
+    for (Role role : START_ORDER) {
       int nodePortCount = role == Role.WORKER ? 0 : role == Role.FRONTEND ? 1 : 2;
       for (int index = 0; index < size.getNodeCount(role); index++) {
         nodes.add(
             new Node(
-                role.name().toLowerCase(Locale.ROOT) + "-" + index,
+                createNodeId(role, index),
                 role,
                 "host-" + index % size.hostCount(),
                 nodePortCount > 0 ? nextPort : 0,
@@ -153,6 +156,43 @@ public record ClusterLayout(
   public ClusterLayout withSettings(int newSqlPort, boolean enablesFaultInjection) {
     return new ClusterLayout(
         clusterId, newSqlPort, enablesFaultInjection, nodes, credentialsDirectory);
+  }
+
+  /** Adds nodes to a single coordinator and to a single log server, up to {@code replicaCount}. */
+  public ClusterLayout withReplicas(int replicaCount) {
+    CommandException.check(
+        replicaCount == 3 || replicaCount == 5,
+        "--replicas is " + replicaCount + "; it must be 3 or 5");
+    List<String> hostIds = nodes.stream().map(Node::hostId).distinct().toList();
+    List<Node> extended = new ArrayList<>(nodes);
+    for (Role role : List.of(Role.COORDINATOR, Role.LOG)) {
+      for (int index = 1; getNodes(role).size() == 1 && index < replicaCount; index++) {
+        extended.add(
+            new Node(
+                createNodeId(role, index),
+                role,
+                hostIds.get(index % hostIds.size()),
+                findUnassignedPorts(extended), getNodes(role).getFirst().resources()));
+      }
+    }
+    extended.sort(Comparator.comparingInt(node -> START_ORDER.indexOf(node.role())));
+    return new ClusterLayout(
+        clusterId, sqlPort, isFaultInjectionEnabled, List.copyOf(extended), credentialsDirectory);
+  }
+
+  private static String createNodeId(Role role, int index) {
+    return role.name().toLowerCase(Locale.ROOT) + "-" + index;
+  }
+
+  /** Returns the first of two free ports. Those of stopped nodes are free too, but assigned. */
+  private int findUnassignedPorts(List<Node> assigned) {
+    while (true) {
+      int port = Ports.findFreeRange(2);
+      if (assigned.stream().noneMatch(node -> Math.abs(node.port() - port) < 2)
+          && getSqlAddresses().stream().noneMatch(address -> Math.abs(address.port() - port) < 2)) {
+        return port;
+      }
+    }
   }
 
   /** Returns the same nodes, with TLS and passwords. */
