@@ -8,6 +8,7 @@ import io.termflow.log.limits.LogLimits;
 import io.termflow.log.limits.StatementMemory;
 import io.termflow.log.scan.FetchService;
 import io.termflow.log.scan.FilterRegistry;
+import io.termflow.log.scan.ResponseMemory;
 import io.termflow.log.state.BacklogCache;
 import io.termflow.log.storage.LocalJournal;
 import io.termflow.log.storage.SegmentStores;
@@ -106,7 +107,12 @@ public final class LogNode {
               new RequestHandler(
                   requestLoop,
                   replica,
-                  new FetchService(requestLoop, replica.getState(), filters, backlog),
+                  new FetchService(
+                      requestLoop,
+                      replica.getState(),
+                      filters,
+                      backlog,
+                      new ResponseMemory(budget)),
                   new UploadBuffer(() -> new StatementMemory(budget, limits)))));
     }
     Address address = environment.listen(acceptors);

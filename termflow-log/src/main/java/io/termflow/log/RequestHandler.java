@@ -54,8 +54,11 @@ final class RequestHandler implements Connection.Handler {
       case FetchPartitions fetch ->
           fetchPartitions(fetch.reads(), loop.getMonotonicMillis() + MAX_OFFSET_WAIT_MILLIS)
               .thenApply(
-                  fetched ->
-                      new FetchedPartitions(fetched.partitions(), replica.getReadPenaltyMillis()));
+                  fetched -> {
+                    fetches.getMemory().trackResponse(connection);
+                    return new FetchedPartitions(
+                        fetched.partitions(), replica.getReadPenaltyMillis());
+                  });
       case WriteStatement write -> writeStatement(connection, write);
       case UploadPiece piece -> {
         uploads.addPiece(connection, piece.uploadId(), piece.bytes());

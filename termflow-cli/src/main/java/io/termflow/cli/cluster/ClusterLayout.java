@@ -172,7 +172,8 @@ public record ClusterLayout(
                 createNodeId(role, index),
                 role,
                 hostIds.get(index % hostIds.size()),
-                findUnassignedPorts(extended), getNodes(role).getFirst().resources()));
+                findUnassignedPorts(extended),
+                getNodes(role).getFirst().resources()));
       }
     }
     extended.sort(Comparator.comparingInt(node -> START_ORDER.indexOf(node.role())));

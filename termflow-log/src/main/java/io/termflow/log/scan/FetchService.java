@@ -21,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
  * readers at the tail nor the journal.
  */
 public final class FetchService {
-  private static final long MAX_RESPONSE_BYTES = 4 << 20;
+
   private static final long MAX_SCANNED_ROW_COUNT = 1 << 20;
   private static final long MAX_DISK_BYTES = 8 << 20;
   private static final int DISK_SCANNER_COUNT = 2;
@@ -29,12 +29,18 @@ public final class FetchService {
   private final EventLoop loop;
   private final LogState state;
   private final BacklogCache backlog;
+  private final ResponseMemory memory;
   private final BlockScanner cacheScanner;
   private final Deque<BlockScanner> idleDiskScanners = new ArrayDeque<>();
   private final Deque<CompletableFuture<BlockScanner>> waitingFetches = new ArrayDeque<>();
 
   public FetchService(
-      EventLoop loop, LogState state, FilterRegistry registry, BacklogCache backlog) {
+      EventLoop loop,
+      LogState state,
+      FilterRegistry registry,
+      BacklogCache backlog,
+      ResponseMemory memory) {
+    this.memory = memory;
     this.loop = loop;
     this.backlog = backlog;
     this.state = state;
@@ -54,7 +60,12 @@ public final class FetchService {
         return fetchFromDisk(reads);
       }
     }
-    return CompletableFuture.completedFuture(scanPlans(reads, plans, cacheScanner));
+    return CompletableFuture.completedFuture(
+        scanPlans(reads, plans, cacheScanner, memory.getResponseBytes()));
+  }
+
+  public ResponseMemory getMemory() {
+    return memory;
   }
 
   private List<ReadPlan> planReads(List<PartitionRead> reads) {
@@ -71,13 +82,15 @@ public final class FetchService {
     waitingFetches.add(acquired);
     assignScanner();
     return acquired.thenCompose(
-        scanner ->
-            loop.runBlocking(() -> scanPlans(reads, planReads(reads), scanner))
-                .whenComplete(
-                    (_, _) -> {
-                      idleDiskScanners.push(scanner);
-                      assignScanner();
-                    }));
+        scanner -> {
+          long responseBytes = memory.getResponseBytes();
+          return loop.runBlocking(() -> scanPlans(reads, planReads(reads), scanner, responseBytes))
+              .whenComplete(
+                  (_, _) -> {
+                    idleDiskScanners.push(scanner);
+                    assignScanner();
+                  });
+        });
   }
 
   private static PartitionId getPartitionId(PartitionRead read) {
@@ -94,7 +107,7 @@ public final class FetchService {
    * Divides the limits in proportion to the rows that each read has left, so all catch up together.
    */
   private FetchedPartitions scanPlans(
-      List<PartitionRead> reads, List<ReadPlan> plans, BlockScanner scanner) {
+      List<PartitionRead> reads, List<ReadPlan> plans, BlockScanner scanner, long responseBytes) {
     double totalRowCount = 1;
     for (ReadPlan plan : plans) {
       totalRowCount += (double) plan.getRowCount();
@@ -105,8 +118,7 @@ public final class FetchService {
       double share = (double) plan.getRowCount() / totalRowCount;
       boolean isSmall = plan.getRowCount() <= Batch.TARGET_ROW_COUNT;
       long maxBytes =
-          Math.max(
-              (long) (share * MAX_RESPONSE_BYTES), isSmall ? MAX_RESPONSE_BYTES / plans.size() : 0);
+          Math.max((long) (share * responseBytes), isSmall ? responseBytes / plans.size() : 0);
       partitions.add(
           scanner.scanBlocks(
               plan,

@@ -53,6 +53,11 @@ public interface Connection {
    */
   default void disableStallDetection() {}
 
+  /** Returns the memory of the sent messages that the operating system has not accepted yet. */
+  default long getUnsentBytes() {
+    return 0;
+  }
+
   boolean isOpen();
 
   void close();

@@ -85,6 +85,14 @@ final class NettyConnection extends FramedConnection {
   }
 
   @Override
+  public long getUnsentBytes() {
+    return channel == null || !isOpen() || !channel.isActive()
+        ? 0
+        : Math.max(
+            0, channel.config().getWriteBufferHighWaterMark() - channel.bytesBeforeUnwritable());
+  }
+
+  @Override
   public void moveSocket(EventLoop socketLoop) {
     if (relay != null || !isActive || !isOpen()) {
       return;
