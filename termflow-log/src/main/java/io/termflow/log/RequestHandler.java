@@ -61,7 +61,7 @@ final class RequestHandler implements Connection.Handler {
                   });
       case WriteStatement write -> writeStatement(connection, write);
       case UploadPiece piece -> {
-        uploads.addPiece(connection, piece.uploadId(), piece.bytes());
+        uploads.addPiece(connection, piece.uploadId(), piece.rows());
         yield CompletableFuture.completedFuture(Message.DONE);
       }
       case GetLogOffsets offsets ->
@@ -122,15 +122,9 @@ final class RequestHandler implements Connection.Handler {
   private CompletableFuture<WriteResult> writeStatement(
       Connection connection, WriteStatement request) {
     UploadBuffer.Upload upload =
-        uploads.finishUpload(connection, request.uploadId(), request.lastPiece());
-    CompletableFuture<Statement> validated =
-        upload.pieces().size() == 1
-            ? CompletableFuture.completedFuture(upload)
-                .thenApply(
-                    _ -> Statement.validateRequest(request, upload.pieces(), upload.memory()))
-            : loop.runBlocking(
-                () -> Statement.validateRequest(request, upload.pieces(), upload.memory()));
-    return validated
+        uploads.finishUpload(connection, request.uploadId(), request.lastRows());
+    return CompletableFuture.completedFuture(upload)
+        .thenApply(_ -> Statement.validateRequest(request, upload.rows(), upload.memory()))
         .thenCompose(this::submitStatement)
         .whenComplete((_, _) -> upload.memory().close());
   }

@@ -1,7 +1,9 @@
 package io.termflow.log;
 
 import io.termflow.core.TermflowException;
+import io.termflow.log.client.EncodedBatches;
 import io.termflow.log.limits.StatementMemory;
+import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import io.termflow.protocol.runtime.Connection;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -12,7 +14,7 @@ import java.util.function.Supplier;
 
 /** The pieces of large statements that the connections of one loop have sent so far. */
 final class UploadBuffer {
-  record Upload(List<byte[]> pieces, StatementMemory memory) {}
+  record Upload(List<EncodedBatch> rows, StatementMemory memory) {}
 
   private final Supplier<StatementMemory> memoryFactory;
   private final IdentityHashMap<Connection, Map<Long, Upload>> uploads = new IdentityHashMap<>();
@@ -22,25 +24,25 @@ final class UploadBuffer {
   }
 
   /** A refusal discards the whole upload. */
-  void addPiece(Connection connection, long uploadId, byte[] piece) {
-    Upload upload = finishUpload(connection, uploadId, piece);
+  void addPiece(Connection connection, long uploadId, EncodedBatch piece) {
+    Upload upload = finishUpload(connection, uploadId, List.of(piece));
     uploads.computeIfAbsent(connection, _ -> new HashMap<>()).put(uploadId, upload);
   }
 
-  /** Returns the pieces so far, if any, and {@code lastPiece}. The caller closes their memory. */
-  Upload finishUpload(Connection connection, long uploadId, byte[] lastPiece) {
+  /** Returns the rows so far, if any, and {@code lastRows}. The caller closes their memory. */
+  Upload finishUpload(Connection connection, long uploadId, List<EncodedBatch> lastRows) {
     Map<Long, Upload> connectionUploads = uploads.get(connection);
     Upload upload = connectionUploads == null ? null : connectionUploads.remove(uploadId);
     if (upload == null) {
       upload = new Upload(new ArrayList<>(), memoryFactory.get());
     }
     try {
-      upload.memory().reserveRows(lastPiece.length);
+      upload.memory().reserveRows(EncodedBatches.countBytes(lastRows));
     } catch (TermflowException refusal) {
       upload.memory().close();
       throw refusal;
     }
-    upload.pieces().add(lastPiece);
+    upload.rows().addAll(lastRows);
     return upload;
   }
 

@@ -23,7 +23,7 @@ public final class EncodedBatches {
   private EncodedBatches() {}
 
   /** Encodes the rows of a statement, merging small batches and dividing large ones. */
-  public static byte[] encodePayload(List<Batch> batches) {
+  public static List<EncodedBatch> encodeRows(List<Batch> batches) {
     List<EncodedBatch> encoded = new ArrayList<>();
     List<Batch> group = new ArrayList<>();
     int groupRowCount = 0;
@@ -52,7 +52,11 @@ public final class EncodedBatches {
     if (!group.isEmpty()) {
       encoded.add(encodeBatch(Batch.concatenate(group)));
     }
-    ByteWriter output = new ByteWriter(256);
+    return encoded;
+  }
+
+  public static byte[] encodePayload(List<EncodedBatch> encoded) {
+    ByteWriter output = new ByteWriter((int) countBytes(encoded) + 256);
     RecordCodec.write(output, EncodedRows.class, new EncodedRows(encoded));
     return output.toByteArray();
   }
@@ -117,6 +121,14 @@ public final class EncodedBatches {
     int byteCount = weights == null ? 0 : weights.length;
     for (byte[] column : batch.columns()) {
       byteCount += column.length;
+    }
+    return byteCount;
+  }
+
+  public static long countBytes(List<EncodedBatch> batches) {
+    long byteCount = 0;
+    for (EncodedBatch batch : batches) {
+      byteCount += countBytes(batch);
     }
     return byteCount;
   }

@@ -71,21 +71,22 @@ public final class RemoteLogClient implements LogClient {
       Relation.Table table, Mutation mutation, @Nullable WriteId writeId) {
     Mutation statement =
         mutation instanceof CheckedMutation checked ? checked.mutation() : mutation;
-    byte[] payload =
-        EncodedBatches.encodePayload(
+    List<EncodedBatch> payload =
+        EncodedBatches.encodeRows(
             switch (statement) {
               case InsertRows insert -> insert.rows();
               case MutationSequence sequence -> sequence.rows();
               default -> List.of();
             });
-    if (payload.length > MAX_STATEMENT_BYTES) {
+    long payloadBytes = EncodedBatches.countBytes(payload);
+    if (payloadBytes > MAX_STATEMENT_BYTES) {
       return CompletableFuture.failedFuture(
           new TermflowException(
               SqlState.PROGRAM_LIMIT_EXCEEDED,
               "the rows for table \""
                   + table.name()
                   + "\" take "
-                  + payload.length
+                  + payloadBytes
                   + " bytes, and the limit for one statement is "
                   + MAX_STATEMENT_BYTES
                   + "; use several statements"));
@@ -99,7 +100,7 @@ public final class RemoteLogClient implements LogClient {
               return selector
                   .getWindow(table, partition, groupCount)
                   .submitWrite(
-                      payload.length,
+                      payloadBytes,
                       () -> startWrite(table, partition, removeRows(mutation), payload, writeId));
             });
   }
@@ -118,7 +119,7 @@ public final class RemoteLogClient implements LogClient {
       Relation.Table table,
       int partition,
       Mutation withoutRows,
-      byte[] payload,
+      List<EncodedBatch> payload,
       @Nullable WriteId writeId) {
     if (writeId != null) {
 

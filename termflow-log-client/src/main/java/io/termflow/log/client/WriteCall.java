@@ -2,6 +2,7 @@ package io.termflow.log.client;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import io.termflow.protocol.message.LogMessage.Mutation;
 import io.termflow.protocol.message.LogMessage.UploadPiece;
 import io.termflow.protocol.message.LogMessage.WriteId;
@@ -10,19 +11,18 @@ import io.termflow.protocol.message.LogMessage.WriteStatement;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.EventLoop;
-import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** A write, whose every attempt carries the same write id. */
 final class WriteCall extends RetriedCall<WriteResult> {
-  private static final int PIECE_BYTES = 1 << 20;
 
   private final Relation.Table table;
   private final int partition;
   private final WriteId writeId;
   private final boolean isGeneratedId;
   private final Mutation mutation;
-  private final byte[] payload;
+  private final List<EncodedBatch> payload;
   private boolean isOutcomeUnknown;
 
   WriteCall(
@@ -33,7 +33,7 @@ final class WriteCall extends RetriedCall<WriteResult> {
       WriteId writeId,
       boolean isGeneratedId,
       Mutation mutation,
-      byte[] payload) {
+      List<EncodedBatch> payload) {
     super(loop, servers);
     this.table = table;
     this.partition = partition;
@@ -50,13 +50,10 @@ final class WriteCall extends RetriedCall<WriteResult> {
         .thenCompose(leader -> sendPieces(leader, loop.getRandom().nextLong(), 0));
   }
 
-  private CompletableFuture<WriteResult> sendPieces(Connection leader, long uploadId, int start) {
-    int end = Math.min(payload.length, start + PIECE_BYTES);
-    byte[] piece =
-        end - start == payload.length ? payload : Arrays.copyOfRange(payload, start, end);
-    if (end < payload.length) {
-      return callLeader(leader, new UploadPiece(uploadId, piece))
-          .thenCompose(_ -> sendPieces(leader, uploadId, end));
+  private CompletableFuture<WriteResult> sendPieces(Connection leader, long uploadId, int index) {
+    if (index < payload.size() - 1) {
+      return callLeader(leader, new UploadPiece(uploadId, payload.get(index)))
+          .thenCompose(_ -> sendPieces(leader, uploadId, index + 1));
     }
     return callLeader(
             leader,
@@ -68,7 +65,7 @@ final class WriteCall extends RetriedCall<WriteResult> {
                 isOutcomeUnknown,
                 mutation,
                 uploadId,
-                piece))
+                payload.subList(index, payload.size())))
         .whenComplete(
             (_, failure) -> {
               if (failure != null) {

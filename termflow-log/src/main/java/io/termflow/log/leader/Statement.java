@@ -5,7 +5,6 @@ import io.termflow.core.TermflowException;
 import io.termflow.log.client.EncodedBatches;
 import io.termflow.log.limits.StatementMemory;
 import io.termflow.log.state.LogCommand.ProducerKey;
-import io.termflow.log.state.LogState;
 import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import io.termflow.protocol.message.LogMessage.InsertRows;
 import io.termflow.protocol.message.LogMessage.RecordWriteId;
@@ -14,20 +13,18 @@ import io.termflow.protocol.model.Relation;
 import java.util.List;
 
 /**
- * A write request with its whole payload, checked against the table's definition.
+ * A write request with all of its rows, checked against the table's definition.
  *
- * @param rowCount the number of rows in {@code payload}
+ * @param rowCount the number of rows in {@code input}
  */
 public record Statement(
-    WriteStatement request, byte[] payload, long rowCount, StatementMemory memory) {
+    WriteStatement request, List<EncodedBatch> input, long rowCount, StatementMemory memory) {
   private static final int MAX_PRODUCER_LENGTH = 256;
 
-  /** Refuses anything that could not be applied once it is committed. It empties {@code pieces}. */
+  /** Refuses anything that could not be applied once it is committed. */
   public static Statement validateRequest(
-      WriteStatement request, List<byte[]> pieces, StatementMemory memory) {
-    byte[] lastPiece = pieces.removeLast();
-    byte[] payload = LogState.joinPieces(pieces.isEmpty() ? null : pieces, lastPiece);
-    pieces.clear();
+      WriteStatement request, List<EncodedBatch> input, StatementMemory memory) {
+
     Relation.Table table = request.table();
     int partitionCount = table.primaryKey().isEmpty() ? table.partitionCount() : 1;
     if (request.partition() < 0 || request.partition() >= partitionCount) {
@@ -49,7 +46,7 @@ public record Statement(
       throw TermflowException.createUnsupported(
           "UPDATE or DELETE on table \"" + table.name() + "\", which has no primary key,");
     }
-    List<EncodedBatch> input = EncodedBatches.decodePayload(payload);
+
     for (EncodedBatch batch : input) {
       if (batch.rowCount() < 1
           || batch.rowCount() > EncodedBatches.MAX_ROW_COUNT
@@ -67,7 +64,7 @@ public record Statement(
       }
     }
     return new Statement(
-        request, payload, input.stream().mapToLong(EncodedBatch::rowCount).sum(), memory);
+        request, input, input.stream().mapToLong(EncodedBatch::rowCount).sum(), memory);
   }
 
   Relation.Table getTable() {

@@ -2,6 +2,7 @@ package io.termflow.log.leader;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.log.client.EncodedBatches;
 import io.termflow.log.limits.LogLimits;
 import io.termflow.log.state.LogCommand;
 import io.termflow.log.state.LogCommand.ProducerKey;
@@ -118,19 +119,15 @@ final class StatementWriter {
           SqlState.CANNOT_CONNECT_NOW,
           "the log disk is " + state.getUnwrittenBytes() + " bytes behind the writes");
     }
-    diskSpace.reserveBytes(statement.getTable().name(), statement.payload().length);
+    diskSpace.reserveBytes(
+        statement.getTable().name(), EncodedBatches.countBytes(statement.input()));
     CompletableFuture<Submission> submitted;
     if (statement.getTable().primaryKey().isEmpty()) {
       long rowCount =
           statement.request().mutation() instanceof RecordWriteId id
               ? id.rowCount()
               : statement.rowCount();
-      submitted =
-          submitPieces(
-              statement,
-              new KeyedTable.Outcome(statement.payload(), rowCount, -1),
-              ++lastStatementId,
-              0);
+      submitted = submitPieces(statement, new KeyedTable.Outcome(statement.input(), rowCount, -1));
     } else {
       submitted = enqueueKeyedStatement(statement);
     }
@@ -234,9 +231,7 @@ final class StatementWriter {
             .thenComposeAsync(_ -> executeKeyedStatement(queue, statement), loop)
             .handle(
                 (outcome, failure) ->
-                    failure == null
-                        ? submitPieces(statement, outcome, ++lastStatementId, 0)
-                        : submitFailure(failure))
+                    failure == null ? submitPieces(statement, outcome) : submitFailure(failure))
             .thenCompose(submission -> submission);
     queue.lastSubmitted = submitted.handle((_, _) -> Message.DONE);
     return submitted;
@@ -266,7 +261,7 @@ final class StatementWriter {
     }
     Mutation mutation = statement.request().mutation();
     Supplier<KeyedTable.Outcome> execution =
-        () -> table.executeStatement(mutation, statement.payload(), statement.memory());
+        () -> table.executeStatement(mutation, statement.input(), statement.memory());
     KeyedTable.Outcome outcome = table.runIfQuick(mutation, statement.rowCount(), execution);
     return outcome != null
         ? CompletableFuture.completedFuture(outcome)
@@ -282,17 +277,26 @@ final class StatementWriter {
                 .thenCompose(_ -> CompletableFuture.failedFuture(failure))));
   }
 
+  private CompletableFuture<Submission> submitPieces(
+      Statement statement, KeyedTable.Outcome outcome) {
+    return submitPieces(
+        statement, outcome, EncodedBatches.encodePayload(outcome.rows()), ++lastStatementId, 0);
+  }
+
   /** Submits one piece at a time, so other statements commit between the pieces of a large one. */
   private CompletableFuture<Submission> submitPieces(
-      Statement statement, KeyedTable.Outcome outcome, long statementId, int start) {
-    byte[] payload = outcome.payload();
+      Statement statement,
+      KeyedTable.Outcome outcome,
+      byte[] payload,
+      long statementId,
+      int start) {
     int end = Math.min(payload.length, start + limits.pieceBytes());
     byte[] piece =
         end - start == payload.length ? payload : Arrays.copyOfRange(payload, start, end);
     if (end < payload.length) {
       return appender
           .submitCommand(new LogCommand.StorePiece(statementId, piece))
-          .thenCompose(_ -> submitPieces(statement, outcome, statementId, end));
+          .thenCompose(_ -> submitPieces(statement, outcome, payload, statementId, end));
     }
     WriteStatement request = statement.request();
     return CompletableFuture.completedFuture(

@@ -174,7 +174,7 @@ public final class LogState {
   }
 
   /** Returns {@code pieces}, if any, followed by {@code lastPiece}. */
-  public static byte[] joinPieces(@Nullable List<byte[]> pieces, byte[] lastPiece) {
+  private static byte[] joinPieces(@Nullable List<byte[]> pieces, byte[] lastPiece) {
     if (pieces == null) {
       return lastPiece;
     }

@@ -12,6 +12,7 @@ import io.termflow.log.state.PartitionBounds;
 import io.termflow.log.storage.PartitionId;
 import io.termflow.protocol.message.LogMessage.CheckedMutation;
 import io.termflow.protocol.message.LogMessage.DeleteRows;
+import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import io.termflow.protocol.message.LogMessage.InsertRows;
 import io.termflow.protocol.message.LogMessage.MergeRows;
 import io.termflow.protocol.message.LogMessage.Mutation;
@@ -39,7 +40,7 @@ public final class KeyedTable {
   private static final long LOAD_STEP_BYTES = 8 << 20;
 
   /** The rows to log. See {@link LogCommand.CommitStatement} for the counts. */
-  public record Outcome(byte[] payload, long tagRowCount, long baseRowCount) {}
+  public record Outcome(List<EncodedBatch> rows, long tagRowCount, long baseRowCount) {}
 
   private final KeyedRows rows;
   private final Relation.Table table;
@@ -135,18 +136,15 @@ public final class KeyedTable {
   }
 
   /**
-   * Applies a statement whose inserted rows are {@code payload}. If it fails, nothing has changed.
+   * Applies a statement whose inserted rows are {@code input}. If it fails, nothing has changed.
    */
-  public Outcome executeStatement(Mutation mutation, byte[] payload, StatementMemory memory) {
+  public Outcome executeStatement(
+      Mutation mutation, List<EncodedBatch> input, StatementMemory memory) {
     rows.lock.lock();
     try {
       return applyChanges(
           mutation,
-          computeChanges(
-              mutation,
-              new InputRows(EncodedBatches.decodePayload(payload), table),
-              Long.MAX_VALUE,
-              memory),
+          computeChanges(mutation, new InputRows(input, table), Long.MAX_VALUE, memory),
           memory);
     } finally {
       rows.lock.unlock();
@@ -156,8 +154,7 @@ public final class KeyedTable {
   private Outcome applyChanges(Mutation mutation, ChangeSet changes, StatementMemory memory) {
     if (mutation instanceof CheckedMutation(_, long expectedRowCount)) {
       if (expectedRowCount == CheckedMutation.DRY_RUN) {
-        return new Outcome(
-            EncodedBatches.encodePayload(List.of()), changes.getAffectedRowCount(), -1);
+        return new Outcome(List.of(), changes.getAffectedRowCount(), -1);
       }
       changes.checkRowCount(expectedRowCount);
     }
@@ -169,7 +166,7 @@ public final class KeyedTable {
     changeCountSinceBase += (long) changes.getRemoved().size() + changes.getAdded().size();
     boolean isCompacting = isCompactionDue && tryAppendBase(batches, memory);
     return new Outcome(
-        EncodedBatches.encodePayload(batches),
+        EncodedBatches.encodeRows(batches),
         mutation instanceof RecordWriteId(long rowCount) ? rowCount : changes.getAffectedRowCount(),
         isCompacting ? rows.getRowCount() : -1);
   }

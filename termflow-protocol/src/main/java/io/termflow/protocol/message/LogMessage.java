@@ -146,17 +146,18 @@ public sealed interface LogMessage extends Message {
   record EncodedRows(List<EncodedBatch> batches) {}
 
   /**
-   * The next part of a payload. The server keeps it until the write or the end of the connection.
+   * The next rows of a statement. The server keeps them until the write or the end of the
+   * connection.
    */
-  record UploadPiece(long uploadId, byte[] bytes) implements LogMessage, Request<Done> {}
+  record UploadPiece(long uploadId, EncodedBatch rows) implements LogMessage, Request<Done> {}
 
   /**
-   * To the leader. The payload is the uploaded pieces followed by {@code lastPiece}.
+   * To the leader. The rows are the uploaded ones followed by {@code lastRows}.
    *
    * @param isGeneratedId whether the client chose {@code writeId}; only recent such ids are kept
    * @param hasUnansweredAttempt whether an earlier attempt can still arrive; a refusal of a
    *     generated id is then recorded, so that it is final
-   * @param mutation without its rows, which are in the payload
+   * @param mutation without its rows
    */
   record WriteStatement(
       Relation.Table table,
@@ -166,7 +167,7 @@ public sealed interface LogMessage extends Message {
       boolean hasUnansweredAttempt,
       Mutation mutation,
       long uploadId,
-      byte[] lastPiece)
+      List<EncodedBatch> lastRows)
       implements LogMessage, Request<WriteResult> {}
 
   /** To any replica. One that may be behind refuses with {@code CANNOT_CONNECT_NOW}. */
