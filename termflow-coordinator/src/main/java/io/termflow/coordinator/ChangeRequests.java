@@ -132,15 +132,15 @@ final class ChangeRequests {
   }
 
   private void checkNotSuspended(ViewRecord view) {
-    if (view.state() == ViewState.SUSPENDED) {
+    if (ViewInputs.getReportedState(state, view) == ViewState.SUSPENDED) {
       throw new TermflowException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "materialized view \""
               + getName(view.viewId())
               + "\" is suspended at epoch "
-              + view.getCommittedEpoch()
+              + retained.getServedEpoch(view)
               + ": "
-              + view.lastError());
+              + ViewInputs.findError(state, view));
     }
   }
 
@@ -152,7 +152,8 @@ final class ChangeRequests {
     }
     String name = getName(view.viewId());
     long fromEpoch = request.fromEpoch();
-    long lag = view.getCommittedEpoch() - fromEpoch;
+    long servedEpoch = retained.getServedEpoch(view);
+    long lag = servedEpoch - fromEpoch;
     if (lag < 0) {
       throw new TermflowException(
           SqlState.INVALID_PARAMETER_VALUE,
@@ -161,7 +162,7 @@ final class ChangeRequests {
               + " of materialized view \""
               + name
               + "\" is not committed; its latest epoch is "
-              + view.getCommittedEpoch());
+              + servedEpoch);
     }
     if (lag == 0) {
       checkNotSuspended(view);
@@ -182,7 +183,9 @@ final class ChangeRequests {
               + " seconds; subscribe without FROM EPOCH to receive a new snapshot");
     }
     long toEpoch =
-        from == null || lag > MAX_SEPARATE_EPOCH_COUNT ? view.getCommittedEpoch() : fromEpoch + 1;
+        from == null || lag > MAX_SEPARATE_EPOCH_COUNT
+            ? servedEpoch
+            : retained.getNextEpoch(view, fromEpoch);
     return createResponse(
         List.of(
             new EpochStep(

@@ -259,7 +259,7 @@ final class EpochLeases implements Proposer.Listener {
       for (Long viewId : changedIds) {
         ViewRecord view = state.findView(viewId);
         if (view != null
-            && view.committed() != null
+            && state.getRetainedEpochs().findServedEpoch(view) != null
             && !pendingCounts.containsKey(viewId)
             // Nothing awaits a revocation without a pending change, so a penalty must not cause
             // one.

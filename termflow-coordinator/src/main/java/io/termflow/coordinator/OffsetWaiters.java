@@ -72,7 +72,11 @@ final class OffsetWaiters {
       return true;
     }
     CommittedEpoch committed = view.committed();
-    if (committed != null && ViewInputs.findSuspendedInput(state, viewId) != null) {
+    // An input with failing rows may resume by the time that it reaches the offsets.
+    ViewRecord suspendedInput = ViewInputs.findSuspendedInput(state, viewId);
+    if (committed != null
+        && suspendedInput != null
+        && isSatisfied(suspendedInput.viewId(), offsets)) {
       return true;
     }
     return committed != null

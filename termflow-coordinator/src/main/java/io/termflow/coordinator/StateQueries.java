@@ -101,9 +101,9 @@ final class StateQueries {
                     new ViewStatus(
                         view.viewId(),
                         state.getCatalog().getView(view.viewId()).name(),
-                        view.state(),
+                        ViewInputs.getReportedState(state, view),
                         view.term(),
-                        view.getCommittedEpoch()
+                        state.getRetainedEpochs().getServedEpoch(view)
                             + state.getCatalog().getView(view.viewId()).getEpochOffset(),
                         Math.max(0, wallMicros - views.getFreshMicros(view.viewId())) / 1000,
                         view.getStateBytes(),

@@ -3,6 +3,7 @@ package io.termflow.coordinator;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.termflow.dataflow.failure.FailureReport;
 import io.termflow.protocol.client.NodeSession;
 import io.termflow.protocol.message.CatalogMessage.HoldChannels;
 import io.termflow.protocol.message.CheckpointMessage.CopyChunks;
@@ -174,7 +175,8 @@ final class ScriptedWorker implements NodeSession.Listener {
               checkpoint,
               script.busyMicros,
               100,
-              script.hasBacklog.test(id));
+              script.hasBacklog.test(id),
+              FailureReport.EMPTY);
       task.acknowledgements.put(barrier.epoch(), acknowledgement);
       script.recordAcknowledgement(id, barrier.epoch());
       session.send(acknowledgement);

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.NodeTable;
 import io.termflow.coordinator.state.RetainedEpochs.PinnedEpoch;
-import io.termflow.coordinator.state.ViewInputs;
 
 /** A committed epoch of an input view, which a dependent view may read. */
 record Candidate(PinnedEpoch pin, Cut cut) {
@@ -19,7 +18,8 @@ record Candidate(PinnedEpoch pin, Cut cut) {
    */
   static boolean isReadable(ClusterState state, PinnedEpoch pin) {
     NodeTable nodes = state.getNodes();
-    PinnedEpoch served = ViewInputs.findServedEpoch(requireNonNull(state.findView(pin.viewId())));
+    PinnedEpoch served =
+        state.getRetainedEpochs().findServedEpoch(requireNonNull(state.findView(pin.viewId())));
     boolean isServed = served != null && served.epoch().epoch() == pin.epoch().epoch();
     return pin.epoch().checkpoints().stream()
         .flatMap(checkpoint -> checkpoint.ranges().stream())

@@ -157,7 +157,7 @@ public final class CutPlanner {
    * offsets of the tables that a view reads through other views.
    */
   private @Nullable Candidate findCandidate(ViewRecord view) {
-    PinnedEpoch served = ViewInputs.findServedEpoch(view);
+    PinnedEpoch served = state.getRetainedEpochs().findServedEpoch(view);
     if (served == null) {
       return null;
     }
@@ -219,7 +219,10 @@ public final class CutPlanner {
     }
     ViewRecord view = requireNonNull(state.findView(viewId));
     CutGroup group = groupsByView.get(viewId);
-    Candidate candidate = view.state() == ViewState.SUSPENDED ? null : findCandidate(view);
+    Candidate candidate =
+        ViewInputs.getReportedState(state, view) == ViewState.SUSPENDED
+            ? null
+            : findCandidate(view);
     if (candidate == null) {
       if (group != null) {
         group.discardTargets(viewId);

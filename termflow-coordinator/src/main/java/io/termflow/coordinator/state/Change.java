@@ -1,7 +1,9 @@
 package io.termflow.coordinator.state;
 
 import io.termflow.core.SqlState;
+import io.termflow.core.codec.Added;
 import io.termflow.core.codec.StoredName;
+import io.termflow.dataflow.failure.FailedRow;
 import io.termflow.protocol.message.CatalogMessage.CatalogChange;
 import io.termflow.protocol.message.MembershipMessage.NodeInfo;
 import io.termflow.protocol.message.TaskMessage.TaskId;
@@ -72,8 +74,20 @@ public sealed interface Change {
       long epoch,
       long timeMicros,
       List<PartitionRange> offsets,
-      List<Checkpoint> checkpoints)
-      implements Change {}
+      List<Checkpoint> checkpoints,
+      @Added @Nullable FailedRow failedRow)
+      implements Change {
+    /** Commits an epoch without failing rows. */
+    public CommitEpoch(
+        long viewId,
+        long term,
+        long epoch,
+        long timeMicros,
+        List<PartitionRange> offsets,
+        List<Checkpoint> checkpoints) {
+      this(viewId, term, epoch, timeMicros, offsets, checkpoints, null);
+    }
+  }
 
   /** The first change of each leadership of a single coordinator; see {@link LeaderHistory}. */
   @StoredName("StartLeadership")

@@ -114,16 +114,17 @@ public final class ClusterState {
     for (long viewId : viewIds) {
       ViewRecord view = findView(viewId);
       if (view != null) {
+        PinnedEpoch served = retainedEpochs.findServedEpoch(view);
         epochs.add(
             new ViewEpoch(
                 viewId,
-                view.state(),
+                ViewInputs.getReportedState(this, view),
                 view.term(),
                 ViewInputs.findError(this, view),
                 ViewInputs.findErrorState(this, view),
-                view.committed()));
-        if (view.committed() != null) {
-          nodes.collectLiveEndpoints(view.committed(), workers);
+                served == null ? null : served.epoch()));
+        if (served != null) {
+          nodes.collectLiveEndpoints(served.epoch(), workers);
         }
       }
     }
@@ -226,7 +227,11 @@ public final class ClusterState {
             commit.checkpoints(),
             view.getMemberIds());
     views.put(view.viewId(), view.withCommit(epoch, index));
-    retainedEpochs.handleCommit(view, wallMicros);
+    retainedEpochs.handleCommit(
+        view,
+        catalog.getView(view.viewId()).skipsFailingRows() ? null : commit.failedRow(),
+        commit.timeMicros(),
+        wallMicros);
     resets.endReset(view.viewId(), ResetOutcome.FINISHED, wallMicros);
     return true;
   }
@@ -370,6 +375,12 @@ public final class ClusterState {
             getView(viewId).withRequestedParallelism(parallelism),
             "parallelism set to " + (parallelism == 0 ? "automatic" : parallelism),
             wallMicros);
+      }
+      case CatalogMessage.SetErrorPolicy(long viewId, boolean skipsFailingRows) -> {
+        catalog.setErrorPolicy(viewId, skipsFailingRows);
+        if (skipsFailingRows && retainedEpochs.findFailure(viewId) != null) {
+          retainedEpochs.supersedeServedEpoch(getView(viewId), wallMicros);
+        }
       }
       case ResetView(long viewId) ->
           resetView(getView(viewId), "requested by ALTER MATERIALIZED VIEW", wallMicros);

@@ -227,6 +227,10 @@ public final class RelationCatalog {
     putRelation(getTable(tableId).withRetention(retentionMillis));
   }
 
+  void setErrorPolicy(long viewId, boolean skipsFailingRows) {
+    putRelation(getView(viewId).withErrorPolicy(skipsFailingRows));
+  }
+
   void attachKafkaSource(long tableId, KafkaSource source) {
     putRelation(getTable(tableId).withKafka(source));
   }

@@ -1,5 +1,7 @@
 package io.termflow.coordinator.state;
 
+import io.termflow.core.codec.Added;
+import io.termflow.dataflow.failure.FailedRow;
 import io.termflow.protocol.model.CommittedEpoch;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -15,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated record of the older epochs whose chunks are retained: those that dependent views
- * have pinned, and the recent history of views that have had a subscriber.
+ * have pinned, the last good epochs of views with failing rows, and the recent history of views
+ * that have had a subscriber.
  */
 public final class RetainedEpochs {
   public static final long HISTORY_SECONDS = 120;
@@ -32,12 +35,44 @@ public final class RetainedEpochs {
 
   record PastEpoch(long viewId, CommittedEpoch epoch, long supersededMicros) {}
 
-  record Image(List<Pin> pins, List<Long> subscribedViewIds, List<PastEpoch> history) {}
+  record Image(
+      List<Pin> pins,
+      List<Long> subscribedViewIds,
+      List<PastEpoch> history,
+      @Added Map<Long, RowFailure> failures) {}
 
   /** By dependent view and epoch: the committed epoch and the open ones. */
   private final Map<Long, NavigableMap<Long, Pin>> pins = new TreeMap<>();
 
   private final Map<Long, NavigableMap<Long, PastEpoch>> histories = new TreeMap<>();
+  private final Map<Long, RowFailure> failures = new TreeMap<>();
+
+  /** Returns null unless failing rows keep the view's committed epoch from its readers. */
+  public @Nullable RowFailure findFailure(long viewId) {
+    return failures.get(viewId);
+  }
+
+  /** Returns the epoch that the view's readers and dependents receive, if it has one. */
+  public @Nullable PinnedEpoch findServedEpoch(ViewRecord view) {
+    RowFailure failure = failures.get(view.viewId());
+    if (failure != null) {
+      return failure.lastGood();
+    }
+    CommittedEpoch epoch = view.committed();
+    return epoch == null ? null : new PinnedEpoch(view.viewId(), epoch, view.holderIndex());
+  }
+
+  /** Returns the number of the served epoch, or 0. */
+  public long getServedEpoch(ViewRecord view) {
+    PinnedEpoch served = findServedEpoch(view);
+    return served == null ? 0 : served.epoch().epoch();
+  }
+
+  /** Returns the first served epoch after {@code epoch}; those with failing rows are omitted. */
+  public long getNextEpoch(ViewRecord view, long epoch) {
+    return Objects.requireNonNullElse(
+        getHistory(view.viewId()).higherKey(epoch), getServedEpoch(view));
+  }
 
   /** Returns null if {@code epoch} is neither committed nor pinned in the view's current term. */
   public @Nullable List<PinnedEpoch> findInputs(ViewRecord view, long epoch) {
@@ -54,14 +89,16 @@ public final class RetainedEpochs {
   /** Returns the view's latest epoch or one of its history, or null. */
   public @Nullable CommittedEpoch findEpoch(ViewRecord view, long epoch) {
     PastEpoch past = getHistory(view.viewId()).get(epoch);
-    return past != null
-        ? past.epoch()
-        : epoch == view.getCommittedEpoch() ? view.committed() : null;
+    if (past != null) {
+      return past.epoch();
+    }
+    PinnedEpoch served = findServedEpoch(view);
+    return served != null && served.epoch().epoch() == epoch ? served.epoch() : null;
   }
 
   public long getOldestEpoch(ViewRecord view) {
     NavigableMap<Long, PastEpoch> history = getHistory(view.viewId());
-    return history.isEmpty() ? view.getCommittedEpoch() : history.firstKey();
+    return history.isEmpty() ? getServedEpoch(view) : history.firstKey();
   }
 
   /** Returns the pinned epochs and the history of the view; an epoch may repeat. */
@@ -82,12 +119,22 @@ public final class RetainedEpochs {
   /** Returns a new list of the pinned epochs of all views; an epoch may repeat. */
   public List<PinnedEpoch> listPins() {
     List<PinnedEpoch> epochs = new ArrayList<>();
+    failures.values().stream()
+        .map(RowFailure::lastGood)
+        .filter(Objects::nonNull)
+        .forEach(epochs::add);
     pins.values()
         .forEach(viewPins -> viewPins.values().forEach(pin -> epochs.addAll(pin.inputs())));
     return epochs;
   }
 
   void updatePins(UnaryOperator<PinnedEpoch> update) {
+    failures.replaceAll(
+        (_, failure) ->
+            failure.lastGood() == null
+                ? failure
+                : new RowFailure(
+                    failure.row(), update.apply(failure.lastGood()), failure.freshMicros()));
     for (NavigableMap<Long, Pin> viewPins : pins.values()) {
       viewPins.replaceAll(
           (_, pin) ->
@@ -106,7 +153,7 @@ public final class RetainedEpochs {
   /** Pins the latest epochs of {@code inputs}, if {@code epoch} is the next one without a pin. */
   boolean pinLatestEpochs(ViewRecord view, long epoch, List<ViewRecord> inputs) {
     List<PinnedEpoch> latest =
-        inputs.stream().map(ViewInputs::findServedEpoch).filter(Objects::nonNull).toList();
+        inputs.stream().map(this::findServedEpoch).filter(Objects::nonNull).toList();
     return findInputs(view, epoch) == null
         && latest.size() == inputs.size()
         && pinEpochs(view, epoch, latest);
@@ -146,17 +193,31 @@ public final class RetainedEpochs {
     histories.putIfAbsent(viewId, new TreeMap<>());
   }
 
-  /** {@code previous} is the view's record before the commit. */
-  void handleCommit(ViewRecord previous, long wallMicros) {
+  /** {@code previous} is the view's record before the commit of an epoch at {@code timeMicros}. */
+  void handleCommit(
+      ViewRecord previous, @Nullable FailedRow failedRow, long timeMicros, long wallMicros) {
     NavigableMap<Long, Pin> viewPins = pins.get(previous.viewId());
     if (viewPins != null) {
       viewPins.remove(previous.getCommittedEpoch());
     }
-    NavigableMap<Long, PastEpoch> history = histories.get(previous.viewId());
-    if (history != null && previous.committed() != null) {
-      history.put(
-          previous.getCommittedEpoch(),
-          new PastEpoch(previous.viewId(), previous.committed(), wallMicros));
+    if (failedRow == null) {
+      supersedeServedEpoch(previous, wallMicros);
+    } else {
+      PinnedEpoch served = findServedEpoch(previous);
+      failures.put(
+          previous.viewId(),
+          new RowFailure(
+              failedRow, served, served == null ? timeMicros : served.epoch().timeMicros()));
+    }
+  }
+
+  /** Moves the served epoch to the history, because a later one is served from now on. */
+  void supersedeServedEpoch(ViewRecord view, long wallMicros) {
+    PinnedEpoch served = findServedEpoch(view);
+    failures.remove(view.viewId());
+    NavigableMap<Long, PastEpoch> history = histories.get(view.viewId());
+    if (history != null && served != null) {
+      history.put(served.epoch().epoch(), new PastEpoch(view.viewId(), served.epoch(), wallMicros));
       while (history.size() > MAX_HISTORY_COUNT
           || wallMicros - history.firstEntry().getValue().supersededMicros()
               > HISTORY_SECONDS * 1_000_000) {
@@ -168,16 +229,19 @@ public final class RetainedEpochs {
   void removeView(long viewId) {
     pins.remove(viewId);
     histories.remove(viewId);
+    failures.remove(viewId);
   }
 
   Image createImage() {
     return new Image(
         pins.values().stream().flatMap(viewPins -> viewPins.values().stream()).toList(),
         List.copyOf(histories.keySet()),
-        histories.values().stream().flatMap(history -> history.values().stream()).toList());
+        histories.values().stream().flatMap(history -> history.values().stream()).toList(),
+        new TreeMap<>(failures));
   }
 
   void loadImage(Image image) {
+    failures.putAll(image.failures());
     for (Pin pin : image.pins()) {
       pins.computeIfAbsent(pin.viewId(), _ -> new TreeMap<>()).put(pin.epoch(), pin);
     }

@@ -1,8 +1,6 @@
 package io.termflow.coordinator.state;
 
-import io.termflow.coordinator.state.RetainedEpochs.PinnedEpoch;
 import io.termflow.core.SqlState;
-import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.EpochStep;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.ViewState;
@@ -42,10 +40,21 @@ public final class ViewInputs {
         .toList();
   }
 
-  /** Returns the epoch that the view's readers and dependents receive, if it has one. */
-  public static @Nullable PinnedEpoch findServedEpoch(ViewRecord view) {
-    CommittedEpoch epoch = view.committed();
-    return epoch == null ? null : new PinnedEpoch(view.viewId(), epoch, view.holderIndex());
+  /** Returns the state that users see: a view with failing rows runs, but counts as suspended. */
+  public static ViewState getReportedState(ClusterState state, ViewRecord view) {
+    return state.getRetainedEpochs().findFailure(view.viewId()) == null
+        ? view.state()
+        : ViewState.SUSPENDED;
+  }
+
+  private static @Nullable String findOwnError(ClusterState state, ViewRecord view) {
+    RowFailure failure = state.getRetainedEpochs().findFailure(view.viewId());
+    return failure == null || view.lastError() != null
+        ? view.lastError()
+        : failure.row().message()
+            + ", in row "
+            + RowFailure.createDescriber(state.getCatalog(), view.viewId())
+                .describeRow(failure.row());
   }
 
   /** Returns those of the steps' owners and holders that are alive. */
@@ -62,7 +71,7 @@ public final class ViewInputs {
 
   public static @Nullable ViewRecord findSuspendedInput(ClusterState state, long viewId) {
     return listUpstreamViews(state, viewId).stream()
-        .filter(input -> input.state() == ViewState.SUSPENDED)
+        .filter(input -> getReportedState(state, input) == ViewState.SUSPENDED)
         .findFirst()
         .orElse(null);
   }
@@ -70,18 +79,27 @@ public final class ViewInputs {
   /** Returns the SQLSTATE that has suspended the view or one of its upstream views. */
   public static @Nullable SqlState findErrorState(ClusterState state, ViewRecord view) {
     ViewRecord suspended =
-        view.state() == ViewState.SUSPENDED ? view : findSuspendedInput(state, view.viewId());
-    return suspended == null ? null : suspended.errorState();
+        getReportedState(state, view) == ViewState.SUSPENDED
+            ? view
+            : findSuspendedInput(state, view.viewId());
+    if (suspended == null) {
+      return null;
+    }
+    RowFailure failure = state.getRetainedEpochs().findFailure(suspended.viewId());
+    return failure == null || suspended.errorState() != null
+        ? suspended.errorState()
+        : failure.row().sqlState();
   }
 
   /** Returns the view's own error, or else that of an upstream view, preferably a suspended one. */
   public static @Nullable String findError(ClusterState state, ViewRecord view) {
-    if (view.lastError() != null) {
-      return view.lastError();
+    String ownError = findOwnError(state, view);
+    if (ownError != null) {
+      return ownError;
     }
     return listUpstreamViews(state, view.viewId()).stream()
-        .filter(input -> input.lastError() != null)
-        .min(Comparator.comparing(input -> input.state() != ViewState.SUSPENDED))
+        .filter(input -> findOwnError(state, input) != null)
+        .min(Comparator.comparing(input -> getReportedState(state, input) != ViewState.SUSPENDED))
         .map(input -> describeInputError(state, input))
         .orElse(null);
   }
@@ -90,8 +108,8 @@ public final class ViewInputs {
     return "input view \""
         + state.getCatalog().getView(input.viewId()).name()
         + "\" is "
-        + input.state().name().toLowerCase(Locale.ROOT)
+        + getReportedState(state, input).name().toLowerCase(Locale.ROOT)
         + ": "
-        + input.lastError();
+        + findOwnError(state, input);
   }
 }

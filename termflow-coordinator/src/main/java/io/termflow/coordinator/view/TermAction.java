@@ -2,6 +2,7 @@ package io.termflow.coordinator.view;
 
 import io.termflow.coordinator.cut.EpochPlan;
 import io.termflow.coordinator.state.Change;
+import io.termflow.dataflow.failure.FailureReport;
 import io.termflow.protocol.message.TaskMessage.Acknowledge;
 import io.termflow.protocol.message.TaskMessage.Barrier;
 import io.termflow.protocol.message.TaskMessage.TaskFailed;
@@ -25,6 +26,7 @@ sealed interface TermAction {
   record ProposeCommit(
       Change.CommitEpoch commit,
       List<Acknowledge> acknowledgements,
+      FailureReport failures,
       long startMicros,
       EpochPlan plan)
       implements TermAction {

@@ -6,6 +6,7 @@ import io.termflow.coordinator.cut.EpochPlan;
 import io.termflow.coordinator.state.Change;
 import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.core.TermflowException;
+import io.termflow.dataflow.failure.FailureReport;
 import io.termflow.protocol.message.StatusMessage.OpenBarrier;
 import io.termflow.protocol.message.TaskMessage.Acknowledge;
 import io.termflow.protocol.message.TaskMessage.Barrier;
@@ -321,10 +322,19 @@ final class TermController {
     }
     // This adds only the partitions that no task reads.
     offsets.addAll(open.plan().input().requiredOffsets());
+    FailureReport failures =
+        FailureReport.mergeReports(acknowledgements.stream().map(Acknowledge::failures).toList());
     return new TermAction.ProposeCommit(
         new Change.CommitEpoch(
-            viewId, term, epoch, open.plan().timeMicros(), List.copyOf(offsets), checkpoints),
+            viewId,
+            term,
+            epoch,
+            open.plan().timeMicros(),
+            List.copyOf(offsets),
+            checkpoints,
+            failures.rowCount() == 0 ? null : failures.rows().getFirst()),
         acknowledgements,
+        failures,
         open.startMicros(),
         open.plan());
   }

@@ -9,7 +9,9 @@ import io.termflow.coordinator.state.Member;
 import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.NodeTable;
 import io.termflow.coordinator.state.RelationCatalog;
+import io.termflow.coordinator.state.RowFailure;
 import io.termflow.coordinator.state.ViewRecord;
+import io.termflow.dataflow.failure.FailureReport;
 import io.termflow.protocol.message.MembershipMessage.ResetStatus;
 import io.termflow.protocol.message.StatusMessage.ViewProgress;
 import io.termflow.protocol.message.TaskMessage;
@@ -57,6 +59,7 @@ final class TermDriver {
   private boolean isStopped;
   private long urgentCommitEndMillis;
   private long commitMicros;
+  private FailureReport failures = FailureReport.EMPTY;
 
   TermDriver(
       LeaderContext context,
@@ -111,7 +114,9 @@ final class TermDriver {
         meter.getTotalBusyFraction(),
         committedOffsets,
         controller.findOpenBarrier(),
-        laggingInput);
+        laggingInput,
+        RowFailure.createDescriber(context.state().getCatalog(), initialView.viewId())
+            .describeRows(failures));
   }
 
   boolean isActive() {
@@ -185,6 +190,7 @@ final class TermDriver {
                           Math.max(0, context.loop().getWallMicros() - proposal.startMicros());
                       standbys.handleCommit(initialView.viewId(), sentPolicies);
                       logResetEnd(proposal, eventMicros);
+                      failures = proposal.failures();
                       services
                           .getCutPlanner()
                           .handleCommit(

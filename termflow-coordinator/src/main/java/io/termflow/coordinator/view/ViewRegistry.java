@@ -8,6 +8,7 @@ import io.termflow.coordinator.placement.HolderSelector;
 import io.termflow.coordinator.placement.Placer;
 import io.termflow.coordinator.state.Member;
 import io.termflow.coordinator.state.NodeRecord;
+import io.termflow.coordinator.state.RowFailure;
 import io.termflow.coordinator.state.ViewInputs;
 import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.log.client.LogClient;
@@ -145,6 +146,7 @@ public final class ViewRegistry implements Membership.Listener {
       }
       case ResetView(long viewId) ->
           requireNonNull(supervisors.get(viewId)).synchronizeWithRecord(true);
+      case CatalogMessage.SetErrorPolicy(long viewId, _) -> services.handleViewChange(viewId);
       case SetParallelism(long viewId, _) ->
           requireNonNull(supervisors.get(viewId)).synchronizeWithRecord(true);
       case SetDraining _ -> invalidateHolders();
@@ -200,7 +202,10 @@ public final class ViewRegistry implements Membership.Listener {
 
   /** Returns the wall time up to which the view's committed epoch contains all input. */
   public long getFreshMicros(long viewId) {
-    return requireNonNull(supervisors.get(viewId)).getMeter().getFreshMicros();
+    RowFailure failure = context.state().getRetainedEpochs().findFailure(viewId);
+    return failure != null
+        ? failure.freshMicros()
+        : requireNonNull(supervisors.get(viewId)).getMeter().getFreshMicros();
   }
 
   public ViewProgress describeProgress(ViewRecord view) {
@@ -213,7 +218,7 @@ public final class ViewRegistry implements Membership.Listener {
     TermDriver driver = requireNonNull(supervisors.get(view.viewId())).findActiveDriver();
     String laggingInput = findLaggingInput(view.viewId());
     return driver == null
-        ? new ViewProgress(0, 0, 0, offsets, null, laggingInput)
+        ? new ViewProgress(0, 0, 0, offsets, null, laggingInput, List.of())
         : driver.describeProgress(offsets, laggingInput);
   }
 

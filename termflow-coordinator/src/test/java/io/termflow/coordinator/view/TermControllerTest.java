@@ -7,6 +7,7 @@ import io.termflow.coordinator.cut.EpochPlan;
 import io.termflow.coordinator.state.Member;
 import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.core.SqlState;
+import io.termflow.dataflow.failure.FailureReport;
 import io.termflow.protocol.message.TaskMessage.Acknowledge;
 import io.termflow.protocol.message.TaskMessage.Barrier;
 import io.termflow.protocol.message.TaskMessage.FailureKind;
@@ -65,7 +66,8 @@ class TermControllerTest {
             CHECKPOINT,
             0,
             0,
-            false));
+            false,
+            FailureReport.EMPTY));
   }
 
   @Test

@@ -1,13 +1,17 @@
 package io.termflow.dataflow.join;
 
+import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Vector;
 import io.termflow.dataflow.expression.CompiledPredicate;
 import io.termflow.dataflow.expression.ExpressionCompiler;
+import io.termflow.dataflow.failure.FailureSearch;
+import io.termflow.dataflow.failure.FailureSite;
 import io.termflow.dataflow.operator.OperatorContext;
 import io.termflow.dataflow.plan.JoinKind;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.state.ChainWalker;
+import io.termflow.dataflow.state.IntList;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +29,7 @@ final class JoinProbe {
   private final KeyedRows left;
   private final KeyedRows right;
   private final @Nullable CompiledPredicate residual;
+  private final FailureSite failures;
 
   // Indexed by the position of a changed row in the current probe batch.
   private final int[] probeRows = new int[BATCH_SIZE];
@@ -49,6 +54,7 @@ final class JoinProbe {
   JoinProbe(OperatorContext context, PlanNode.Join join, KeyedRows left, KeyedRows right) {
     this.context = context;
     this.join = join;
+    failures = context.failures().createPairSite(join);
     this.left = left;
     this.right = right;
     residual =
@@ -107,7 +113,9 @@ final class JoinProbe {
       long delta = probeDeltas[index];
       long weight = own.applyDelta(row);
       int presenceChange = weight == 0 ? -1 : weight == delta ? 1 : 0;
-      if (emitsPairs || (isLeft ? presenceChange > 0 : presenceChange != 0)) {
+      if (emitsPairs
+          || presenceChange > 0
+          || (presenceChange < 0 && (!isLeft || own.hasFailedMatch(row)))) {
         probeRows[count] = row;
         probeDeltas[count] = delta;
         presenceChanges[count++] = (byte) presenceChange;
@@ -133,7 +141,7 @@ final class JoinProbe {
     int matchCount = pairCount;
     if (residual != null) {
       pairs = gatherPairs(pairCount);
-      matchCount = residual.selectRows(pairs, 0, selectedPairs);
+      matchCount = selectPairs(residual, pairs, own, other);
       for (int index = 0; index < matchCount; index++) {
         int pair = selectedPairs[index];
         pairProbes[index] = pairProbes[pair];
@@ -141,7 +149,7 @@ final class JoinProbe {
         otherRows[index] = otherRows[pair];
       }
     }
-    countMatches(own, other, matchCount);
+    countMatches(own, other, 0, matchCount, 1);
     if (join.kind().hasRightColumns() && matchCount > 0) {
       long[] weights = new long[matchCount];
       for (int index = 0; index < matchCount; index++) {
@@ -155,17 +163,52 @@ final class JoinProbe {
   }
 
   /** A row's counter is the number of distinct present rows that it matches. */
-  private void countMatches(KeyedRows own, KeyedRows other, int matchCount) {
+  private void countMatches(KeyedRows own, KeyedRows other, int startPair, int endPair, long unit) {
     boolean countsOwn = countsMatches(join.kind(), isLeft) && !isRetraction;
     boolean countsOther = countsMatches(join.kind(), !isLeft);
-    for (int index = 0; (countsOwn || countsOther) && index < matchCount; index++) {
+    for (int index = startPair; (countsOwn || countsOther) && index < endPair; index++) {
       int presenceChange = presenceChanges[pairProbes[index]];
       if (presenceChange != 0 && countsOwn) {
-        own.addMatches(ownRows[index], 1);
+        own.addMatches(ownRows[index], unit);
       }
       if (presenceChange != 0 && countsOther) {
-        other.addMatches(otherRows[index], presenceChange);
+        other.addMatches(otherRows[index], presenceChange * unit);
       }
+    }
+  }
+
+  /**
+   * Stores the matching pairs in {@code selectedPairs}. A pair on which the condition fails is no
+   * match.
+   */
+  private int selectPairs(
+      CompiledPredicate condition, Batch pairs, KeyedRows own, KeyedRows other) {
+    try {
+      return condition.selectRows(pairs, 0, selectedPairs);
+    } catch (TermflowException _) {
+      IntList matches = new IntList();
+      FailureSearch.findFailures(
+              pairs.rowCount(),
+              (start, end) -> {
+                int count = condition.selectRows(pairs.slice(start, end), 0, selectedPairs);
+                for (int index = 0; index < count; index++) {
+                  matches.add(start + selectedPairs[index]);
+                }
+              })
+          .forEach(
+              (pair, error) -> {
+                int probe = pairProbes[pair];
+                failures.addRow(
+                    pairs,
+                    pair,
+                    join.kind().hasRightColumns()
+                        ? Math.multiplyExact(probeDeltas[probe], other.getWeight(otherRows[pair]))
+                        : presenceChanges[probe],
+                    error);
+                countMatches(own, other, pair, pair + 1, KeyedRows.FAILED_MATCH);
+              });
+      System.arraycopy(matches.getArray(), 0, selectedPairs, 0, matches.size());
+      return matches.size();
     }
   }
 

@@ -7,6 +7,7 @@ import io.termflow.core.batch.Vector;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.CompiledExpression;
 import io.termflow.dataflow.expression.ExpressionCompiler;
+import io.termflow.dataflow.failure.FailureSite;
 import io.termflow.dataflow.operator.OperatorContext;
 import io.termflow.dataflow.paging.PagedLongArray;
 import io.termflow.dataflow.plan.PlanNode;
@@ -30,7 +31,11 @@ public final class KeyedRows {
   private static final long HAD_MATCH = 1;
   private static final int PREVIOUS_WEIGHT_SHIFT = 1;
 
+  /** A match counter counts the pairs on which the join condition fails in multiples of this. */
+  static final long FAILED_MATCH = 1L << 32;
+
   private final StateTable table;
+  private final FailureSite failures;
   private final int columnCount;
   private final int[] keys;
   private final @Nullable CompiledExpression expiry;
@@ -55,6 +60,7 @@ public final class KeyedRows {
   public KeyedRows(OperatorContext context, PlanNode.JoinInput input, boolean countsMatches) {
     List<DataType> types = new ArrayList<>(input.node().getOutputTypes());
     columnCount = types.size();
+    failures = context.failures().createSite(input.node());
     keys = input.keys().stream().mapToInt(Integer::intValue).toArray();
     expiry =
         input.expiry() == null
@@ -103,10 +109,12 @@ public final class KeyedRows {
 
   /** Records the changes of {@code input}, except those of rows that have expired. */
   public void addChanges(Batch input) {
+    CompiledExpression times = expiry;
     Batch batch =
-        expiry == null
+        times == null
             ? input
-            : appendExpiry(input, (LongVector) expiry.evaluate(input, timeMicros));
+            : failures.applyToValidRows(
+                input, rows -> appendExpiry(rows, (LongVector) times.evaluate(rows, timeMicros)));
     // Each unmerged copy of a row would be paired with all of its matches again.
     table.storeRows(batch, rowIds, /* maxDuplicateCount= */ 0);
     for (int index = 0; index < batch.rowCount(); index++) {
@@ -230,7 +238,12 @@ public final class KeyedRows {
   }
 
   private boolean hasMatch(int row) {
-    return matchCountColumn >= 0 && table.getWord(row, matchCountColumn) > 0;
+    return matchCountColumn >= 0
+        && (table.getWord(row, matchCountColumn) & (FAILED_MATCH - 1)) != 0;
+  }
+
+  boolean hasFailedMatch(int row) {
+    return table.getWord(row, matchCountColumn) >= FAILED_MATCH;
   }
 
   /** Returns the row's offset in {@code touchStates}, which the call may replace. */

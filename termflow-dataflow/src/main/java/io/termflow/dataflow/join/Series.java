@@ -139,8 +139,8 @@ interface Series {
               ? intervals.codes()[row]
               : ((LongVector) steps).values()[row];
       if (direction == 0 || key != stepKey) {
-        stepKey = key;
         decodeStep(steps.getValue(row));
+        stepKey = key;
       }
       value = starts[row];
       stop = stops[row];
@@ -169,8 +169,8 @@ interface Series {
       if (isExhausted || Long.compare(value, stop) == direction) {
         return false;
       }
-      ((LongVectorBuilder) output).appendLong(value);
       long next = successor.applyAsLong(value);
+      ((LongVectorBuilder) output).appendLong(value);
       isExhausted = Long.compare(next, value) != direction;
       value = next;
       return true;

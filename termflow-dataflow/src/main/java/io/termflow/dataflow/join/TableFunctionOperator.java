@@ -2,11 +2,13 @@ package io.termflow.dataflow.join;
 
 import static java.util.Objects.requireNonNull;
 
+import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.LongVector;
 import io.termflow.core.batch.Vector;
 import io.termflow.core.batch.VectorBuilder;
 import io.termflow.core.type.DataType;
+import io.termflow.dataflow.failure.FailureSite;
 import io.termflow.dataflow.operator.ColumnLists;
 import io.termflow.dataflow.operator.Operator;
 import io.termflow.dataflow.operator.OperatorContext;
@@ -22,6 +24,7 @@ public final class TableFunctionOperator implements Operator {
   private final OperatorContext context;
   private final PlanNode.TableFunction function;
   private final ZoneId zone;
+  private final FailureSite failures;
   private final int[] inputRows = new int[Batch.TARGET_ROW_COUNT];
   private @Nullable Batch input;
   private int row;
@@ -35,6 +38,7 @@ public final class TableFunctionOperator implements Operator {
   public TableFunctionOperator(OperatorContext context, PlanNode.TableFunction function) {
     this.context = context;
     this.function = function;
+    failures = context.failures().createSite(function.input());
     zone = ZoneId.of(context.timeZone());
   }
 
@@ -93,9 +97,14 @@ public final class TableFunctionOperator implements Operator {
       }
       return position < arguments.size();
     }
-    if (position == 0) {
-      series = requireNonNull(seriesFactory).apply(row);
+    try {
+      if (position == 0) {
+        series = requireNonNull(seriesFactory).apply(row);
+      }
+      return requireNonNull(series).appendNextValue(values);
+    } catch (TermflowException error) {
+      failures.addRow(batch, row, batch.getWeight(row), error);
+      return false;
     }
-    return requireNonNull(series).appendNextValue(values);
   }
 }

@@ -3,7 +3,9 @@ package io.termflow.dataflow.operator;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.LongVector;
 import io.termflow.dataflow.expression.CompiledExpression;
+import io.termflow.dataflow.failure.FailureSite;
 import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.state.StateTable;
 import java.util.Arrays;
 import java.util.List;
@@ -12,9 +14,11 @@ import org.jspecify.annotations.Nullable;
 /** Evaluates a plan node's {@code expiry}. */
 public final class ExpiryFilter {
   private final @Nullable CompiledExpression expiry;
+  private final FailureSite failures;
 
-  /** Without {@code expiry}, no row expires. */
-  public ExpiryFilter(@Nullable Expression expiry, OperatorContext context) {
+  /** Without {@code expiry}, no row of {@code input} expires. */
+  public ExpiryFilter(PlanNode input, @Nullable Expression expiry, OperatorContext context) {
+    failures = context.failures().createSite(input);
     this.expiry = expiry == null ? null : context.compileExpression(expiry);
   }
 
@@ -42,10 +46,13 @@ public final class ExpiryFilter {
    * expiry second if there is an expiry.
    */
   public Batch selectLiveRows(Batch batch, List<Integer> columns, long timeMicros) {
+    return expiry == null
+        ? batch.selectColumns(columns)
+        : failures.applyToValidRows(batch, rows -> dropExpiredRows(rows, columns, timeMicros));
+  }
+
+  private Batch dropExpiredRows(Batch batch, List<Integer> columns, long timeMicros) {
     Batch selected = batch.selectColumns(columns);
-    if (expiry == null) {
-      return selected;
-    }
     long[] seconds = computeSeconds(batch, timeMicros);
     Batch extended = Batches.appendColumn(selected, seconds);
     int[] liveRows = new int[seconds.length];

@@ -3,6 +3,7 @@ package io.termflow.dataflow.operator;
 import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.expression.CompiledExpression;
 import io.termflow.dataflow.expression.ExpressionCompiler;
+import io.termflow.dataflow.failure.FailureSites;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.state.StateStore;
 import java.time.ZoneId;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record OperatorContext(
     StateStore state,
+    FailureSites failures,
     int taskIndex,
     String timeZone,
     ArrayDeque<Batch> output,
@@ -26,7 +28,7 @@ public record OperatorContext(
   private static final long MICROS_PER_SECOND = 1_000_000;
 
   public OperatorContext withResultColumns(@Nullable List<Expression> columns) {
-    return new OperatorContext(state, taskIndex, timeZone, output, columns);
+    return new OperatorContext(state, failures, taskIndex, timeZone, output, columns);
   }
 
   public CompiledExpression compileExpression(Expression expression) {

@@ -1,17 +1,16 @@
 package io.termflow.dataflow.operator;
 
-import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.LongVector;
 import io.termflow.core.batch.Vector;
 import io.termflow.dataflow.expression.CompiledExpression;
 import io.termflow.dataflow.expression.CompiledPredicate;
 import io.termflow.dataflow.expression.ExpressionCompiler;
+import io.termflow.dataflow.failure.FailureSite;
 import io.termflow.dataflow.plan.PlanNode;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The operators that keep no table. */
 public final class StatelessOperators {
@@ -38,47 +37,32 @@ public final class StatelessOperators {
   public static Operator createFilter(OperatorContext context, PlanNode.Filter node) {
     CompiledPredicate predicate =
         ExpressionCompiler.compilePredicate(node.predicate(), ZoneId.of(context.timeZone()));
+    FailureSite failures = context.failures().createSite(node.input());
     return new Transformation() {
       @Override
       public void addInput(int inputIndex, Batch batch) {
-        context.emitBatch(predicate.filterBatch(batch, timeMicros));
+        context.emitBatch(
+            failures.applyToValidRows(batch, rows -> predicate.filterBatch(rows, timeMicros)));
       }
     };
   }
 
-  /**
-   * Creates a projection.
-   *
-   * @param guard a filter that only keeps expired rows from making the expressions fail, and is
-   *     therefore applied only after a failure
-   */
-  public static Operator createProject(
-      OperatorContext context, PlanNode.Project node, PlanNode.@Nullable Filter guard) {
+  public static Operator createProject(OperatorContext context, PlanNode.Project node) {
     List<CompiledExpression> expressions =
         node.expressions().stream().map(context::compileExpression).toList();
-    CompiledPredicate predicate =
-        guard == null
-            ? null
-            : ExpressionCompiler.compilePredicate(guard.predicate(), ZoneId.of(context.timeZone()));
+    FailureSite failures = context.failures().createSite(node.input());
     return new Transformation() {
       @Override
       public void addInput(int inputIndex, Batch batch) {
-        try {
-          projectRows(batch);
-        } catch (TermflowException failure) {
-          if (predicate == null) {
-            throw failure;
-          }
-          projectRows(predicate.filterBatch(batch, timeMicros));
-        }
+        context.emitBatch(failures.applyToValidRows(batch, this::projectRows));
       }
 
-      private void projectRows(Batch batch) {
+      private Batch projectRows(Batch batch) {
         List<Vector> columns = new ArrayList<>(expressions.size());
         for (CompiledExpression expression : expressions) {
           columns.add(expression.evaluate(batch, timeMicros));
         }
-        context.emitBatch(new Batch(batch.rowCount(), columns, batch.weights()));
+        return new Batch(batch.rowCount(), columns, batch.weights());
       }
     };
   }

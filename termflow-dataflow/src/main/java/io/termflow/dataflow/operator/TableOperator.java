@@ -1,7 +1,10 @@
 package io.termflow.dataflow.operator;
 
+import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.type.DataType;
+import io.termflow.dataflow.failure.FailureSearch;
+import io.termflow.dataflow.failure.FailureTable;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.result.ProjectedReader;
@@ -11,7 +14,9 @@ import io.termflow.dataflow.state.RowStore;
 import io.termflow.dataflow.state.StateTable;
 import io.termflow.dataflow.state.TableSpec;
 import io.termflow.dataflow.state.UndoLog;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,11 +31,16 @@ public abstract class TableOperator implements Operator {
   protected final int[] rows = new int[Batch.TARGET_ROW_COUNT];
   protected long timeMicros;
   private final int[] images = new int[Batch.TARGET_ROW_COUNT];
-  private final RowReader reader;
+  private final OutputFailures failures;
+  private final FailureTable failureTable;
   private final ProjectedReader projection;
-  private final List<Integer> outputColumns;
+
   private final @Nullable ResultTable resultTable;
   private boolean isExpiring;
+
+  /** Whether the result could have failing rows when the epoch began. */
+  private boolean canImagesFail;
+
   private int nextChange = -1;
 
   /**
@@ -45,9 +55,10 @@ public abstract class TableOperator implements Operator {
       RowReader reader,
       List<Integer> keyColumns) {
     this.context = context;
-    this.reader = reader;
+    failures = new OutputFailures(context, node, reader);
+    failureTable = context.failures().getTable();
     List<DataType> types = node.getOutputTypes();
-    outputColumns = ColumnLists.createRange(types.size());
+
     List<Expression> expressions = context.resultColumns();
     projection =
         new ProjectedReader(
@@ -69,7 +80,8 @@ public abstract class TableOperator implements Operator {
               projection,
               expressions.stream().map(Expression::type).toList(),
               resultColumns,
-              keyColumns);
+              keyColumns,
+              this::retainValidRows);
     } else {
       table = context.state().createTable(spec.setHistory(TableSpec.History.EPOCH));
       resultTable = null;
@@ -112,7 +124,7 @@ public abstract class TableOperator implements Operator {
   }
 
   /** Raises the errors that reading the output of {@code rows[0..count)} would raise. */
-  protected void checkOutput(int count) {}
+  protected void checkOutput(RowStore store, int[] checkedRows, int count) {}
 
   @Override
   public void beginEpoch(long epoch, long epochTimeMicros) {
@@ -122,6 +134,7 @@ public abstract class TableOperator implements Operator {
 
   @Override
   public final void finishInputs() {
+    canImagesFail = failureTable.hasResultFailed();
     nextChange = table.getUndoLog().getChangeCount() > 0 ? 0 : -1;
     if (nextChange < 0) {
       finishChanges();
@@ -140,7 +153,7 @@ public abstract class TableOperator implements Operator {
       isExpiring = table.hasExpiredRows(getEpochSecond());
       return;
     }
-    if (resultTable != null && isInputAppendOnly()) {
+    if (resultTable != null && isInputAppendOnly() && !canImagesFail) {
       checkChangedRows();
       return;
     }
@@ -173,8 +186,7 @@ public abstract class TableOperator implements Operator {
       rows[liveCount] = rows[index];
       liveCount += table.isLive(rows[index]) ? 1 : 0;
     }
-    checkOutput(liveCount);
-    projection.checkRows(table, rows, liveCount);
+    recordResultFailures(table, rows, liveCount, 1);
   }
 
   private void emitChanges(UndoLog undoLog, int endChange) {
@@ -205,16 +217,39 @@ public abstract class TableOperator implements Operator {
       }
     }
     if (resultTable != null) {
-      checkOutput(rowCount);
-      projection.checkRows(table, rows, rowCount);
+      if (canImagesFail) {
+        recordResultFailures(imageStore, images, imageCount, -1);
+      }
+      recordResultFailures(table, rows, rowCount, 1);
       return;
     }
-    if (imageCount > 0) {
-      context.emitBatch(
-          Batches.negateWeights(reader.readRows(outputColumns, imageStore, images, imageCount)));
-    }
-    if (rowCount > 0) {
-      context.emitBatch(reader.readRows(outputColumns, table, rows, rowCount));
-    }
+    failures.retractRows(imageStore, images, imageCount);
+    failures.insertRows(table, rows, rowCount);
+  }
+
+  private Map<Integer, TermflowException> findResultFailures(
+      RowStore store, int[] checkedRows, int count) {
+    return FailureSearch.findFailures(
+        count,
+        (start, end) -> {
+          int[] range = start == 0 ? checkedRows : Arrays.copyOfRange(checkedRows, start, end);
+          checkOutput(store, range, end - start);
+          projection.checkRows(store, range, end - start);
+        });
+  }
+
+  private void recordResultFailures(RowStore store, int[] checkedRows, int count, int sign) {
+    findResultFailures(store, checkedRows, count)
+        .forEach(
+            (position, error) -> {
+              failures.addRow(store, checkedRows[position], sign, error);
+              failureTable.markResultFailed();
+            });
+  }
+
+  private int retainValidRows(RowStore store, int[] readRows, int count) {
+    return failureTable.hasResultFailed()
+        ? FailureSearch.removePositions(readRows, count, findResultFailures(store, readRows, count))
+        : count;
   }
 }

@@ -45,7 +45,7 @@ public final class TemporalFilterOperator extends TableOperator {
     inputColumns = columns;
     transitionColumn = columns.size();
     expiryColumn = weightColumn - 1;
-    expiry = new ExpiryFilter(node.expiry(), context);
+    expiry = new ExpiryFilter(node.input(), node.expiry(), context);
     validFrom = node.validFrom() == null ? null : context.compileExpression(node.validFrom());
   }
 

@@ -125,7 +125,7 @@ final class ResultCursor implements ResultStore.Cursor {
   }
 
   private Batch readRows(RowStore store, int[] rows, int candidateRowCount) {
-    int count = candidateRowCount;
+    int count = result.validRows().retainRows(store, rows, candidateRowCount);
     if (filter != null && count > 0) {
       int[] selected = new int[count];
       count =

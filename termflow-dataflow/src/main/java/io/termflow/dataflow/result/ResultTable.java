@@ -1,6 +1,7 @@
 package io.termflow.dataflow.result;
 
 import io.termflow.core.type.DataType;
+import io.termflow.dataflow.state.RowStore;
 import io.termflow.dataflow.state.StateTable;
 import java.util.List;
 
@@ -17,4 +18,11 @@ public record ResultTable(
     RowReader reader,
     List<DataType> types,
     List<Integer> readerColumns,
-    List<Integer> keyColumns) {}
+    List<Integer> keyColumns,
+    RowFilter validRows) {
+  /** Hides the rows whose output cannot be computed. */
+  public interface RowFilter {
+    /** Compacts {@code rows[0..count)}, and returns the number that remain. */
+    int retainRows(RowStore store, int[] rows, int count);
+  }
+}

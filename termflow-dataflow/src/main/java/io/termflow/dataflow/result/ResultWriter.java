@@ -79,7 +79,8 @@ public final class ResultWriter implements Operator {
             new ColumnReader(ColumnLists.findIndexes(tableColumns, resultColumns), weightColumn),
             resultTypes,
             resultColumns,
-            keys);
+            keys,
+            (_, _, count) -> count);
   }
 
   public ResultTable getResultTable() {

@@ -84,7 +84,9 @@ final class CheckpointChain {
   boolean writeStep() {
     for (; nextTableIndex < tables.size(); nextTableIndex++) {
       TableCheckpoint table = tables.get(nextTableIndex);
-      boolean isResult = table.table.spec.history == TableSpec.History.VERSIONS;
+      boolean isResult =
+          table.table.spec.history == TableSpec.History.VERSIONS
+              || table.table.spec.isResultMetadata;
       if (isResult != isResultChunk || output.getLength() >= TARGET_CHUNK_BYTES) {
         finishChunk();
         isResultChunk = isResult;

@@ -61,7 +61,7 @@ final class ForeignChain {
     if (spec.partitionColumns != null) {
       int[] tasks = Partitioner.assignTasks(batch, spec.partitionColumns, taskCount);
       owned = batch.gather(rows, Partitioner.selectRows(tasks, taskIndex, rows));
-    } else if (writerIndex % taskCount != taskIndex) {
+    } else if (!spec.isResultMetadata && writerIndex % taskCount != taskIndex) {
       return;
     }
     if (spec.keyCount < 0 || spec.isKeyPartial) {

@@ -22,6 +22,7 @@ public final class TableSpec {
   final List<DataType> types;
   int keyCount = -1;
   boolean isKeyPartial;
+  boolean isResultMetadata;
   int immutableCount;
   int derivedWordCount;
   int expiryColumn = -1;
@@ -92,6 +93,15 @@ public final class TableSpec {
 
   public TableSpec setHistory(History newHistory) {
     history = newHistory;
+    return this;
+  }
+
+  /**
+   * Loads the table with the result, and gives every task all of its rows after a change of
+   * parallelism.
+   */
+  public TableSpec setResultMetadata() {
+    isResultMetadata = true;
     return this;
   }
 }

@@ -2,6 +2,8 @@ package io.termflow.dataflow.task;
 
 import io.termflow.core.Checks;
 import io.termflow.core.batch.Batch;
+import io.termflow.dataflow.failure.FailureReport;
+import io.termflow.dataflow.failure.FailureTable;
 import io.termflow.dataflow.operator.OperatorContext;
 import io.termflow.dataflow.result.ResultStore;
 import io.termflow.dataflow.result.VersionedResultStore;
@@ -29,6 +31,7 @@ final class OperatorProgram implements TaskProgram {
   }
 
   private final StateStore state;
+  private final FailureTable failures;
   private final List<BatchQueue> inputs;
   private final int sourceCount;
   private final List<OperatorDriver> drivers;
@@ -41,6 +44,7 @@ final class OperatorProgram implements TaskProgram {
 
   OperatorProgram(
       StateStore state,
+      FailureTable failures,
       List<BatchQueue> inputs,
       int sourceCount,
       List<OperatorDriver> drivers,
@@ -48,6 +52,7 @@ final class OperatorProgram implements TaskProgram {
       Function<ExchangeOutput, TaskProgram> successorFactory) {
     this.successorFactory = successorFactory;
     this.state = state;
+    this.failures = failures;
     this.inputs = inputs;
     this.sourceCount = sourceCount;
     this.drivers = drivers;
@@ -206,6 +211,16 @@ final class OperatorProgram implements TaskProgram {
     checkPhase(Phase.COMPLETE, "takeDelta");
     phase = Phase.IDLE;
     return state.takeDelta();
+  }
+
+  @Override
+  public void recordFailingRows() {
+    failures.startRecording();
+  }
+
+  @Override
+  public FailureReport getFailureReport() {
+    return failures.getReport();
   }
 
   @Override

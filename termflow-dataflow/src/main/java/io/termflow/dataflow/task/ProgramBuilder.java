@@ -2,6 +2,8 @@ package io.termflow.dataflow.task;
 
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.failure.FailureSites;
+import io.termflow.dataflow.failure.FailureTable;
 import io.termflow.dataflow.join.JoinOperator;
 import io.termflow.dataflow.join.TableFunctionOperator;
 import io.termflow.dataflow.operator.ColumnLists;
@@ -40,6 +42,7 @@ final class ProgramBuilder {
   private final int taskCount;
   private final TaskProgram.ExchangeOutput exchangeOutput;
   private final StateStore state;
+  private final FailureSites failures;
   private final List<BatchQueue> inputs = new ArrayList<>();
   private final List<OperatorDriver> drivers = new ArrayList<>();
 
@@ -63,6 +66,7 @@ final class ProgramBuilder {
     this.taskCount = taskCount;
     this.exchangeOutput = exchangeOutput;
     this.state = state;
+    failures = new FailureSites(plan.root(), plan.timeZone(), new FailureTable(state));
     plan.sources().forEach(_ -> inputs.add(new BatchQueue()));
   }
 
@@ -71,8 +75,11 @@ final class ProgramBuilder {
   }
 
   private OperatorProgram createProgram(VersionedResultStore result) {
+    failures.getTable().createTables();
+    drivers.add(new OperatorDriver(failures.getTable(), List.of(), new BatchQueue()));
     return new OperatorProgram(
         state,
+        failures.getTable(),
         inputs,
         plan.sources().size(),
         drivers,
@@ -115,7 +122,7 @@ final class ProgramBuilder {
           addOperator(
               List.of(changes),
               null,
-              context -> StatelessOperators.createProject(context, project, null));
+              context -> StatelessOperators.createProject(context, project));
     }
     ResultWriter writer = new ResultWriter(createContext(new BatchQueue(), null), plan);
     drivers.add(new OperatorDriver(writer, List.of(changes), new BatchQueue()));
@@ -163,8 +170,7 @@ final class ProgramBuilder {
       case PlanNode.Values values -> StatelessOperators.createValues(context, values);
       case PlanNode.Clock _ -> StatelessOperators.createClock(context);
       case PlanNode.Filter filter -> StatelessOperators.createFilter(context, filter);
-      case PlanNode.Project project ->
-          StatelessOperators.createProject(context, project, findGuard(project));
+      case PlanNode.Project project -> StatelessOperators.createProject(context, project);
       case PlanNode.Union union -> StatelessOperators.createUnion(context, union);
       case PlanNode.TemporalFilter filter -> new TemporalFilterOperator(context, filter);
       case PlanNode.Aggregate aggregate ->
@@ -187,6 +193,7 @@ final class ProgramBuilder {
     };
   }
 
+  /** Such a filter need not run, because the failures of expired rows are not recorded. */
   private static PlanNode.@Nullable Filter findGuard(PlanNode.Project project) {
     return project.input() instanceof PlanNode.Filter filter
             && Expressions.containsNow(filter.predicate())
@@ -246,6 +253,7 @@ final class ProgramBuilder {
 
   private OperatorContext createContext(
       BatchQueue output, @Nullable List<Expression> resultColumns) {
-    return new OperatorContext(state, taskIndex, plan.timeZone(), output.batches, resultColumns);
+    return new OperatorContext(
+        state, failures, taskIndex, plan.timeZone(), output.batches, resultColumns);
   }
 }

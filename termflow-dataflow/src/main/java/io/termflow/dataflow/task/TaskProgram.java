@@ -1,6 +1,7 @@
 package io.termflow.dataflow.task;
 
 import io.termflow.core.batch.Batch;
+import io.termflow.dataflow.failure.FailureReport;
 import io.termflow.dataflow.paging.PageSpace;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.result.ResultStore;
@@ -111,6 +112,15 @@ public interface TaskProgram {
 
   /** Returns what changed in the completed epoch, except for its partial deltas. */
   StateDelta takeDelta();
+
+  /**
+   * From now on, a row that makes the plan fail is treated as absent and is recorded, until it is
+   * retracted or expires. Without this call, its error is thrown.
+   */
+  void recordFailingRows();
+
+  /** Returns this task's share of the failing rows of the last completed epoch. */
+  FailureReport getFailureReport();
 
   /** Returns the size of state and result, in memory or spilled. */
   long getStateBytes();

@@ -1,12 +1,15 @@
 package io.termflow.dataflow.window;
 
+import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.LongVectorBuilder;
 import io.termflow.core.batch.Value;
 import io.termflow.core.batch.Vector;
 import io.termflow.core.batch.VectorBuilder;
 import io.termflow.core.type.DataType;
+import io.termflow.dataflow.failure.FailureSite;
 import io.termflow.dataflow.plan.PlanNode;
+import io.termflow.dataflow.plan.WindowCall;
 import io.termflow.dataflow.state.IntList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -23,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class GroupDifference {
   private final PlanNode.Window window;
   private final Batch batch;
+  private final FailureSite failures;
   private final List<DataType> types;
   private final RowOrder peerOrder;
   private final Queue<Group> groups = new ArrayDeque<>();
@@ -31,7 +35,8 @@ final class GroupDifference {
   private LongVectorBuilder weights = new LongVectorBuilder(0);
 
   /** {@code batch} holds the sorted, distinct input rows of all groups that will be added. */
-  GroupDifference(PlanNode.Window window, Batch batch, List<DataType> types) {
+  GroupDifference(PlanNode.Window window, Batch batch, List<DataType> types, FailureSite failures) {
+    this.failures = failures;
     this.window = window;
     this.batch = batch;
     this.types = types;
@@ -60,9 +65,10 @@ final class GroupDifference {
         groups.remove();
       }
     }
-    Batch source = window.isRowPerGroup() ? batch.selectColumns(window.groupKeys()) : batch;
+
     List<Vector> columns =
-        new ArrayList<>(source.gather(outputRows.getArray(), outputRows.size()).columns());
+        new ArrayList<>(
+            selectOutputColumns().gather(outputRows.getArray(), outputRows.size()).columns());
     results.forEach(result -> columns.add(result.build()));
     return new Batch(outputRows.size(), columns, weights.build().values());
   }
@@ -90,17 +96,43 @@ final class GroupDifference {
       boolean hasNew = window.isRowPerGroup() ? newRows.length > 0 : newRow <= oldRow;
       addChange(
           Math.min(oldRow, newRow),
-          hasOld ? oldValues.apply(oldPosition++) : null,
-          hasNew ? newValues.apply(newPosition++) : null);
+          hasOld ? evaluateCalls(oldValues, oldPosition++, oldRow, -1) : null,
+          hasNew ? evaluateCalls(newValues, newPosition++, newRow, 1) : null);
       return !window.isRowPerGroup()
           && (oldPosition < oldRows.length || newPosition < newRows.length);
+    }
+  }
+
+  private Batch selectOutputColumns() {
+    return window.isRowPerGroup() ? batch.selectColumns(window.groupKeys()) : batch;
+  }
+
+  /** Returns null, and records the batch's {@code row} with {@code weight}, if a call fails. */
+  private Value @Nullable [] evaluateCalls(
+      IntFunction<Value[]> evaluator, int position, int row, long weight) {
+    try {
+      return evaluator.apply(position);
+    } catch (TermflowException error) {
+      failures.addRow(selectOutputColumns(), row, weight, error);
+      return null;
+    }
+  }
+
+  /** Only a call that is evaluated on whole groups can fail here, and then fails for each row. */
+  private static IntFunction<Value> prepareCall(WindowCall call, SortedRows rows) {
+    try {
+      return WindowFunctions.createEvaluator(call, rows);
+    } catch (TermflowException error) {
+      return _ -> {
+        throw error;
+      };
     }
   }
 
   private IntFunction<Value[]> createEvaluator(int[] batchRows) {
     SortedRows rows = new SortedRows(batch, types, window.order(), peerOrder, batchRows);
     List<IntFunction<Value>> calls =
-        window.calls().stream().map(call -> WindowFunctions.createEvaluator(call, rows)).toList();
+        window.calls().stream().map(call -> prepareCall(call, rows)).toList();
     return position -> {
       Value[] values = new Value[calls.size()];
       for (int call = 0; call < values.length; call++) {

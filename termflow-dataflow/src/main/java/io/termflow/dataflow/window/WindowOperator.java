@@ -4,6 +4,7 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.type.DataType;
+import io.termflow.dataflow.failure.FailureSite;
 import io.termflow.dataflow.join.KeyedRows;
 import io.termflow.dataflow.operator.Operator;
 import io.termflow.dataflow.operator.OperatorContext;
@@ -30,6 +31,7 @@ public final class WindowOperator implements Operator {
   private final List<DataType> inputTypes;
   private final KeyedRows input;
   private final GroupSlicer slicer;
+  private final FailureSite failures;
   private final int[] rows = new int[Batch.TARGET_ROW_COUNT];
   private final int[] firstRows = new int[Batch.TARGET_ROW_COUNT];
 
@@ -45,6 +47,7 @@ public final class WindowOperator implements Operator {
   public WindowOperator(OperatorContext context, PlanNode.Window window) {
     this.context = context;
     this.window = window;
+    failures = context.failures().createGroupSite(window);
     inputTypes = window.input().getOutputTypes();
     input =
         new KeyedRows(
@@ -124,7 +127,10 @@ public final class WindowOperator implements Operator {
     }
     GroupDifference difference =
         new GroupDifference(
-            window, input.gatherRows(storedRows.getArray(), storedRows.size()), inputTypes);
+            window,
+            input.gatherRows(storedRows.getArray(), storedRows.size()),
+            inputTypes,
+            failures);
     for (int slice = 0, start = 0; slice < sliceEnds.size(); start = sliceEnds.get(slice++)) {
       int end = sliceEnds.get(slice);
       difference.addGroup(

@@ -7,6 +7,8 @@ import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.failure.FailureSites;
+import io.termflow.dataflow.failure.FailureTable;
 import io.termflow.dataflow.operator.OperatorContext;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.JoinKind;
@@ -69,10 +71,11 @@ class JoinOperatorTest {
   @Test
   void rareDuplicatesOfAppendOnlyInputsAreMerged() {
     StateStore state = new StateStore(0, 1);
+    PlanNode scan = new PlanNode.Scan(0, TYPES);
     KeyedRows rows =
         new KeyedRows(
-            new OperatorContext(state, 0, "UTC", output, null),
-            new PlanNode.JoinInput(new PlanNode.Scan(0, TYPES), List.of(0), null, List.of(0), true),
+            createContext(state, scan),
+            new PlanNode.JoinInput(scan, List.of(0), null, List.of(0), true),
             false);
     for (int start = 0; start < 20_000; start += 1000) {
       rows.addChanges(
@@ -99,10 +102,8 @@ class JoinOperatorTest {
       result.clear();
       Random random = new Random(1);
       StateStore state = new StateStore(0, 1);
-      JoinOperator join =
-          new JoinOperator(
-              new OperatorContext(state, 0, "UTC", output, null),
-              new PlanNode.Join(kind, input, input, List.of(false), null));
+      PlanNode.Join node = new PlanNode.Join(kind, input, input, List.of(false), null);
+      JoinOperator join = new JoinOperator(createContext(state, node), node);
       List<List<List<Value>>> sides = List.of(new ArrayList<>(), new ArrayList<>());
       for (long second = 1; second <= 25; second++) {
         long timeMicros = second * 1_000_000;
@@ -227,10 +228,15 @@ class JoinOperatorTest {
             DataType.BOOLEAN,
             new Expression.Column(1, DataType.BIGINT),
             new Expression.Column(3, DataType.BIGINT));
-    return new JoinOperator(
-        new OperatorContext(new StateStore(0, 1), 0, "UTC", output, null),
+    PlanNode.Join node =
         new PlanNode.Join(
-            kind, input, input, List.of(areNullsEqual), hasResidual ? residual : null));
+            kind, input, input, List.of(areNullsEqual), hasResidual ? residual : null);
+    return new JoinOperator(createContext(new StateStore(0, 1), node), node);
+  }
+
+  private OperatorContext createContext(StateStore state, PlanNode root) {
+    return new OperatorContext(
+        state, new FailureSites(root, "UTC", new FailureTable(state)), 0, "UTC", output, null);
   }
 
   /** Applies the output to {@code result}, and returns the distinct emitted rows. */

@@ -39,7 +39,8 @@ public sealed interface BackupRecord {
       boolean isMaterialized,
       @Added long id,
       @Added List<InputBinding> inputBindings,
-      @Added List<Relation.Index> indexes)
+      @Added List<Relation.Index> indexes,
+      @Added boolean skipsFailingRows)
       implements BackupRecord {}
 
   @StoredName("SavedRole")

@@ -154,7 +154,8 @@ final class BackupExecutor {
                 view.isMaterialized(),
                 relation.id(),
                 view.inputBindings(),
-                relation instanceof Relation.View indexed ? indexed.indexes() : List.of()));
+                relation instanceof Relation.View indexed ? indexed.indexes() : List.of(),
+                relation instanceof Relation.View materialized && materialized.skipsFailingRows()));
       }
     }
   }

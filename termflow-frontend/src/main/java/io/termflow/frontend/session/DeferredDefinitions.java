@@ -29,7 +29,10 @@ final class DeferredDefinitions {
       case BoundStatement.DropRelations drop -> "DROP " + drop.kind().getKeywords();
       case BoundStatement.AlterSchema alter -> alter.commandTag();
       case BoundStatement.SetRetention _ -> "ALTER TABLE";
-      case BoundStatement.SetParallelism _, BoundStatement.ResetView _ -> "ALTER MATERIALIZED VIEW";
+      case BoundStatement.SetParallelism _,
+          BoundStatement.SetErrorPolicy _,
+          BoundStatement.ResetView _ ->
+          "ALTER MATERIALIZED VIEW";
       default -> null;
     };
   }

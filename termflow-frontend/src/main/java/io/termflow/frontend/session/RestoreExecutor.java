@@ -241,7 +241,10 @@ final class RestoreExecutor {
                 bindings)
             .createRelation(SessionCatalog.createForRestore(getCatalog(), session.getSettings()));
     if (view instanceof Relation.View materialized) {
-      view = materialized.withSchema(view.name(), view.columns(), saved.indexes());
+      view =
+          materialized
+              .withSchema(view.name(), view.columns(), saved.indexes())
+              .withErrorPolicy(saved.skipsFailingRows());
     }
     if (!view.columns().equals(saved.columns())) {
       throw new TermflowException(

@@ -1,5 +1,6 @@
 package io.termflow.frontend.session;
 
+import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.message.CatalogMessage.ResetView;
 import io.termflow.protocol.message.CatalogMessage.SetParallelism;
 import io.termflow.protocol.message.CatalogMessage.SetRetention;
@@ -65,6 +66,11 @@ final class StatementDispatcher {
               .applyChange(
                   "ALTER MATERIALIZED VIEW",
                   new SetParallelism(alter.view().id(), alter.parallelism()));
+      case BoundStatement.SetErrorPolicy alter ->
+          new CatalogExecutor(execution)
+              .applyChange(
+                  "ALTER MATERIALIZED VIEW",
+                  new CatalogMessage.SetErrorPolicy(alter.view().id(), alter.skipsFailingRows()));
       case BoundStatement.ResetView reset ->
           new CatalogExecutor(execution)
               .applyChange("ALTER MATERIALIZED VIEW", new ResetView(reset.view().id()));

@@ -195,9 +195,13 @@ final class ViewReplacement {
               .getOrDefault(inputId, InputBinding.fromRelation(input))
               .mapColumns(replacement.id(), position -> mapPosition(input, position, replacement)));
     }
-    return ViewDefinition.fromView(view)
-        .withInputBindings(List.copyOf(bindings.values()))
-        .createRelation(names);
+    Relation rebound =
+        ViewDefinition.fromView(view)
+            .withInputBindings(List.copyOf(bindings.values()))
+            .createRelation(names);
+    return view instanceof Relation.View original
+        ? ((Relation.View) rebound).withErrorPolicy(original.skipsFailingRows())
+        : rebound;
   }
 
   private void awaitReplacements() {

@@ -90,6 +90,11 @@ final class ClusterTables {
               ClusterTables::listViewUsage),
           define(
               SCHEMA,
+              "failed_rows",
+              "view_name, sqlstate, error, failed_row, row_count bigint, view_row_count bigint",
+              ClusterTables::listFailedRows),
+          define(
+              SCHEMA,
               "roles",
               "role_name, access_level, can_login boolean, has_password boolean",
               snapshot ->
@@ -199,5 +204,23 @@ final class ClusterTables {
                     progress.status().views().get(index).name(),
                     Math.round(1000 * progress.views().get(index).busyCores()),
                     progress.status().views().get(index).stateBytes()));
+  }
+
+  private static Stream<List<?>> listFailedRows(SystemSnapshot snapshot) {
+    ClusterProgress progress = snapshot.getProgress();
+    return IntStream.range(0, progress.views().size())
+        .boxed()
+        .flatMap(
+            index ->
+                progress.views().get(index).failedRows().stream()
+                    .map(
+                        row ->
+                            createRow(
+                                progress.status().views().get(index).name(),
+                                row.sqlState().getCode(),
+                                row.message(),
+                                row.text(),
+                                row.rowCount(),
+                                row.totalRowCount())));
   }
 }

@@ -57,7 +57,7 @@ final class BackupFormatTest {
                 1, Batch.fromRows(List.of(DataType.TEXT), List.of(List.of(Value.of("GAP"))))),
             new BackupRecord.SavedProducers(List.of(new ProducerPosition(1, "loader", 7, 2))),
             new BackupRecord.SavedView(
-                "notes", columns, "TABLE events", "Z", true, 1, List.of(), List.of()),
+                "notes", columns, "TABLE events", "Z", true, 1, List.of(), List.of(), true),
             new BackupRecord.SavedRole(
                 new SqlRole(
                     1,

@@ -28,6 +28,7 @@ import io.termflow.protocol.message.StatusMessage.ViewProgress;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.NodeConfig;
+import io.termflow.sql.binder.ViewDefinition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -137,7 +138,8 @@ final class StormProbe implements ClusterProbe {
               id == STALLED_VIEW_ID
                   ? new OpenBarrier(501, NOW_MICROS - 19_000_000, List.of(0, 1))
                   : null,
-              null));
+              null,
+              List.of()));
       if (isReset) {
         long startMicros = NOW_MICROS - 10_000_000 + worker * 1000L;
         resets.add(

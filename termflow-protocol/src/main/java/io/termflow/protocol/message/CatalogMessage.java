@@ -49,6 +49,9 @@ public sealed interface CatalogMessage extends Message {
   @StoredName("SetParallelism")
   record SetParallelism(long viewId, int parallelism) implements CatalogChange {}
 
+  @StoredName("SetErrorPolicy")
+  record SetErrorPolicy(long viewId, boolean skipsFailingRows) implements CatalogChange {}
+
   /** Starts a new term, also for a suspended view. */
   @StoredName("ResetView")
   record ResetView(long viewId) implements CatalogChange {}

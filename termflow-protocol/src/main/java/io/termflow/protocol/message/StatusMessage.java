@@ -1,5 +1,6 @@
 package io.termflow.protocol.message;
 
+import io.termflow.dataflow.failure.RowDescriber;
 import io.termflow.protocol.runtime.Disk;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +34,8 @@ public sealed interface StatusMessage extends Message {
       double busyCores,
       Map<Long, Long> committedOffsets,
       @Nullable OpenBarrier barrier,
-      @Nullable String laggingInput) {}
+      @Nullable String laggingInput,
+      List<RowDescriber.Description> failedRows) {}
 
   /** The oldest uncommitted epoch; {@code pendingTasks} have not acknowledged it. */
   record OpenBarrier(long epoch, long startMicros, List<Integer> pendingTasks) {}

@@ -1,6 +1,7 @@
 package io.termflow.protocol.message;
 
 import io.termflow.core.SqlState;
+import io.termflow.dataflow.failure.FailureReport;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.CommittedEpoch;
@@ -107,7 +108,8 @@ public sealed interface TaskMessage extends Message {
       Checkpoint checkpoint,
       long busyMicros,
       long deltaBytes,
-      boolean hasBacklog)
+      boolean hasBacklog,
+      FailureReport failures)
       implements TaskMessage {}
 
   /**

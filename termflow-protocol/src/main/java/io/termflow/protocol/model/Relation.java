@@ -173,6 +173,7 @@ public sealed interface Relation {
    * @param query the text of its SELECT
    * @param dependencyIds the relations that {@code query} names, also through plain views. A
    *     restore needs them even if {@code plan} does not scan them.
+   * @param skipsFailingRows whether readers receive epochs with failing rows, without those rows
    */
   @StoredName("View")
   record View(
@@ -184,14 +185,15 @@ public sealed interface Relation {
       List<Long> dependencyIds,
       @Added List<InputBinding> inputBindings,
       @Added List<Index> indexes,
-      @Added @Nullable Predecessor predecessor)
+      @Added @Nullable Predecessor predecessor,
+      @Added boolean skipsFailingRows)
       implements Relation {
     public static final int MAX_PARALLELISM = 1024;
 
     /** A materialized view that depends only on the sources of {@code plan}. */
     public View(
         long id, String name, List<ColumnDefinition> columns, String query, DataflowPlan plan) {
-      this(id, name, columns, query, plan, List.of(), List.of(), List.of(), null);
+      this(id, name, columns, query, plan, List.of(), List.of(), List.of(), null, false);
     }
 
     /** Returns whether {@code plan} scans the relation itself, and not only through other views. */
@@ -201,7 +203,16 @@ public sealed interface Relation {
 
     public View withId(long newId) {
       return new View(
-          newId, name, columns, query, plan, dependencyIds, inputBindings, indexes, predecessor);
+          newId,
+          name,
+          columns,
+          query,
+          plan,
+          dependencyIds,
+          inputBindings,
+          indexes,
+          predecessor,
+          skipsFailingRows);
     }
 
     public View withSchema(
@@ -215,22 +226,64 @@ public sealed interface Relation {
           dependencyIds,
           inputBindings,
           newIndexes,
-          predecessor);
+          predecessor,
+          skipsFailingRows);
     }
 
     public View withPlan(DataflowPlan newPlan) {
       return new View(
-          id, name, columns, query, newPlan, dependencyIds, inputBindings, indexes, predecessor);
+          id,
+          name,
+          columns,
+          query,
+          newPlan,
+          dependencyIds,
+          inputBindings,
+          indexes,
+          predecessor,
+          skipsFailingRows);
     }
 
     public View withInputBindings(List<InputBinding> bindings) {
       return new View(
-          id, name, columns, query, plan, dependencyIds, bindings, indexes, predecessor);
+          id,
+          name,
+          columns,
+          query,
+          plan,
+          dependencyIds,
+          bindings,
+          indexes,
+          predecessor,
+          skipsFailingRows);
+    }
+
+    public View withErrorPolicy(boolean shouldSkip) {
+      return new View(
+          id,
+          name,
+          columns,
+          query,
+          plan,
+          dependencyIds,
+          inputBindings,
+          indexes,
+          predecessor,
+          shouldSkip);
     }
 
     public View withPredecessor(Predecessor replaced) {
       return new View(
-          id, name, columns, query, plan, dependencyIds, inputBindings, indexes, replaced);
+          id,
+          name,
+          columns,
+          query,
+          plan,
+          dependencyIds,
+          inputBindings,
+          indexes,
+          replaced,
+          skipsFailingRows);
     }
 
     /** Returns what clients see added to each epoch number, which therefore never decreases. */

@@ -50,6 +50,7 @@ public sealed interface BoundStatement {
       Query query,
       String queryText,
       int parallelism,
+      boolean skipsFailingRows,
       boolean isIfNotExists,
       List<Long> dependencyIds,
       Relation.@Nullable View replaced,
@@ -58,7 +59,16 @@ public sealed interface BoundStatement {
     /** Returns the catalog's entry, with id 0. */
     public Relation.View createRelation(DataflowPlan plan) {
       return new Relation.View(
-          0, name, getColumns(), queryText, plan, dependencyIds, List.of(), List.of(), null);
+          0,
+          name,
+          getColumns(),
+          queryText,
+          plan,
+          dependencyIds,
+          List.of(),
+          List.of(),
+          null,
+          skipsFailingRows);
     }
 
     public List<Relation.ColumnDefinition> getColumns() {
@@ -86,6 +96,8 @@ public sealed interface BoundStatement {
   record AlterSchema(
       String commandTag, Relation relation, List<Relation> droppedViews, List<String> notices)
       implements BoundStatement {}
+
+  record SetErrorPolicy(Relation.View view, boolean skipsFailingRows) implements BoundStatement {}
 
   record ResetView(Relation.View view) implements BoundStatement {}
 

@@ -98,6 +98,7 @@ final class DefinitionBinder {
     }
     Options options = createOptions(create.options());
     int parallelism = options.takeCount("parallelism", Relation.View.MAX_PARALLELISM, 0);
+    boolean skipsFailingRows = parseErrorPolicy(options.takeText("on_error"));
     boolean allowsRemovedRows = options.takeBoolean("allow_removed_rows");
     if (create.isReplace() && create.isIfNotExists()) {
       throw createSyntaxError("OR REPLACE cannot be combined with IF NOT EXISTS");
@@ -110,6 +111,7 @@ final class DefinitionBinder {
         query,
         create.queryText(),
         parallelism,
+        skipsFailingRows,
         create.isIfNotExists(),
         context.getDependencyIds(),
         isReplacing ? getView(create.name()) : null,
@@ -181,6 +183,15 @@ final class DefinitionBinder {
       throw createSyntaxError("ALTER TABLE ... RESET requires a list of options");
     }
     Options options = createOptions(alter.options());
+    if (relation instanceof Relation.View view
+        && alter.options().stream().anyMatch(option -> option.name().equals("on_error"))) {
+      if (alter.options().size() > 1) {
+        throw TermflowException.createUnsupported(
+            "changing \"on_error\" together with another option");
+      }
+      return new BoundStatement.SetErrorPolicy(
+          view, !alter.isReset() && parseErrorPolicy(options.takeText("on_error")));
+    }
     if (alter.isReset()) {
       options.takeList(alter.isView() ? "parallelism" : "retention");
     }
@@ -329,5 +340,17 @@ final class DefinitionBinder {
 
   private static Options createOptions(List<StatementNode.Option> options) {
     return new Options(options, SqlState.INVALID_PARAMETER_VALUE);
+  }
+
+  /** Returns whether the value of the option on_error, if any, skips failing rows. */
+  private static boolean parseErrorPolicy(@Nullable String text) {
+    if (text != null && !text.equalsIgnoreCase("skip") && !text.equalsIgnoreCase("suspend")) {
+      throw new TermflowException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "invalid value "
+              + quoteName(text)
+              + " for option \"on_error\": expected \"suspend\" or \"skip\"");
+    }
+    return "skip".equalsIgnoreCase(text);
   }
 }

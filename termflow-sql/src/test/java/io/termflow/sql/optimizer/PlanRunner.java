@@ -7,6 +7,7 @@ import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.ExpressionCompiler;
+import io.termflow.dataflow.failure.FailureReport;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.dataflow.result.ResultStore;
@@ -35,6 +36,7 @@ final class PlanRunner {
   private List<Task> tasks = List.of();
   private long epoch;
   private boolean hasOwnChain;
+  private boolean recordsFailingRows;
   private long timeMicros;
 
   private final class Task implements TaskProgram.ExchangeOutput {
@@ -188,6 +190,9 @@ final class PlanRunner {
 
   private void runSteps(long newTimeMicros, int stepLimit) {
     for (Task task : tasks) {
+      if (recordsFailingRows) {
+        task.program.recordFailingRows();
+      }
       task.program.beginEpoch(epoch + 1, newTimeMicros);
       Arrays.setAll(
           task.missingBarrierCounts, input -> input < plan.sources().size() ? 0 : tasks.size());
@@ -263,5 +268,13 @@ final class PlanRunner {
             .add(batch.selectColumns(source.scan().columns()));
       }
     }
+  }
+
+  /** Runs an epoch in which rows may fail, and returns those that fail at its end. */
+  FailureReport runFailingEpoch(long newTimeMicros) {
+    recordsFailingRows = true;
+    runEpoch(newTimeMicros);
+    return FailureReport.mergeReports(
+        tasks.stream().map(task -> task.program.getFailureReport()).toList());
   }
 }

@@ -71,7 +71,10 @@ final class CommitObserver implements ConsensusGroup.Factory {
       }
       switch (change) {
         case Change.CommitEpoch commit ->
-            history.addCommit(commit.viewId(), state.findView(commit.viewId()).committed());
+            history.addCommit(
+                commit.viewId(),
+                state.findView(commit.viewId()).committed(),
+                commit.failedRow() != null);
         case Change.AddHolder addition ->
             history
                 .getHolderChanges()

@@ -1,14 +1,17 @@
 package io.termflow.testkit.simulation;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.coordinator.CoordinatorNode;
 import io.termflow.log.LogNode;
 import io.termflow.protocol.message.CatalogMessage.CreateRelation;
 import io.termflow.protocol.message.CatalogMessage.HoldChannels;
+import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.message.MembershipMessage.GetClusterStatus;
 import io.termflow.protocol.message.MembershipMessage.ViewStatus;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.runtime.NodeConfig.Role;
 import io.termflow.simulation.SimulatedCluster;
 import io.termflow.simulation.SimulatedMachine;
@@ -181,5 +184,29 @@ final class CommonCutTest {
       List.of("recent", "totals", "labelled").forEach(name -> checkStalenessBelow(name, 700));
     }
     cluster.getNetwork().healPartitions();
+  }
+
+  @Test
+  void diamondResumesWhenTheFailingRowOfOneSideIsCorrected() {
+    client.createView(Workload.RATIO_DIAMOND_SHAPE, 2, view -> views.put("diamond", view));
+    cluster.runFor(3000);
+    client.writeLabel(new WriteId("poison", 1), 50, Workload.POISON_VALUE, () -> {});
+    cluster.runFor(2000);
+    long lastGoodEpoch = getStatus("ratios").committedEpoch();
+    coordinator.killProcess();
+    CoordinatorNode.start(coordinator.startProcess(), observer);
+    // Holders delete the chunks of an epoch that nothing retains within this time.
+    cluster.runFor(60_000);
+    ViewStatus suspended = getStatus("ratios");
+    assertEquals(
+        List.of(
+            ViewState.SUSPENDED,
+            lastGoodEpoch,
+            "division by zero, in row (k, label)=(50, 1000) of labels"),
+        List.of(suspended.state(), suspended.committedEpoch(), suspended.lastError()));
+    assertTrue(getStatus("diamond").lastError().endsWith(suspended.lastError()));
+    checkStalenessBelow("top", 600);
+    client.readView(views.get("diamond"), 0);
+    client.writeLabel(new WriteId("poison", 2), 50, 1L, () -> {});
   }
 }

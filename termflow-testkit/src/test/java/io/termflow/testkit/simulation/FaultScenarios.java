@@ -261,14 +261,14 @@ final class FaultScenarios {
   }
 
   private void checkViewsCommit(List<Long> expectedTerms) {
-    List<ViewStatus> before = listViews();
+    List<Long> before = listViews().stream().map(history::getProgressEpoch).toList();
     cluster.runFor(2000);
     List<ViewStatus> after = listViews();
     assertEquals(
         expectedTerms, after.stream().map(ViewStatus::term).toList(), "P5: a needless reset");
     for (int index = 0; index < after.size(); index++) {
       assertTrue(
-          after.get(index).committedEpoch() > before.get(index).committedEpoch(),
+          history.getProgressEpoch(after.get(index)) > before.get(index),
           "P5: a view stopped committing: " + after.get(index));
     }
   }

@@ -7,6 +7,7 @@ import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Value;
 import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.protocol.message.LogMessage.WriteResult;
+import io.termflow.protocol.message.MembershipMessage;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
@@ -43,6 +44,11 @@ final class History {
 
   private record Read(View view, CommittedEpoch epoch, List<List<Long>> rows) {}
 
+  private record Commit(CommittedEpoch epoch, boolean hasFailingRows) {}
+
+  /** By view, the first and last commit of each run of epochs with, or without, failing rows. */
+  private final Map<Long, List<Commit>> failureBoundaries = new HashMap<>();
+
   private final List<Write> writes = new ArrayList<>();
   private final List<Read> reads = new ArrayList<>();
   private final HolderChanges holderChanges = new HolderChanges();
@@ -57,7 +63,14 @@ final class History {
     upstreamCommits.put(viewId, new HashMap<>());
   }
 
-  void addCommit(long viewId, CommittedEpoch epoch) {
+  void addCommit(long viewId, CommittedEpoch epoch, boolean hasFailingRows) {
+    List<Commit> commits = failureBoundaries.computeIfAbsent(viewId, _ -> new ArrayList<>());
+    if (commits.size() > 1
+        && commits.subList(commits.size() - 2, commits.size()).stream()
+            .allMatch(commit -> commit.hasFailingRows() == hasFailingRows)) {
+      commits.removeLast();
+    }
+    commits.add(new Commit(epoch, hasFailingRows));
     for (PartitionRange range : epoch.offsets()) {
       CommittedEpoch upstream = findUpstreamEpoch(range);
       assertTrue(
@@ -185,11 +198,27 @@ final class History {
       }
     }
     epochsByView.values().forEach(this::checkPositions);
+    reads.stream().map(Read::view).distinct().forEach(this::checkFailures);
     for (Read read : reads) {
       assertEquals(
           countRows(read.view().shape().model().apply(getInput(read.epoch()))),
           countRows(read.rows().stream()),
           () -> "P1: " + read.view().definition().query() + " at " + read.epoch());
+    }
+  }
+
+  private void checkFailures(View view) {
+    for (Commit commit : failureBoundaries.getOrDefault(view.id(), List.of())) {
+      boolean doesModelFail = false;
+      try {
+        var _ = countRows(view.shape().model().apply(getInput(commit.epoch())));
+      } catch (ArithmeticException _) {
+        doesModelFail = true;
+      }
+      assertEquals(
+          doesModelFail,
+          commit.hasFailingRows(),
+          () -> "failing rows of " + view.definition().query() + " at " + commit.epoch());
     }
   }
 
@@ -247,5 +276,16 @@ final class History {
 
   private static Map<List<Long>, Long> countRows(Stream<List<Long>> rows) {
     return rows.collect(Collectors.groupingBy(row -> row, Collectors.counting()));
+  }
+
+  /**
+   * Returns the epoch in {@code status}, or the later one that a view with failing rows has
+   * committed.
+   */
+  long getProgressEpoch(MembershipMessage.ViewStatus status) {
+    List<Commit> commits = failureBoundaries.get(status.viewId());
+    return commits != null && commits.getLast().hasFailingRows()
+        ? commits.getLast().epoch().epoch()
+        : status.committedEpoch();
   }
 }

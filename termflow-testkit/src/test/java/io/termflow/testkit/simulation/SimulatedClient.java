@@ -192,6 +192,15 @@ final class SimulatedClient {
   void writeLabels(long sequence, int keyCount) {
     long key = loop.getRandom().nextInt(Math.min(keyCount, 12));
     Long label = loop.getRandom().nextInt(4) == 0 ? null : (Long) loop.getRandom().nextLong(4);
+    writeLabel(
+        new WriteId("labels", sequence),
+        key,
+        label,
+        () -> scheduleNext(600, () -> writeLabels(sequence + 1, keyCount)));
+  }
+
+  /** A null {@code label} deletes the key. */
+  void writeLabel(WriteId writeId, long key, Long label, Runnable onAcknowledged) {
     Expression.Column keyColumn = new Expression.Column(0, DataType.BIGINT);
     Mutation mutation =
         label == null
@@ -210,10 +219,10 @@ final class SimulatedClient {
                     List.of(keyColumn, new Expression.Column(3, DataType.BIGINT)), null),
                 "UTC");
     runOperation(
-        () -> log.write(Workload.LABELS, mutation, new WriteId("labels", sequence)),
+        () -> log.write(Workload.LABELS, mutation, writeId),
         result -> {
           history.addWrite(new History.Write(Workload.LABELS.id(), result, List.of(), key, label));
-          scheduleNext(600, () -> writeLabels(sequence + 1, keyCount));
+          onAcknowledged.run();
         });
   }
 

@@ -249,8 +249,9 @@ final class Simulation {
 
   private void checkIsolation(FaultInjector faults) {
     List<ViewStatus> before = getStatus().views();
+    long[] epochs = before.stream().mapToLong(history::getProgressEpoch).toArray();
     faults.injectContainedFault();
-    long[] epochs = new long[before.size()];
+
     long[] commitTimesMillis = new long[before.size()];
     Arrays.fill(commitTimesMillis, cluster.getTimeMicros() / 1000);
     for (long endMicros = cluster.getTimeMicros() + 8_000_000;
@@ -273,8 +274,8 @@ final class Simulation {
                       + " ms: "
                       + view);
         }
-        if (view.committedEpoch() > Math.max(epochs[index], before.get(index).committedEpoch())) {
-          epochs[index] = view.committedEpoch();
+        if (history.getProgressEpoch(view) > epochs[index]) {
+          epochs[index] = history.getProgressEpoch(view);
           commitTimesMillis[index] = nowMillis;
         }
       }

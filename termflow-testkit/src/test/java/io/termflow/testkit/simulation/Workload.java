@@ -70,6 +70,17 @@ final class Workload {
                   .stream()
                   .map(group -> List.of(group.getKey(), group.getValue())));
 
+  /** Fails while key 0 has an even label. */
+  static final Shape CORRECTABLE_SHAPE =
+      createShape(
+          "SELECT k, 100 / (k + label % 2) AS ratio FROM labels",
+          true,
+          input ->
+              input.labels().entrySet().stream()
+                  .map(
+                      entry ->
+                          List.of(entry.getKey(), 100 / (entry.getKey() + entry.getValue() % 2))));
+
   static final List<Shape> SHAPES =
       List.of(
           PADDED_SHAPE,
@@ -145,7 +156,20 @@ final class Workload {
                                           0,
                                           0)),
                           Event::key)
-                      .map(group -> List.of(group.getKey(), group.getValue().getSum()))));
+                      .map(group -> List.of(group.getKey(), group.getValue().getSum()))),
+          CORRECTABLE_SHAPE,
+          createShape(
+              "SELECT k, 1000 / (count(*) - 5) FROM events WHERE t > now() - INTERVAL '3 seconds' AND 100 / (k + v) >= 0 GROUP BY k",
+              true,
+              input ->
+                  summarize(
+                          input
+                              .getRecentEvents()
+                              .filter(event -> 100 / (event.key() + event.value()) >= 0),
+                          Event::key)
+                      .map(
+                          group ->
+                              List.of(group.getKey(), 1000 / (group.getValue().getCount() - 5)))));
 
   private static final Shape RECENT =
       addUpstreamShape("recent", findShape("max(v) FROM events WHERE"));
@@ -185,6 +209,25 @@ final class Workload {
               "SELECT k, totals.count - recent.count AS count FROM totals JOIN recent USING (k)",
               false,
               input -> subtractValues(input.getPairs(TOTALS), input.getPairs(RECENT))));
+
+  private static final Shape RATIOS =
+      addUpstreamShape(
+          "ratios",
+          createShape(
+              "SELECT k, 5000 / (1000 - label) AS ratio FROM labels",
+              false,
+              input ->
+                  input.labels().entrySet().stream()
+                      .map(
+                          entry ->
+                              List.of(entry.getKey(), 5000 / (POISON_VALUE - entry.getValue())))));
+
+  /** One side fails while a label is {@link #POISON_VALUE}. */
+  static final Shape RATIO_DIAMOND_SHAPE =
+      createShape(
+          "SELECT k, total - ratio FROM labelled JOIN ratios USING (k)",
+          false,
+          input -> subtractValues(input.getPairs(LABELLED), input.getPairs(RATIOS)));
 
   static final Shape NESTED_DIAMOND_SHAPE =
       createShape(

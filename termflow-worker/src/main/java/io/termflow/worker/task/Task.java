@@ -2,6 +2,7 @@ package io.termflow.worker.task;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.dataflow.failure.FailureReport;
 import io.termflow.dataflow.state.StateDelta;
 import io.termflow.dataflow.task.TaskProgram;
 import io.termflow.protocol.message.StatusMessage.AwaitedExchange;
@@ -322,6 +323,7 @@ final class Task implements Scheduler.Job {
       return beginEpoch();
     }
     TaskProgram program = state.getProgram();
+    program.recordFailingRows();
     if (program.isEpochComplete()) {
       finishEpoch(barrier);
       return true;
@@ -364,6 +366,7 @@ final class Task implements Scheduler.Job {
     List<PartitionRange> offsets = sources.getOffsets();
     viewSources.collectOffsets(offsets);
     boolean hasBacklog = sources.hasBacklog();
+    FailureReport failures = program.getFailureReport();
     long deltaBytes = partialDeltaBytes + delta.countBytes();
     partialDeltaBytes = 0;
     long epochBusyMicros = busyMicros;
@@ -381,7 +384,8 @@ final class Task implements Scheduler.Job {
                   checkpoint,
                   epochBusyMicros,
                   deltaBytes,
-                  hasBacklog);
+                  hasBacklog,
+                  failures);
           timeline.recordAcknowledgement(acknowledgement);
           if (!hasBacklog) {
             memory.recordCatchUp();

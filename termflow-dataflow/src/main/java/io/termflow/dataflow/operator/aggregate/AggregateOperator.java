@@ -148,8 +148,8 @@ public final class AggregateOperator extends TableOperator {
   }
 
   @Override
-  protected void checkOutput(int count) {
-    layout.outputs.forEach(accumulator -> accumulator.checkOutput(table, rows, count));
+  protected void checkOutput(RowStore store, int[] checkedRows, int count) {
+    layout.outputs.forEach(accumulator -> accumulator.checkOutput(store, checkedRows, count));
   }
 
   private void deleteGroups(int count) {

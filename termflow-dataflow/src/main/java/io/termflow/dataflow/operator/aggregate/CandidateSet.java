@@ -1,11 +1,12 @@
 package io.termflow.dataflow.operator.aggregate;
 
-import io.termflow.core.batch.Batch;
+import io.termflow.core.TermflowException;
 import io.termflow.core.batch.BytesVector;
 import io.termflow.core.batch.LongVector;
 import io.termflow.core.batch.Vector;
-import io.termflow.dataflow.operator.ColumnLists;
+import io.termflow.dataflow.failure.FailureSearch;
 import io.termflow.dataflow.operator.OperatorContext;
+import io.termflow.dataflow.operator.OutputFailures;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.plan.SortKey;
 import io.termflow.dataflow.state.RowStore;
@@ -31,11 +32,11 @@ final class CandidateSet {
     UPDATE_FLAGS
   }
 
-  private final OperatorContext context;
   private final PlanNode.TopCandidates node;
   private final AggregateLayout layout;
   private final StateTable table;
   private final int flagColumn;
+  private final OutputFailures failures;
   private final ValueOrder order;
   private long threshold = Long.MIN_VALUE;
 
@@ -60,11 +61,12 @@ final class CandidateSet {
       PlanNode.TopCandidates node,
       AggregateLayout layout,
       StateTable table) {
-    this.context = context;
+
     this.node = node;
     this.layout = layout;
     this.table = table;
     flagColumn = layout.types.size();
+    failures = new OutputFailures(context, node.input(), layout);
     order = ValueOrder.of(node.getOutputTypes().get(node.key().column()));
   }
 
@@ -159,9 +161,7 @@ final class CandidateSet {
         rows[count++] = row;
       }
     }
-    Batch changes =
-        layout.readRows(ColumnLists.createRange(node.getOutputTypes().size()), table, rows, count);
-    context.emitBatch(new Batch(count, changes.columns(), weights));
+    failures.emitRows(table, rows, count, weights);
   }
 
   private void setFlag(int row, boolean isCandidate) {
@@ -174,6 +174,26 @@ final class CandidateSet {
 
   /** A group with a greater rank precedes in the order; equal ranks say nothing. */
   private long[] computeRanks(int[] rows, int count) {
+    try {
+      return readRanks(rows, count);
+    } catch (TermflowException _) {
+      // A group whose key fails becomes a candidate, so that emitting it records the failure.
+      long[] ranks = new long[count];
+      Arrays.fill(ranks, Long.MAX_VALUE);
+      FailureSearch.findFailures(
+          count,
+          (start, end) ->
+              System.arraycopy(
+                  readRanks(Arrays.copyOfRange(rows, start, end), end - start),
+                  0,
+                  ranks,
+                  start,
+                  end - start));
+      return ranks;
+    }
+  }
+
+  private long[] readRanks(int[] rows, int count) {
     SortKey key = node.key();
     Vector vector = layout.readColumn(key.column(), table, rows, count);
     long mask = key.isDescending() ? 0 : -1;

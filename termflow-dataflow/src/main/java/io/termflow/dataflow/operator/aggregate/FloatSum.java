@@ -11,6 +11,9 @@ import java.util.List;
 
 /** Sums the floating-point values of an append-only input in one double. */
 final class FloatSum extends Accumulator {
+  /** The state of a sum that has overflowed: a NaN that no computation yields. */
+  private static final long OVERFLOW_BITS = 0x7FF8_0000_0000_0BADL;
+
   private final DataType resultType;
 
   FloatSum(int column, int argument, DataType resultType) {
@@ -46,6 +49,9 @@ final class FloatSum extends Accumulator {
   Vector readOutput(RowStore store, int[] rows, int count) {
     LongVector sums = (LongVector) store.gatherColumn(column, rows, count);
     for (int index = 0; index < count; index++) {
+      if (sums.values()[index] == OVERFLOW_BITS) {
+        throw SumAccumulator.createOutOfRange(resultType);
+      }
       double sum = Double.longBitsToDouble(sums.values()[index]);
       sums.values()[index] =
           Double.doubleToLongBits(Double.isFinite(sum) ? fitType(sum, resultType) : sum);
@@ -72,10 +78,12 @@ final class FloatSum extends Accumulator {
         double old =
             table.isNull(row, column) ? -0.0 : Double.longBitsToDouble(table.getWord(row, column));
         double sum = old + value * batch.getWeight(position);
-        if (Double.isInfinite(sum) && Double.isFinite(old) && Double.isFinite(value)) {
-          throw SumAccumulator.createOutOfRange(resultType);
-        }
-        table.setLong(row, column, Double.doubleToLongBits(sum));
+        boolean hasOverflowed =
+            !Double.isFinite(sum)
+                && ((Double.isFinite(old) && Double.isFinite(value))
+                    || table.getWord(row, column) == OVERFLOW_BITS
+                    || vector.values()[position] == OVERFLOW_BITS);
+        table.setLong(row, column, hasOverflowed ? OVERFLOW_BITS : Double.doubleToLongBits(sum));
       }
     }
   }

@@ -1,7 +1,10 @@
 package io.termflow.dataflow.operator.aggregate;
 
+import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.failure.FailureSearch;
+import io.termflow.dataflow.failure.FailureSite;
 import io.termflow.dataflow.operator.Batches;
 import io.termflow.dataflow.operator.ExpiryFilter;
 import io.termflow.dataflow.operator.OperatorContext;
@@ -9,6 +12,9 @@ import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.state.IntList;
 import io.termflow.dataflow.state.StateTable;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Adds rows or partial states to the groups in an aggregate's table. */
@@ -17,6 +23,7 @@ final class GroupWriter {
   private final StateTable table;
   private final boolean isInputReduced;
   private final @Nullable ExpiryFilter expiry;
+  private final FailureSite failures;
 
   GroupWriter(
       OperatorContext context,
@@ -25,6 +32,7 @@ final class GroupWriter {
       StateTable table,
       boolean isInputReduced) {
     this.layout = layout;
+    failures = context.failures().createGroupSite(node);
     this.table = table;
     this.isInputReduced = isInputReduced;
     Expression inputExpiry = node.expiry();
@@ -32,7 +40,9 @@ final class GroupWriter {
         inputExpiry == null
             ? null
             : new ExpiryFilter(
-                Expressions.remapColumns(inputExpiry, node.groupKeys()::indexOf), context);
+                node.input(),
+                Expressions.remapColumns(inputExpiry, node.groupKeys()::indexOf),
+                context);
   }
 
   /** Returns the rows that have not expired, if accumulators read them, and stores their groups. */
@@ -43,8 +53,12 @@ final class GroupWriter {
     if (expiry != null
         && insertedCount > 0
         && scheduleGroups(
-            expiry.computeSeconds(
-                keys.gather(table.getInsertedIndexes(), insertedCount), timeMicros),
+            computeSeconds(
+                expiry,
+                keys.gather(table.getInsertedIndexes(), insertedCount),
+                input,
+                rows,
+                timeMicros),
             rows,
             OperatorContext.getEpochSecond(timeMicros))) {
       // Without calls, nothing reads the rows again.
@@ -84,5 +98,48 @@ final class GroupWriter {
       }
     }
     return input.gather(positions, count);
+  }
+
+  /**
+   * A new group whose expiry fails counts as expired, and its rows in {@code input} are recorded.
+   */
+  private long[] computeSeconds(
+      ExpiryFilter filter, Batch newKeys, Batch input, int[] rows, long timeMicros) {
+    try {
+      return filter.computeSeconds(newKeys, timeMicros);
+    } catch (TermflowException _) {
+      long[] seconds = new long[newKeys.rowCount()];
+      Arrays.fill(seconds, Long.MIN_VALUE);
+      Map<Integer, TermflowException> errorsByGroup = new HashMap<>();
+      FailureSearch.findFailures(
+              seconds.length,
+              (start, end) ->
+                  System.arraycopy(
+                      filter.computeSeconds(newKeys.slice(start, end), timeMicros),
+                      0,
+                      seconds,
+                      start,
+                      end - start))
+          .forEach(
+              (index, error) -> errorsByGroup.put(rows[table.getInsertedIndexes()[index]], error));
+      for (int position = 0; position < input.rowCount(); position++) {
+        TermflowException error = errorsByGroup.get(rows[position]);
+        if (error != null) {
+          failures.addRow(
+              Batches.selectFirstColumns(input, layout.keyCount),
+              position,
+              countRows(input, position),
+              error);
+        }
+      }
+      return seconds;
+    }
+  }
+
+  /** Returns the weight of a row, or the number of retractable rows in a partial state. */
+  private long countRows(Batch input, int position) {
+    return input.columns().size() > layout.types.size() && layout.rowCountColumn >= 0
+        ? Accumulator.getWords(input, layout.rowCountColumn)[position]
+        : input.getWeight(position);
   }
 }

@@ -29,7 +29,7 @@ public final class FirstRowOperator extends TableOperator {
         node.groupKeys());
     this.layout = layout;
     writer = new FirstRowWriter(layout, table);
-    expiry = new ExpiryFilter(node.expiry(), context);
+    expiry = new ExpiryFilter(node.input(), node.expiry(), context);
   }
 
   public static boolean canExecute(PlanNode.TopN node) {
@@ -39,7 +39,7 @@ public final class FirstRowOperator extends TableOperator {
   /** Creates the operator that passes only each group's first row to the exchange below a node. */
   public static Operator createPreReduction(OperatorContext context, PlanNode.TopN node) {
     TopNLayout layout = new TopNLayout(node);
-    ExpiryFilter expiry = new ExpiryFilter(node.expiry(), context);
+    ExpiryFilter expiry = new ExpiryFilter(node.input(), node.expiry(), context);
     return new PreReduction(
         context, new TableSpec(layout.types).setKeyCount(layout.groupKeyCount)) {
       private final FirstRowWriter writer = new FirstRowWriter(layout, table);

@@ -82,7 +82,7 @@ public final class TopNOperator implements Operator {
   public TopNOperator(OperatorContext context, PlanNode.TopN node, boolean isPreReduction) {
     this.node = node;
     layout = new TopNLayout(node);
-    expiry = new ExpiryFilter(node.expiry(), context);
+    expiry = new ExpiryFilter(node.input(), node.expiry(), context);
     lastPosition =
         node.limit() < 0 || node.offset() + node.limit() < 0
             ? Long.MAX_VALUE - 1
