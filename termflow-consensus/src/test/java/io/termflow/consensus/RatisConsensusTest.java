@@ -125,13 +125,15 @@ class RatisConsensusTest {
   }
 
   @Test
-  void refusesAnotherMemberCountForExistingStorage() throws Exception {
-    try (TestGroup group = new TestGroup(directory, 1)) {
+  void refusesAnotherMemberCountForReplicatedStorage() throws Exception {
+    try (TestGroup group = new TestGroup(directory, 3)) {
       group.startAll();
     }
-    try (TestGroup group = new TestGroup(directory, 3)) {
-      TermflowException error = assertThrows(TermflowException.class, () -> group.startMember(0));
-      assertTrue(error.getMessage().contains("member 0 of 1"), error.getMessage());
+    for (int memberCount : new int[] {1, 5}) {
+      try (TestGroup group = new TestGroup(directory, memberCount)) {
+        TermflowException error = assertThrows(TermflowException.class, () -> group.startMember(0));
+        assertTrue(error.getMessage().contains("member 0 of 3"), error.getMessage());
+      }
     }
   }
 
