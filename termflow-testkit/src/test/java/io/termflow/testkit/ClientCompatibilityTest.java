@@ -1,5 +1,6 @@
 package io.termflow.testkit;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -26,8 +27,10 @@ import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -244,6 +247,72 @@ final class ClientCompatibilityTest {
         "-c",
         "import sqlalchemy, psycopg, pandas, asyncpg, adbc_driver_postgresql");
     assertEquals("", runClient(python, SCRIPTS.resolve("check_python_libraries.py").toString()));
+  }
+
+  @Test
+  void everyKindOfWriteDrawsUuidDefaultsAndInsertReturnsThem() throws Exception {
+    try (Connection connection = openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute(
+          "CREATE TABLE tokens (id uuid PRIMARY KEY DEFAULT gen_random_uuid(), other uuid DEFAULT gen_random_uuid(), amount int)");
+      statement.execute(
+          "INSERT INTO tokens (amount) SELECT generate_series(1, 5000); INSERT INTO tokens VALUES (DEFAULT, gen_random_uuid(), 1)");
+      connection
+          .unwrap(PGConnection.class)
+          .getCopyAPI()
+          .copyIn("COPY tokens (amount) FROM STDIN", new StringReader("1\n2\n"));
+      assertThrows(
+          SQLException.class,
+          () -> statement.execute("INSERT INTO tokens (amount) VALUES (0) RETURNING 1 / amount"));
+      assertEquals(
+          1,
+          statement.executeUpdate(
+              "INSERT INTO tokens (amount) VALUES (-1)", Statement.RETURN_GENERATED_KEYS));
+      ResultSet keys = statement.getGeneratedKeys();
+      assertTrue(keys.next());
+      String expected = "5004 5004 0 " + keys.getString("id");
+      ResultSet row =
+          statement.executeQuery(
+              "SELECT concat_ws(' ', count(*), count(DISTINCT other), count(*) FILTER (WHERE id = other), min(id::text) FILTER (WHERE amount < 0)) FROM tokens");
+      assertTrue(row.next());
+      assertEquals(expected, row.getString(1));
+    }
+  }
+
+  @Test
+  void batchOfKeyedStatementsInOneBlockReportsEachRowCount() throws SQLException {
+    try (Connection connection = openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute("CREATE TABLE batched (id bigint PRIMARY KEY, amount int)");
+      connection.setAutoCommit(false);
+      Map<Integer, Integer> amounts = new HashMap<>();
+      int[] expectedCounts = new int[1200];
+      var random = new Random(1);
+      for (int index = 0; index < expectedCounts.length; index++) {
+        int id = random.nextInt(100);
+        boolean isAffected = amounts.containsKey(id);
+        switch (random.nextInt(3)) {
+          case 0 -> {
+            statement.addBatch("INSERT INTO batched VALUES (" + id + ", 1) ON CONFLICT DO NOTHING");
+            isAffected = amounts.putIfAbsent(id, 1) == null;
+          }
+          case 1 -> {
+            statement.addBatch("UPDATE batched SET amount = amount + 1 WHERE id = " + id);
+            amounts.computeIfPresent(id, (_, amount) -> amount + 1);
+          }
+          default -> {
+            statement.addBatch("DELETE FROM batched WHERE id = " + id);
+            amounts.remove(id);
+          }
+        }
+        expectedCounts[index] = isAffected ? 1 : 0;
+      }
+      assertArrayEquals(expectedCounts, statement.executeBatch());
+      connection.commit();
+      ResultSet row = statement.executeQuery("SELECT sum(amount) FROM batched");
+      assertTrue(row.next());
+      assertEquals(amounts.values().stream().mapToInt(amount -> amount).sum(), row.getInt(1));
+    }
   }
 
   @Test

@@ -201,6 +201,38 @@ final class SchemaChangeTest {
   }
 
   @Test
+  void concurrentReplacementsNeverDropTheView() throws Exception {
+    execute(
+        "CREATE TABLE events (amount int); CREATE MATERIALIZED VIEW totals AS SELECT count(*) FROM events");
+    String replace =
+        "CREATE OR REPLACE MATERIALIZED VIEW totals AS SELECT count(*) + 1 FROM events";
+    var first =
+        new FutureTask<>(
+            () -> {
+              execute(replace);
+              return true;
+            });
+    try (Connection connection = openConnection();
+        Statement statement = connection.createStatement()) {
+      Thread.ofPlatform().daemon().start(first);
+      while (!first.isDone()
+          && QueryLines.queryLines(client, "TABLE pg_matviews", "|").size() == 1) {
+        Thread.onSpinWait();
+      }
+      // This is bound while the first replacement is incomplete, and runs after it.
+      statement.execute("BEGIN; " + replace);
+      assertTrue(first.get());
+      try {
+        statement.execute("COMMIT");
+      } catch (SQLException failure) {
+        assertEquals("40001", failure.getSQLState());
+      }
+    }
+    assertRows("TABLE totals", "1");
+    assertRows("SELECT view_name FROM termflow.views", "totals");
+  }
+
+  @Test
   void replacementRefusesToLoseRowsThatRetentionRemoved() throws Exception {
     execute(
         """

@@ -12,6 +12,7 @@ import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.SqlRole;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -150,6 +151,14 @@ public final class RelationCatalog {
       }
     }
     Set<Long> droppedIds = dropRelations(change.droppedIds(), false);
+    droppedIds.addAll(
+        dropRelations(
+            change.abandonedNames().stream()
+                .map(this::findRelation)
+                .filter(Objects::nonNull)
+                .map(Relation::id)
+                .toList(),
+            true));
     change
         .tables()
         .forEach(table -> putRelation(table.id() == 0 ? table.withId(++lastRelationId) : table));
@@ -161,8 +170,11 @@ public final class RelationCatalog {
       Map<Long, Long> replacementIds, Function<Relation.View, Predecessor> describeView) {
     replacementIds.forEach(
         (replacedId, replacementId) -> {
-          getRelation(replacedId);
-          getRelation(replacementId);
+          if (!relations.containsKey(replacedId) || !relations.containsKey(replacementId)) {
+            throw new TermflowException(
+                SqlState.WRITE_CONFLICT,
+                "could not replace a view, because another statement has replaced or dropped it");
+          }
         });
     for (Relation relation : relations.values()) {
       for (long inputId : relation.listDependencyIds()) {

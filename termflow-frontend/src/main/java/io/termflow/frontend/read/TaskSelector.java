@@ -1,7 +1,6 @@
 package io.termflow.frontend.read;
 
 import io.termflow.core.batch.Batch;
-import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
@@ -21,20 +20,32 @@ public final class TaskSelector {
     if (partitionKeys == null) {
       return listTasks(taskCount);
     }
+    List<Expression.Literal> key = findRequiredValues(filter, partitionKeys);
+    if (key == null) {
+      return listTasks(taskCount);
+    }
+    Batch row =
+        Batch.fromRows(
+            key.stream().map(Expression.Literal::type).toList(),
+            List.of(key.stream().map(Expression.Literal::value).toList()));
+    return List.of(Partitioner.assignTasks(row, listTasks(key.size()), taskCount)[0]);
+  }
+
+  /**
+   * Returns the literals whose physical values {@code filter} requires in {@code columns}, or null.
+   */
+  public static @Nullable List<Expression.Literal> findRequiredValues(
+      @Nullable Expression filter, List<Integer> columns) {
     List<Expression> conjuncts = filter == null ? List.of() : Expressions.splitConjuncts(filter);
-    List<DataType> types = new ArrayList<>();
-    List<Value> key = new ArrayList<>();
-    for (int column : partitionKeys) {
+    List<Expression.Literal> literals = new ArrayList<>();
+    for (int column : columns) {
       Expression.Literal literal = findRequiredValue(conjuncts, column);
       if (literal == null) {
-        return listTasks(taskCount);
+        return null;
       }
-      types.add(literal.type());
-      key.add(literal.value());
+      literals.add(literal);
     }
-    return List.of(
-        Partitioner.assignTasks(
-            Batch.fromRows(types, List.of(key)), listTasks(key.size()), taskCount)[0]);
+    return literals;
   }
 
   /** Returns the literal whose physical value {@code column} must have, or null. */

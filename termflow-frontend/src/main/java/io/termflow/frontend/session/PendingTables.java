@@ -73,10 +73,7 @@ record PendingTables(List<Long> droppedIds, List<Relation.Table> createdTables) 
         writtenTable
             .withId(0)
             .withSchema(writtenTable.name() + Relation.REPLACEMENT_SUFFIX, writtenTable.columns());
-    Relation abandoned = session.services.catalogCache().getCached().findRelation(template.name());
-    if (abandoned != null) {
-      cluster.changeCatalog(new CatalogMessage.DropRelations(List.of(abandoned.id()), false));
-    }
+    ViewReplacement.dropAbandonedReplacements(cluster, List.of(writtenTable));
     long id = cluster.changeCatalog(new CatalogMessage.CreateRelation(template, 0)).relationId();
     try {
       writer.accept(writtenTable.withId(id));
@@ -93,6 +90,7 @@ record PendingTables(List<Long> droppedIds, List<Relation.Table> createdTables) 
         droppedIds,
         createdTables.stream()
             .map(table -> table.withId(table.equals(writtenTable) ? writtenId : 0))
-            .toList());
+            .toList(),
+        List.of());
   }
 }

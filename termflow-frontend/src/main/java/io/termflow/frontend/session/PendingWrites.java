@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.Value;
 import io.termflow.core.codec.RecordCodec;
 import io.termflow.frontend.memory.MemoryPool;
 import io.termflow.protocol.message.LogMessage.CheckedMutation;
@@ -33,7 +34,7 @@ final class PendingWrites {
 
   static final Position START = new Position(null, 0, 0, 0, 0, 0);
 
-  /** A dry run repeats all earlier steps, so this allows 1,000 statements that each need one. */
+  /** A dry run can repeat all earlier steps, so this allows 1,000 statements that each need one. */
   private static final int MAX_DRY_RUN_STEP_COUNT = 500_500;
 
   private static final long MAX_STEP_BYTES = 16 << 20;
@@ -47,6 +48,7 @@ final class PendingWrites {
   private final List<Batch> batches = new ArrayList<>();
   private final List<Batch> smallBatches = new ArrayList<>();
   private final List<MutationStep> steps = new ArrayList<>();
+  private final KeySteps keySteps = new KeySteps();
   private Relation.@Nullable Table table;
   private @Nullable WriteId writeId;
 
@@ -101,6 +103,7 @@ final class PendingWrites {
 
   void appendRows(List<Batch> rows) {
     long addedCount = addBatches(rows);
+    keySteps.markIncomplete();
     appendedRowCount += addedCount;
     rowCount += addedCount;
   }
@@ -111,7 +114,7 @@ final class PendingWrites {
    * affect.
    */
   long addStep(
-      Mutation withoutRows, List<Batch> rows, ToLongFunction<Supplier<Mutation>> countRows) {
+      Mutation withoutRows, List<Batch> rows, ToLongFunction<Supplier<KeySteps.DryRun>> countRows) {
     int encodedBytes = RecordCodec.encode(Mutation.class, withoutRows).length;
     stepBytes += encodedBytes;
     checkLimit(stepBytes, MAX_STEP_BYTES, "bytes of UPDATE, DELETE and ON CONFLICT expressions");
@@ -119,8 +122,11 @@ final class PendingWrites {
     finishAppendStep();
     long inputRowCount = addBatches(rows);
     steps.add(new MutationStep(withoutRows, inputRowCount, CheckedMutation.DRY_RUN));
-    long stepRowCount = Math.max(0, countRows.applyAsLong(this::createDryRun) - rowCount);
+    List<Value> key = KeySteps.findKey(requireNonNull(table), withoutRows, rows);
+    long stepRowCount =
+        Math.max(0, countRows.applyAsLong(() -> createDryRun(key, rows)) - rowCount);
     steps.set(steps.size() - 1, new MutationStep(withoutRows, inputRowCount, stepRowCount));
+    keySteps.addStep(key, steps.getLast(), rows);
     rowCount += stepRowCount;
     return stepRowCount;
   }
@@ -155,6 +161,9 @@ final class PendingWrites {
   }
 
   void restorePosition(Position position) {
+    if (position.stepCount() < steps.size()) {
+      keySteps.markIncomplete();
+    }
     smallBatches.clear();
     batches.subList(position.batchCount(), batches.size()).clear();
     steps.subList(position.stepCount(), steps.size()).clear();
@@ -164,14 +173,17 @@ final class PendingWrites {
     byteCount = position.byteCount();
   }
 
-  private Mutation createDryRun() {
-    dryRunStepCount += steps.size();
+  private KeySteps.DryRun createDryRun(@Nullable List<Value> key, List<Batch> rows) {
+    KeySteps.DryRun dryRun = keySteps.findDryRun(key, steps.getLast(), rows, rowCount);
+    if (dryRun == null) {
+      dryRun = new KeySteps.DryRun(new MutationSequence(listBatches(), List.copyOf(steps)), 0);
+    }
+    dryRunStepCount += dryRun.sequence().steps().size();
     checkLimit(
         dryRunStepCount,
         MAX_DRY_RUN_STEP_COUNT,
         "statements in dry runs, of which each UPDATE, DELETE or conditional upsert needs one with all earlier writes");
-    return new CheckedMutation(
-        new MutationSequence(listBatches(), List.copyOf(steps)), CheckedMutation.DRY_RUN);
+    return dryRun;
   }
 
   private static void checkLimit(long count, long limit, String unit) {

@@ -45,10 +45,15 @@ public final class PreparedStatement {
     return plan == null ? declaredTypes : plan.binding().parameterTypes();
   }
 
-  /** A statement that returns rows has no side effects. */
+  /** Such a statement returns rows, but must not run when it is only described. */
+  public boolean hasReturning() {
+    return parsed.node instanceof StatementNode.Insert insert && !insert.returning().isEmpty();
+  }
+
   public boolean returnsRows() {
     StatementNode node = parsed.node;
     return node instanceof StatementNode.Query
+        || hasReturning()
         || node instanceof StatementNode.Explain
         || node instanceof StatementNode.ExplainView
         || node instanceof UtilityStatement.ShowVariable;

@@ -11,6 +11,7 @@ import io.termflow.frontend.memory.MemoryPool;
 import io.termflow.frontend.security.Privileges;
 import io.termflow.sql.ast.StatementNode;
 import io.termflow.sql.ast.UtilityStatement;
+import io.termflow.sql.binder.BoundStatement;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.stream.Stream;
@@ -133,7 +134,9 @@ public final class Session implements AutoCloseable {
       statement.describedColumns =
           statement.parsed.node instanceof StatementNode.Query
               ? requireNonNull(plan.query()).columns()
-              : CatalogExecutor.EXPLAIN_COLUMNS;
+              : plan.binding().statement() instanceof BoundStatement.Insert insert
+                  ? WriteExecutor.describeColumns(insert.returning())
+                  : CatalogExecutor.EXPLAIN_COLUMNS;
     }
     return statement.describedColumns;
   }
@@ -205,6 +208,10 @@ public final class Session implements AutoCloseable {
       Execution execution =
           memory.runStep(() -> binder.createExecution(statement, parameters, memory));
       authorizeStatement(node, false);
+      if (statement.hasReturning()
+          && execution.plan.binding().statement() instanceof BoundStatement.Insert insert) {
+        checkResultType(statement, WriteExecutor.describeColumns(insert.returning()));
+      }
       try {
         return StatementDispatcher.dispatchOrDefer(execution);
       } catch (TermflowException failure) {

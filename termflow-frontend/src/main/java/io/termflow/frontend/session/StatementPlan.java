@@ -66,7 +66,7 @@ record StatementPlan(
         switch (binding.statement()) {
           case BoundStatement.Query select -> select;
           case BoundStatement.CopyTo copy -> copy.query();
-          case BoundStatement.Insert(_, BoundStatement.QueryRows rows, _) -> rows.query();
+          case BoundStatement.Insert(_, BoundStatement.QueryRows rows, _, _) -> rows.query();
           case BoundStatement.Explain explain when !explain.isView() -> explain.query();
           default -> null;
         };

@@ -19,7 +19,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 
 /**
  * Runs CREATE OR REPLACE MATERIALIZED VIEW. The new definition, and a copy of every dependent view,
@@ -58,7 +57,7 @@ final class ViewReplacement {
       }
     }
     checkRemovedRows(replaced, cluster.getOffsets(listStreams(definition), execution.cancellation));
-    dropAbandonedReplacements(oldViews);
+    dropAbandonedReplacements(cluster, oldViews);
     try {
       createReplacement(replaced, definition, parallelism);
       oldViews.stream().skip(1).forEach(view -> createReplacement(view, bindDependent(view), 0));
@@ -110,16 +109,15 @@ final class ViewReplacement {
     return relation instanceof Relation.Table table && table.primaryKey().isEmpty();
   }
 
-  private void dropAbandonedReplacements(List<Relation> views) {
-    List<Long> ids =
-        views.stream()
-            .map(view -> oldCatalog.findRelation(view.name() + Relation.REPLACEMENT_SUFFIX))
-            .filter(Objects::nonNull)
-            .map(Relation::id)
-            .toList();
-    if (!ids.isEmpty()) {
-      cluster.changeCatalog(new CatalogMessage.DropRelations(ids, true));
-    }
+  /** Drops by name, because another session can finish a replacement whose id was looked up. */
+  static void dropAbandonedReplacements(ClusterGateway cluster, List<Relation> relations) {
+    cluster.changeCatalog(
+        new CatalogMessage.PublishTables(
+            List.of(),
+            List.of(),
+            relations.stream()
+                .map(relation -> relation.name() + Relation.REPLACEMENT_SUFFIX)
+                .toList()));
   }
 
   private void createReplacement(Relation replaced, Relation definition, int parallelism) {

@@ -3,7 +3,10 @@ package io.termflow.frontend.session;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.BytesVectorBuilder;
+import io.termflow.core.batch.Value;
 import io.termflow.core.batch.Vector;
+import io.termflow.dataflow.expression.CompiledExpression;
 import io.termflow.dataflow.expression.ExpressionCompiler;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
@@ -11,6 +14,8 @@ import io.termflow.frontend.copy.CopyDecoder;
 import io.termflow.frontend.copy.CopyInput;
 import io.termflow.frontend.limits.Limits;
 import io.termflow.frontend.query.BatchSource;
+import io.termflow.frontend.read.ResultRows;
+import io.termflow.protocol.message.LogMessage.CheckedMutation;
 import io.termflow.protocol.message.LogMessage.ConflictAction;
 import io.termflow.protocol.message.LogMessage.DeleteRows;
 import io.termflow.protocol.message.LogMessage.InsertRows;
@@ -22,10 +27,12 @@ import io.termflow.protocol.message.LogMessage.WriteResult;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.binder.BoundStatement;
 import io.termflow.sql.binder.CopyOptions;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Runs INSERT, UPDATE, DELETE and COPY FROM. Each sends one mutation, after all rows are valid. */
@@ -52,6 +59,7 @@ final class WriteExecutor {
     boolean canMerge =
         session.transaction == null
             && writeId == null
+            && insert.returning().isEmpty()
             && !(insert.source() instanceof BoundStatement.QueryRows);
     if (!canMerge) {
       session.writePipelinedRows();
@@ -69,17 +77,20 @@ final class WriteExecutor {
                               Batch.fromRows(
                                   table.getColumnTypes(),
                                   expressions.stream()
-                                      .map(
-                                          row ->
-                                              row.stream()
-                                                  .map(execution::evaluateConstant)
-                                                  .toList())
+                                      .map(row -> row.stream().map(this::evaluateValue).toList())
                                       .toList()))));
           case BoundStatement.QueryRows _ -> new QueryExecutor(execution).computeRows();
         };
     for (Batch batch = batches.readBatch(); batch != null; batch = batches.readBatch()) {
-      checkNotNull(table, batch);
-      addRows(table, batch);
+      Batch complete =
+          insert.source() instanceof BoundStatement.QueryRows query
+              ? drawUuids(batch, query.randomUuidPositions())
+              : batch;
+      checkNotNull(table, complete);
+      addRows(table, complete);
+    }
+    if (!insert.returning().isEmpty()) {
+      return appendAndReturn(table, insert.returning());
     }
     if (canMerge && session.pipelinedInserts.tryAddRows(table, rows, rowBytes)) {
       return Result.fromTag("INSERT 0 " + countRows());
@@ -96,6 +107,72 @@ final class WriteExecutor {
                         substituteAll(conflict.newValues()), substituteFilter(conflict.filter())),
                     timeZone));
     return Result.fromTag("INSERT 0 " + rowCount);
+  }
+
+  static List<ResultColumn> describeColumns(List<BoundStatement.ReturnedColumn> returning) {
+    return returning.stream()
+        .map(column -> new ResultColumn(column.name(), column.value().type()))
+        .toList();
+  }
+
+  /** Evaluates RETURNING before the write, so that its failure leaves nothing behind. */
+  private Result appendAndReturn(
+      Relation.Table table, List<BoundStatement.ReturnedColumn> returning) {
+    if (writeId != null
+        || (session.transaction != null && session.transaction.writes.getWriteId() != null)) {
+      // A repeat would return values that were not stored.
+      throw TermflowException.createUnsupported("RETURNING in a write with termflow.write_id");
+    }
+    List<CompiledExpression> values =
+        returning.stream()
+            .map(
+                column ->
+                    ExpressionCompiler.compile(
+                        execution.substituteValues(column.value()), session.getZone()))
+            .toList();
+    List<Batch> returned = new ArrayList<>();
+    for (Batch batch : rows) {
+      returned.add(
+          execution.memory.runStep(
+              () ->
+                  new Batch(
+                      batch.rowCount(),
+                      values.stream()
+                          .map(value -> value.evaluate(batch, execution.nowMicros))
+                          .toList(),
+                      null)));
+      execution.memory.reserveBytes(returned.getLast().estimateBytes());
+    }
+    return new Result(
+        "INSERT 0 " + appendRows(table),
+        describeColumns(returning),
+        new ResultRows(returned),
+        null);
+  }
+
+  private Value evaluateValue(Expression expression) {
+    return expression.equals(Relation.ColumnDefinition.RANDOM_UUID)
+        ? drawUuids(1).getValue(0)
+        : execution.evaluateConstant(expression);
+  }
+
+  private static Batch drawUuids(Batch batch, List<Integer> positions) {
+    List<Vector> columns = new ArrayList<>(batch.columns());
+    positions.forEach(position -> columns.set(position, drawUuids(batch.rowCount())));
+    return new Batch(batch.rowCount(), columns, null);
+  }
+
+  private static Vector drawUuids(int rowCount) {
+    BytesVectorBuilder builder = new BytesVectorBuilder(rowCount);
+    for (int row = 0; row < rowCount; row++) {
+      UUID uuid = UUID.randomUUID();
+      builder.appendBytes(
+          ByteBuffer.allocate(2 * Long.BYTES)
+              .putLong(uuid.getMostSignificantBits())
+              .putLong(uuid.getLeastSignificantBits())
+              .array());
+    }
+    return builder.build();
   }
 
   Result executeUpdate(BoundStatement.Update update) {
@@ -212,7 +289,8 @@ final class WriteExecutor {
    * A repeat reports its original's count, because its dry run sees the original's changes. The id
    * is looked up last, so that an original which commits meanwhile is found too.
    */
-  private long predictRowCount(Relation.Table table, Mutation dryRun, @Nullable WriteId blockId) {
+  private long predictRowCount(
+      Relation.Table table, KeySteps.DryRun dryRun, @Nullable WriteId blockId) {
     if (PendingTables.isProvisional(table)) {
       throw new TermflowException(
           SqlState.ACTIVE_SQL_TRANSACTION,
@@ -222,7 +300,13 @@ final class WriteExecutor {
     }
     long rowCount;
     try {
-      rowCount = execution.cluster.write(table, dryRun, null).rowCount();
+      rowCount =
+          execution
+                  .cluster
+                  .write(
+                      table, new CheckedMutation(dryRun.sequence(), CheckedMutation.DRY_RUN), null)
+                  .rowCount()
+              + dryRun.omittedRowCount();
     } catch (TermflowException failure) {
       return findOriginalRowCount(table, blockId).orElseThrow(() -> failure);
     }
@@ -259,6 +343,8 @@ final class WriteExecutor {
       Relation.ColumnDefinition definition = table.columns().get(column);
       if (field >= 0) {
         vectors.add(fields.getColumn(field));
+      } else if (Relation.ColumnDefinition.RANDOM_UUID.equals(definition.defaultValue())) {
+        vectors.add(drawUuids(fields.rowCount()));
       } else {
         Expression value =
             Objects.requireNonNullElse(

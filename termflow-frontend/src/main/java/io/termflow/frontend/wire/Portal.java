@@ -64,7 +64,11 @@ final class Portal implements AutoCloseable {
    * A query runs now, so that one check of the catalog version covers its description and its rows.
    */
   void sendDescription(MessageWriter writer) {
-    writer.sendRowDescription(returnsRows() ? computeResult(true).columns() : null, resultFormats);
+    writer.sendRowDescription(
+        statement.hasReturning()
+            ? session.describeStatement(statement)
+            : returnsRows() ? computeResult(true).columns() : null,
+        resultFormats);
   }
 
   /** Sends up to {@code maxRowCount} rows, or all if that is not positive. */

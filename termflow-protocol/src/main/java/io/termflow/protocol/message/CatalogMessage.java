@@ -1,6 +1,7 @@
 package io.termflow.protocol.message;
 
 import io.termflow.core.SqlState;
+import io.termflow.core.codec.Added;
 import io.termflow.core.codec.StoredName;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.protocol.message.Message.Done;
@@ -109,9 +110,13 @@ public sealed interface CatalogMessage extends Message {
   /**
    * Atomically drops relations, and then creates {@code tables}. One with an id exists under
    * another name already, and is renamed.
+   *
+   * @param abandonedNames replacements to drop with their dependents, if they still have these
+   *     names
    */
   @StoredName("PublishTables")
-  record PublishTables(List<Long> droppedIds, List<Relation.Table> tables)
+  record PublishTables(
+      List<Long> droppedIds, List<Relation.Table> tables, @Added List<String> abandonedNames)
       implements CatalogChange {}
 
   /** Atomically drops views and gives their names to their replacements, by the id of each view. */

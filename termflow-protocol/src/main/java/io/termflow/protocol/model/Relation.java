@@ -87,6 +87,10 @@ public sealed interface Relation {
       @Nullable Expression defaultValue,
       @Added @Nullable Expression missingValue,
       @Added boolean isDropped) {
+    /** The only volatile default. No evaluator accepts it; a write draws the value for each row. */
+    public static final Expression RANDOM_UUID =
+        new Expression.Call("gen_random_uuid", List.of(), DataType.UUID);
+
     public ColumnDefinition(
         String name, DataType type, boolean isNotNull, @Nullable Expression defaultValue) {
       this(name, type, isNotNull, defaultValue, null, false);

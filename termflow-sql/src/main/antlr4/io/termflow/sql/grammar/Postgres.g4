@@ -17,7 +17,7 @@ private static void refuse(String construct) {
 private static void refuseReturning() {
     throw new io.termflow.core.TermflowException(
         io.termflow.core.SqlState.FEATURE_NOT_SUPPORTED,
-        "RETURNING is not supported; remove it (with JDBC, do not request generated keys), and take"
+        "RETURNING is not supported in UPDATE and DELETE; remove it (with JDBC, do not request generated keys), and take"
             + " the row count from the command tag or read the rows with SELECT");
 }
 
@@ -31,7 +31,8 @@ root : (statement | utilityStatement) EOF ;
 statement
     : query                                                                    # queryStatement
     | withClause? 'INSERT' 'INTO' qualifiedName ('AS' identifier)?
-      (identifierList? query | 'DEFAULT' 'VALUES') onConflict? returning?      # insert
+      (identifierList? query | 'DEFAULT' 'VALUES') onConflict?
+      ('RETURNING' selectItem (',' selectItem)*)?                              # insert
     | withClause? 'UPDATE' targetTable 'SET' assignments
       ('FROM' {refuse("UPDATE ... FROM");})? whereClause? returning?           # update
     | withClause? 'DELETE' 'FROM' targetTable ('USING' {refuse("DELETE ... USING");})?

@@ -31,7 +31,8 @@ public sealed interface StatementNode
       FromNode.NamedTable target,
       List<String> columnNames,
       @Nullable QueryNode source,
-      @Nullable OnConflict onConflict)
+      @Nullable OnConflict onConflict,
+      List<QueryNode.SelectItem> returning)
       implements StatementNode {}
 
   /** {@code assignments} is empty for DO NOTHING. */

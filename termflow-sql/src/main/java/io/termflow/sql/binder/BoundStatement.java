@@ -111,8 +111,14 @@ public sealed interface BoundStatement {
 
   /** The caller checks NOT NULL. */
   record Insert(
-      Relation.Table table, InsertSource source, LogMessage.@Nullable ConflictAction onConflict)
+      Relation.Table table,
+      InsertSource source,
+      LogMessage.@Nullable ConflictAction onConflict,
+      List<ReturnedColumn> returning)
       implements BoundStatement {}
+
+  /** An item of RETURNING, on the inserted row. */
+  record ReturnedColumn(String name, Expression value) {}
 
   /** Rows with all of the table's columns, in its order and types, with defaults filled in. */
   sealed interface InsertSource {}
@@ -123,7 +129,8 @@ public sealed interface BoundStatement {
   /** VALUES with parameters or other expressions; none reads a column. */
   record ExpressionRows(List<List<Expression>> rows) implements InsertSource {}
 
-  record QueryRows(Query query) implements InsertSource {}
+  /** The caller fills the columns at {@code randomUuidPositions}. */
+  record QueryRows(Query query, List<Integer> randomUuidPositions) implements InsertSource {}
 
   /** {@code newValues} has one expression per column. */
   record Update(Relation.Table table, @Nullable Expression filter, List<Expression> newValues)

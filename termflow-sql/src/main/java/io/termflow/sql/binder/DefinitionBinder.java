@@ -243,12 +243,14 @@ final class DefinitionBinder {
     Expression defaultValue =
         column.defaultValue() == null
             ? null
-            : TargetTable.coerceToColumn(
-                ExpressionBinder.createForConstants(context, "DEFAULT expressions")
-                    .bindExpression(column.defaultValue()),
-                column.name(),
-                type,
-                context);
+            : TargetTable.isRandomUuid(column.defaultValue(), type)
+                ? ColumnDefinition.RANDOM_UUID
+                : TargetTable.coerceToColumn(
+                    ExpressionBinder.createForConstants(context, "DEFAULT expressions")
+                        .bindExpression(column.defaultValue()),
+                    column.name(),
+                    type,
+                    context);
     return new ColumnDefinition(column.name(), type, isKey || column.isNotNull(), defaultValue);
   }
 

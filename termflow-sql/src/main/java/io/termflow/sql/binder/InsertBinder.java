@@ -6,6 +6,7 @@ import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Vector;
 import io.termflow.core.batch.VectorBuilder;
 import io.termflow.core.type.DataType;
+import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.value.ValueFormat;
 import io.termflow.protocol.model.Relation;
@@ -15,6 +16,7 @@ import io.termflow.sql.ast.ExpressionNode.Cast;
 import io.termflow.sql.ast.ExpressionNode.DefaultValue;
 import io.termflow.sql.ast.ExpressionNode.NumberConstant;
 import io.termflow.sql.ast.ExpressionNode.StringConstant;
+import io.termflow.sql.ast.FromNode;
 import io.termflow.sql.ast.QueryNode;
 import io.termflow.sql.ast.StatementNode;
 import io.termflow.sql.logical.LogicalPlan;
@@ -30,6 +32,7 @@ final class InsertBinder {
   private final TargetTable target;
   private final List<DataType> types;
   private final List<Integer> positions;
+  private final List<Integer> randomUuidPositions = new ArrayList<>();
 
   InsertBinder(StatementNode.Insert insert, BindContext context) {
     this.insert = insert;
@@ -52,7 +55,36 @@ final class InsertBinder {
         source,
         insert.onConflict() == null
             ? null
-            : new MutationBinder(target, insert.target()).bindOnConflict(insert.onConflict()));
+            : new MutationBinder(target, insert.target()).bindOnConflict(insert.onConflict()),
+        bindReturning());
+  }
+
+  private List<BoundStatement.ReturnedColumn> bindReturning() {
+    FromNode.Alias alias = insert.target().alias();
+    String name = alias == null ? insert.target().name().getName() : alias.name();
+    Scope scope = target.createScope(name, 0);
+    ExpressionBinder binder =
+        new ExpressionBinder(
+            Clause.createWithoutSubqueries(Environment.createRoot(context), scope, "RETURNING"));
+    List<BoundStatement.ReturnedColumn> columns = new ArrayList<>();
+    for (QueryNode.SelectItem item : insert.returning()) {
+      if (item.expression() instanceof ExpressionNode.Star star
+          && (star.relation() == null || star.relation().getName().equals(name))) {
+        target.table().listVisiblePositions().stream()
+            .map(scope.fields()::get)
+            .forEach(
+                field ->
+                    columns.add(new BoundStatement.ReturnedColumn(field.name(), field.value())));
+      } else {
+        columns.add(
+            new BoundStatement.ReturnedColumn(
+                item.alias() != null
+                    ? item.alias()
+                    : ColumnNames.deriveName(item.expression(), _ -> ColumnNames.ANONYMOUS),
+                binder.bindTyped(item.expression())));
+      }
+    }
+    return columns;
   }
 
   private BoundStatement.InsertSource bindQuery(QueryNode query) {
@@ -62,6 +94,10 @@ final class InsertBinder {
     List<Expression> row = target.createDefaultRow();
     for (int index = 0; index < values.size(); index++) {
       row.set(positions.get(index), target.coerceValue(values.get(index), positions.get(index)));
+    }
+    for (int position; (position = row.indexOf(Relation.ColumnDefinition.RANDOM_UUID)) >= 0; ) {
+      row.set(position, Expressions.createNull(DataType.UUID));
+      randomUuidPositions.add(position);
     }
     return createQueryRows(context.createProject(relation.plan(), row));
   }
@@ -86,9 +122,11 @@ final class InsertBinder {
       rows.add(new QueryBinder.Row(row, binder.getClause()));
     }
     LogicalPlan plan = QueryBinder.createValuesPlan(rows, types, context);
-    return plan instanceof LogicalPlan.Values values
-        ? new BoundStatement.ExpressionRows(values.rows())
-        : createQueryRows(plan);
+    if (plan instanceof LogicalPlan.Values values) {
+      return new BoundStatement.ExpressionRows(values.rows());
+    }
+    rows.forEach(row -> TargetTable.checkNotVolatile(row.values(), "VALUES with a subquery"));
+    return createQueryRows(plan);
   }
 
   /**
@@ -163,6 +201,7 @@ final class InsertBinder {
         new BoundStatement.Query(
             plan,
             target.table().columns().stream().map(Relation.ColumnDefinition::name).toList(),
-            context.getRelations()));
+            context.getRelations()),
+        randomUuidPositions);
   }
 }

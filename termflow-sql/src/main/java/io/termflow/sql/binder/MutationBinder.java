@@ -106,6 +106,7 @@ final class MutationBinder {
       }
       values.set(position, target.bindValue(assignment.value(), position, binder));
     }
+    TargetTable.checkNotVolatile(values, "SET");
     return values;
   }
 

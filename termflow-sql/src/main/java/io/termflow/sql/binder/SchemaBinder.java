@@ -99,6 +99,9 @@ final class SchemaBinder {
               + SqlLimits.MAX_COLUMN_COUNT
               + " columns, including dropped ones");
     }
+    if (ColumnDefinition.RANDOM_UUID.equals(column.defaultValue())) {
+      throw TermflowException.createUnsupported("adding a column with a volatile DEFAULT");
+    }
     if (table.kafka() != null && column.defaultValue() != null) {
       throw TermflowException.createUnsupported("a column DEFAULT on a Kafka table");
     }

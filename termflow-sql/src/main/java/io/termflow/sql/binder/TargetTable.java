@@ -4,6 +4,7 @@ import static io.termflow.sql.binder.Errors.createError;
 import static io.termflow.sql.binder.Errors.quoteName;
 
 import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.function.CastContext;
@@ -101,6 +102,18 @@ record TargetTable(Relation.Table table, BindContext context) {
     return List.copyOf(positions);
   }
 
+  static boolean isRandomUuid(ExpressionNode node, DataType columnType) {
+    return columnType.equals(DataType.UUID)
+        && node.equals(ExpressionNode.FunctionCall.of("gen_random_uuid", List.of()));
+  }
+
+  /** Refuses values that a plan or the log server would have to draw. */
+  static void checkNotVolatile(List<Expression> values, String construct) {
+    if (values.contains(ColumnDefinition.RANDOM_UUID)) {
+      throw TermflowException.createUnsupported("gen_random_uuid() in " + construct);
+    }
+  }
+
   Expression getDefault(int position) {
     ColumnDefinition column = table.columns().get(position);
     return column.defaultValue() == null
@@ -124,7 +137,9 @@ record TargetTable(Relation.Table table, BindContext context) {
   Expression bindValue(ExpressionNode node, int position, ExpressionBinder binder) {
     return node instanceof ExpressionNode.DefaultValue
         ? getDefault(position)
-        : coerceValue(binder.bindExpression(node), position);
+        : isRandomUuid(node, table.columns().get(position).type())
+            ? ColumnDefinition.RANDOM_UUID
+            : coerceValue(binder.bindExpression(node), position);
   }
 
   /** Returns a scope in which the table's columns have the indexes from {@code firstIndex}. */

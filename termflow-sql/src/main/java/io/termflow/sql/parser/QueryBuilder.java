@@ -65,6 +65,14 @@ final class QueryBuilder {
     expressions = new ExpressionBuilder(sql, this);
   }
 
+  SelectItem buildSelectItem(SelectItemContext item) {
+    return item.expression() == null
+        ? new SelectItem(new ExpressionNode.Star(null), null)
+        : new SelectItem(
+            expressions.buildExpression(item.expression()),
+            item.getChildCount() == 1 ? null : item.getStop().getText());
+  }
+
   ExpressionBuilder getExpressionBuilder() {
     return expressions;
   }
@@ -258,15 +266,7 @@ final class QueryBuilder {
   }
 
   private Select buildSelect(SelectContext context) {
-    List<SelectItem> items = new ArrayList<>();
-    for (SelectItemContext item : context.selectItem()) {
-      items.add(
-          item.expression() == null
-              ? new SelectItem(new ExpressionNode.Star(null), null)
-              : new SelectItem(
-                  expressions.buildExpression(item.expression()),
-                  item.getChildCount() == 1 ? null : item.getStop().getText()));
-    }
+    List<SelectItem> items = context.selectItem().stream().map(this::buildSelectItem).toList();
     if (items.isEmpty() && context.distinct != null) {
       throw SyntaxException.createNear(
           "SELECT DISTINCT requires a select list", sql, context.distinct);

@@ -13,6 +13,7 @@ import io.termflow.core.TermflowException;
 import io.termflow.sql.ast.ExpressionNode;
 import io.termflow.sql.ast.FromNode;
 import io.termflow.sql.ast.QualifiedName;
+import io.termflow.sql.ast.QueryNode;
 import io.termflow.sql.ast.RelationKind;
 import io.termflow.sql.ast.SchemaAction;
 import io.termflow.sql.ast.StatementNode;
@@ -95,7 +96,8 @@ final class StatementBuilder {
                   ? null
                   : queries.addCommonTables(
                       insert.withClause(), queries.buildQuery(insert.query())),
-              insert.onConflict() == null ? null : buildOnConflict(insert.onConflict()));
+              insert.onConflict() == null ? null : buildOnConflict(insert.onConflict()),
+              buildReturning(insert));
       case UpdateContext update ->
           new Update(
               buildTarget(update.withClause(), update.targetTable()),
@@ -252,6 +254,13 @@ final class StatementBuilder {
     return new FromNode.NamedTable(
         buildQualifiedName(name),
         alias == null ? null : new FromNode.Alias(buildName(alias), List.of()));
+  }
+
+  private List<QueryNode.SelectItem> buildReturning(InsertContext insert) {
+    if (insert.onConflict() != null && !insert.selectItem().isEmpty()) {
+      throw TermflowException.createUnsupported("RETURNING with ON CONFLICT");
+    }
+    return insert.selectItem().stream().map(queries::buildSelectItem).toList();
   }
 
   private OnConflict buildOnConflict(OnConflictContext context) {
