@@ -1,5 +1,8 @@
 package io.termflow.coordinator;
 
+import java.util.ArrayDeque;
+import java.util.IdentityHashMap;
+import java.util.Queue;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.coordinator.state.Change;
@@ -80,7 +83,7 @@ final class EpochLeases implements Proposer.Listener {
   }
 
   @Override
-  public CompletableFuture<?> prepareChanges(List<Change> changes) {
+  public List<CompletableFuture<?>> prepareChanges(List<Change> changes) {
     List<Long> viewIds = new ArrayList<>();
     boolean changesCatalog = false;
     for (Change change : changes) {
@@ -93,17 +96,25 @@ final class EpochLeases implements Proposer.Listener {
         pendingCatalogChangeCount++;
       }
     }
-    List<CompletableFuture<?>> revocations = new ArrayList<>();
+    Map<Change, List<CompletableFuture<?>>> revocations = new IdentityHashMap<>();
     if (changesCatalog || !viewIds.isEmpty()) {
-      revocations.add(completeAt(earlierLeasesEndMillis));
+      CompletableFuture<?> earlierLeasesEnd = completeAt(earlierLeasesEndMillis);
+      for (Change change : changes) {
+        if (findViewId(change) != null || change instanceof Change.AlterCatalog) {
+          revocations.put(change, new ArrayList<>(List.of(earlierLeasesEnd)));
+        }
+      }
       for (Lease lease : leases) {
-        revocations.add(lease.revokeGrants(viewIds, changesCatalog));
+        List<Change> invalidating = changes.stream().filter(lease::isInvalidatedBy).toList();
+        CompletableFuture<?> revocation = lease.revokeGrants(viewIds, changesCatalog);
+        invalidating.forEach(change -> requireNonNull(revocations.get(change)).add(revocation));
       }
     }
-    return CompletableFuture.allOf(revocations.toArray(CompletableFuture<?>[]::new));
+    return changes.stream().<CompletableFuture<?>>map(
+        change -> CompletableFuture.allOf(revocations.getOrDefault(change, List.of()).toArray(CompletableFuture<?>[]::new))).toList();
   }
 
-  @Override
+@Override
   public void handleApplied(Change change) {
     Long viewId = findViewId(change);
     if (viewId != null) {
@@ -176,12 +187,14 @@ final class EpochLeases implements Proposer.Listener {
     private @Nullable CompletableFuture<EpochLease> response;
     private EventLoop.@Nullable Timer responseTimer;
 
-    /** The proposer prepares one entry at a time, so at most one revocation is awaited. */
-    private @Nullable CompletableFuture<Boolean> unsentRevocation;
+    private final List<CompletableFuture<Boolean>> unsentRevocations = new ArrayList<>();
+ private final Queue<CompletableFuture<Boolean>> unconfirmedRevocations = new ArrayDeque<>();
 
-    private @Nullable CompletableFuture<Boolean> unconfirmedRevocation;
+ boolean isInvalidatedBy(Change change) {
+   return change instanceof Change.AlterCatalog ? catalogVersion != EpochLease.REVOKED : grantedIds.contains(findViewId(change));
+ }
 
-    CompletableFuture<EpochLease> handleRenewal(RenewEpochLease request, long nowMillis) {
+CompletableFuture<EpochLease> handleRenewal(RenewEpochLease request, long nowMillis) {
       renewalMillis = nowMillis;
       CompletableFuture<EpochLease> result = response;
       if (result != null) {
@@ -198,12 +211,9 @@ final class EpochLeases implements Proposer.Listener {
       result = new CompletableFuture<>();
       response = result;
       responseTimer = loop.schedule(EpochLease.MAX_RESPONSE_DELAY_MILLIS, this::sendResponse);
-      CompletableFuture<Boolean> confirmed = unconfirmedRevocation;
-      unconfirmedRevocation = null;
-      if (confirmed != null) {
-        confirmed.complete(true);
-      }
-      respondIfChanged();
+      while (!unconfirmedRevocations.isEmpty()) { unconfirmedRevocations.remove().complete(true); }
+
+respondIfChanged();
       return result;
     }
 
@@ -224,7 +234,7 @@ final class EpochLeases implements Proposer.Listener {
       if (!revocation.isDone()) {
         long startMillis = loop.getMonotonicMillis();
         revocation.thenRun(() -> recordConfirmation(startMillis));
-        unsentRevocation = revocation;
+        unsentRevocations.add(revocation);
       }
       sendResponse();
       return revocation;
@@ -271,8 +281,7 @@ final class EpochLeases implements Proposer.Listener {
         }
       }
       changedIds.clear();
-      unconfirmedRevocation = unsentRevocation;
-      unsentRevocation = null;
+      unconfirmedRevocations.addAll(unsentRevocations); unsentRevocations.clear();
       token = createToken();
       catalogVersion = getGrantableCatalogVersion();
       expiryMillis = renewalMillis + EXPIRY_MILLIS;

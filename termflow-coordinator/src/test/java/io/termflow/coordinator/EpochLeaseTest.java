@@ -59,7 +59,7 @@ class EpochLeaseTest {
 
     void readView() {
       loop.schedule(readIntervalMillis, this::readView);
-      long viewId = cluster.viewIds.get(loop.getRandom().nextInt(cluster.viewIds.size()));
+      long viewId = cluster.viewIds.get(loop.getRandom().nextInt(firstReadViewIndex, cluster.viewIds.size()));
       long minEpoch = highestEpochs.getOrDefault(viewId, 0L);
       long minCatalogVersion = highestCatalogVersion;
       Epochs leased = epochs.findEpochs(List.of(viewId));
@@ -87,7 +87,7 @@ class EpochLeaseTest {
 
   private final Map<Long, Long> highestEpochs = new HashMap<>();
   private long highestCatalogVersion;
-  private TestCluster cluster;
+  private TestCluster cluster; private int firstReadViewIndex;
 
   /** A dropped view is later than any epoch. */
   private static long getEpoch(Epochs epochs, long viewId) {
@@ -137,7 +137,18 @@ class EpochLeaseTest {
   }
 
   @Test
-  void failedReaderDelaysCommitsOnlyUntilItsLeaseExpires() {
+  void failedReaderDelaysNoViewThatItDoesNotRead() {
+    firstReadViewIndex = 1;
+    for (int seed = 0; seed < 6; seed++) {
+      startReaders(seed, 3);
+      long normalGapMillis = measureCommitGapMillis(2000);
+      cluster.getMachine("reader-0").setPaused(true);
+      long gapMillis = measureCommitGapMillis(3000);
+      assertTrue(gapMillis <= normalGapMillis + 40, "seed " + seed + ": " + gapMillis + " ms");
+    }
+  }
+
+@Test void failedReaderDelaysCommitsOnlyUntilItsLeaseExpires() {
     for (int seed = 0; seed < 6; seed++) {
       startReaders(seed, 3);
       long normalGapMillis = measureCommitGapMillis(2000);
@@ -166,9 +177,9 @@ class EpochLeaseTest {
         new EpochLeases(
             simulation.addMachine("leader", NodeConfig.Role.COORDINATOR, "host").startProcess(),
             new ClusterState());
-    assertTrue(leases.prepareChanges(List.of(new Change.FinishRebalance())).isDone());
+    assertTrue(leases.prepareChanges(List.of(new Change.FinishRebalance())).getFirst().isDone());
     CompletableFuture<?> prepared =
-        leases.prepareChanges(List.of(new Change.CommitEpoch(1, 1, 1, 0, List.of(), List.of())));
+        leases.prepareChanges(List.of(new Change.CommitEpoch(1, 1, 1, 0, List.of(), List.of()))).getFirst();
     simulation.runFor(EpochLease.DURATION_MILLIS);
     assertFalse(prepared.isDone());
     simulation.await(prepared, EpochLease.DURATION_MILLIS);

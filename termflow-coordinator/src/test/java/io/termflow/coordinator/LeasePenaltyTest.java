@@ -57,7 +57,7 @@ class LeasePenaltyTest {
     simulation.runFor(1);
     assertTrue(lostResponse.isDone());
 
-    CompletableFuture<?> prepared = leases.prepareChanges(List.of(createCommit(IDLE_VIEW_ID, 2)));
+    CompletableFuture<?> prepared = leases.prepareChanges(List.of(createCommit(IDLE_VIEW_ID, 2))).getFirst();
     simulation.runFor(validMillis - 1);
     assertFalse(
         prepared.isDone(), "the commit supersedes an epoch that the reader can still serve");
@@ -67,7 +67,7 @@ class LeasePenaltyTest {
   /** Returns the response that follows the commit. */
   private EpochLease commitWithSlowConfirmation(EpochLease lease, Change commit) {
     CompletableFuture<EpochLease> revocation = renewLease(lease);
-    CompletableFuture<?> prepared = leases.prepareChanges(List.of(commit));
+    CompletableFuture<?> prepared = leases.prepareChanges(List.of(commit)).getFirst();
     simulation.runFor(CONFIRMATION_DELAY_MILLIS);
     CompletableFuture<EpochLease> next = renewLease(await(revocation));
     await(prepared);

@@ -1,5 +1,7 @@
 package io.termflow.coordinator.state;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.codec.ByteWriter;
@@ -14,7 +16,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Appends the changes of one leader term in order; those that are ready share a Raft entry. */
+/**
+ * Appends the changes of one leader term; those that are ready share a Raft entry. The changes of one
+ * view keep their order, and so do those of the nodes and the catalog. A change that is not ready
+ * therefore delays no other view.
+ */
 public final class Proposer {
   private static final int MAX_CHANGE_BYTES = ConsensusGroup.MAX_ENTRY_BYTES - 64;
   private static final int MAX_ENTRIES_IN_FLIGHT = 2;
@@ -26,8 +32,8 @@ public final class Proposer {
 
   /** Observes each change before it enters the log, and after it was applied. */
   public interface Listener {
-    /** The entry with {@code changes} is appended when the result completes. */
-    CompletableFuture<?> prepareChanges(List<Change> changes);
+    /** Returns a future for each change, which completes when that may be appended. */
+ List<CompletableFuture<?>> prepareChanges(List<Change> changes);
 
     /** Also called for a change whose precondition did not hold. */
     void handleApplied(Change change);
@@ -35,6 +41,11 @@ public final class Proposer {
 
   private record Proposal(
       Change change, byte[] encodedChange, Consumer<ClusterState.Outcome> callback) {}
+
+  private record PreparedProposal(Proposal proposal, CompletableFuture<?> readiness) {}
+
+  /** The order key of the changes of nodes and of the catalog; no view has this id. */
+  private static final long CLUSTER_KEY = -1;
 
   private final EventLoop loop;
   private final ConsensusGroup group;
@@ -44,7 +55,7 @@ public final class Proposer {
   private final Queue<Proposal> appended = new ArrayDeque<>();
   private EventLoop.@Nullable Timer flushTimer;
   private boolean hasUrgentChange;
-  private boolean isPreparing;
+  private List<PreparedProposal> prepared = new ArrayList<>(); private boolean isAppendScheduled;
   private int entriesInFlight;
   private long lastFlushMillis = Long.MIN_VALUE / 2;
 
@@ -103,36 +114,80 @@ public final class Proposer {
 
   private void scheduleFlush() {
     if (flushTimer == null
-        && !isPreparing
+        
         && !queued.isEmpty()
         && entriesInFlight < MAX_ENTRIES_IN_FLIGHT) {
       long delayMillis =
           hasUrgentChange ? 0 : lastFlushMillis + MIN_INTERVAL_MILLIS - loop.getMonotonicMillis();
-      flushTimer = loop.schedule(Math.max(0, delayMillis), this::flushEntry);
+      flushTimer = loop.schedule(Math.max(0, delayMillis), this::prepareChanges);
     }
   }
 
-  private void flushEntry() {
+  private void prepareChanges() {
     flushTimer = null;
     lastFlushMillis = loop.getMonotonicMillis();
-    ByteWriter entry = LogEntry.startEntry(loop.getWallMicros());
-    List<Change> changes = new ArrayList<>();
-    while (!queued.isEmpty()
-        && entry.getLength() + queued.element().encodedChange().length
-            <= ConsensusGroup.MAX_ENTRY_BYTES) {
-      Proposal proposal = queued.remove();
-      entry.writeRaw(proposal.encodedChange(), 0, proposal.encodedChange().length);
-      appended.add(proposal);
-      changes.add(proposal.change());
+    hasUrgentChange = false;
+    for (CompletableFuture<?> readiness : listener.prepareChanges(queued.stream().map(Proposal::change).toList())) {
+      prepared.add(new PreparedProposal(queued.remove(), readiness));
+      if (!readiness.isDone()) {
+        loop.observe(readiness, _ -> scheduleAppend(), _ -> {});
+      }
     }
-    hasUrgentChange = !queued.isEmpty();
-    isPreparing = true;
-    loop.observe(listener.prepareChanges(changes), _ -> appendEntry(entry), _ -> {});
+    appendReadyChanges();
+  }
+
+  /** The changes that one event makes ready share an entry. */
+  private void scheduleAppend() {
+    if (!isAppendScheduled) {
+      isAppendScheduled = true;
+      loop.execute(() -> {
+        isAppendScheduled = false;
+        appendReadyChanges();
+      });
+    }
+  }
+
+  private void appendReadyChanges() {
+    if (prepared.isEmpty() || entriesInFlight >= MAX_ENTRIES_IN_FLIGHT) {
+      return;
+    }
+    ByteWriter entry = LogEntry.startEntry(loop.getWallMicros());
+    List<PreparedProposal> waiting = new ArrayList<>();
+    Set<@Nullable Long> waitingKeys = new HashSet<>();
+    for (PreparedProposal next : prepared) {
+      byte[] encoded = next.proposal().encodedChange();
+      Long key = findOrderKey(next.proposal().change());
+      boolean isBlocked = key == null ? !waiting.isEmpty() : waitingKeys.contains(key) || waitingKeys.contains(null);
+      if (isBlocked || !next.readiness().isDone() || entry.getLength() + encoded.length > ConsensusGroup.MAX_ENTRY_BYTES) {
+        waiting.add(next);
+        waitingKeys.add(key);
+      } else {
+        entry.writeRaw(encoded, 0, encoded.length);
+        appended.add(next.proposal());
+      }
+    }
+    if (waiting.size() < prepared.size()) {
+      prepared = waiting;
+      appendEntry(entry);
+    }
+  }
+
+  /** Returns null for a change that keeps its order relative to all others. */
+  private static @Nullable Long findOrderKey(Change change) {
+    return switch (change) {
+      case Change.CommitEpoch commit -> commit.viewId();
+      case Change.PinEpochs pin -> pin.viewId();
+      case Change.PlaceView placement -> placement.viewId();
+      case Change.SuspendView suspension -> suspension.viewId();
+      case Change.AddHolder addition -> addition.writer().viewId();
+      case Change.AlterCatalog _, Change.RegisterNode _, Change.DeclareDead _, Change.RecordLogProgress _ -> CLUSTER_KEY;
+      default -> null;
+    };
   }
 
   private void appendEntry(ByteWriter entry) {
-    isPreparing = false;
-    entriesInFlight++;
+
+entriesInFlight++;
     // After a failure the entry may still commit. The node steps down, and the next leader reads
     // the log.
     loop.observe(
