@@ -107,8 +107,7 @@ final class ChangeRequests {
     for (int index = 0; index < targets.size(); index++) {
       PinnedEpoch target = targets.get(index);
       PinnedEpoch source = sources == null ? null : sources.get(index);
-      checkNotLost(target);
-      checkNotLost(source == null ? target : source);
+      
       steps.add(
           new EpochStep(
               target.viewId(),
@@ -119,17 +118,7 @@ final class ChangeRequests {
     return createResponse(steps);
   }
 
-  private void checkNotLost(PinnedEpoch input) {
-    if (state.getNodes().isLost(input.epoch(), input.holderIndex())) {
-      throw new TermflowException(
-          SqlState.DATA_CORRUPTED,
-          "epoch "
-              + input.epoch().epoch()
-              + " of the input \""
-              + getName(input.viewId())
-              + "\" is lost, because its holders returned without their data directories; drop the dependent view and create it again");
-    }
-  }
+  
 
   private void checkNotSuspended(ViewRecord view) {
     if (ViewInputs.getReportedState(state, view) == ViewState.SUSPENDED) {

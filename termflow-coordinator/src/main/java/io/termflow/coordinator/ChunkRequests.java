@@ -50,7 +50,8 @@ final class ChunkRequests {
     if (view != null && view.committed() != null) {
       state.getNodes().collectLiveEndpoints(view.committed(), workers);
     }
-    return new Holders(List.copyOf(workers.values()));
+    state.getNodes().collectLiveEndpoints(retained.listHandoverTargets(request.viewId()), workers);
+return new Holders(List.copyOf(workers.values()));
   }
 
   NeededChunks getNeededChunks(List<Long> viewIds) {

@@ -1,5 +1,6 @@
 package io.termflow.coordinator;
 
+import java.util.function.Predicate;
 import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.ViewRecord;
@@ -42,7 +43,8 @@ final class DrainTarget {
         knownHosts.size() == 1 ? destinationIds.size() : destinationHosts.size();
   }
 
-  CatalogMessage.MoveProgress computeProgress() {
+  /** {@code hasHandedOver} is asked about each live worker, once no latest epoch needs them. */
+CatalogMessage.MoveProgress computeProgress(Predicate<NodeRecord> hasHandedOver) {
     int taskCount = 0;
     int checkpointCount = 0;
     int movableViewCount = 0;
@@ -61,6 +63,10 @@ final class DrainTarget {
         movableViewCount++;
       }
     }
+    if (isDraining && taskCount + checkpointCount == 0 && !destinationIds.isEmpty()) {
+      checkpointCount = countRetainedCheckpoints(hasHandedOver);
+      movableViewCount = Math.min(1, checkpointCount);
+    }
     return new CatalogMessage.MoveProgress(
         isDraining,
         taskCount,
@@ -69,6 +75,14 @@ final class DrainTarget {
         suspendedViews,
         destinationDomainCount,
         state.isRebalancing());
+  }
+
+  /** A dependent view's pin outlasts a handover, so it must name other holders. */
+  private int countRetainedCheckpoints(Predicate<NodeRecord> hasHandedOver) {
+    return state.getRetainedEpochs().listPins().stream()
+            .filter(pin -> !state.getNodes().isLost(pin.epoch(), pin.holderIndex()))
+            .mapToInt(pin -> countCheckpoints(pin.epoch())).sum()
+        + (int) targetIds.stream().map(state.getNodes()::getNode).filter(NodeRecord::isAlive).filter(hasHandedOver.negate()).count();
   }
 
   private int countCheckpoints(CommittedEpoch epoch) {

@@ -79,7 +79,7 @@ final class Leader {
   private final Membership membership;
   private final OffsetWaiters waiters;
   private final ChangeRequests changes;
-  private final ChunkRequests chunks;
+  private final ChunkRequests chunks; private final DrainRequests drains;
   private final ViewRegistry views;
   private final StateQueries queries;
   private boolean isStopped;
@@ -104,7 +104,7 @@ final class Leader {
     membership = new Membership(loop, state, proposer, clock, term);
     waiters = new OffsetWaiters(loop, state);
     changes = new ChangeRequests(loop, state, proposer);
-    storageCheck = new StorageCheck(environment, state, proposer, membership, clock);
+    drains = new DrainRequests(loop, state, proposer, membership); storageCheck = new StorageCheck(environment, state, proposer, membership, clock);
     views =
         new ViewRegistry(
             new LeaderContext(
@@ -205,7 +205,7 @@ final class Leader {
           readState(() -> new ViewPlan(catalog.getView(viewId).plan()));
       case GetLogServers _ -> readState(() -> new LogServers(state.getNodes().getLogServers()));
       case CatalogMessage.GetMoveProgress(String target) ->
-          readState(() -> new DrainTarget(state, target).computeProgress());
+          readState(() -> drains.getProgress(target));
       case GetRetention _ -> readState(() -> queries.getRetention(loop.getWallMicros()));
       case GetClusterStatus _ ->
           readState(() -> queries.getClusterStatus(config.nodeId(), loop.getWallMicros()));

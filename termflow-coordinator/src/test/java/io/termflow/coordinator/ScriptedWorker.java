@@ -1,5 +1,9 @@
 package io.termflow.coordinator;
 
+import io.termflow.protocol.message.CheckpointMessage.StoredChunks;
+import io.termflow.protocol.message.ChangeMessage.ChunkSpan;
+import java.util.stream.IntStream;
+import io.termflow.protocol.message.CheckpointMessage.ListChunks;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -34,6 +38,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** A worker without operators or channels: it follows the task protocol and its script. */
 final class ScriptedWorker implements NodeSession.Listener {
+/** The chunks of 8 tasks in 64 terms. */
+private static final List<ChunkSpan> ALL_CHUNKS = IntStream.range(0, 8 * 64).mapToObj(index -> new ChunkSpan(1 + index / 8, index % 8, 0, Long.MAX_VALUE)).toList();
   private static final class Task {
     final Deploy deploy;
     final NavigableMap<Long, Barrier> openBarriers = new TreeMap<>();
@@ -94,7 +100,10 @@ final class ScriptedWorker implements NodeSession.Listener {
     if (request instanceof TaskMessage.AdvanceStandby) {
       return CompletableFuture.completedFuture(new TaskMessage.StandbyStatus(true));
     }
-    if (!(request instanceof CopyChunks)) {
+    if (request instanceof ListChunks(Long viewId)) {
+ return CompletableFuture.completedFuture(new StoredChunks(viewId == null ? Map.of() : Map.of(viewId, ALL_CHUNKS)));
+}
+if (!(request instanceof CopyChunks)) {
       channelHolds.add((HoldChannels) request);
     }
     return CompletableFuture.completedFuture(Message.DONE);

@@ -1,5 +1,6 @@
 package io.termflow.worker;
 
+import io.termflow.protocol.message.CheckpointMessage.ListChunks;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.dataflow.task.TaskProgram;
@@ -157,7 +158,10 @@ public final class WorkerNode {
       if (request instanceof AdvanceStandby advance) {
         return CompletableFuture.completedFuture(tasks.advanceStandby(advance));
       }
-      if (request instanceof CopyChunks copy) {
+      if (request instanceof ListChunks listing) {
+ return CompletableFuture.completedFuture(store.listChunks(listing));
+ }
+ if (request instanceof CopyChunks copy) {
         return ChunkCopier.copyChunks(services.loop(), services.peers(), copy);
       }
       handleMessage((Message) request);

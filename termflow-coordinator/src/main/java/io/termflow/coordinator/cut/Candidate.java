@@ -13,7 +13,7 @@ record Candidate(PinnedEpoch pin, Cut cut) {
   }
 
   /**
-   * Returns whether each chunk of {@code pin} has a live holder. A drain does not wait for a
+   * Returns whether each chunk of {@code pin} has a live holder. A drain adds no holders to a
    * superseded epoch that is not pinned, so such an epoch needs holders that are not draining.
    */
   static boolean isReadable(ClusterState state, PinnedEpoch pin) {
@@ -21,7 +21,7 @@ record Candidate(PinnedEpoch pin, Cut cut) {
     PinnedEpoch served =
         state.getRetainedEpochs().findServedEpoch(requireNonNull(state.findView(pin.viewId())));
     boolean isServed = served != null && served.epoch().epoch() == pin.epoch().epoch();
-    return pin.epoch().checkpoints().stream()
+    return pin.epoch().epoch() > state.getRetainedEpochs().getLostEpoch(pin.viewId()) && pin.epoch().checkpoints().stream()
         .flatMap(checkpoint -> checkpoint.ranges().stream())
         .allMatch(
             range ->

@@ -169,6 +169,9 @@ public final class ClusterState {
             case Change.PlaceView placement -> placeView(placement, wallMicros);
             case Change.SuspendView suspension -> suspendView(suspension, wallMicros);
             case Change.AddHolder addition -> addHolder(addition, index);
+case Change.DeclareLost loss -> declareLost(loss);
+case Change.RecordHandover(long viewId, List<String> holderIds) ->
+  views.containsKey(viewId) && retainedEpochs.addHandover(viewId, holderIds, wallMicros);
             case Change.PinInputEpochs pin -> pinInputs(pin);
             case Change.PinEpochs pin -> pinEpochs(pin);
             case Change.RetainHistory(long viewId) -> {
@@ -268,6 +271,18 @@ public final class ClusterState {
       views.put(view.viewId(), view.withHolders(latest.epoch(), latest.holderIndex()));
     }
     retainedEpochs.updatePins(update::applyTo);
+    return true;
+  }
+
+  private boolean declareLost(Change.DeclareLost loss) {
+    ViewRecord view = views.get(loss.viewId());
+    if (view == null || view.committed() == null) {
+      return false;
+    }
+    if (view.getCommittedEpoch() == loss.epoch() && view.holderIndex() <= loss.holderIndex()) {
+      views.put(view.viewId(), view.withHolders(view.committed(), PinnedEpoch.LOST));
+    }
+    retainedEpochs.declareLost(loss);
     return true;
   }
 

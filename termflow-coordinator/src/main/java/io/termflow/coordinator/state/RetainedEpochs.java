@@ -2,6 +2,7 @@ package io.termflow.coordinator.state;
 
 import io.termflow.core.codec.Added;
 import io.termflow.dataflow.failure.FailedRow;
+import java.util.stream.Stream;
 import io.termflow.protocol.model.CommittedEpoch;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -28,7 +29,13 @@ public final class RetainedEpochs {
    * An epoch of the view {@code viewId}, whose holders had their copies at the log index {@code
    * holderIndex}.
    */
-  public record PinnedEpoch(long viewId, CommittedEpoch epoch, long holderIndex) {}
+  public record PinnedEpoch(long viewId, CommittedEpoch epoch, long holderIndex) {
+    /** A {@code holderIndex} before every registration, so that no holder has kept its copy. */
+    static final long LOST = -1;
+  }
+
+  /** Workers that have chunks of the view's older epochs, although those do not name them. */
+  record Handover(List<String> holderIds, long timeMicros) {}
 
   /** The epochs of its input views that an epoch of a dependent view contains. */
   record Pin(long viewId, long term, long epoch, List<PinnedEpoch> inputs) {}
@@ -39,13 +46,15 @@ public final class RetainedEpochs {
       List<Pin> pins,
       List<Long> subscribedViewIds,
       List<PastEpoch> history,
-      @Added Map<Long, RowFailure> failures) {}
+      @Added Map<Long, RowFailure> failures, @Added Map<Long, Handover> handovers, @Added Map<Long, Long> lostEpochs) {}
 
   /** By dependent view and epoch: the committed epoch and the open ones. */
   private final Map<Long, NavigableMap<Long, Pin>> pins = new TreeMap<>();
 
   private final Map<Long, NavigableMap<Long, PastEpoch>> histories = new TreeMap<>();
   private final Map<Long, RowFailure> failures = new TreeMap<>();
+  private final Map<Long, Handover> handovers = new TreeMap<>();
+  private final Map<Long, Long> lostEpochs = new TreeMap<>();
 
   /** Returns null unless failing rows keep the view's committed epoch from its readers. */
   public @Nullable RowFailure findFailure(long viewId) {
@@ -72,6 +81,17 @@ public final class RetainedEpochs {
   public long getNextEpoch(ViewRecord view, long epoch) {
     return Objects.requireNonNullElse(
         getHistory(view.viewId()).higherKey(epoch), getServedEpoch(view));
+}
+
+  /** Returns the workers that have recently received chunks of the view from a draining worker. */
+  public List<String> listHandoverTargets(long viewId) {
+    Handover handover = handovers.get(viewId);
+    return handover == null ? List.of() : handover.holderIds();
+  }
+
+  /** Returns the view's latest epoch that was declared lost, or 0. */
+  public long getLostEpoch(long viewId) {
+    return lostEpochs.getOrDefault(viewId, 0L);
   }
 
   /** Returns null if {@code epoch} is neither committed nor pinned in the view's current term. */
@@ -189,6 +209,18 @@ public final class RetainedEpochs {
             .toList();
   }
 
+  boolean addHandover(long viewId, List<String> holderIds, long wallMicros) {
+    handovers.put(viewId, new Handover(
+        Stream.concat(listHandoverTargets(viewId).stream(), holderIds.stream()).distinct().toList(), wallMicros));
+    return true;
+  }
+
+  void declareLost(Change.DeclareLost loss) {
+    lostEpochs.merge(loss.viewId(), loss.epoch(), Math::max);
+    updatePins(pin -> pin.viewId() == loss.viewId() && pin.epoch().epoch() == loss.epoch() && pin.holderIndex() <= loss.holderIndex()
+        ? new PinnedEpoch(pin.viewId(), pin.epoch(), PinnedEpoch.LOST) : pin);
+  }
+
   void startHistory(long viewId) {
     histories.putIfAbsent(viewId, new TreeMap<>());
   }
@@ -200,6 +232,8 @@ public final class RetainedEpochs {
     if (viewPins != null) {
       viewPins.remove(previous.getCommittedEpoch());
     }
+    handovers.computeIfPresent(previous.viewId(),
+   (_, handover) -> wallMicros - handover.timeMicros() > 2 * HISTORY_SECONDS * 1_000_000 ? null : handover);
     if (failedRow == null) {
       supersedeServedEpoch(previous, wallMicros);
     } else {
@@ -230,6 +264,7 @@ public final class RetainedEpochs {
     pins.remove(viewId);
     histories.remove(viewId);
     failures.remove(viewId);
+handovers.remove(viewId); lostEpochs.remove(viewId);
   }
 
   Image createImage() {
@@ -237,7 +272,7 @@ public final class RetainedEpochs {
         pins.values().stream().flatMap(viewPins -> viewPins.values().stream()).toList(),
         List.copyOf(histories.keySet()),
         histories.values().stream().flatMap(history -> history.values().stream()).toList(),
-        new TreeMap<>(failures));
+        new TreeMap<>(failures), handovers, lostEpochs);
   }
 
   void loadImage(Image image) {
@@ -245,7 +280,7 @@ public final class RetainedEpochs {
     for (Pin pin : image.pins()) {
       pins.computeIfAbsent(pin.viewId(), _ -> new TreeMap<>()).put(pin.epoch(), pin);
     }
-    image.subscribedViewIds().forEach(this::startHistory);
+    handovers.putAll(image.handovers()); lostEpochs.putAll(image.lostEpochs()); image.subscribedViewIds().forEach(this::startHistory);
     image.history().forEach(past -> getHistory(past.viewId()).put(past.epoch().epoch(), past));
   }
 }

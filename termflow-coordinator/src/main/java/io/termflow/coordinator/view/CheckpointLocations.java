@@ -1,5 +1,7 @@
 package io.termflow.coordinator.view;
 
+import io.termflow.coordinator.state.RetainedEpochs.PinnedEpoch;
+import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.NodeTable;
 import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.protocol.model.Checkpoint;
@@ -50,25 +52,39 @@ public final class CheckpointLocations {
                   + committed.epoch()
                   + " is lost, because the workers "
                   + range.holders()
-                  + " returned without their data directories; drop the view and create it again",
+                  + " returned without some of its chunks",
               true);
         } else if (holderIds.stream().noneMatch(nodeId -> nodes.getNode(nodeId).isAlive())) {
-          loss =
-              new Loss(
-                  "the checkpoint of epoch "
-                      + committed.epoch()
-                      + " is unavailable; waiting for one of the workers "
-                      + holderIds
-                      + " to return",
-                  false);
-        }
+          loss = new Loss(describeWait(committed.epoch(), holderIds), false);
+
+}
       }
     }
     return loss;
+  }
+
+  static String describeWait(long epoch, List<String> holderIds) {
+    return "the checkpoint of epoch " + epoch + " is unavailable; waiting for one of the workers " + holderIds + " to return";
   }
 
   /** Returns whether the committed epoch is lost; it then stays so until the next commit. */
   static boolean isLost(NodeTable nodes, ViewRecord view) {
     return view.committed() != null && nodes.isLost(view.committed(), view.holderIndex());
   }
+
+
+  /** Returns whether an input epoch is lost that {@code epoch} of the view contains. */
+  static boolean isInputLost(ClusterState state, ViewRecord view, long epoch) {
+    List<PinnedEpoch> inputs = state.getRetainedEpochs().findInputs(view, epoch);
+    return inputs != null && inputs.stream().anyMatch(input -> state.getNodes().isLost(input.epoch(), input.holderIndex()));
+  }
+
+  /**
+   * Returns whether the next epoch must read all input again: the committed state is lost, or an
+   * input epoch from which the changes would be computed.
+   */
+  static boolean needsRebuild(ClusterState state, ViewRecord view) {
+    return isLost(state.getNodes(), view) || isInputLost(state, view, view.getCommittedEpoch());
+  }
+
 }

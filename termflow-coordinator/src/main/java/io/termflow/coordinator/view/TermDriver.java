@@ -78,8 +78,7 @@ final class TermDriver {
     initialView = view;
     isRebuilding =
         isNewTerm
-            && CheckpointLocations.isLost(context.state().getNodes(), view)
-            && context.state().listInputViews(view.viewId()).isEmpty();
+            && CheckpointLocations.needsRebuild(context.state(), view);
     unfinishedReset = context.state().findResetInProgress(view.viewId());
     urgentCommitEndMillis = context.clock().getMillis() + URGENT_COMMIT_PERIOD_MILLIS;
     controller = new TermController(view, progressTimeoutMillis, this::planEpoch);
@@ -144,6 +143,16 @@ final class TermDriver {
       controller
           .handleEvent(event, context.clock().getMillis(), context.loop().getWallMicros())
           .forEach(this::executeAction);
+    }
+  }
+
+  /** Ends the term if it depends on a lost checkpoint, its own or an input's. */
+  void checkForLoss() {
+    ViewRecord view = requireNonNull(context.state().findView(initialView.viewId()));
+    long epoch = view.getCommittedEpoch();
+    if ((!(isRebuilding && epoch == initialView.getCommittedEpoch()) && CheckpointLocations.needsRebuild(context.state(), view))
+        || CheckpointLocations.isInputLost(context.state(), view, epoch + 1)) {
+      handleEvent(new TermEvent.ResetRequired("a checkpoint that epoch " + (epoch + 1) + " needs is lost"));
     }
   }
 

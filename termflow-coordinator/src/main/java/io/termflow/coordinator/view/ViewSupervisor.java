@@ -1,5 +1,6 @@
 package io.termflow.coordinator.view;
 
+import io.termflow.coordinator.state.RetainedEpochs.PinnedEpoch;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.coordinator.placement.BrokenLinks;
@@ -64,6 +65,11 @@ final class ViewSupervisor {
   private boolean isMoving;
   private boolean isProposing;
 
+  /** Whether a task has missed a chunk, so that no term starts before the holders have answered. */
+  private boolean isCheckpointInDoubt;
+
+  private boolean isSurveying;
+
   ViewSupervisor(LeaderContext context, ViewRegistry.Services services, ViewRecord view) {
     this.context = context;
     this.services = services;
@@ -114,8 +120,7 @@ final class ViewSupervisor {
   }
 
   void handleEvent(TermEvent event) {
-    if (driver != null) {
-      driver.handleEvent(event);
+    if (driver != null) { if (event instanceof TermEvent.EpochDue) { driver.checkForLoss(); } driver.handleEvent(event);
     }
   }
 
@@ -166,7 +171,7 @@ final class ViewSupervisor {
   }
 
   private void startDriver(ViewRecord view, boolean isNewTerm) {
-    fenceOldMembers(view.term(), view.members());
+    fenceOldMembers(view.term(), view.members()); isCheckpointInDoubt = false;
     resetError = null;
     nextParallelism = 0;
     isMoving = false;
@@ -258,14 +263,14 @@ final class ViewSupervisor {
               view,
               failure.sqlState(),
               truncateText(
-                  (CheckpointLocations.isLost(context.state().getNodes(), view)
+                  (CheckpointLocations.needsRebuild(context.state(), view)
                           ? "the checkpoint of epoch "
                               + view.getCommittedEpoch()
                               + " is lost, and rebuilding it from the log failed: "
                           : "")
                       + failure.error()));
       case CAPACITY -> handleCapacityFailure(view, reporterId, failure);
-      case CHECKPOINT_UNAVAILABLE -> {
+      case CHECKPOINT_UNAVAILABLE -> { isCheckpointInDoubt = true;
         resetError =
             truncateText(
                 "the checkpoint of epoch "
@@ -334,13 +339,13 @@ final class ViewSupervisor {
         resetError = null;
         proposePlacement(view, ownerIds, placer);
       }
-    } else if (loss != null
-        && loss.isPermanent()
-        && !context.state().listInputViews(viewId).isEmpty()) {
-      // The old epochs of an input view are not kept, so only a view on tables can be rebuilt.
-      suspendView(view, SqlState.DATA_CORRUPTED, loss.message());
-    } else if (loss != null && !loss.isPermanent()) {
+    
+
+} else if (loss != null && !loss.isPermanent()) {
       deferPlacement(view, loss.message());
+    } else if (loss == null && isCheckpointInDoubt) {
+      surveyCheckpoint(view);
+      deferPlacement(view, resetError);
     } else if (failures.isBackingOff(context.clock().getMillis())
         || ownerIds.stream().anyMatch(context.membership()::isExpected)) {
       deferPlacement(view, resetError);
@@ -418,6 +423,25 @@ final class ViewSupervisor {
               getTaskLoad(view, taskIndex, parallelism)));
     }
     return new PlacementRequest(viewId, tasks, avoidedIds);
+  }
+
+  private void surveyCheckpoint(ViewRecord view) {
+    if (isSurveying) {
+      return;
+    }
+    isSurveying = true;
+    context.loop().observe(
+        CheckpointSurvey.surveyEpoch(context, new PinnedEpoch(viewId, requireNonNull(view.committed()), view.holderIndex())),
+        awaitedIds -> {
+          isSurveying = false;
+          if (awaitedIds.isEmpty()) {
+            isCheckpointInDoubt = false;
+            services.schedulePlacement();
+          } else if (isCheckpointInDoubt) {
+            resetError = CheckpointLocations.describeWait(view.getCommittedEpoch(), awaitedIds);
+          }
+        },
+        _ -> {});
   }
 
   private void deferPlacement(ViewRecord view, @Nullable String error) {

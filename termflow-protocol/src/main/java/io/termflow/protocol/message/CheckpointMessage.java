@@ -1,5 +1,8 @@
 package io.termflow.protocol.message;
 
+import io.termflow.protocol.message.ChangeMessage.ChunkSpan;
+import org.jspecify.annotations.Nullable;
+import java.util.Map;
 import io.termflow.dataflow.state.StateDelta;
 import io.termflow.protocol.message.Message.Done;
 import io.termflow.protocol.model.Checkpoint;
@@ -26,6 +29,15 @@ public sealed interface CheckpointMessage extends Message {
   record CopyChunks(
       TaskMessage.TaskId writer, Checkpoint.ChunkRange range, List<WorkerEndpoint> sources)
       implements CheckpointMessage, Request<Done> {}
+
+  /** From the coordinator: lists the intact chunks of one view, or of all if it is null. */
+  record ListChunks(@Nullable Long viewId) implements CheckpointMessage, Request<StoredChunks> {}
+
+  record StoredChunks(Map<Long, List<ChunkSpan>> spansByViewId) implements CheckpointMessage {
+    public List<ChunkSpan> listSpans(long viewId) {
+      return spansByViewId.getOrDefault(viewId, List.of());
+    }
+  }
 
   /** Which of the chunks that the holder has are returned. */
   enum Selection {

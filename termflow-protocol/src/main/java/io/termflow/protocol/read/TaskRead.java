@@ -185,7 +185,10 @@ final class TaskRead {
     discardAttempt(attempt);
     if (isCausedByQuery(failure.getSqlState())) {
       result.completeExceptionally(failure);
-    } else {
+ } else if (failure.getSqlState() == SqlState.DATA_CORRUPTED && activeAttempts.isEmpty()) {
+   // That worker has asked all holders. A new transaction succeeds once the view is rebuilt.
+   failRead(failure.getMessage());
+ } else {
       lastError = "worker " + attempt.nodeId + ": " + failure.getMessage();
       tryNextWorker();
     }
@@ -237,16 +240,9 @@ final class TaskRead {
     if (loop.getMonotonicMillis() >= deadlineMillis
         && activeAttempts.stream()
             .allMatch(attempt -> epochClient.findLiveWorker(attempt.nodeId) == null)) {
-      result.completeExceptionally(
-          new TermflowException(
-              SqlState.SERIALIZATION_FAILURE,
-              "epoch "
-                  + read.epoch().epoch()
-                  + " of materialized view \""
-                  + read.viewName()
-                  + "\" is not available: "
-                  + lastError));
-      return;
+      failRead(lastError);
+
+return;
     }
     isBetweenRounds = true;
     loop.schedule(
@@ -257,6 +253,11 @@ final class TaskRead {
                 epochs -> startRound(EpochClient.findView(epochs, read.viewId()) == null),
                 _ -> startRound(false)));
     roundDelayMillis = Math.min(2 * roundDelayMillis, MAX_ROUND_DELAY_MILLIS);
+  }
+
+  private void failRead(@Nullable String cause) {
+    result.completeExceptionally(new TermflowException(SqlState.SERIALIZATION_FAILURE,
+        "epoch " + read.epoch().epoch() + " of materialized view \"" + read.viewName() + "\" is not available: " + cause));
   }
 
   private void startRound(boolean isViewDropped) {

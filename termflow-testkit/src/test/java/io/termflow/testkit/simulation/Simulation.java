@@ -82,8 +82,7 @@ final class Simulation {
     cluster = world;
     hasDependentViews =
         seed % 5 >= 3
-            && scenario != FaultScenarios.Kind.LOST_DISKS
-            && scenario != FaultScenarios.Kind.LOST_CHECKPOINTS;
+            ;
     commitObserver = new CommitObserver(world.getConsensus(), history);
     random = cluster.getRandom();
     trace = line -> output.accept(world.getTimeMicros() / 1000 + " ms: " + line);
@@ -199,8 +198,7 @@ final class Simulation {
     administrator.setLargeStatementCount(hasLargeStatements ? 1 : 0);
     clients.getLast().writeLabels(1, keyCount);
     clients.forEach(client -> client.readViews(views));
-    if (hasDependentViews) {
-      clients.getLast().subscribe(views.get(random.nextInt(views.size())));
+    if (hasDependentViews && scenario != FaultScenarios.Kind.LOST_DISKS && scenario != FaultScenarios.Kind.LOST_CHECKPOINTS) { clients.getLast().subscribe(views.get(random.nextInt(views.size())));
     }
     cluster.runFor(random.nextLong(1500));
     FaultInjector faults =

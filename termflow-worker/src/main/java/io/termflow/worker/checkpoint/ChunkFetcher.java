@@ -62,7 +62,7 @@ public final class ChunkFetcher {
                 .thenApply(Holders::workers));
   }
 
-  /** Covers at least the first requested chunk, or fails with {@code SERIALIZATION_FAILURE}. */
+  /** Covers at least the first requested chunk. Fails with {@code DATA_CORRUPTED} if all {@code holders} answer that they lack it, and with {@code SERIALIZATION_FAILURE} if a worker that may have it is unreachable. */
   public CompletableFuture<Fetched> fetchChunks(FetchChunks request, List<String> holders) {
     return peers
         .getLoopback()
@@ -88,8 +88,7 @@ public final class ChunkFetcher {
                                   .distinct()
                                   .sorted(order)
                                   .forEach(worker -> attempts.add(new Attempt(worker, 0)));
-                              tryNextWorker(request, holders, attempts, result);
-                              return result;
+                              tryNextWorker(request, holders, attempts, new HashSet<>(Set.of(peers.getOwnNodeId())), result); return result;
                             }));
   }
 
@@ -110,15 +109,13 @@ public final class ChunkFetcher {
   private void tryNextWorker(
       FetchChunks request,
       List<String> holders,
-      Queue<Attempt> attempts,
-      CompletableFuture<Fetched> result) {
+      Queue<Attempt> attempts, Set<String> lackingIds, CompletableFuture<Fetched> result) {
     Attempt attempt = attempts.poll();
     if (attempt == null) {
-      result.completeExceptionally(
-          new TermflowException(
-              SqlState.SERIALIZATION_FAILURE,
-              "no reachable worker has checkpoint chunk "
-                  + request.firstSequence()
+      result.completeExceptionally(new TermflowException(
+ lackingIds.containsAll(holders) && lackingIds.containsAll(failedNodeIds) ? SqlState.DATA_CORRUPTED : SqlState.SERIALIZATION_FAILURE, "no reachable worker has checkpoint chunk "
+
++ request.firstSequence()
                   + " of task "
                   + request.writer().taskIndex()
                   + " in term "
@@ -133,8 +130,7 @@ public final class ChunkFetcher {
         response -> {
           if (response.nextSequence() > request.firstSequence()) {
             result.complete(new Fetched(request.writer(), request.firstSequence(), response, true));
-          } else {
-            tryNextWorker(request, holders, attempts, result);
+          } else { lackingIds.add(worker.nodeId()); tryNextWorker(request, holders, attempts, lackingIds, result);
           }
         },
         _ -> {
@@ -142,7 +138,7 @@ public final class ChunkFetcher {
           if (attempt.round() + 1 < ROUND_COUNT) {
             attempts.add(new Attempt(worker, attempt.round() + 1));
           }
-          tryNextWorker(request, holders, attempts, result);
+          tryNextWorker(request, holders, attempts, lackingIds, result);
         });
   }
 }

@@ -1,5 +1,7 @@
 package io.termflow.worker.store;
 
+import java.util.ArrayList;
+import io.termflow.protocol.message.ChangeMessage.ChunkSpan;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.protocol.message.TaskMessage.TaskId;
@@ -30,6 +32,17 @@ final class ChunkIndex {
   /** Returns the writers of the stored chunks. */
   List<TaskId> getWriters() {
     return List.copyOf(chains.keySet());
+  }
+
+  /** Returns the runs of consecutive chunks of {@code writer}. */
+  List<ChunkSpan> listSpans(TaskId writer) {
+    List<ChunkSpan> spans = new ArrayList<>();
+    for (long sequence : requireNonNull(chains.get(writer)).keySet()) {
+      long firstSequence = !spans.isEmpty() && spans.getLast().endSequence() == sequence
+          ? spans.removeLast().firstSequence() : sequence;
+      spans.add(new ChunkSpan(writer.term(), writer.taskIndex(), firstSequence, sequence + 1));
+    }
+    return spans;
   }
 
   /** Deletes the writer's chunks {@code [firstSequence, endSequence)}. */

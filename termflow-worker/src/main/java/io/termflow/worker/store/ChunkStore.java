@@ -1,5 +1,10 @@
 package io.termflow.worker.store;
 
+import java.util.Map;
+import io.termflow.protocol.message.CheckpointMessage.StoredChunks;
+import io.termflow.protocol.message.CheckpointMessage.ListChunks;
+import io.termflow.protocol.message.ChangeMessage.ChunkSpan;
+import java.util.TreeMap;
 import io.termflow.core.TermflowException;
 import io.termflow.core.codec.ByteWriter;
 import io.termflow.dataflow.state.StateDelta;
@@ -127,6 +132,17 @@ public final class ChunkStore {
 
   public CompletableFuture<DiskUsage> measureDisk() {
     return loop.runBlocking(() -> DiskUsage.measureDisk(disk));
+  }
+
+  /** A corrupt chunk is listed until a read has found the corruption. */
+  public StoredChunks listChunks(ListChunks request) {
+    Map<Long, List<ChunkSpan>> spans = new TreeMap<>();
+    for (TaskId writer : index.getWriters()) {
+      if (request.viewId() == null || request.viewId() == writer.viewId()) {
+        spans.computeIfAbsent(writer.viewId(), _ -> new ArrayList<>()).addAll(index.listSpans(writer));
+      }
+    }
+    return new StoredChunks(spans);
   }
 
   public CompletableFuture<FetchedChunks> fetchChunks(FetchChunks request) {

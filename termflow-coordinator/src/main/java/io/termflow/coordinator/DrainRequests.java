@@ -1,0 +1,36 @@
+package io.termflow.coordinator;
+
+import io.termflow.coordinator.membership.Membership;
+import io.termflow.coordinator.state.Proposer;
+import io.termflow.protocol.model.WorkerEndpoint;
+import java.util.HashMap;
+import java.util.Map;
+import io.termflow.coordinator.state.ClusterState;
+import io.termflow.protocol.message.CatalogMessage;
+import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.coordinator.state.NodeRecord;
+/** Reports the progress of drains, and ends each with a {@link ChunkHandover} of its workers. */
+final class DrainRequests {
+  private final EventLoop loop;
+  private final ClusterState state;
+  private final Proposer proposer;
+  private final Membership membership;
+  private final Map<WorkerEndpoint, ChunkHandover> handovers = new HashMap<>();
+
+  DrainRequests(EventLoop loop, ClusterState state, Proposer proposer, Membership membership) {
+    this.loop = loop;
+    this.state = state;
+    this.proposer = proposer;
+    this.membership = membership;
+  }
+
+  CatalogMessage.MoveProgress getProgress(String target) {
+    handovers.keySet().removeIf(source -> {
+      NodeRecord worker = state.getNodes().getNode(source.nodeId());
+      return !worker.isDraining() || worker.incarnation() != source.incarnation();
+    });
+    return new DrainTarget(state, target).computeProgress(
+        worker -> handovers.computeIfAbsent(worker.toEndpoint(),
+            source -> new ChunkHandover(loop, state, proposer, membership, source)).pollCompletion());
+  }
+}

@@ -1,0 +1,99 @@
+package io.termflow.testkit.simulation;
+
+import io.termflow.log.LogNode;
+import io.termflow.protocol.message.CatalogMessage.GetEpochs;
+import io.termflow.protocol.message.MembershipMessage.ViewStatus;
+import io.termflow.protocol.model.Relation;
+import java.util.List;
+import io.termflow.protocol.message.MembershipMessage.GetClusterStatus;
+import io.termflow.protocol.message.CatalogMessage.CreateRelation;
+import io.termflow.protocol.message.CatalogMessage.CatalogChange;
+import io.termflow.simulation.SimulatedCluster;
+import io.termflow.protocol.message.Request;
+import io.termflow.protocol.model.ViewState;
+import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
+import io.termflow.simulation.SimulatedMachine;
+import java.util.ArrayList;
+import io.termflow.worker.WorkerNode;
+import io.termflow.protocol.runtime.NodeConfig.Role;
+import io.termflow.protocol.message.Message;
+import io.termflow.coordinator.CoordinatorNode;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+/** A simulated cluster with the workload's tables, for tests that script their faults. */
+final class ScenarioCluster {
+  static final long TIMEOUT_MILLIS = 90_000;
+
+  final SimulatedCluster world;
+  final History history = new History();
+  final SimulatedClient administrator;
+  final SimulatedClient writer;
+  final List<SimulatedMachine> workers = new ArrayList<>();
+  final List<History.View> views = new ArrayList<>();
+
+  ScenarioCluster(long seed, int coordinatorCount, int workerCount, int hostCount) {
+    world = new SimulatedCluster(seed, coordinatorCount, 1);
+    administrator = createClient("administrator");
+    writer = createClient("writer");
+    CommitObserver observer = new CommitObserver(world.getConsensus(), history);
+    for (int index = 0; index < coordinatorCount; index++) {
+      CoordinatorNode.start(world.addMachine("coordinator-" + index, Role.COORDINATOR, "services").startProcess(), observer);
+    }
+    LogNode.start(world.addMachine("log-0", Role.LOG, "services").startProcess(), world.getConsensus());
+    for (int index = 0; index < workerCount; index++) {
+      workers.add(world.addMachine("worker-" + index, Role.WORKER, "host-" + index % hostCount));
+      startWorker(workers.getLast());
+    }
+    world.runFor(2000);
+    for (Relation table : List.of(Workload.EVENTS, Workload.LABELS)) {
+      changeCatalog(new CreateRelation(table, 0));
+    }
+    writer.writeEvents("producer", 1, 200, false);
+    writer.writeLabels(1, 200);
+  }
+
+  private SimulatedClient createClient(String name) {
+    return new SimulatedClient(world.addMachine(name, Role.FRONTEND, "clients").startProcess(), history);
+  }
+
+  static void startWorker(SimulatedMachine machine) {
+    WorkerNode.start(machine.startProcess());
+  }
+
+  long changeCatalog(CatalogChange change) {
+    return world.await(administrator.changeCatalog(change), TIMEOUT_MILLIS).relationId();
+  }
+
+  <R extends Message> R callCoordinator(Request<R> request) {
+    return world.await(administrator.callCoordinator(request), TIMEOUT_MILLIS);
+  }
+
+  void createView(Workload.Shape shape, int parallelism) {
+    administrator.createView(shape, parallelism, views::add);
+    world.runUntil(administrator::isIdle, TIMEOUT_MILLIS);
+  }
+
+  void createUpstreamViews() {
+    for (Workload.Shape shape : Workload.UPSTREAM_SHAPES) {
+      history.addUpstreamView(shape.view().id());
+      views.add(new History.View(changeCatalog(new CreateRelation(shape.view(), 1)), shape.view(), shape));
+    }
+  }
+
+  List<ViewStatus> listViews() {
+    return callCoordinator(new GetClusterStatus()).views();
+  }
+
+  /** Stops the writer, and checks that every view then has the right result for all writes. */
+  void checkViewsAreCurrent() {
+    writer.stop();
+    world.runFor(3000);
+    for (ViewEpoch view : callCoordinator(new GetEpochs(views.stream().map(History.View::id).toList())).views()) {
+      assertEquals(ViewState.RUNNING, view.state(), view::toString);
+      assertTrue(history.containsAllWrites(view.committed()), view::toString);
+    }
+    views.forEach(view -> administrator.readView(view, 0));
+    world.runUntil(administrator::isIdle, TIMEOUT_MILLIS);
+    history.checkHistory();
+  }
+}
