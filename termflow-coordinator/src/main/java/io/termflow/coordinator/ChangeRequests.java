@@ -107,7 +107,7 @@ final class ChangeRequests {
     for (int index = 0; index < targets.size(); index++) {
       PinnedEpoch target = targets.get(index);
       PinnedEpoch source = sources == null ? null : sources.get(index);
-      
+
       steps.add(
           new EpochStep(
               target.viewId(),
@@ -117,8 +117,6 @@ final class ChangeRequests {
     }
     return createResponse(steps);
   }
-
-  
 
   private void checkNotSuspended(ViewRecord view) {
     if (ViewInputs.getReportedState(state, view) == ViewState.SUSPENDED) {

@@ -1,35 +1,36 @@
 package io.termflow.coordinator;
 
-import io.termflow.protocol.message.CheckpointMessage.ListChunks;
-import io.termflow.core.SqlState;
-import io.termflow.protocol.message.TaskMessage.TaskId;
-import java.util.ArrayDeque;
-import io.termflow.protocol.model.WorkerEndpoint;
+import io.termflow.coordinator.membership.Membership;
+import io.termflow.coordinator.state.Change;
+import io.termflow.coordinator.state.ClusterState;
+import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.Proposer;
 import io.termflow.coordinator.state.ViewRecord;
-import java.util.concurrent.CompletableFuture;
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.protocol.message.ChangeMessage.ChunkSpan;
+import io.termflow.protocol.message.CheckpointMessage.CopyChunks;
+import io.termflow.protocol.message.CheckpointMessage.ListChunks;
+import io.termflow.protocol.message.Message;
+import io.termflow.protocol.message.Request;
+import io.termflow.protocol.message.TaskMessage.TaskId;
+import io.termflow.protocol.model.Checkpoint;
+import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.model.WorkerEndpoint;
+import io.termflow.protocol.runtime.Connection;
+import io.termflow.protocol.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.termflow.protocol.model.CommittedEpoch;
-import io.termflow.coordinator.membership.Membership;
-import io.termflow.core.TermflowException;
-import io.termflow.protocol.message.Request;
-import java.util.List;
-import io.termflow.protocol.model.Checkpoint;
-import io.termflow.coordinator.state.ClusterState;
-import io.termflow.protocol.runtime.EventLoop;
-import java.util.HashSet;
-import io.termflow.coordinator.state.Change;
-import io.termflow.protocol.runtime.Connection;
-import java.util.Queue;
-import io.termflow.coordinator.state.NodeRecord;
-import io.termflow.protocol.message.CheckpointMessage.CopyChunks;
-import io.termflow.protocol.message.ChangeMessage.ChunkSpan;
-import java.util.stream.Collectors;
-import io.termflow.protocol.message.Message;
-import java.util.Set;
-import java.util.Map;
+
 /**
  * Copies every chunk of a draining worker to the current holders of its view. Transactions and
  * subscribers still read superseded epochs, which no task repairs and of which the coordinator has
@@ -50,7 +51,12 @@ final class ChunkHandover {
   private boolean isRunning;
   private boolean isFinished;
 
-  ChunkHandover(EventLoop loop, ClusterState state, Proposer proposer, Membership membership, WorkerEndpoint source) {
+  ChunkHandover(
+      EventLoop loop,
+      ClusterState state,
+      Proposer proposer,
+      Membership membership,
+      WorkerEndpoint source) {
     this.loop = loop;
     this.state = state;
     this.proposer = proposer;
@@ -71,7 +77,8 @@ final class ChunkHandover {
   }
 
   private void handleFailure(TermflowException failure) {
-    LOGGER.info("repeating the copy of the chunks of worker {}: {}", source.nodeId(), failure.getMessage());
+    LOGGER.info(
+        "repeating the copy of the chunks of worker {}: {}", source.nodeId(), failure.getMessage());
     isRunning = false;
   }
 
@@ -96,22 +103,29 @@ final class ChunkHandover {
   private CompletableFuture<?> copySpans(long viewId, List<ChunkSpan> spans) {
     Map<String, CompletableFuture<Message.Done>> lastCopies = new TreeMap<>();
     for (ChunkSpan span : spans) {
-      CopyChunks request = new CopyChunks(
-          new TaskId(viewId, span.term(), span.taskIndex()),
-          new Checkpoint.ChunkRange(span.term(), span.firstSequence(), span.endSequence(), List.of(source.nodeId())),
-          List.of(source));
+      CopyChunks request =
+          new CopyChunks(
+              new TaskId(viewId, span.term(), span.taskIndex()),
+              new Checkpoint.ChunkRange(
+                  span.term(), span.firstSequence(), span.endSequence(), List.of(source.nodeId())),
+              List.of(source));
       for (String targetId : listTargetIds(viewId, span.taskIndex())) {
-        lastCopies.put(targetId,
-            lastCopies.getOrDefault(targetId, CompletableFuture.completedFuture(Message.DONE))
+        lastCopies.put(
+            targetId,
+            lastCopies
+                .getOrDefault(targetId, CompletableFuture.completedFuture(Message.DONE))
                 .thenCompose(_ -> callWorker(targetId, request)));
       }
     }
     return CompletableFuture.allOf(lastCopies.values().toArray(CompletableFuture<?>[]::new))
-        .thenCompose(_ -> {
-          CompletableFuture<ClusterState.Outcome> applied = new CompletableFuture<>();
-          proposer.proposeChange(new Change.RecordHandover(viewId, List.copyOf(lastCopies.keySet())), applied::complete);
-          return applied;
-        });
+        .thenCompose(
+            _ -> {
+              CompletableFuture<ClusterState.Outcome> applied = new CompletableFuture<>();
+              proposer.proposeChange(
+                  new Change.RecordHandover(viewId, List.copyOf(lastCopies.keySet())),
+                  applied::complete);
+              return applied;
+            });
   }
 
   /** The holders of the same task already have most of its chain. */
@@ -123,12 +137,14 @@ final class ChunkHandover {
     }
     int taskIndex = writerIndex % latest.checkpoints().size();
     List<Checkpoint.ChunkRange> ranges = latest.checkpoints().get(taskIndex).ranges();
-    return (ranges.isEmpty() ? latest.owners() : ranges.getLast().holders()).stream()
-        .map(state.getNodes()::getNode)
-        .filter(worker -> worker.isAlive() && !worker.isDraining())
-        .map(NodeRecord::getNodeId)
-        .limit(Checkpoint.COPY_COUNT)
-        .collect(Collectors.collectingAndThen(Collectors.toList(), ChunkHandover::requireTargets));
+    return (ranges.isEmpty() ? latest.owners() : ranges.getLast().holders())
+        .stream()
+            .map(state.getNodes()::getNode)
+            .filter(worker -> worker.isAlive() && !worker.isDraining())
+            .map(NodeRecord::getNodeId)
+            .limit(Checkpoint.COPY_COUNT)
+            .collect(
+                Collectors.collectingAndThen(Collectors.toList(), ChunkHandover::requireTargets));
   }
 
   private static List<String> requireTargets(List<String> targetIds) {
@@ -141,7 +157,9 @@ final class ChunkHandover {
   private <R extends Message> CompletableFuture<R> callWorker(String nodeId, Request<R> request) {
     Connection session = membership.findConnection(nodeId);
     return session == null
-        ? CompletableFuture.failedFuture(new TermflowException(SqlState.CONNECTION_FAILURE, "worker " + nodeId + " has no session"))
+        ? CompletableFuture.failedFuture(
+            new TermflowException(
+                SqlState.CONNECTION_FAILURE, "worker " + nodeId + " has no session"))
         : session.call(request, TIMEOUT_MILLIS);
   }
 }

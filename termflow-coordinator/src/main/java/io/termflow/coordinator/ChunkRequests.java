@@ -51,7 +51,7 @@ final class ChunkRequests {
       state.getNodes().collectLiveEndpoints(view.committed(), workers);
     }
     state.getNodes().collectLiveEndpoints(retained.listHandoverTargets(request.viewId()), workers);
-return new Holders(List.copyOf(workers.values()));
+    return new Holders(List.copyOf(workers.values()));
   }
 
   NeededChunks getNeededChunks(List<Long> viewIds) {

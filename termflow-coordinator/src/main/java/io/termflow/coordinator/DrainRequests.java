@@ -1,14 +1,15 @@
 package io.termflow.coordinator;
 
 import io.termflow.coordinator.membership.Membership;
+import io.termflow.coordinator.state.ClusterState;
+import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.Proposer;
+import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.model.WorkerEndpoint;
+import io.termflow.protocol.runtime.EventLoop;
 import java.util.HashMap;
 import java.util.Map;
-import io.termflow.coordinator.state.ClusterState;
-import io.termflow.protocol.message.CatalogMessage;
-import io.termflow.protocol.runtime.EventLoop;
-import io.termflow.coordinator.state.NodeRecord;
+
 /** Reports the progress of drains, and ends each with a {@link ChunkHandover} of its workers. */
 final class DrainRequests {
   private final EventLoop loop;
@@ -25,12 +26,20 @@ final class DrainRequests {
   }
 
   CatalogMessage.MoveProgress getProgress(String target) {
-    handovers.keySet().removeIf(source -> {
-      NodeRecord worker = state.getNodes().getNode(source.nodeId());
-      return !worker.isDraining() || worker.incarnation() != source.incarnation();
-    });
-    return new DrainTarget(state, target).computeProgress(
-        worker -> handovers.computeIfAbsent(worker.toEndpoint(),
-            source -> new ChunkHandover(loop, state, proposer, membership, source)).pollCompletion());
+    handovers
+        .keySet()
+        .removeIf(
+            source -> {
+              NodeRecord worker = state.getNodes().getNode(source.nodeId());
+              return !worker.isDraining() || worker.incarnation() != source.incarnation();
+            });
+    return new DrainTarget(state, target)
+        .computeProgress(
+            worker ->
+                handovers
+                    .computeIfAbsent(
+                        worker.toEndpoint(),
+                        source -> new ChunkHandover(loop, state, proposer, membership, source))
+                    .pollCompletion());
   }
 }

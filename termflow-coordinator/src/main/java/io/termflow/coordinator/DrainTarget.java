@@ -1,6 +1,5 @@
 package io.termflow.coordinator;
 
-import java.util.function.Predicate;
 import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.ViewRecord;
@@ -13,6 +12,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** The workers with one node id or host id, and what the cluster would lose if they stopped now. */
@@ -44,7 +44,7 @@ final class DrainTarget {
   }
 
   /** {@code hasHandedOver} is asked about each live worker, once no latest epoch needs them. */
-CatalogMessage.MoveProgress computeProgress(Predicate<NodeRecord> hasHandedOver) {
+  CatalogMessage.MoveProgress computeProgress(Predicate<NodeRecord> hasHandedOver) {
     int taskCount = 0;
     int checkpointCount = 0;
     int movableViewCount = 0;
@@ -81,8 +81,14 @@ CatalogMessage.MoveProgress computeProgress(Predicate<NodeRecord> hasHandedOver)
   private int countRetainedCheckpoints(Predicate<NodeRecord> hasHandedOver) {
     return state.getRetainedEpochs().listPins().stream()
             .filter(pin -> !state.getNodes().isLost(pin.epoch(), pin.holderIndex()))
-            .mapToInt(pin -> countCheckpoints(pin.epoch())).sum()
-        + (int) targetIds.stream().map(state.getNodes()::getNode).filter(NodeRecord::isAlive).filter(hasHandedOver.negate()).count();
+            .mapToInt(pin -> countCheckpoints(pin.epoch()))
+            .sum()
+        + (int)
+            targetIds.stream()
+                .map(state.getNodes()::getNode)
+                .filter(NodeRecord::isAlive)
+                .filter(hasHandedOver.negate())
+                .count();
   }
 
   private int countCheckpoints(CommittedEpoch epoch) {

@@ -1,8 +1,5 @@
 package io.termflow.coordinator;
 
-import java.util.ArrayDeque;
-import java.util.IdentityHashMap;
-import java.util.Queue;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.coordinator.state.Change;
@@ -13,12 +10,15 @@ import io.termflow.protocol.message.CatalogMessage.EpochLease;
 import io.termflow.protocol.message.CatalogMessage.Epochs;
 import io.termflow.protocol.message.CatalogMessage.RenewEpochLease;
 import io.termflow.protocol.runtime.EventLoop;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -110,11 +110,17 @@ final class EpochLeases implements Proposer.Listener {
         invalidating.forEach(change -> requireNonNull(revocations.get(change)).add(revocation));
       }
     }
-    return changes.stream().<CompletableFuture<?>>map(
-        change -> CompletableFuture.allOf(revocations.getOrDefault(change, List.of()).toArray(CompletableFuture<?>[]::new))).toList();
+    return changes.stream()
+        .<CompletableFuture<?>>map(
+            change ->
+                CompletableFuture.allOf(
+                    revocations
+                        .getOrDefault(change, List.of())
+                        .toArray(CompletableFuture<?>[]::new)))
+        .toList();
   }
 
-@Override
+  @Override
   public void handleApplied(Change change) {
     Long viewId = findViewId(change);
     if (viewId != null) {
@@ -188,13 +194,15 @@ final class EpochLeases implements Proposer.Listener {
     private EventLoop.@Nullable Timer responseTimer;
 
     private final List<CompletableFuture<Boolean>> unsentRevocations = new ArrayList<>();
- private final Queue<CompletableFuture<Boolean>> unconfirmedRevocations = new ArrayDeque<>();
+    private final Queue<CompletableFuture<Boolean>> unconfirmedRevocations = new ArrayDeque<>();
 
- boolean isInvalidatedBy(Change change) {
-   return change instanceof Change.AlterCatalog ? catalogVersion != EpochLease.REVOKED : grantedIds.contains(findViewId(change));
- }
+    boolean isInvalidatedBy(Change change) {
+      return change instanceof Change.AlterCatalog
+          ? catalogVersion != EpochLease.REVOKED
+          : grantedIds.contains(findViewId(change));
+    }
 
-CompletableFuture<EpochLease> handleRenewal(RenewEpochLease request, long nowMillis) {
+    CompletableFuture<EpochLease> handleRenewal(RenewEpochLease request, long nowMillis) {
       renewalMillis = nowMillis;
       CompletableFuture<EpochLease> result = response;
       if (result != null) {
@@ -211,9 +219,11 @@ CompletableFuture<EpochLease> handleRenewal(RenewEpochLease request, long nowMil
       result = new CompletableFuture<>();
       response = result;
       responseTimer = loop.schedule(EpochLease.MAX_RESPONSE_DELAY_MILLIS, this::sendResponse);
-      while (!unconfirmedRevocations.isEmpty()) { unconfirmedRevocations.remove().complete(true); }
+      while (!unconfirmedRevocations.isEmpty()) {
+        unconfirmedRevocations.remove().complete(true);
+      }
 
-respondIfChanged();
+      respondIfChanged();
       return result;
     }
 
@@ -281,7 +291,8 @@ respondIfChanged();
         }
       }
       changedIds.clear();
-      unconfirmedRevocations.addAll(unsentRevocations); unsentRevocations.clear();
+      unconfirmedRevocations.addAll(unsentRevocations);
+      unsentRevocations.clear();
       token = createToken();
       catalogVersion = getGrantableCatalogVersion();
       expiryMillis = renewalMillis + EXPIRY_MILLIS;

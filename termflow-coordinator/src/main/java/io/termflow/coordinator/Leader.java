@@ -79,7 +79,8 @@ final class Leader {
   private final Membership membership;
   private final OffsetWaiters waiters;
   private final ChangeRequests changes;
-  private final ChunkRequests chunks; private final DrainRequests drains;
+  private final ChunkRequests chunks;
+  private final DrainRequests drains;
   private final ViewRegistry views;
   private final StateQueries queries;
   private boolean isStopped;
@@ -104,7 +105,8 @@ final class Leader {
     membership = new Membership(loop, state, proposer, clock, term);
     waiters = new OffsetWaiters(loop, state);
     changes = new ChangeRequests(loop, state, proposer);
-    drains = new DrainRequests(loop, state, proposer, membership); storageCheck = new StorageCheck(environment, state, proposer, membership, clock);
+    drains = new DrainRequests(loop, state, proposer, membership);
+    storageCheck = new StorageCheck(environment, state, proposer, membership, clock);
     views =
         new ViewRegistry(
             new LeaderContext(

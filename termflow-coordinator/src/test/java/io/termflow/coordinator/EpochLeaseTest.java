@@ -59,7 +59,8 @@ class EpochLeaseTest {
 
     void readView() {
       loop.schedule(readIntervalMillis, this::readView);
-      long viewId = cluster.viewIds.get(loop.getRandom().nextInt(firstReadViewIndex, cluster.viewIds.size()));
+      long viewId =
+          cluster.viewIds.get(loop.getRandom().nextInt(firstReadViewIndex, cluster.viewIds.size()));
       long minEpoch = highestEpochs.getOrDefault(viewId, 0L);
       long minCatalogVersion = highestCatalogVersion;
       Epochs leased = epochs.findEpochs(List.of(viewId));
@@ -87,7 +88,8 @@ class EpochLeaseTest {
 
   private final Map<Long, Long> highestEpochs = new HashMap<>();
   private long highestCatalogVersion;
-  private TestCluster cluster; private int firstReadViewIndex;
+  private TestCluster cluster;
+  private int firstReadViewIndex;
 
   /** A dropped view is later than any epoch. */
   private static long getEpoch(Epochs epochs, long viewId) {
@@ -148,7 +150,8 @@ class EpochLeaseTest {
     }
   }
 
-@Test void failedReaderDelaysCommitsOnlyUntilItsLeaseExpires() {
+  @Test
+  void failedReaderDelaysCommitsOnlyUntilItsLeaseExpires() {
     for (int seed = 0; seed < 6; seed++) {
       startReaders(seed, 3);
       long normalGapMillis = measureCommitGapMillis(2000);
@@ -179,7 +182,9 @@ class EpochLeaseTest {
             new ClusterState());
     assertTrue(leases.prepareChanges(List.of(new Change.FinishRebalance())).getFirst().isDone());
     CompletableFuture<?> prepared =
-        leases.prepareChanges(List.of(new Change.CommitEpoch(1, 1, 1, 0, List.of(), List.of()))).getFirst();
+        leases
+            .prepareChanges(List.of(new Change.CommitEpoch(1, 1, 1, 0, List.of(), List.of())))
+            .getFirst();
     simulation.runFor(EpochLease.DURATION_MILLIS);
     assertFalse(prepared.isDone());
     simulation.await(prepared, EpochLease.DURATION_MILLIS);

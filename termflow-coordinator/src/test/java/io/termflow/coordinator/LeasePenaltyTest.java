@@ -57,7 +57,8 @@ class LeasePenaltyTest {
     simulation.runFor(1);
     assertTrue(lostResponse.isDone());
 
-    CompletableFuture<?> prepared = leases.prepareChanges(List.of(createCommit(IDLE_VIEW_ID, 2))).getFirst();
+    CompletableFuture<?> prepared =
+        leases.prepareChanges(List.of(createCommit(IDLE_VIEW_ID, 2))).getFirst();
     simulation.runFor(validMillis - 1);
     assertFalse(
         prepared.isDone(), "the commit supersedes an epoch that the reader can still serve");

@@ -1,16 +1,15 @@
 package io.termflow.coordinator;
 
-import io.termflow.protocol.message.CheckpointMessage.StoredChunks;
-import io.termflow.protocol.message.ChangeMessage.ChunkSpan;
-import java.util.stream.IntStream;
-import io.termflow.protocol.message.CheckpointMessage.ListChunks;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.dataflow.failure.FailureReport;
 import io.termflow.protocol.client.NodeSession;
 import io.termflow.protocol.message.CatalogMessage.HoldChannels;
+import io.termflow.protocol.message.ChangeMessage.ChunkSpan;
 import io.termflow.protocol.message.CheckpointMessage.CopyChunks;
+import io.termflow.protocol.message.CheckpointMessage.ListChunks;
+import io.termflow.protocol.message.CheckpointMessage.StoredChunks;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Request;
 import io.termflow.protocol.message.TaskMessage;
@@ -35,11 +34,16 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** A worker without operators or channels: it follows the task protocol and its script. */
 final class ScriptedWorker implements NodeSession.Listener {
-/** The chunks of 8 tasks in 64 terms. */
-private static final List<ChunkSpan> ALL_CHUNKS = IntStream.range(0, 8 * 64).mapToObj(index -> new ChunkSpan(1 + index / 8, index % 8, 0, Long.MAX_VALUE)).toList();
+  /** The chunks of 8 tasks in 64 terms. */
+  private static final List<ChunkSpan> ALL_CHUNKS =
+      IntStream.range(0, 8 * 64)
+          .mapToObj(index -> new ChunkSpan(1 + index / 8, index % 8, 0, Long.MAX_VALUE))
+          .toList();
+
   private static final class Task {
     final Deploy deploy;
     final NavigableMap<Long, Barrier> openBarriers = new TreeMap<>();
@@ -101,9 +105,10 @@ private static final List<ChunkSpan> ALL_CHUNKS = IntStream.range(0, 8 * 64).map
       return CompletableFuture.completedFuture(new TaskMessage.StandbyStatus(true));
     }
     if (request instanceof ListChunks(Long viewId)) {
- return CompletableFuture.completedFuture(new StoredChunks(viewId == null ? Map.of() : Map.of(viewId, ALL_CHUNKS)));
-}
-if (!(request instanceof CopyChunks)) {
+      return CompletableFuture.completedFuture(
+          new StoredChunks(viewId == null ? Map.of() : Map.of(viewId, ALL_CHUNKS)));
+    }
+    if (!(request instanceof CopyChunks)) {
       channelHolds.add((HoldChannels) request);
     }
     return CompletableFuture.completedFuture(Message.DONE);

@@ -1,6 +1,5 @@
 package io.termflow.worker;
 
-import io.termflow.protocol.message.CheckpointMessage.ListChunks;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.dataflow.task.TaskProgram;
@@ -15,6 +14,7 @@ import io.termflow.protocol.message.ChannelMessage;
 import io.termflow.protocol.message.ChannelMessage.OpenChannel;
 import io.termflow.protocol.message.CheckpointMessage.CopyChunks;
 import io.termflow.protocol.message.CheckpointMessage.FetchChunks;
+import io.termflow.protocol.message.CheckpointMessage.ListChunks;
 import io.termflow.protocol.message.CheckpointMessage.StoreChunks;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.ReadMessage.CloseCursor;
@@ -159,9 +159,9 @@ public final class WorkerNode {
         return CompletableFuture.completedFuture(tasks.advanceStandby(advance));
       }
       if (request instanceof ListChunks listing) {
- return CompletableFuture.completedFuture(store.listChunks(listing));
- }
- if (request instanceof CopyChunks copy) {
+        return CompletableFuture.completedFuture(store.listChunks(listing));
+      }
+      if (request instanceof CopyChunks copy) {
         return ChunkCopier.copyChunks(services.loop(), services.peers(), copy);
       }
       handleMessage((Message) request);

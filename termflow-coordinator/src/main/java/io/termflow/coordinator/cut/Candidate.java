@@ -21,13 +21,14 @@ record Candidate(PinnedEpoch pin, Cut cut) {
     PinnedEpoch served =
         state.getRetainedEpochs().findServedEpoch(requireNonNull(state.findView(pin.viewId())));
     boolean isServed = served != null && served.epoch().epoch() == pin.epoch().epoch();
-    return pin.epoch().epoch() > state.getRetainedEpochs().getLostEpoch(pin.viewId()) && pin.epoch().checkpoints().stream()
-        .flatMap(checkpoint -> checkpoint.ranges().stream())
-        .allMatch(
-            range ->
-                range.holders().stream()
-                    .filter(nodeId -> nodes.hasKeptStorage(nodeId, pin.holderIndex()))
-                    .map(nodes::getNode)
-                    .anyMatch(node -> node.isAlive() && (isServed || !node.isDraining())));
+    return pin.epoch().epoch() > state.getRetainedEpochs().getLostEpoch(pin.viewId())
+        && pin.epoch().checkpoints().stream()
+            .flatMap(checkpoint -> checkpoint.ranges().stream())
+            .allMatch(
+                range ->
+                    range.holders().stream()
+                        .filter(nodeId -> nodes.hasKeptStorage(nodeId, pin.holderIndex()))
+                        .map(nodes::getNode)
+                        .anyMatch(node -> node.isAlive() && (isServed || !node.isDraining())));
   }
 }

@@ -109,10 +109,9 @@ public sealed interface Change {
   record PinEpochs(long viewId, long term, long epoch, List<RetainedEpochs.PinnedEpoch> inputs)
       implements Change {}
 
-
   /**
-   * No worker has one of the chunks of {@code epoch}. Applies to the records of that epoch that have
-   * gained no holder since the log index {@code holderIndex}.
+   * No worker has one of the chunks of {@code epoch}. Applies to the records of that epoch that
+   * have gained no holder since the log index {@code holderIndex}.
    */
   @StoredName("DeclareLost")
   record DeclareLost(long viewId, long epoch, long holderIndex) implements Change {}
@@ -120,5 +119,4 @@ public sealed interface Change {
   /** The workers {@code holderIds} have received a draining worker's chunks of the view. */
   @StoredName("RecordHandover")
   record RecordHandover(long viewId, List<String> holderIds) implements Change {}
-
 }

@@ -169,9 +169,10 @@ public final class ClusterState {
             case Change.PlaceView placement -> placeView(placement, wallMicros);
             case Change.SuspendView suspension -> suspendView(suspension, wallMicros);
             case Change.AddHolder addition -> addHolder(addition, index);
-case Change.DeclareLost loss -> declareLost(loss);
-case Change.RecordHandover(long viewId, List<String> holderIds) ->
-  views.containsKey(viewId) && retainedEpochs.addHandover(viewId, holderIds, wallMicros);
+            case Change.DeclareLost loss -> declareLost(loss);
+            case Change.RecordHandover(long viewId, List<String> holderIds) ->
+                views.containsKey(viewId)
+                    && retainedEpochs.addHandover(viewId, holderIds, wallMicros);
             case Change.PinInputEpochs pin -> pinInputs(pin);
             case Change.PinEpochs pin -> pinEpochs(pin);
             case Change.RetainHistory(long viewId) -> {

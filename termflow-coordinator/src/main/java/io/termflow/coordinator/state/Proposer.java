@@ -1,7 +1,5 @@
 package io.termflow.coordinator.state;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.codec.ByteWriter;
@@ -10,16 +8,18 @@ import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Appends the changes of one leader term; those that are ready share a Raft entry. The changes of one
- * view keep their order, and so do those of the nodes and the catalog. A change that is not ready
- * therefore delays no other view.
+ * Appends the changes of one leader term; those that are ready share a Raft entry. The changes of
+ * one view keep their order, and so do those of the nodes and the catalog. A change that is not
+ * ready therefore delays no other view.
  */
 public final class Proposer {
   private static final int MAX_CHANGE_BYTES = ConsensusGroup.MAX_ENTRY_BYTES - 64;
@@ -33,7 +33,7 @@ public final class Proposer {
   /** Observes each change before it enters the log, and after it was applied. */
   public interface Listener {
     /** Returns a future for each change, which completes when that may be appended. */
- List<CompletableFuture<?>> prepareChanges(List<Change> changes);
+    List<CompletableFuture<?>> prepareChanges(List<Change> changes);
 
     /** Also called for a change whose precondition did not hold. */
     void handleApplied(Change change);
@@ -55,7 +55,8 @@ public final class Proposer {
   private final Queue<Proposal> appended = new ArrayDeque<>();
   private EventLoop.@Nullable Timer flushTimer;
   private boolean hasUrgentChange;
-  private List<PreparedProposal> prepared = new ArrayList<>(); private boolean isAppendScheduled;
+  private List<PreparedProposal> prepared = new ArrayList<>();
+  private boolean isAppendScheduled;
   private int entriesInFlight;
   private long lastFlushMillis = Long.MIN_VALUE / 2;
 
@@ -113,10 +114,8 @@ public final class Proposer {
   }
 
   private void scheduleFlush() {
-    if (flushTimer == null
-        
-        && !queued.isEmpty()
-        && entriesInFlight < MAX_ENTRIES_IN_FLIGHT) {
+    if (flushTimer == null && !queued.isEmpty() && entriesInFlight < MAX_ENTRIES_IN_FLIGHT) {
+
       long delayMillis =
           hasUrgentChange ? 0 : lastFlushMillis + MIN_INTERVAL_MILLIS - loop.getMonotonicMillis();
       flushTimer = loop.schedule(Math.max(0, delayMillis), this::prepareChanges);
@@ -127,7 +126,8 @@ public final class Proposer {
     flushTimer = null;
     lastFlushMillis = loop.getMonotonicMillis();
     hasUrgentChange = false;
-    for (CompletableFuture<?> readiness : listener.prepareChanges(queued.stream().map(Proposal::change).toList())) {
+    for (CompletableFuture<?> readiness :
+        listener.prepareChanges(queued.stream().map(Proposal::change).toList())) {
       prepared.add(new PreparedProposal(queued.remove(), readiness));
       if (!readiness.isDone()) {
         loop.observe(readiness, _ -> scheduleAppend(), _ -> {});
@@ -140,10 +140,11 @@ public final class Proposer {
   private void scheduleAppend() {
     if (!isAppendScheduled) {
       isAppendScheduled = true;
-      loop.execute(() -> {
-        isAppendScheduled = false;
-        appendReadyChanges();
-      });
+      loop.execute(
+          () -> {
+            isAppendScheduled = false;
+            appendReadyChanges();
+          });
     }
   }
 
@@ -157,8 +158,13 @@ public final class Proposer {
     for (PreparedProposal next : prepared) {
       byte[] encoded = next.proposal().encodedChange();
       Long key = findOrderKey(next.proposal().change());
-      boolean isBlocked = key == null ? !waiting.isEmpty() : waitingKeys.contains(key) || waitingKeys.contains(null);
-      if (isBlocked || !next.readiness().isDone() || entry.getLength() + encoded.length > ConsensusGroup.MAX_ENTRY_BYTES) {
+      boolean isBlocked =
+          key == null
+              ? !waiting.isEmpty()
+              : waitingKeys.contains(key) || waitingKeys.contains(null);
+      if (isBlocked
+          || !next.readiness().isDone()
+          || entry.getLength() + encoded.length > ConsensusGroup.MAX_ENTRY_BYTES) {
         waiting.add(next);
         waitingKeys.add(key);
       } else {
@@ -180,14 +186,18 @@ public final class Proposer {
       case Change.PlaceView placement -> placement.viewId();
       case Change.SuspendView suspension -> suspension.viewId();
       case Change.AddHolder addition -> addition.writer().viewId();
-      case Change.AlterCatalog _, Change.RegisterNode _, Change.DeclareDead _, Change.RecordLogProgress _ -> CLUSTER_KEY;
+      case Change.AlterCatalog _,
+          Change.RegisterNode _,
+          Change.DeclareDead _,
+          Change.RecordLogProgress _ ->
+          CLUSTER_KEY;
       default -> null;
     };
   }
 
   private void appendEntry(ByteWriter entry) {
 
-entriesInFlight++;
+    entriesInFlight++;
     // After a failure the entry may still commit. The node steps down, and the next leader reads
     // the log.
     loop.observe(

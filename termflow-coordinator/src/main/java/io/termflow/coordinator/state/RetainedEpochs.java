@@ -2,7 +2,6 @@ package io.termflow.coordinator.state;
 
 import io.termflow.core.codec.Added;
 import io.termflow.dataflow.failure.FailedRow;
-import java.util.stream.Stream;
 import io.termflow.protocol.model.CommittedEpoch;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -14,6 +13,7 @@ import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +46,9 @@ public final class RetainedEpochs {
       List<Pin> pins,
       List<Long> subscribedViewIds,
       List<PastEpoch> history,
-      @Added Map<Long, RowFailure> failures, @Added Map<Long, Handover> handovers, @Added Map<Long, Long> lostEpochs) {}
+      @Added Map<Long, RowFailure> failures,
+      @Added Map<Long, Handover> handovers,
+      @Added Map<Long, Long> lostEpochs) {}
 
   /** By dependent view and epoch: the committed epoch and the open ones. */
   private final Map<Long, NavigableMap<Long, Pin>> pins = new TreeMap<>();
@@ -81,7 +83,7 @@ public final class RetainedEpochs {
   public long getNextEpoch(ViewRecord view, long epoch) {
     return Objects.requireNonNullElse(
         getHistory(view.viewId()).higherKey(epoch), getServedEpoch(view));
-}
+  }
 
   /** Returns the workers that have recently received chunks of the view from a draining worker. */
   public List<String> listHandoverTargets(long viewId) {
@@ -210,15 +212,25 @@ public final class RetainedEpochs {
   }
 
   boolean addHandover(long viewId, List<String> holderIds, long wallMicros) {
-    handovers.put(viewId, new Handover(
-        Stream.concat(listHandoverTargets(viewId).stream(), holderIds.stream()).distinct().toList(), wallMicros));
+    handovers.put(
+        viewId,
+        new Handover(
+            Stream.concat(listHandoverTargets(viewId).stream(), holderIds.stream())
+                .distinct()
+                .toList(),
+            wallMicros));
     return true;
   }
 
   void declareLost(Change.DeclareLost loss) {
     lostEpochs.merge(loss.viewId(), loss.epoch(), Math::max);
-    updatePins(pin -> pin.viewId() == loss.viewId() && pin.epoch().epoch() == loss.epoch() && pin.holderIndex() <= loss.holderIndex()
-        ? new PinnedEpoch(pin.viewId(), pin.epoch(), PinnedEpoch.LOST) : pin);
+    updatePins(
+        pin ->
+            pin.viewId() == loss.viewId()
+                    && pin.epoch().epoch() == loss.epoch()
+                    && pin.holderIndex() <= loss.holderIndex()
+                ? new PinnedEpoch(pin.viewId(), pin.epoch(), PinnedEpoch.LOST)
+                : pin);
   }
 
   void startHistory(long viewId) {
@@ -232,8 +244,10 @@ public final class RetainedEpochs {
     if (viewPins != null) {
       viewPins.remove(previous.getCommittedEpoch());
     }
-    handovers.computeIfPresent(previous.viewId(),
-   (_, handover) -> wallMicros - handover.timeMicros() > 2 * HISTORY_SECONDS * 1_000_000 ? null : handover);
+    handovers.computeIfPresent(
+        previous.viewId(),
+        (_, handover) ->
+            wallMicros - handover.timeMicros() > 2 * HISTORY_SECONDS * 1_000_000 ? null : handover);
     if (failedRow == null) {
       supersedeServedEpoch(previous, wallMicros);
     } else {
@@ -264,7 +278,8 @@ public final class RetainedEpochs {
     pins.remove(viewId);
     histories.remove(viewId);
     failures.remove(viewId);
-handovers.remove(viewId); lostEpochs.remove(viewId);
+    handovers.remove(viewId);
+    lostEpochs.remove(viewId);
   }
 
   Image createImage() {
@@ -272,7 +287,9 @@ handovers.remove(viewId); lostEpochs.remove(viewId);
         pins.values().stream().flatMap(viewPins -> viewPins.values().stream()).toList(),
         List.copyOf(histories.keySet()),
         histories.values().stream().flatMap(history -> history.values().stream()).toList(),
-        new TreeMap<>(failures), handovers, lostEpochs);
+        new TreeMap<>(failures),
+        handovers,
+        lostEpochs);
   }
 
   void loadImage(Image image) {
@@ -280,7 +297,9 @@ handovers.remove(viewId); lostEpochs.remove(viewId);
     for (Pin pin : image.pins()) {
       pins.computeIfAbsent(pin.viewId(), _ -> new TreeMap<>()).put(pin.epoch(), pin);
     }
-    handovers.putAll(image.handovers()); lostEpochs.putAll(image.lostEpochs()); image.subscribedViewIds().forEach(this::startHistory);
+    handovers.putAll(image.handovers());
+    lostEpochs.putAll(image.lostEpochs());
+    image.subscribedViewIds().forEach(this::startHistory);
     image.history().forEach(past -> getHistory(past.viewId()).put(past.epoch().epoch(), past));
   }
 }

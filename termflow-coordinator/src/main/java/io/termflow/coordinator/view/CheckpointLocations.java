@@ -1,8 +1,8 @@
 package io.termflow.coordinator.view;
 
-import io.termflow.coordinator.state.RetainedEpochs.PinnedEpoch;
 import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.NodeTable;
+import io.termflow.coordinator.state.RetainedEpochs.PinnedEpoch;
 import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.CommittedEpoch;
@@ -56,15 +56,18 @@ public final class CheckpointLocations {
               true);
         } else if (holderIds.stream().noneMatch(nodeId -> nodes.getNode(nodeId).isAlive())) {
           loss = new Loss(describeWait(committed.epoch(), holderIds), false);
-
-}
+        }
       }
     }
     return loss;
   }
 
   static String describeWait(long epoch, List<String> holderIds) {
-    return "the checkpoint of epoch " + epoch + " is unavailable; waiting for one of the workers " + holderIds + " to return";
+    return "the checkpoint of epoch "
+        + epoch
+        + " is unavailable; waiting for one of the workers "
+        + holderIds
+        + " to return";
   }
 
   /** Returns whether the committed epoch is lost; it then stays so until the next commit. */
@@ -72,11 +75,12 @@ public final class CheckpointLocations {
     return view.committed() != null && nodes.isLost(view.committed(), view.holderIndex());
   }
 
-
   /** Returns whether an input epoch is lost that {@code epoch} of the view contains. */
   static boolean isInputLost(ClusterState state, ViewRecord view, long epoch) {
     List<PinnedEpoch> inputs = state.getRetainedEpochs().findInputs(view, epoch);
-    return inputs != null && inputs.stream().anyMatch(input -> state.getNodes().isLost(input.epoch(), input.holderIndex()));
+    return inputs != null
+        && inputs.stream()
+            .anyMatch(input -> state.getNodes().isLost(input.epoch(), input.holderIndex()));
   }
 
   /**
@@ -86,5 +90,4 @@ public final class CheckpointLocations {
   static boolean needsRebuild(ClusterState state, ViewRecord view) {
     return isLost(state.getNodes(), view) || isInputLost(state, view, view.getCommittedEpoch());
   }
-
 }

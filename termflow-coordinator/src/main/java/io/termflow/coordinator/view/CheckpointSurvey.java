@@ -1,26 +1,27 @@
 package io.termflow.coordinator.view;
 
-import io.termflow.protocol.message.CheckpointMessage.ListChunks;
-import io.termflow.protocol.model.WorkerEndpoint;
+import io.termflow.coordinator.state.Change;
+import io.termflow.coordinator.state.RetainedEpochs.PinnedEpoch;
 import io.termflow.coordinator.state.ViewRecord;
+import io.termflow.protocol.message.ChangeMessage.ChunkSpan;
+import io.termflow.protocol.message.CheckpointMessage.ListChunks;
+import io.termflow.protocol.model.Checkpoint;
+import io.termflow.protocol.model.WorkerEndpoint;
+import io.termflow.protocol.runtime.Connection;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
-import io.termflow.coordinator.state.RetainedEpochs.PinnedEpoch;
 import org.slf4j.LoggerFactory;
-import java.util.List;
-import io.termflow.protocol.model.Checkpoint;
-import io.termflow.coordinator.state.Change;
-import io.termflow.protocol.runtime.Connection;
-import io.termflow.protocol.message.ChangeMessage.ChunkSpan;
-import java.util.HashMap;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
-import java.util.Map;
+
 /**
  * Asks workers which chunks of an epoch they have. A storage id shows only that a directory was
- * emptied, and not that it is an older copy or is corrupt. The epoch is lost if no worker has one of
- * its chunks, and each of that chunk's holders has answered or has lost its directory.
+ * emptied, and not that it is an older copy or is corrupt. The epoch is lost if no worker has one
+ * of its chunks, and each of that chunk's holders has answered or has lost its directory.
  */
 final class CheckpointSurvey {
   private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointSurvey.class);
@@ -57,12 +58,19 @@ final class CheckpointSurvey {
     for (String nodeId : workers.keySet()) {
       Connection session = context.membership().findConnection(nodeId);
       if (session != null) {
-        calls.add(session.call(new ListChunks(surveyed.viewId()), TIMEOUT_MILLIS)
-            .thenAccept(stored -> spansByNodeId.put(nodeId, stored.listSpans(surveyed.viewId()))));
+        calls.add(
+            session
+                .call(new ListChunks(surveyed.viewId()), TIMEOUT_MILLIS)
+                .thenAccept(
+                    stored -> spansByNodeId.put(nodeId, stored.listSpans(surveyed.viewId()))));
       }
     }
-    context.loop().observe(CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new)),
-        _ -> evaluateResponses(), _ -> evaluateResponses());
+    context
+        .loop()
+        .observe(
+            CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new)),
+            _ -> evaluateResponses(),
+            _ -> evaluateResponses());
   }
 
   private void evaluateResponses() {
@@ -73,10 +81,16 @@ final class CheckpointSurvey {
         if (isAvailable(taskIndex, range)) {
           continue;
         }
-        awaitedIds = range.holders().stream()
-            .filter(nodeId -> !spansByNodeId.containsKey(nodeId)
-                && context.state().getNodes().hasKeptStorage(nodeId, surveyed.holderIndex()))
-            .toList();
+        awaitedIds =
+            range.holders().stream()
+                .filter(
+                    nodeId ->
+                        !spansByNodeId.containsKey(nodeId)
+                            && context
+                                .state()
+                                .getNodes()
+                                .hasKeptStorage(nodeId, surveyed.holderIndex()))
+                .toList();
         if (awaitedIds.isEmpty()) {
           declareLost(range);
           return;
@@ -87,9 +101,12 @@ final class CheckpointSurvey {
   }
 
   private boolean isAvailable(int taskIndex, Checkpoint.ChunkRange range) {
-    List<ChunkSpan> spans = spansByNodeId.values().stream().flatMap(List::stream)
-        .filter(span -> span.term() == range.term() && span.taskIndex() == taskIndex)
-        .sorted(Comparator.comparingLong(ChunkSpan::firstSequence)).toList();
+    List<ChunkSpan> spans =
+        spansByNodeId.values().stream()
+            .flatMap(List::stream)
+            .filter(span -> span.term() == range.term() && span.taskIndex() == taskIndex)
+            .sorted(Comparator.comparingLong(ChunkSpan::firstSequence))
+            .toList();
     long sequence = range.firstSequence();
     for (ChunkSpan span : spans) {
       if (span.firstSequence() <= sequence) {
@@ -100,10 +117,16 @@ final class CheckpointSurvey {
   }
 
   private void declareLost(Checkpoint.ChunkRange range) {
-    LOGGER.warn("epoch {} of view {} is lost: its holders lack chunks of {}",
-        surveyed.epoch().epoch(), surveyed.viewId(), range);
-    context.proposer().proposeChange(
-        new Change.DeclareLost(surveyed.viewId(), surveyed.epoch().epoch(), surveyed.holderIndex()),
-        _ -> result.complete(List.of()));
+    LOGGER.warn(
+        "epoch {} of view {} is lost: its holders lack chunks of {}",
+        surveyed.epoch().epoch(),
+        surveyed.viewId(),
+        range);
+    context
+        .proposer()
+        .proposeChange(
+            new Change.DeclareLost(
+                surveyed.viewId(), surveyed.epoch().epoch(), surveyed.holderIndex()),
+            _ -> result.complete(List.of()));
   }
 }

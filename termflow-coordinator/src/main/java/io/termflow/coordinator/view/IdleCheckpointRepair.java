@@ -86,9 +86,9 @@ final class IdleCheckpointRepair {
           dueMillis == null || shouldVerify ? nowMillis + VERIFICATION_INTERVAL_MILLIS : dueMillis;
       if (nextVerificationMillis.putIfAbsent(id, nextMillis) == null && dueMillis != null) {
         planCopies(epoch, shouldVerify);
- if (!context.state().getNodes().isLost(epoch.epoch(), epoch.holderIndex())) {
-   var _ = CheckpointSurvey.surveyEpoch(context, epoch);
- }
+        if (!context.state().getNodes().isLost(epoch.epoch(), epoch.holderIndex())) {
+          var _ = CheckpointSurvey.surveyEpoch(context, epoch);
+        }
       }
     }
     verificationMillis = nextVerificationMillis;

@@ -76,9 +76,7 @@ final class TermDriver {
     this.services = services;
     this.endHandler = endHandler;
     initialView = view;
-    isRebuilding =
-        isNewTerm
-            && CheckpointLocations.needsRebuild(context.state(), view);
+    isRebuilding = isNewTerm && CheckpointLocations.needsRebuild(context.state(), view);
     unfinishedReset = context.state().findResetInProgress(view.viewId());
     urgentCommitEndMillis = context.clock().getMillis() + URGENT_COMMIT_PERIOD_MILLIS;
     controller = new TermController(view, progressTimeoutMillis, this::planEpoch);
@@ -150,9 +148,11 @@ final class TermDriver {
   void checkForLoss() {
     ViewRecord view = requireNonNull(context.state().findView(initialView.viewId()));
     long epoch = view.getCommittedEpoch();
-    if ((!(isRebuilding && epoch == initialView.getCommittedEpoch()) && CheckpointLocations.needsRebuild(context.state(), view))
+    if ((!(isRebuilding && epoch == initialView.getCommittedEpoch())
+            && CheckpointLocations.needsRebuild(context.state(), view))
         || CheckpointLocations.isInputLost(context.state(), view, epoch + 1)) {
-      handleEvent(new TermEvent.ResetRequired("a checkpoint that epoch " + (epoch + 1) + " needs is lost"));
+      handleEvent(
+          new TermEvent.ResetRequired("a checkpoint that epoch " + (epoch + 1) + " needs is lost"));
     }
   }
 

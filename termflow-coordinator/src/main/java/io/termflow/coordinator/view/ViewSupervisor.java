@@ -1,6 +1,5 @@
 package io.termflow.coordinator.view;
 
-import io.termflow.coordinator.state.RetainedEpochs.PinnedEpoch;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.coordinator.placement.BrokenLinks;
@@ -11,6 +10,7 @@ import io.termflow.coordinator.state.Change;
 import io.termflow.coordinator.state.Member;
 import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.RelationCatalog;
+import io.termflow.coordinator.state.RetainedEpochs.PinnedEpoch;
 import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.core.SqlState;
 import io.termflow.protocol.message.MembershipMessage.ResetStatus;
@@ -120,7 +120,11 @@ final class ViewSupervisor {
   }
 
   void handleEvent(TermEvent event) {
-    if (driver != null) { if (event instanceof TermEvent.EpochDue) { driver.checkForLoss(); } driver.handleEvent(event);
+    if (driver != null) {
+      if (event instanceof TermEvent.EpochDue) {
+        driver.checkForLoss();
+      }
+      driver.handleEvent(event);
     }
   }
 
@@ -171,7 +175,8 @@ final class ViewSupervisor {
   }
 
   private void startDriver(ViewRecord view, boolean isNewTerm) {
-    fenceOldMembers(view.term(), view.members()); isCheckpointInDoubt = false;
+    fenceOldMembers(view.term(), view.members());
+    isCheckpointInDoubt = false;
     resetError = null;
     nextParallelism = 0;
     isMoving = false;
@@ -270,7 +275,8 @@ final class ViewSupervisor {
                           : "")
                       + failure.error()));
       case CAPACITY -> handleCapacityFailure(view, reporterId, failure);
-      case CHECKPOINT_UNAVAILABLE -> { isCheckpointInDoubt = true;
+      case CHECKPOINT_UNAVAILABLE -> {
+        isCheckpointInDoubt = true;
         resetError =
             truncateText(
                 "the checkpoint of epoch "
@@ -339,9 +345,8 @@ final class ViewSupervisor {
         resetError = null;
         proposePlacement(view, ownerIds, placer);
       }
-    
 
-} else if (loss != null && !loss.isPermanent()) {
+    } else if (loss != null && !loss.isPermanent()) {
       deferPlacement(view, loss.message());
     } else if (loss == null && isCheckpointInDoubt) {
       surveyCheckpoint(view);
@@ -430,18 +435,22 @@ final class ViewSupervisor {
       return;
     }
     isSurveying = true;
-    context.loop().observe(
-        CheckpointSurvey.surveyEpoch(context, new PinnedEpoch(viewId, requireNonNull(view.committed()), view.holderIndex())),
-        awaitedIds -> {
-          isSurveying = false;
-          if (awaitedIds.isEmpty()) {
-            isCheckpointInDoubt = false;
-            services.schedulePlacement();
-          } else if (isCheckpointInDoubt) {
-            resetError = CheckpointLocations.describeWait(view.getCommittedEpoch(), awaitedIds);
-          }
-        },
-        _ -> {});
+    context
+        .loop()
+        .observe(
+            CheckpointSurvey.surveyEpoch(
+                context,
+                new PinnedEpoch(viewId, requireNonNull(view.committed()), view.holderIndex())),
+            awaitedIds -> {
+              isSurveying = false;
+              if (awaitedIds.isEmpty()) {
+                isCheckpointInDoubt = false;
+                services.schedulePlacement();
+              } else if (isCheckpointInDoubt) {
+                resetError = CheckpointLocations.describeWait(view.getCommittedEpoch(), awaitedIds);
+              }
+            },
+            _ -> {});
   }
 
   private void deferPlacement(ViewRecord view, @Nullable String error) {

@@ -1,13 +1,13 @@
 package io.termflow.protocol.message;
 
-import io.termflow.protocol.message.ChangeMessage.ChunkSpan;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
 import io.termflow.dataflow.state.StateDelta;
+import io.termflow.protocol.message.ChangeMessage.ChunkSpan;
 import io.termflow.protocol.message.Message.Done;
 import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.WorkerEndpoint;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Requests to a holder of checkpoint chunks. A chunk is named by its writer and sequence number.

@@ -185,10 +185,10 @@ final class TaskRead {
     discardAttempt(attempt);
     if (isCausedByQuery(failure.getSqlState())) {
       result.completeExceptionally(failure);
- } else if (failure.getSqlState() == SqlState.DATA_CORRUPTED && activeAttempts.isEmpty()) {
-   // That worker has asked all holders. A new transaction succeeds once the view is rebuilt.
-   failRead(failure.getMessage());
- } else {
+    } else if (failure.getSqlState() == SqlState.DATA_CORRUPTED && activeAttempts.isEmpty()) {
+      // That worker has asked all holders. A new transaction succeeds once the view is rebuilt.
+      failRead(failure.getMessage());
+    } else {
       lastError = "worker " + attempt.nodeId + ": " + failure.getMessage();
       tryNextWorker();
     }
@@ -242,7 +242,7 @@ final class TaskRead {
             .allMatch(attempt -> epochClient.findLiveWorker(attempt.nodeId) == null)) {
       failRead(lastError);
 
-return;
+      return;
     }
     isBetweenRounds = true;
     loop.schedule(
@@ -256,8 +256,15 @@ return;
   }
 
   private void failRead(@Nullable String cause) {
-    result.completeExceptionally(new TermflowException(SqlState.SERIALIZATION_FAILURE,
-        "epoch " + read.epoch().epoch() + " of materialized view \"" + read.viewName() + "\" is not available: " + cause));
+    result.completeExceptionally(
+        new TermflowException(
+            SqlState.SERIALIZATION_FAILURE,
+            "epoch "
+                + read.epoch().epoch()
+                + " of materialized view \""
+                + read.viewName()
+                + "\" is not available: "
+                + cause));
   }
 
   private void startRound(boolean isViewDropped) {

@@ -1,23 +1,25 @@
 package io.termflow.testkit.simulation;
 
-import io.termflow.simulation.SimulatedDisk;
-import io.termflow.protocol.message.MembershipMessage.ViewStatus;
-import org.junit.jupiter.params.ParameterizedTest;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import io.termflow.protocol.message.CatalogMessage.GetMoveProgress;
-import java.util.stream.IntStream;
+import io.termflow.protocol.message.CatalogMessage.MoveProgress;
+import io.termflow.protocol.message.CatalogMessage.SetDraining;
+import io.termflow.protocol.message.CatalogMessage.SetParallelism;
+import io.termflow.protocol.message.CatalogMessage.SetRetention;
+import io.termflow.protocol.message.MembershipMessage.ViewStatus;
+import io.termflow.protocol.model.ViewState;
+import io.termflow.simulation.SimulatedDisk;
 import io.termflow.simulation.SimulatedMachine;
 import java.util.ArrayList;
-import io.termflow.protocol.message.CatalogMessage.SetDraining;
-import io.termflow.protocol.message.CatalogMessage.MoveProgress;
-import java.util.List;
 import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import io.termflow.protocol.message.CatalogMessage.SetRetention;
-import io.termflow.protocol.message.CatalogMessage.SetParallelism;
-import io.termflow.protocol.model.ViewState;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assertions.assertEquals;
+
 /** Chunks that disappear although their holders keep their storage ids, or are drained. */
 final class CheckpointLossTest {
   private ScenarioCluster cluster;
@@ -51,7 +53,8 @@ final class CheckpointLossTest {
 
   @ParameterizedTest
   @CsvSource({"1, false", "3, false", "3, true"})
-  void viewsAreRebuiltWhenAllHoldersReturnWithOlderDirectories(int workerCount, boolean hasDependentViews) {
+  void viewsAreRebuiltWhenAllHoldersReturnWithOlderDirectories(
+      int workerCount, boolean hasDependentViews) {
     startCluster(workerCount, hasDependentViews);
     IntStream.range(0, workerCount).forEach(this::restartWithOldDisk);
     checkViewsRecover();
@@ -95,7 +98,8 @@ final class CheckpointLossTest {
     cluster.world.runFor(120_000);
     ViewStatus view = cluster.listViews().getFirst();
     assertEquals(term, view.term());
-    assertTrue(view.lastError().contains("waiting for one of the workers [worker-2]"), view::toString);
+    assertTrue(
+        view.lastError().contains("waiting for one of the workers [worker-2]"), view::toString);
     ScenarioCluster.startWorker(cluster.workers.getLast());
     checkViewsRecover();
   }

@@ -86,8 +86,9 @@ final class FaultScenarios {
         }
       }
       case LOST_CHECKPOINTS -> {
-   List<SimulatedDisk> oldDisks = workers.stream().map(worker -> worker.getDisk().copyDisk()).toList();
-   cluster.runFor(random.nextLong(2000));
+        List<SimulatedDisk> oldDisks =
+            workers.stream().map(worker -> worker.getDisk().copyDisk()).toList();
+        cluster.runFor(random.nextLong(2000));
         for (int round = 0; round < 2; round++) {
           loseAllDisks(oldDisks);
         }
@@ -226,16 +227,20 @@ final class FaultScenarios {
     cluster.runFor(REPAIR_MILLIS);
   }
 
-  /** Each worker returns empty, corrupt or with its entry of {@code oldDisks}. Every view is rebuilt from its inputs, while resets and kills interrupt that. */
-  private void loseAllDisks(List<SimulatedDisk> oldDisks) { int commonKind = random.nextInt(5);
+  /**
+   * Each worker returns empty, corrupt or with its entry of {@code oldDisks}. Every view is rebuilt
+   * from its inputs, while resets and kills interrupt that.
+   */
+  private void loseAllDisks(List<SimulatedDisk> oldDisks) {
+    int commonKind = random.nextInt(5);
     trace.accept("lost disks of all workers");
     for (SimulatedMachine worker : workers) {
       worker.losePower();
       switch (commonKind < 3 ? commonKind : random.nextInt(3)) {
-  case 0 -> worker.replaceDisk(new SimulatedDisk());
-  case 1 -> worker.replaceDisk(oldDisks.get(workers.indexOf(worker)).copyDisk());
-  default -> FaultInjector.corruptChunks(worker, random);
-}
+        case 0 -> worker.replaceDisk(new SimulatedDisk());
+        case 1 -> worker.replaceDisk(oldDisks.get(workers.indexOf(worker)).copyDisk());
+        default -> FaultInjector.corruptChunks(worker, random);
+      }
     }
     // Acknowledgements in transit can still commit an epoch.
     cluster.runFor(1000);

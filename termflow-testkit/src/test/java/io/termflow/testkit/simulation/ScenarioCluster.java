@@ -1,25 +1,27 @@
 package io.termflow.testkit.simulation;
 
-import io.termflow.log.LogNode;
-import io.termflow.protocol.message.CatalogMessage.GetEpochs;
-import io.termflow.protocol.message.MembershipMessage.ViewStatus;
-import io.termflow.protocol.model.Relation;
-import java.util.List;
-import io.termflow.protocol.message.MembershipMessage.GetClusterStatus;
-import io.termflow.protocol.message.CatalogMessage.CreateRelation;
-import io.termflow.protocol.message.CatalogMessage.CatalogChange;
-import io.termflow.simulation.SimulatedCluster;
-import io.termflow.protocol.message.Request;
-import io.termflow.protocol.model.ViewState;
-import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
-import io.termflow.simulation.SimulatedMachine;
-import java.util.ArrayList;
-import io.termflow.worker.WorkerNode;
-import io.termflow.protocol.runtime.NodeConfig.Role;
-import io.termflow.protocol.message.Message;
-import io.termflow.coordinator.CoordinatorNode;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.termflow.coordinator.CoordinatorNode;
+import io.termflow.log.LogNode;
+import io.termflow.protocol.message.CatalogMessage.CatalogChange;
+import io.termflow.protocol.message.CatalogMessage.CreateRelation;
+import io.termflow.protocol.message.CatalogMessage.GetEpochs;
+import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
+import io.termflow.protocol.message.MembershipMessage.GetClusterStatus;
+import io.termflow.protocol.message.MembershipMessage.ViewStatus;
+import io.termflow.protocol.message.Message;
+import io.termflow.protocol.message.Request;
+import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.ViewState;
+import io.termflow.protocol.runtime.NodeConfig.Role;
+import io.termflow.simulation.SimulatedCluster;
+import io.termflow.simulation.SimulatedMachine;
+import io.termflow.worker.WorkerNode;
+import java.util.ArrayList;
+import java.util.List;
+
 /** A simulated cluster with the workload's tables, for tests that script their faults. */
 final class ScenarioCluster {
   static final long TIMEOUT_MILLIS = 90_000;
@@ -37,9 +39,12 @@ final class ScenarioCluster {
     writer = createClient("writer");
     CommitObserver observer = new CommitObserver(world.getConsensus(), history);
     for (int index = 0; index < coordinatorCount; index++) {
-      CoordinatorNode.start(world.addMachine("coordinator-" + index, Role.COORDINATOR, "services").startProcess(), observer);
+      CoordinatorNode.start(
+          world.addMachine("coordinator-" + index, Role.COORDINATOR, "services").startProcess(),
+          observer);
     }
-    LogNode.start(world.addMachine("log-0", Role.LOG, "services").startProcess(), world.getConsensus());
+    LogNode.start(
+        world.addMachine("log-0", Role.LOG, "services").startProcess(), world.getConsensus());
     for (int index = 0; index < workerCount; index++) {
       workers.add(world.addMachine("worker-" + index, Role.WORKER, "host-" + index % hostCount));
       startWorker(workers.getLast());
@@ -53,7 +58,8 @@ final class ScenarioCluster {
   }
 
   private SimulatedClient createClient(String name) {
-    return new SimulatedClient(world.addMachine(name, Role.FRONTEND, "clients").startProcess(), history);
+    return new SimulatedClient(
+        world.addMachine(name, Role.FRONTEND, "clients").startProcess(), history);
   }
 
   static void startWorker(SimulatedMachine machine) {
@@ -76,7 +82,9 @@ final class ScenarioCluster {
   void createUpstreamViews() {
     for (Workload.Shape shape : Workload.UPSTREAM_SHAPES) {
       history.addUpstreamView(shape.view().id());
-      views.add(new History.View(changeCatalog(new CreateRelation(shape.view(), 1)), shape.view(), shape));
+      views.add(
+          new History.View(
+              changeCatalog(new CreateRelation(shape.view(), 1)), shape.view(), shape));
     }
   }
 
@@ -88,7 +96,8 @@ final class ScenarioCluster {
   void checkViewsAreCurrent() {
     writer.stop();
     world.runFor(3000);
-    for (ViewEpoch view : callCoordinator(new GetEpochs(views.stream().map(History.View::id).toList())).views()) {
+    for (ViewEpoch view :
+        callCoordinator(new GetEpochs(views.stream().map(History.View::id).toList())).views()) {
       assertEquals(ViewState.RUNNING, view.state(), view::toString);
       assertTrue(history.containsAllWrites(view.committed()), view::toString);
     }

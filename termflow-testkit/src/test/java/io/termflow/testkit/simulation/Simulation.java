@@ -80,9 +80,7 @@ final class Simulation {
     int hostCount = isLarge ? 25 : Math.min(workerCount, layout.nextInt(minHostCount, 9));
     SimulatedCluster world = new SimulatedCluster(seed, coordinatorCount, logServerCount);
     cluster = world;
-    hasDependentViews =
-        seed % 5 >= 3
-            ;
+    hasDependentViews = seed % 5 >= 3;
     commitObserver = new CommitObserver(world.getConsensus(), history);
     random = cluster.getRandom();
     trace = line -> output.accept(world.getTimeMicros() / 1000 + " ms: " + line);
@@ -198,7 +196,10 @@ final class Simulation {
     administrator.setLargeStatementCount(hasLargeStatements ? 1 : 0);
     clients.getLast().writeLabels(1, keyCount);
     clients.forEach(client -> client.readViews(views));
-    if (hasDependentViews && scenario != FaultScenarios.Kind.LOST_DISKS && scenario != FaultScenarios.Kind.LOST_CHECKPOINTS) { clients.getLast().subscribe(views.get(random.nextInt(views.size())));
+    if (hasDependentViews
+        && scenario != FaultScenarios.Kind.LOST_DISKS
+        && scenario != FaultScenarios.Kind.LOST_CHECKPOINTS) {
+      clients.getLast().subscribe(views.get(random.nextInt(views.size())));
     }
     cluster.runFor(random.nextLong(1500));
     FaultInjector faults =

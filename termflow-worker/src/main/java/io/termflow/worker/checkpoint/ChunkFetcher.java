@@ -62,7 +62,11 @@ public final class ChunkFetcher {
                 .thenApply(Holders::workers));
   }
 
-  /** Covers at least the first requested chunk. Fails with {@code DATA_CORRUPTED} if all {@code holders} answer that they lack it, and with {@code SERIALIZATION_FAILURE} if a worker that may have it is unreachable. */
+  /**
+   * Covers at least the first requested chunk. Fails with {@code DATA_CORRUPTED} if all {@code
+   * holders} answer that they lack it, and with {@code SERIALIZATION_FAILURE} if a worker that may
+   * have it is unreachable.
+   */
   public CompletableFuture<Fetched> fetchChunks(FetchChunks request, List<String> holders) {
     return peers
         .getLoopback()
@@ -88,7 +92,13 @@ public final class ChunkFetcher {
                                   .distinct()
                                   .sorted(order)
                                   .forEach(worker -> attempts.add(new Attempt(worker, 0)));
-                              tryNextWorker(request, holders, attempts, new HashSet<>(Set.of(peers.getOwnNodeId())), result); return result;
+                              tryNextWorker(
+                                  request,
+                                  holders,
+                                  attempts,
+                                  new HashSet<>(Set.of(peers.getOwnNodeId())),
+                                  result);
+                              return result;
                             }));
   }
 
@@ -109,13 +119,18 @@ public final class ChunkFetcher {
   private void tryNextWorker(
       FetchChunks request,
       List<String> holders,
-      Queue<Attempt> attempts, Set<String> lackingIds, CompletableFuture<Fetched> result) {
+      Queue<Attempt> attempts,
+      Set<String> lackingIds,
+      CompletableFuture<Fetched> result) {
     Attempt attempt = attempts.poll();
     if (attempt == null) {
-      result.completeExceptionally(new TermflowException(
- lackingIds.containsAll(holders) && lackingIds.containsAll(failedNodeIds) ? SqlState.DATA_CORRUPTED : SqlState.SERIALIZATION_FAILURE, "no reachable worker has checkpoint chunk "
-
-+ request.firstSequence()
+      result.completeExceptionally(
+          new TermflowException(
+              lackingIds.containsAll(holders) && lackingIds.containsAll(failedNodeIds)
+                  ? SqlState.DATA_CORRUPTED
+                  : SqlState.SERIALIZATION_FAILURE,
+              "no reachable worker has checkpoint chunk "
+                  + request.firstSequence()
                   + " of task "
                   + request.writer().taskIndex()
                   + " in term "
@@ -130,7 +145,9 @@ public final class ChunkFetcher {
         response -> {
           if (response.nextSequence() > request.firstSequence()) {
             result.complete(new Fetched(request.writer(), request.firstSequence(), response, true));
-          } else { lackingIds.add(worker.nodeId()); tryNextWorker(request, holders, attempts, lackingIds, result);
+          } else {
+            lackingIds.add(worker.nodeId());
+            tryNextWorker(request, holders, attempts, lackingIds, result);
           }
         },
         _ -> {

@@ -16,10 +16,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Stores one epoch's chunks on this worker and on enough holders in other failure domains. */
+/**
+ * Stores one epoch's chunks in enough failure domains. This worker is the first choice, but its
+ * disk is bypassed like any holder if it is slow.
+ */
 final class DeltaUpload {
   private static final long MAX_REQUEST_BYTES = 4 << 20;
   private static final long SILENT_DOMAIN_MILLIS = 750;
+  private static final long LOCAL_TIMEOUT_MILLIS = 30_000;
 
   private final EventLoop loop;
   private final HolderSet holders;
@@ -33,7 +37,8 @@ final class DeltaUpload {
   private final Set<WorkerEndpoint> bypassedWorkers = new HashSet<>();
   private final Set<WorkerEndpoint> failedWorkers = new HashSet<>();
   private EventLoop.@Nullable Timer timer;
-  private long bypassMillis = HolderSet.BYPASS_MILLIS;
+  private long startMillis;
+  private long bypassMillis;
   private long waitedMillis;
   private boolean isCancelled;
 
@@ -64,22 +69,43 @@ final class DeltaUpload {
     if (requests.isEmpty()) {
       return;
     }
-    long startMillis = loop.getMonotonicMillis();
-    loop.observe(
-        storeOn(self, 0),
-        _ -> {
-          // Measuring holders against the own disk keeps a general slowdown from multiplying the
-          // writes.
-          bypassMillis += loop.getMonotonicMillis() - startMillis;
-          handleStored(self);
-        },
-        onLocalFailure);
+    startMillis = loop.getMonotonicMillis();
+    if (!holders.isSlow(self)) {
+      storeLocally();
+    }
     sendCopies();
   }
 
+  private void storeLocally() {
+    if (!storedWorkers.contains(self) && pendingWorkers.add(self)) {
+      loop.observe(
+          storeOn(self, 0),
+          _ -> handleStored(self),
+          failure -> {
+            if (failure.getSqlState() != SqlState.QUERY_CANCELED) {
+              onLocalFailure.accept(failure);
+            }
+            pendingWorkers.remove(self);
+          });
+    }
+  }
+
+  /** A task cannot repair or restore its chain while its disk hangs, so it must move. */
+  private void checkLocalCopy() {
+    if (pendingWorkers.contains(self)) {
+      onLocalFailure.accept(
+          new TermflowException(
+              SqlState.IO_ERROR,
+              "the disk of worker "
+                  + self.nodeId()
+                  + " did not answer for "
+                  + LOCAL_TIMEOUT_MILLIS
+                  + " ms"));
+    }
+  }
+
   boolean isStored() {
-    return requests.isEmpty()
-        || (storedWorkers.contains(self) && storedDomains.size() - 1 >= getRequiredRemoteCount());
+    return requests.isEmpty() || storedDomains.size() > getRequiredRemoteCount();
   }
 
   /**
@@ -99,6 +125,9 @@ final class DeltaUpload {
   }
 
   void cancel() {
+    if (isStored() && pendingWorkers.contains(self)) {
+      loop.schedule(LOCAL_TIMEOUT_MILLIS, this::checkLocalCopy);
+    }
     isCancelled = true;
     if (timer != null) {
       timer.cancel();
@@ -111,7 +140,7 @@ final class DeltaUpload {
       return;
     }
     Set<String> expectedDomains = new HashSet<>(storedDomains);
-    expectedDomains.add(getDomain(self));
+
     for (WorkerEndpoint worker : pendingWorkers) {
       if (!bypassedWorkers.contains(worker)) {
         expectedDomains.add(getDomain(worker));
@@ -125,6 +154,7 @@ final class DeltaUpload {
                       || failedWorkers.contains(worker)
                       || expectedDomains.contains(getDomain(worker)));
       if (target == null) {
+        storeLocally();
         break;
       }
       pendingWorkers.add(target);
@@ -139,7 +169,14 @@ final class DeltaUpload {
             sendCopies();
           });
     }
-    if (timer == null && storedWorkers.contains(self)) {
+    if (timer == null
+        && (storedWorkers.contains(self)
+            || storedWorkers.size() >= Math.max(1, holders.getRemoteCopyCount()))) {
+      if (bypassMillis == 0) {
+        // Measuring against the finished copies keeps a general slowdown from multiplying the
+        // writes.
+        bypassMillis = HolderSet.BYPASS_MILLIS + loop.getMonotonicMillis() - startMillis;
+      }
       timer = loop.schedule(bypassMillis, this::bypassSlowHolders);
     }
   }

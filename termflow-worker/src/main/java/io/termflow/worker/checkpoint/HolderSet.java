@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The candidates for a task's checkpoint copies, and how each has been responding. */
 final class HolderSet {
-  /** A holder that is this much slower than the task's own disk is bypassed. */
+  /** A holder that is this much slower than the finished copies is bypassed. */
   static final long BYPASS_MILLIS = 150;
 
   private static final long STORE_TIMEOUT_MILLIS = 10_000;

@@ -1,12 +1,12 @@
 package io.termflow.worker.store;
 
-import java.util.ArrayList;
-import io.termflow.protocol.message.ChangeMessage.ChunkSpan;
 import static java.util.Objects.requireNonNull;
 
+import io.termflow.protocol.message.ChangeMessage.ChunkSpan;
 import io.termflow.protocol.message.TaskMessage.TaskId;
 import io.termflow.worker.store.SegmentFile.Location;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -38,8 +38,10 @@ final class ChunkIndex {
   List<ChunkSpan> listSpans(TaskId writer) {
     List<ChunkSpan> spans = new ArrayList<>();
     for (long sequence : requireNonNull(chains.get(writer)).keySet()) {
-      long firstSequence = !spans.isEmpty() && spans.getLast().endSequence() == sequence
-          ? spans.removeLast().firstSequence() : sequence;
+      long firstSequence =
+          !spans.isEmpty() && spans.getLast().endSequence() == sequence
+              ? spans.removeLast().firstSequence()
+              : sequence;
       spans.add(new ChunkSpan(writer.term(), writer.taskIndex(), firstSequence, sequence + 1));
     }
     return spans;

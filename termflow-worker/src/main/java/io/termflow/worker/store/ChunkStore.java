@@ -1,17 +1,15 @@
 package io.termflow.worker.store;
 
-import java.util.Map;
-import io.termflow.protocol.message.CheckpointMessage.StoredChunks;
-import io.termflow.protocol.message.CheckpointMessage.ListChunks;
-import io.termflow.protocol.message.ChangeMessage.ChunkSpan;
-import java.util.TreeMap;
 import io.termflow.core.TermflowException;
 import io.termflow.core.codec.ByteWriter;
 import io.termflow.dataflow.state.StateDelta;
+import io.termflow.protocol.message.ChangeMessage.ChunkSpan;
 import io.termflow.protocol.message.CheckpointMessage.FetchChunks;
 import io.termflow.protocol.message.CheckpointMessage.FetchedChunks;
+import io.termflow.protocol.message.CheckpointMessage.ListChunks;
 import io.termflow.protocol.message.CheckpointMessage.Selection;
 import io.termflow.protocol.message.CheckpointMessage.StoreChunks;
+import io.termflow.protocol.message.CheckpointMessage.StoredChunks;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.StatusMessage.DiskUsage;
 import io.termflow.protocol.message.TaskMessage.TaskId;
@@ -24,8 +22,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
@@ -139,7 +139,9 @@ public final class ChunkStore {
     Map<Long, List<ChunkSpan>> spans = new TreeMap<>();
     for (TaskId writer : index.getWriters()) {
       if (request.viewId() == null || request.viewId() == writer.viewId()) {
-        spans.computeIfAbsent(writer.viewId(), _ -> new ArrayList<>()).addAll(index.listSpans(writer));
+        spans
+            .computeIfAbsent(writer.viewId(), _ -> new ArrayList<>())
+            .addAll(index.listSpans(writer));
       }
     }
     return new StoredChunks(spans);
