@@ -9,8 +9,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tasks by task index; their count is the parallelism
  * @param avoidedIds workers to use only if there is no other
+ * @param excludedIds workers whose disk has no space for this view
  */
-public record PlacementRequest(long viewId, List<Task> tasks, Set<String> avoidedIds) {
+public record PlacementRequest(
+    long viewId, List<Task> tasks, Set<String> avoidedIds, Set<String> excludedIds) {
   /**
    * One task to place.
    *

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.termflow.coordinator.state.Member;
 import io.termflow.coordinator.state.NodeRecord;
+import io.termflow.protocol.message.TaskMessage;
 import io.termflow.protocol.runtime.MemoryShares;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -40,16 +41,41 @@ public final class Placer {
   private static final class Candidate {
     final NodeRecord node;
     final boolean isDeprioritized;
+    final long availableDiskBytes;
     int taskCount;
     double busyFraction;
     long stateBytes;
 
-    Candidate(NodeRecord node, boolean isDeprioritized) {
+    Candidate(NodeRecord node, boolean isDeprioritized, long availableDiskBytes) {
+      this.availableDiskBytes = availableDiskBytes;
       this.node = node;
       this.isDeprioritized = isDeprioritized;
     }
 
+    long getFreeMemoryBytes() {
+      return Math.max(
+          0, MemoryShares.getAdmissionLimitBytes(node.info().memoryBytes()) - stateBytes);
+    }
+
     boolean canHold(PlacementRequest.Task task) {
+      return hasMemoryFor(task) && hasDiskFor(task);
+    }
+
+    /**
+     * A task that is new to the worker copies its checkpoint, and spills what exceeds the memory.
+     */
+    boolean hasDiskFor(PlacementRequest.Task task) {
+      String nodeId = node.getNodeId();
+      long taskBytes = task.load().stateBytes();
+      long diskBytes =
+          (task.holderIds().contains(nodeId) ? 0 : taskBytes)
+              + Math.max(0, taskBytes - getFreeMemoryBytes());
+      return task.previousIds().contains(nodeId)
+          || nodeId.equals(task.standbyId())
+          || diskBytes <= Math.max(availableDiskBytes, TaskMessage.AvailableDisk.MIN_VIEW_BYTES);
+    }
+
+    boolean hasMemoryFor(PlacementRequest.Task task) {
       long memoryBytes = node.info().memoryBytes();
       return MemoryShares.getMinimumMemoryBytes(stateBytes + task.load().stateBytes())
           <= (taskCount == 0 || task.previousIds().contains(node.getNodeId())
@@ -71,8 +97,8 @@ public final class Placer {
   }
 
   /** A deprioritized worker gets a task only if there is no other. */
-  public void addWorker(NodeRecord worker, boolean isDeprioritized) {
-    candidates.put(worker.getNodeId(), new Candidate(worker, isDeprioritized));
+  public void addWorker(NodeRecord worker, boolean isDeprioritized, long availableDiskBytes) {
+    candidates.put(worker.getNodeId(), new Candidate(worker, isDeprioritized, availableDiskBytes));
   }
 
   public void addTask(String nodeId, TaskLoad load) {
@@ -121,6 +147,28 @@ public final class Placer {
             : MemoryShares.getAdmissionLimitBytes(memoryBytes));
   }
 
+  /**
+   * Returns a failure domain whose state exceeds the free memory and disk space of all others, or
+   * null if the cluster can absorb the loss of any one, or has only one.
+   */
+  public @Nullable String findIrreplaceableDomain() {
+    Map<String, Double> lostBytesByDomain = new TreeMap<>();
+    double totalFreeBytes = 0;
+    for (Candidate candidate : candidates.values()) {
+      double freeBytes =
+          (double) candidate.getFreeMemoryBytes() + Math.max(0, candidate.availableDiskBytes);
+      totalFreeBytes += freeBytes;
+      lostBytesByDomain.merge(
+          candidate.node.getHostId(), freeBytes + candidate.stateBytes, Double::sum);
+    }
+    for (Map.Entry<String, Double> domain : lostBytesByDomain.entrySet()) {
+      if (lostBytesByDomain.size() > 1 && domain.getValue() > totalFreeBytes) {
+        return domain.getKey();
+      }
+    }
+    return null;
+  }
+
   public boolean hasWorkers() {
     return !candidates.isEmpty();
   }
@@ -159,6 +207,7 @@ public final class Placer {
         Candidate previous = candidates.get(nodeId);
         if (previous != null
             && !isDeprioritized(previous, request)
+            && !request.excludedIds().contains(nodeId)
             && previous.canHold(request.tasks().get(taskIndex))
             && isCompatible(previous, chosen.values())) {
           chosen.put(taskIndex, previous);
@@ -183,7 +232,8 @@ public final class Placer {
     double bestCost = Double.MAX_VALUE;
     for (Candidate candidate : candidates.values()) {
       // Fewer tasks are better than a task on a worker that is about to be removed.
-      if (candidate.canHold(task)
+      if (!request.excludedIds().contains(candidate.node.getNodeId())
+          && candidate.canHold(task)
           && isCompatible(candidate, chosen)
           && (chosen.isEmpty() || !candidate.node.isDraining())) {
         double cost = computeCost(candidate, request, task, chosen);
@@ -239,6 +289,7 @@ public final class Placer {
       // That worker has admitted the state, so it is not full.
       cost -= STANDBY_BONUS;
     } else if (candidate.taskCount + 1 > taskLimit
+        || candidate.availableDiskBytes <= 0
         || candidate.stateBytes + task.load().stateBytes()
             > candidate.node.info().memoryBytes() / 2) {
       cost += FULL_PENALTY;

@@ -1,8 +1,11 @@
 package io.termflow.coordinator.view;
 
 import io.termflow.coordinator.state.ViewRecord;
+import io.termflow.core.SqlState;
 import io.termflow.protocol.message.TaskMessage.TaskFailed;
 import io.termflow.protocol.runtime.MemoryShares;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
  * The memory that the tasks of one view need: their committed size, or more if a worker evicted one
@@ -25,12 +28,19 @@ final class MemoryDemand {
   /** The size that task {@code failedTaskIndex} of {@code failedTaskCount} needs. */
   private long requiredBytes;
 
+  private final Set<String> fullDiskWorkerIds = new HashSet<>();
   private int failedTaskIndex;
   private int failedTaskCount;
   private int failureCount;
   private long failureMillis;
 
   void recordFailure(ViewRecord view, TaskFailed failure, long nowMillis) {
+    if (!isFailureRecent(nowMillis)) {
+      fullDiskWorkerIds.clear();
+    }
+    if (failure.sqlState() == SqlState.DISK_FULL) {
+      fullDiskWorkerIds.add(view.members().get(failure.task().taskIndex()).nodeId());
+    }
     failureCount = nowMillis - failureMillis < FAILURE_WINDOW_MILLIS ? failureCount + 1 : 1;
     failureMillis = nowMillis;
     failedTaskIndex = failure.task().taskIndex();
@@ -44,8 +54,13 @@ final class MemoryDemand {
     return failureCount >= MAX_FAILURE_COUNT && isFailureRecent(nowMillis);
   }
 
-  /** Allows one more placement at once. */
-  void handleNewCapacity() {
+  Set<String> getExcludedIds(long nowMillis) {
+    return isFailureRecent(nowMillis) ? fullDiskWorkerIds : Set.of();
+  }
+
+  /** Allows one more placement at once, also on the worker {@code nodeId}. */
+  void handleNewCapacity(String nodeId) {
+    fullDiskWorkerIds.remove(nodeId);
     failureCount = Math.min(failureCount, MAX_FAILURE_COUNT - 1);
   }
 

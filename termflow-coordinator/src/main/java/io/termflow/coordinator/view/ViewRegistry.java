@@ -26,6 +26,7 @@ import io.termflow.protocol.message.CatalogMessage.SetRetention;
 import io.termflow.protocol.message.StatusMessage.ViewProgress;
 import io.termflow.protocol.message.TaskMessage;
 import io.termflow.protocol.message.TaskMessage.Acknowledge;
+import io.termflow.protocol.message.TaskMessage.AvailableDisk;
 import io.termflow.protocol.message.TaskMessage.FenceView;
 import io.termflow.protocol.message.TaskMessage.RunningTask;
 import io.termflow.protocol.message.TaskMessage.TaskFailed;
@@ -81,6 +82,7 @@ public final class ViewRegistry implements Membership.Listener {
   private final Queue<Runnable> holderUpdates = new ArrayDeque<>();
 
   private final Services services = new RegistryServices();
+  private final Map<String, Long> availableDiskBytes = new HashMap<>();
   private final TaskMover mover;
   private final CutPlanner cuts;
   private final IdleCheckpointRepair idleRepair;
@@ -177,9 +179,18 @@ public final class ViewRegistry implements Membership.Listener {
               sender, acknowledgement.task(), new TermEvent.TaskAcknowledged(acknowledgement));
       case TaskProgress progress ->
           routeEvent(sender, progress.task(), new TermEvent.TaskAdvanced(progress.task()));
+      case AvailableDisk(long byteCount) -> recordAvailableDisk(sender.nodeId(), byteCount);
       case TaskFailed failure ->
           routeEvent(sender, failure.task(), new TermEvent.TaskStopped(failure));
       default -> {}
+    }
+  }
+
+  private void recordAvailableDisk(String nodeId, long byteCount) {
+    Long previousBytes = availableDiskBytes.put(nodeId, byteCount);
+    if (previousBytes != null && byteCount > 2 * Math.max(0, previousBytes)) {
+      NodeRecord worker = context.state().getNodes().getNode(nodeId);
+      supervisors.values().forEach(supervisor -> supervisor.handleWorkerReturn(worker));
     }
   }
 
@@ -365,7 +376,8 @@ public final class ViewRegistry implements Membership.Listener {
       if (context.membership().hasSession(worker.getNodeId())) {
         placer.addWorker(
             worker,
-            context.isDeprioritized(worker) || context.membership().isLate(worker.getNodeId()));
+            context.isDeprioritized(worker) || context.membership().isLate(worker.getNodeId()),
+            availableDiskBytes.getOrDefault(worker.getNodeId(), Long.MAX_VALUE));
       }
     }
     supervisors.values().forEach(supervisor -> supervisor.forEachPlannedTask(placer::addTask));

@@ -217,7 +217,7 @@ final class ViewSupervisor {
    * Lets a view that waits for its checkpoint retry at once if {@code worker} holds a part of it.
    */
   void handleWorkerReturn(NodeRecord worker) {
-    demand.handleNewCapacity();
+    demand.handleNewCapacity(worker.getNodeId());
     CommittedEpoch committed = getView().committed();
     if (needsPlacement()
         && committed != null
@@ -382,7 +382,9 @@ final class ViewSupervisor {
     } else if (placer.hasWorkers()) {
       suspendForCapacity(
           view,
-          SqlState.OUT_OF_MEMORY,
+          demand.getExcludedIds(context.clock().getMillis()).isEmpty()
+              ? SqlState.OUT_OF_MEMORY
+              : SqlState.DISK_FULL,
           (view.getStateBytes() >> 20) + " MiB are committed; " + resetCause);
     } else {
       deferPlacement(view, "no worker is alive");
@@ -427,7 +429,8 @@ final class ViewSupervisor {
               isMoving ? null : standbys.findNodeId(taskIndex),
               getTaskLoad(view, taskIndex, parallelism)));
     }
-    return new PlacementRequest(viewId, tasks, avoidedIds);
+    return new PlacementRequest(
+        viewId, tasks, avoidedIds, demand.getExcludedIds(context.clock().getMillis()));
   }
 
   private void surveyCheckpoint(ViewRecord view) {

@@ -119,7 +119,10 @@ public sealed interface TaskMessage extends Message {
   record TaskProgress(TaskId task) implements TaskMessage {}
 
   /** The space that the worker's checkpoints and spilled pages may still take; can be negative. */
-  record AvailableDisk(long byteCount) implements TaskMessage {}
+  record AvailableDisk(long byteCount) implements TaskMessage {
+    /** Any view may take this much of the reserve, so that small and new views can commit. */
+    public static final long MIN_VIEW_BYTES = 8 << 20;
+  }
 
   enum FailureKind {
     /** The query fails on its data: suspend the view. */

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.coordinator.CoordinatorNode;
+import io.termflow.core.SqlState;
 import io.termflow.log.LogNode;
 import io.termflow.protocol.message.CatalogMessage.CreateRelation;
 import io.termflow.protocol.message.CatalogMessage.GetEpochs;
@@ -304,6 +305,10 @@ final class Simulation {
   }
 
   private boolean hasRecovered(History.View view, ViewEpoch before, ViewEpoch current) {
+    if (current.errorState() == SqlState.DISK_FULL) {
+      // The disks have space again, so it must resume by itself.
+      return false;
+    }
     if (current.state() == ViewState.SUSPENDED) {
       assertTrue(
           view.shape().canFail() && current.lastError().contains("division by zero"),

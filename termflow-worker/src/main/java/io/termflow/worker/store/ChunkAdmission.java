@@ -1,6 +1,7 @@
 package io.termflow.worker.store;
 
 import io.termflow.core.TermflowException;
+import io.termflow.protocol.message.TaskMessage;
 import io.termflow.worker.runtime.WorkerDisk;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -10,9 +11,6 @@ import org.jspecify.annotations.Nullable;
  * space that it had when the shortage began, so only a view that goes on growing is refused.
  */
 final class ChunkAdmission {
-  /** The growth that any view is allowed, so that small and new views can commit. */
-  private static final long MIN_GROWTH_BYTES = 8 << 20;
-
   private static final long MAX_GROWTH_BYTES = 64 << 20;
 
   private final WorkerDisk disk;
@@ -35,7 +33,10 @@ final class ChunkAdmission {
         initialBytes = Map.copyOf(index.getBytesByView());
       }
       long viewBytes = initialBytes.getOrDefault(viewId, 0L);
-      long limitBytes = viewBytes + Math.clamp(viewBytes / 8, MIN_GROWTH_BYTES, MAX_GROWTH_BYTES);
+      long limitBytes =
+          viewBytes
+              + Math.clamp(
+                  viewBytes / 8, TaskMessage.AvailableDisk.MIN_VIEW_BYTES, MAX_GROWTH_BYTES);
       if (index.getBytesByView().getOrDefault(viewId, 0L) + byteCount > limitBytes
           || byteCount > disk.getFreeBytes()) {
         return disk.createShortageError("the view's checkpoints");
