@@ -9,6 +9,7 @@ import io.termflow.protocol.runtime.MemoryShares;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Placement under memory limits. Each worker has 1 GiB, of which 665 MiB are for state. */
@@ -87,5 +88,25 @@ class CapacityTest {
     cluster.startNode("worker-0");
     cluster.simulation.runFor(40_000);
     assertEquals(2, cluster.getView(cluster.viewIds.getFirst()).taskNodeIds().size());
+  }
+
+  @Test
+  void busyViewsThatShareAWorkerAreSeparatedOnlyIfAnotherHasRoom() {
+    TestCluster cluster = new TestCluster(1, 1, 4, 4, 0);
+    for (int count = 0; count < 12; count++) {
+      cluster.createView(1);
+    }
+    cluster.waitUntilRunning();
+    Set<Long> busyIds = cluster.findHostedViews("worker-0");
+    assertEquals(3, busyIds.size());
+    busyIds.forEach(viewId -> cluster.script.busyMicrosByView.put(viewId, 120_000L));
+    cluster.simulation.runFor(300_000);
+    assertEquals(
+        3,
+        busyIds.stream().map(viewId -> cluster.getView(viewId).taskNodeIds()).distinct().count());
+    assertEquals(2, cluster.getStatus().resets().size());
+    cluster.script.busyMicros = 90_000;
+    cluster.simulation.runFor(300_000);
+    assertEquals(2, cluster.getStatus().resets().size());
   }
 }

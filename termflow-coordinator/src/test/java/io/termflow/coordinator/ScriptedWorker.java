@@ -187,7 +187,7 @@ final class ScriptedWorker implements NodeSession.Listener {
               barrier.timeMicros(),
               listOffsets(task.deploy),
               checkpoint,
-              script.busyMicros,
+              script.busyMicrosByView.getOrDefault(id.viewId(), script.busyMicros),
               100,
               script.hasBacklog.test(id),
               FailureReport.EMPTY);

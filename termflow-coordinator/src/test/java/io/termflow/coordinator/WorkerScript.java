@@ -30,6 +30,7 @@ class WorkerScript {
 
   long stateBytes = 1000;
   long busyMicros = 1000;
+  final Map<Long, Long> busyMicrosByView = new HashMap<>();
   Predicate<TaskId> hasBacklog = _ -> false;
 
   /** Selects the tasks that acknowledge nothing. */

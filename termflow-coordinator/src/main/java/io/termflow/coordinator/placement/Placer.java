@@ -32,6 +32,7 @@ public final class Placer {
   private static final double PACKING_BONUS = 0.9;
 
   private static final int MIN_TASK_LIMIT = 8;
+  private static final double MAX_BUSY_FRACTION = 0.6;
 
   /** Lower bounds of the averages, so that the noise of an idle cluster carries no weight. */
   private static final double MIN_BUSY_FRACTION = 0.01;
@@ -169,6 +170,20 @@ public final class Placer {
     return null;
   }
 
+  /**
+   * Returns the use of the worker's scarcer resource, if it also had {@code addedLoad}. At 1, it
+   * starts to spill, or is too busy to catch up quickly.
+   */
+  public double getUtilization(String nodeId, TaskLoad addedLoad) {
+    Candidate candidate = candidates.get(nodeId);
+    return candidate == null
+        ? 0
+        : Math.max(
+            (candidate.busyFraction + addedLoad.busyFraction()) / MAX_BUSY_FRACTION,
+            (double) (candidate.stateBytes + addedLoad.stateBytes())
+                / MemoryShares.getAdmissionLimitBytes(candidate.node.info().memoryBytes()));
+  }
+
   public boolean hasWorkers() {
     return !candidates.isEmpty();
   }
@@ -266,15 +281,8 @@ public final class Placer {
       PlacementRequest.Task task,
       Collection<Candidate> chosen) {
     String nodeId = candidate.node.getNodeId();
-    int divisor = Math.max(1, totalTaskCount);
     double cost =
-        0.5 * candidate.taskCount
-            + 0.35
-                * candidate.busyFraction
-                / Math.max(MIN_BUSY_FRACTION, totalBusyFraction / divisor)
-            + 0.15
-                * candidate.stateBytes
-                / Math.max(MIN_STATE_BYTES, (double) totalStateBytes / divisor)
+        computeContention(candidate, task.load())
             + BROKEN_LINK_PENALTY * brokenLinks.countLinks(nodeId)
             + 1e-3 * Rendezvous.computeRank(request.viewId(), nodeId);
     if (task.holderIds().contains(nodeId)) {
@@ -295,5 +303,22 @@ public final class Placer {
       cost += FULL_PENALTY;
     }
     return isDeprioritized(candidate, request) ? cost + DEPRIORITIZED_PENALTY : cost;
+  }
+
+  /**
+   * Returns the worker's load in average tasks. A resource weighs more the more of it {@code load}
+   * needs, so that a busy task avoids busy workers and a large one avoids full workers.
+   */
+  private double computeContention(Candidate candidate, TaskLoad load) {
+    int divisor = Math.max(1, totalTaskCount);
+    double meanBusyFraction = Math.max(MIN_BUSY_FRACTION, totalBusyFraction / divisor);
+    double meanStateBytes = Math.max(MIN_STATE_BYTES, (double) totalStateBytes / divisor);
+    double countWeight = 0.5;
+    double busyWeight = 0.35 * Math.max(1, load.busyFraction() / meanBusyFraction);
+    double stateWeight = 0.15 * Math.max(1, load.stateBytes() / meanStateBytes);
+    return (countWeight * candidate.taskCount
+            + busyWeight * candidate.busyFraction / meanBusyFraction
+            + stateWeight * candidate.stateBytes / meanStateBytes)
+        / (countWeight + busyWeight + stateWeight);
   }
 }

@@ -46,7 +46,11 @@ final class JoinedWorkers {
       lastFaultMillis = nowMillis;
     }
     liveNodes = currentNodes;
-    return nowMillis - lastFaultMillis >= STABLE_MILLIS ? Set.copyOf(pendingIds) : Set.of();
+    return isClusterStable() ? Set.copyOf(pendingIds) : Set.of();
+  }
+
+  boolean isClusterStable() {
+    return context.clock().getMillis() - lastFaultMillis >= STABLE_MILLIS;
   }
 
   /** The workers {@code nodeIds} have their share. */

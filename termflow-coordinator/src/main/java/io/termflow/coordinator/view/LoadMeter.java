@@ -28,9 +28,11 @@ final class LoadMeter {
     this.lastEpochMillis = lastEpochMillis;
   }
 
-  /** Returns the meter of the next term, which continues the idle time and the staleness. */
+  /** Returns the meter of the next term, which continues the load, idle time and staleness. */
   LoadMeter startTerm(int taskCount, long nowMillis) {
-    return new LoadMeter(taskCount, nowMillis, lastEpochMillis, freshMicros);
+    LoadMeter next = new LoadMeter(taskCount, nowMillis, lastEpochMillis, freshMicros);
+    Arrays.setAll(next.busyFractions, taskIndex -> getBusyFraction(taskIndex, taskCount));
+    return next;
   }
 
   void recordEpoch(TermAction.ProposeCommit epoch, long nowMillis, long wallMicros) {
@@ -57,9 +59,11 @@ final class LoadMeter {
     }
   }
 
-  /** Returns 0 for a task that the term does not have. */
-  double getBusyFraction(int taskIndex) {
-    return taskIndex < busyFractions.length ? busyFractions[taskIndex] : 0;
+  /** Returns the measured load of the task, or its equal share at another {@code taskCount}. */
+  double getBusyFraction(int taskIndex, int taskCount) {
+    return taskCount == busyFractions.length
+        ? busyFractions[taskIndex]
+        : getTotalBusyFraction() / taskCount;
   }
 
   double getMaxBusyFraction() {

@@ -34,6 +34,7 @@ final class TaskMover {
   private final Supplier<Placer> placerFactory;
   private final ParallelismPolicy parallelismPolicy = new ParallelismPolicy();
   private final JoinedWorkers joinedWorkers;
+  private final OverloadRelief overloadRelief = new OverloadRelief();
   private final Map<Long, Long> moveStartMillis = new HashMap<>();
 
   /** Moving each view at most once makes a rebalance finish. */
@@ -69,6 +70,15 @@ final class TaskMover {
     Set<String> joinedIds = joinedWorkers.pollTargetIds();
     if (context.state().isRebalancing() || !joinedIds.isEmpty()) {
       rebalanceViews(runningViews, joinedIds);
+    } else if (joinedWorkers.isClusterStable()
+        && moveStartMillis.isEmpty()
+        && overloadRelief.chooseMove(runningViews, placerFactory.get(), nowMillis)
+            instanceof OverloadRelief.Move move) {
+      moveTasks(
+          move.supervisor(),
+          move.cause(),
+          move.avoidedIds(),
+          move.supervisor().getView().parallelism());
     }
     raiseParallelism(runningViews, nowMillis);
   }

@@ -9,7 +9,6 @@ import io.termflow.coordinator.placement.TaskLoad;
 import io.termflow.coordinator.state.Change;
 import io.termflow.coordinator.state.Member;
 import io.termflow.coordinator.state.NodeRecord;
-import io.termflow.coordinator.state.RelationCatalog;
 import io.termflow.coordinator.state.RetainedEpochs.PinnedEpoch;
 import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.core.SqlState;
@@ -354,6 +353,11 @@ final class ViewSupervisor {
     } else if (failures.isBackingOff(context.clock().getMillis())
         || ownerIds.stream().anyMatch(context.membership()::isExpected)) {
       deferPlacement(view, resetError);
+    } else if (committed == null && placer.findIrreplaceableDomain() instanceof String hostId) {
+      suspendForCapacity(
+          view,
+          SqlState.DISK_FULL,
+          "the remaining memory and disk space are needed if host " + hostId + " fails");
     } else {
       proposePlacement(view, ownerIds, placer);
     }
@@ -361,7 +365,7 @@ final class ViewSupervisor {
 
   private void proposePlacement(ViewRecord view, List<String> ownerIds, Placer placer) {
     forEachPlannedTask(placer::removeTask);
-    int parallelism = chooseParallelism(view, placer);
+    int parallelism = chooseParallelism(view);
     plannedMembers =
         placer.chooseMembers(
             taskCount -> createRequest(view, ownerIds, taskCount),
@@ -391,7 +395,7 @@ final class ViewSupervisor {
     }
   }
 
-  private int chooseParallelism(ViewRecord view, Placer placer) {
+  private int chooseParallelism(ViewRecord view) {
     if (view.isParallelismFixed()) {
       return view.parallelism();
     } else if (nextParallelism > 0) {
@@ -399,12 +403,7 @@ final class ViewSupervisor {
     } else if (view.parallelism() > 0) {
       return view.parallelism();
     }
-    RelationCatalog catalog = context.state().getCatalog();
-    return InitialParallelism.chooseTaskCount(
-        catalog.getView(viewId).plan(),
-        catalog::getRelation,
-        context.schedulingSettings().defaultParallelism(),
-        placer.getMeanTaskCount());
+    return context.schedulingSettings().defaultParallelism();
   }
 
   private PlacementRequest createRequest(ViewRecord view, List<String> ownerIds, int parallelism) {
@@ -495,7 +494,7 @@ final class ViewSupervisor {
 
   private TaskLoad getTaskLoad(ViewRecord view, int taskIndex, int taskCount) {
     return new TaskLoad(
-        meter.getBusyFraction(taskIndex),
+        meter.getBusyFraction(taskIndex, taskCount),
         demand.getTaskBytes(view, taskIndex, taskCount, context.clock().getMillis()));
   }
 
