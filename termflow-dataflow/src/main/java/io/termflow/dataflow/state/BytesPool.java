@@ -266,6 +266,7 @@ public final class BytesPool {
     int[] ids = new int[count];
     byte[] data = dictionary.data();
     for (int first = 0; first < count; first += WINDOW_SIZE) {
+      first = index.isResident() ? first : findConsecutiveIds(dictionary, codes, first, count, ids);
       int size = Math.min(WINDOW_SIZE, count - first);
       for (int offset = 0; offset < size; offset++) {
         int code = codes[first + offset];
@@ -285,6 +286,24 @@ public final class BytesPool {
       }
     }
     return ids;
+  }
+
+  /**
+   * Values often recur in the order of their ids: in the next table of a plan or a checkpoint. This
+   * finds such a run from {@code first} on without the spilled index, and returns its end.
+   */
+  private int findConsecutiveIds(BytesDictionary dictionary, int[] codes, int first, int count, int[] ids) {
+    int end = first;
+    for (; end > 1 && end < count && ids[end - 1] == ids[end - 2] + 1; end++) {
+      int id = ids[end - 1] + 1;
+      if (id >= idLimit
+          || getReferenceCount(id) == FREE
+          || !hasValue(id, dictionary.data(), dictionary.getStart(codes[end]), dictionary.getEnd(codes[end]))) {
+        break;
+      }
+      ids[end] = id;
+    }
+    return end;
   }
 
   /** Starts reading the spilled values of those of {@code ids[0..count)} that are not negative. */

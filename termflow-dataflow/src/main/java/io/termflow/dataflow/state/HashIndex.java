@@ -214,6 +214,10 @@ final class HashIndex {
     entryCount = 0;
   }
 
+  boolean isResident() {
+ return pages.isResident();
+ }
+
   void freePages() {
     pages.freeAllPages();
     summaries.freeAllPages();
