@@ -40,6 +40,8 @@ final class BlockCache {
     } else {
       file.readBlock(page, blockIndex, frame.words);
     }
+    // This can exhaust the heap, so it precedes every change to the shared cache.
+    frames.add(frame);
     frame.page = page;
     frame.blockIndex = blockIndex;
     frame.isDirty = false;
@@ -47,8 +49,7 @@ final class BlockCache {
     page.frames[blockIndex] = frame;
     byteCount += (long) wordCount * Long.BYTES;
     // The frame takes the index that the clock visits last.
-    clockIndex = Math.min(clockIndex, frames.size());
-    frames.add(frame);
+    clockIndex = Math.min(clockIndex, frames.size() - 1);
     setFrame(frames.size() - 1, frames.get(clockIndex));
     setFrame(clockIndex, frame);
     return frame;

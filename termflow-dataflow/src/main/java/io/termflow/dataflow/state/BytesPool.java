@@ -292,13 +292,18 @@ public final class BytesPool {
    * Values often recur in the order of their ids: in the next table of a plan or a checkpoint. This
    * finds such a run from {@code first} on without the spilled index, and returns its end.
    */
-  private int findConsecutiveIds(BytesDictionary dictionary, int[] codes, int first, int count, int[] ids) {
+  private int findConsecutiveIds(
+      BytesDictionary dictionary, int[] codes, int first, int count, int[] ids) {
     int end = first;
     for (; end > 1 && end < count && ids[end - 1] == ids[end - 2] + 1; end++) {
       int id = ids[end - 1] + 1;
       if (id >= idLimit
           || getReferenceCount(id) == FREE
-          || !hasValue(id, dictionary.data(), dictionary.getStart(codes[end]), dictionary.getEnd(codes[end]))) {
+          || !hasValue(
+              id,
+              dictionary.data(),
+              dictionary.getStart(codes[end]),
+              dictionary.getEnd(codes[end]))) {
         break;
       }
       ids[end] = id;

@@ -215,8 +215,8 @@ final class HashIndex {
   }
 
   boolean isResident() {
- return pages.isResident();
- }
+    return pages.isResident();
+  }
 
   void freePages() {
     pages.freeAllPages();
@@ -305,10 +305,8 @@ final class HashIndex {
 
   /** Also loads a slot a few positions on, as probes often continue into the next cache line. */
   private void loadSlots(int[] hashes, int start, int end) {
-    for (int index = start; index < end && !pages.isResident(); index++) {
-      if (segments[hashes[index] & segmentMask] == null) {
-        getSpilledSegment(hashes[index]).prefetchEntries(hashes[index]);
-      }
+    if (!pages.isResident()) {
+      prefetchSpilledEntries(hashes, start, end);
     }
     long[] @Nullable [] allSlots = segments;
     int mask = segmentMask;
@@ -324,6 +322,20 @@ final class HashIndex {
               + slots[((hash >>> SEGMENT_BITS) + 4) & (slots.length - 1)];
     }
     prefetchChecksum = checksum;
+  }
+
+  private void prefetchSpilledEntries(int[] hashes, int start, int end) {
+    long checksum = 0;
+    for (int index = start; index < end; index++) {
+      SpilledSegment spilled = spilledSegments[hashes[index] & segmentMask];
+      checksum += spilled == null ? 0 : spilled.loadSummary(hashes[index]);
+    }
+    prefetchChecksum = checksum;
+    for (int index = start; index < end; index++) {
+      if (segments[hashes[index] & segmentMask] == null) {
+        getSpilledSegment(hashes[index]).prefetchEntries(hashes[index]);
+      }
+    }
   }
 
   /** Returns -1 if a slot holds another hash than {@code hash}, and otherwise 0. */

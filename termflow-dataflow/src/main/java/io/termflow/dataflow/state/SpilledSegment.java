@@ -44,6 +44,12 @@ final class SpilledSegment {
     return getId(entry);
   }
 
+  /** Loads the summary's words for {@code hash} without branching on them; returns their sum. */
+  long loadSummary(int hash) {
+    return summaries.getWord(filterPageIndex, getFilterOffset(hash))
+        + overlay.getEntry(hash >>> overlay.shift());
+  }
+
   void prefetchEntries(int hash) {
     if (isInFilter(hash) && overlay.getEntry(overlay.findFirstSlot(hash)) == 0) {
       spilled
