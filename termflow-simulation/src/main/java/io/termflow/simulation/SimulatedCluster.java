@@ -76,6 +76,7 @@ public final class SimulatedCluster {
   private final Map<List<Address>, SimulatedConsensus> groups = new HashMap<>();
   private final SimulatedNetwork network;
   private long timeMicros;
+  private long maxBufferPoolBytes = Long.MAX_VALUE;
   private long standbyThresholdBytes = 32 << 20;
   private long eventCount;
   private long entrySyncMicros;
@@ -130,6 +131,15 @@ public final class SimulatedCluster {
 
   public SimulatedNetwork getNetwork() {
     return network;
+  }
+
+  /** Makes workers that start later spill small states too. */
+  public void setMaxBufferPoolBytes(long byteCount) {
+    maxBufferPoolBytes = byteCount;
+  }
+
+  long getMaxBufferPoolBytes() {
+    return maxBufferPoolBytes;
   }
 
   long getStandbyThresholdBytes() {

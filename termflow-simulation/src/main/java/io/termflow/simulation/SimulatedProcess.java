@@ -101,6 +101,11 @@ public final class SimulatedProcess implements NodeEnvironment, EventLoop {
   }
 
   @Override
+  public long getBufferPoolBytes() {
+    return Math.min(cluster.getMaxBufferPoolBytes(), NodeEnvironment.super.getBufferPoolBytes());
+  }
+
+  @Override
   public long getStandbyThresholdBytes() {
     return cluster.getStandbyThresholdBytes();
   }

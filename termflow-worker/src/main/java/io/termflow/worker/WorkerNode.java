@@ -86,10 +86,7 @@ public final class WorkerNode {
             loop,
             new Scheduler(loop),
             new WorkerMemory(
-                loop,
-                environment.getMemoryBudget(),
-                environment.getMemoryBytes(),
-                new DiskSpillFile(environment.getDisk(), diskSpace)),
+                loop, environment, new DiskSpillFile(environment.getDisk(), diskSpace)),
             peers,
             new RemoteLogClient(loop, coordinator),
             coordinator,

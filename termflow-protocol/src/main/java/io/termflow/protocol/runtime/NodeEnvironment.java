@@ -21,6 +21,11 @@ public interface NodeEnvironment {
   /** Returns the node's memory setting, which is also its maximum heap size. */
   long getMemoryBytes();
 
+  /** Returns the memory for a worker's state, above which it spills. */
+  default long getBufferPoolBytes() {
+    return MemoryShares.getBufferPoolBytes(getMemoryBytes());
+  }
+
   /** Returns the one budget from which the node's consumers reserve, on and off the heap. */
   Budget getMemoryBudget();
 

@@ -87,6 +87,7 @@ final class Simulation {
     trace = line -> output.accept(world.getTimeMicros() / 1000 + " ms: " + line);
     cluster.getNetwork().setMaxDelayMicros(layout.nextBoolean() ? 500 : 20_000);
     // With the middle threshold, only some of the tasks have a standby.
+    cluster.setMaxBufferPoolBytes(seed % 4 == 3 ? 512 << 10 : Long.MAX_VALUE);
     cluster.setStandbyThresholdBytes(new long[] {0, 0, 100_000, Long.MAX_VALUE}[layout.nextInt(4)]);
     addMachines("coordinator-", Role.COORDINATOR, coordinatorCount, hostCount);
     addMachines("log-", Role.LOG, logServerCount, hostCount);

@@ -6,6 +6,7 @@ import io.termflow.dataflow.paging.BufferPool;
 import io.termflow.dataflow.paging.SpillFile;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.MemoryShares;
+import io.termflow.protocol.runtime.NodeEnvironment;
 import java.util.ArrayDeque;
 import java.util.Queue;
 
@@ -26,15 +27,13 @@ public final class WorkerMemory {
   private long lastGrantMillis;
   private boolean isPolling;
 
-  public WorkerMemory(EventLoop loop, Budget budget, long memoryBytes, SpillFile spillFile) {
+  public WorkerMemory(EventLoop loop, NodeEnvironment environment, SpillFile spillFile) {
     this.loop = loop;
-    this.budget = budget;
-    this.memoryBytes = memoryBytes;
+    budget = environment.getMemoryBudget();
+    memoryBytes = environment.getMemoryBytes();
     bufferPool =
         new BufferPool(
-            spillFile,
-            MemoryShares.getBufferPoolBytes(memoryBytes),
-            budget.createReservation("state pages"));
+            spillFile, environment.getBufferPoolBytes(), budget.createReservation("state pages"));
   }
 
   public BufferPool getBufferPool() {
