@@ -44,9 +44,9 @@ public final class GroupSeed {
     singleServer.accept(recorder);
     return recorder.recovered.thenCompose(
         position ->
-            stateCheck
-                .get()
-                .thenCompose(_ -> target.takeSnapshot())
+            target
+                .takeSnapshot()
+                .thenCompose(state -> stateCheck.get().thenApply(_ -> state))
                 .thenCompose(
                     state ->
                         loop.runBlocking(() -> new GroupSeed(position, state).writeSeed(disk))));

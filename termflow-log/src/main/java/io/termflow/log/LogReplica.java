@@ -6,6 +6,7 @@ import io.termflow.consensus.GroupSeed;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.codec.DiskFormat;
+import io.termflow.log.leader.BlockReplicator;
 import io.termflow.log.leader.DiskSpace;
 import io.termflow.log.leader.LogLeader;
 import io.termflow.log.limits.LogLimits;
@@ -13,11 +14,13 @@ import io.termflow.log.state.LogCommand;
 import io.termflow.log.state.LogState;
 import io.termflow.log.state.PartitionBounds;
 import io.termflow.log.storage.LocalJournal;
+import io.termflow.log.storage.PendingBlocks;
 import io.termflow.log.storage.SegmentStores;
 import io.termflow.log.table.PageCache;
 import io.termflow.protocol.client.CoordinatorClient;
 import io.termflow.protocol.message.LogMessage.GetLogProgress;
 import io.termflow.protocol.message.LogMessage.LogProgress;
+import io.termflow.protocol.message.LogMessage.StoreBlock;
 import io.termflow.protocol.message.MembershipMessage.LogStatus;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.model.LogGroups;
@@ -31,6 +34,7 @@ import io.termflow.protocol.runtime.NodeEnvironment;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +70,12 @@ final class LogReplica implements ConsensusGroup.StateMachine {
   private final ReadLease lease;
   private final DiskSpace diskSpace;
   private final PageCache pageCache;
+  private final PendingBlocks pendingBlocks;
+
+  /** An entry waits for its blocks. A leader has all of its own, so its entries never do. */
+  private final OrderedSteps steps;
+
+  private BlockReplicator replicator;
   private List<Address> peers = List.of();
   private LogState.StoreRecovery recovery = this::verifyStore;
   private volatile @Nullable ConsensusGroup group;
@@ -88,6 +98,12 @@ final class LogReplica implements ConsensusGroup.StateMachine {
     stores = new SegmentStores(environment, loop, limits.segmentBytes());
     state = new LogState(stores, limits.cacheBytes());
     lease = new ReadLease(loop, state);
+    pendingBlocks =
+        new PendingBlocks(
+            environment, loop, stores.getRowFiles(), limits.getReplicationWindowBytes());
+    replicator =
+        new BlockReplicator(loop, pendingBlocks, peers, limits.getReplicationWindowBytes());
+    steps = new OrderedSteps(loop, environment::halt);
     diskSpace = new DiskSpace(loop, environment.getDisk(), limits);
     pageCache =
         new PageCache(
@@ -107,6 +123,8 @@ final class LogReplica implements ConsensusGroup.StateMachine {
       return;
     }
     peers = members.stream().filter(member -> !member.equals(address)).toList();
+    replicator =
+        new BlockReplicator(loop, pendingBlocks, peers, limits.getReplicationWindowBytes());
     recovery = new PeerRecovery(loop, stores, peers);
     group = consensus.joinGroup(environment, loop, members, this);
     ConnectionPool connections = new ConnectionPool(loop, Connection.Handler.NONE);
@@ -187,22 +205,53 @@ final class LogReplica implements ConsensusGroup.StateMachine {
    */
   <T> CompletableFuture<T> callLeader(
       EventLoop callerLoop, Function<LogLeader, CompletableFuture<T>> action) {
+    return callMainLoop(callerLoop, () -> action.apply(getLeader()));
+  }
+
+  CompletableFuture<Message.Done> receiveBlock(EventLoop callerLoop, StoreBlock block) {
+    return callMainLoop(callerLoop, () -> pendingBlocks.receiveBlock(block));
+  }
+
+  private <T> CompletableFuture<T> callMainLoop(
+      EventLoop callerLoop, Supplier<CompletableFuture<T>> action) {
     // Each future is used on one loop only: a stage added to a completed future runs on the adding
     // thread.
     CompletableFuture<T> result = new CompletableFuture<>();
     loop.execute(
         () ->
             loop.observe(
-                CompletableFuture.completedFuture(action)
-                    .thenCompose(_ -> action.apply(getLeader())),
+                CompletableFuture.completedFuture(action).thenCompose(_ -> action.get()),
                 value -> callerLoop.execute(() -> result.complete(value)),
                 failure -> callerLoop.execute(() -> result.completeExceptionally(failure))));
     return result;
   }
 
   @Override
-  public void applyEntry(long index, byte[] entry) {
-    state.applyEntry(entry);
+  public void applyEntry(long index, byte[] bytes) {
+    LogCommand.LogEntry entry =
+        DiskFormat.LOG.decodeRecord(LogCommand.LogEntry.class, bytes, "an entry of the log");
+    long entryMillis = loop.getMonotonicMillis();
+    var sources =
+        new BlockResolver.Sources(
+            loop, state, pendingBlocks, stores, peers.isEmpty() ? null : recovery);
+    for (LogCommand command : entry.commands()) {
+      if (command instanceof LogCommand.CommitStatement commit && !commit.blocks().isEmpty()) {
+        var _ =
+            steps.addStep(
+                () ->
+                    new BlockResolver(sources, commit, entryMillis)
+                        .findRows()
+                        .thenAccept(
+                            rows -> state.commitStatement(commit, rows, entry.timeMicros())));
+      } else {
+        steps.addAction(() -> state.applyCommand(command, entry.timeMicros()));
+      }
+    }
+    steps.addAction(this::finishEntry);
+  }
+
+  private void finishEntry() {
+    state.finishEntry();
     entryCount = state.getEntryCount();
     lease.handleEntryApplied();
     if (peers.isEmpty() && leader != null) {
@@ -212,16 +261,24 @@ final class LogReplica implements ConsensusGroup.StateMachine {
 
   @Override
   public CompletableFuture<byte[]> takeSnapshot() {
-    return state.takeSnapshot();
+    // Later entries wait for the capture of the state, but not for the syncs.
+    return steps
+        .addStep(() -> CompletableFuture.completedFuture(state.takeSnapshot()))
+        .thenCompose(snapshot -> snapshot);
   }
 
   @Override
   public CompletableFuture<?> restoreSnapshot(long index, byte[] snapshot) {
-    return state.restoreSnapshot(snapshot, recovery);
+    return steps.addStep(
+        () -> state.restoreSnapshot(snapshot, recovery).thenApply(_ -> Message.DONE));
   }
 
   @Override
   public void handleLeadership(long term) {
+    steps.addAction(() -> acceptLeadership(term));
+  }
+
+  private void acceptLeadership(long term) {
     if (peers.isEmpty()) {
       // The empty entry makes every copy from before this start an older one.
       byte[] emptyEntry =
@@ -242,11 +299,19 @@ final class LogReplica implements ConsensusGroup.StateMachine {
   }
 
   private void startLeading(long term) {
-    handleStepDown();
+    stopLeading();
     leaderTerm = term;
     leader =
         new LogLeader(
-            loop, requireNonNull(group), term, state, coordinator, diskSpace, pageCache, limits);
+            loop,
+            requireNonNull(group),
+            term,
+            state,
+            coordinator,
+            replicator,
+            diskSpace,
+            pageCache,
+            limits);
     if (peers.isEmpty()) {
       lease.grantPermanently();
     }
@@ -254,6 +319,10 @@ final class LogReplica implements ConsensusGroup.StateMachine {
 
   @Override
   public void handleStepDown() {
+    steps.addAction(this::stopLeading);
+  }
+
+  private void stopLeading() {
     if (leader != null) {
       leader.stopLeading();
       leader = null;

@@ -6,6 +6,8 @@ import io.termflow.log.leader.LogLeader;
 import io.termflow.log.leader.Statement;
 import io.termflow.log.scan.FetchService;
 import io.termflow.log.state.ReadPlan;
+import io.termflow.log.storage.SegmentStore;
+import io.termflow.protocol.message.LogMessage.CopiedBlocks;
 import io.termflow.protocol.message.LogMessage.CopyBlocks;
 import io.termflow.protocol.message.LogMessage.FetchPartitions;
 import io.termflow.protocol.message.LogMessage.FetchedPartitions;
@@ -16,6 +18,7 @@ import io.termflow.protocol.message.LogMessage.GetSequences;
 import io.termflow.protocol.message.LogMessage.LogOffsets;
 import io.termflow.protocol.message.LogMessage.LogPositions;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
+import io.termflow.protocol.message.LogMessage.StoreBlock;
 import io.termflow.protocol.message.LogMessage.UploadPiece;
 import io.termflow.protocol.message.LogMessage.WriteResult;
 import io.termflow.protocol.message.LogMessage.WriteStatement;
@@ -83,6 +86,9 @@ final class RequestHandler implements Connection.Handler {
       case GetSequences(long tableId) ->
           replica.callLeader(loop, leader -> leader.getSequences(tableId));
       case GetLogProgress _ -> replica.callLeader(loop, LogLeader::getProgress);
+      case StoreBlock block -> replica.receiveBlock(loop, block);
+      case CopyBlocks copy when replica.getState().isDropped(copy.tableId()) ->
+          CompletableFuture.completedFuture(new CopiedBlocks(SegmentStore.DROPPED, List.of()));
       case CopyBlocks copy ->
           loop.runBlocking(() -> PeerRecovery.readBlocks(replica.getStores(), copy));
       default -> Connection.Handler.super.handleRequest(connection, request);

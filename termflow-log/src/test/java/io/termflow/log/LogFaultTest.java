@@ -9,6 +9,8 @@ import io.termflow.protocol.message.LogMessage.PartitionData;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.message.LogMessage.WriteResult;
 import io.termflow.protocol.model.Relation;
+import io.termflow.simulation.SimulatedDisk;
+import io.termflow.simulation.SimulatedMachine;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -81,6 +83,34 @@ class LogFaultTest {
       log.insertRows(table, 10, 5);
       log.cluster.runFor(1_000);
       assertEquals(15, log.fetchOnce(SimulatedLog.createRead(table, 0, 10, -1)).nextOffset());
+    }
+  }
+
+  @Test
+  void followerThatMissedBlocksCopiesThemAfterTheLeaderIsLost() {
+    for (int seed = 0; seed < 6; seed++) {
+      SimulatedLog log = new SimulatedLog(seed, 3);
+      Relation.Table table = SimulatedLog.createTable(1, 1, false, -1);
+      log.insertRows(table, 0, 10);
+      SimulatedMachine leader = log.findLeader();
+      SimulatedMachine lagging = log.servers.get((log.servers.indexOf(leader) + 1) % 3);
+      SimulatedMachine holder = log.servers.get((log.servers.indexOf(leader) + 2) % 3);
+      lagging.losePower();
+      log.insertRows(table, 10, 30_000);
+      leader.losePower();
+      holder.losePower();
+      log.startServer(holder);
+      log.startServer(lagging);
+      log.insertRows(table, 30_010, 5);
+      log.cluster.runFor(3_000);
+
+      // Only the copy that the lagging server made can now supply the rows.
+      holder.losePower();
+      leader.replaceDisk(new SimulatedDisk());
+      log.startServer(leader);
+      assertTrue(
+          SimulatedLog.createRows(0, 30_015)
+              .equals(SimulatedLog.listRows(log.fetchPartition(table, 0))));
     }
   }
 

@@ -65,6 +65,7 @@ class LogStorageTest {
         log.awaitError(log.client.write(TABLE, insert, new WriteId("p", 4))));
     assertEquals(new PartitionRange(1, 0, endOffset, endOffset), log.getRange(TABLE, 0));
     assertEquals(List.of(), listFiles(".segment"));
+    assertEquals(List.of(), listFiles(".rows"));
     assertEquals(
         endOffset + 3, log.await(log.client.write(TABLE, insert, new WriteId("p", 6))).endOffset());
     assertEquals(
@@ -120,7 +121,7 @@ class LogStorageTest {
             .toList();
     CompletableFuture<WriteResult> write =
         log.client.write(TABLE, SimulatedLog.createInsert(TABLE, rows), null);
-    log.cluster.runFor(100);
+    log.cluster.runUntil(() -> !listFiles(".rows").isEmpty(), 10_000);
     assertFalse(write.isDone());
     log.restartAfterPowerLoss();
     while (!write.isDone()) {
@@ -169,6 +170,7 @@ class LogStorageTest {
     log.cluster.runFor(2_000);
     log.restartAfterPowerLoss();
     assertEquals(List.of(), listFiles(".segment"));
+    assertEquals(List.of(), listFiles(".rows"));
     assertEquals(
         SqlState.UNDEFINED_TABLE,
         log.awaitError(
@@ -238,7 +240,7 @@ class LogStorageTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {".wal", ".segment"})
+  @ValueSource(strings = {".wal", ".segment", ".rows"})
   void losesNothingThroughAFailedSyncAndALaterPowerLoss(String suffix) {
     log.insertRows(TABLE, 0, 5);
     log.cluster.runFor(1_000);
@@ -271,15 +273,20 @@ class LogStorageTest {
   void reportsCorruptionOfTheLastSyncedSegment() {
     log.insertRows(TABLE, 0, 100);
     // Writes to another table cause snapshots, after which the journal no longer has these rows.
-    log.insertRows(SimulatedLog.createTable(2, 1, false, -1), 0, 50_000);
+    for (int statement = 0; statement < 100; statement++) {
+      log.insertRows(SimulatedLog.createTable(2, 1, false, -1), 0, 500);
+    }
     log.cluster.runFor(1_000);
     assertStopsAfterCorrupting(listFiles(".segment").getFirst(), 5);
   }
 
-  @Test
-  void reportsCorruptionOfAnOldSegmentToItsReadersOnly() {
+  @ParameterizedTest
+  @ValueSource(strings = {".segment", ".rows"})
+  void reportsCorruptionOfAnOldFileToItsReadersOnly(String suffix) {
     long endOffset = insertStatements(10);
-    flipByte(listFiles(".segment").getFirst(), 50);
+    String path = listFiles(suffix).getFirst();
+    // Byte 36 is in the payload of the first frame.
+    flipByte(path, server.getDisk().readFile(path).length - 36);
     log.restartAfterPowerLoss();
     assertEquals(SqlState.DATA_CORRUPTED, awaitReadError(0, -1));
     assertEquals(

@@ -40,9 +40,11 @@ final class CommandAppender {
     int commandBytes =
         COMMAND_OVERHEAD_BYTES
             + switch (command) {
-              case LogCommand.StorePiece piece -> piece.bytes().length;
+              case LogCommand.ReleaseRowFiles release -> 10 * release.fileIds().size();
               case LogCommand.CommitStatement commit ->
-                  commit.lastPiece().length + 3 * commit.producer().name().length();
+                  commit.lastPiece().length
+                      + 32 * commit.blocks().size()
+                      + 3 * commit.producer().name().length();
               default -> 0;
             };
     if (byteCount + commandBytes > MAX_ENTRY_BYTES) {

@@ -27,7 +27,7 @@ public final class DiskSpace {
     return getFreeBytes() < limits.shortDiskBytes();
   }
 
-  /** Accounts for a payload, which is written to the journal and to a segment, or refuses it. */
+  /** Accounts for a payload, which is written twice at most, or refuses it. */
   void reserveBytes(String tableName, long payloadBytes) {
     if (getFreeBytes() - 2 * payloadBytes < limits.reservedDiskBytes()) {
       throw new TermflowException(

@@ -37,6 +37,8 @@ public final class LogLeader {
   private final LogState state;
   private final LogLimits limits;
   private final CommandAppender appender;
+  private final BlockReplicator replicator;
+  private final CompletableFuture<BlockAllocator> allocator;
   private final StatementWriter writer;
   private final RetentionPlanner retention;
   private boolean isStopped;
@@ -47,6 +49,7 @@ public final class LogLeader {
       long term,
       LogState state,
       CoordinatorClient coordinator,
+      BlockReplicator replicator,
       DiskSpace diskSpace,
       PageCache pageCache,
       LogLimits limits) {
@@ -56,14 +59,23 @@ public final class LogLeader {
     this.state = state;
     this.limits = limits;
     appender = new CommandAppender(loop, group, term);
-    writer = new StatementWriter(loop, state, appender, diskSpace, pageCache, limits);
+    this.replicator = replicator;
+    replicator.setLeading(true);
+    allocator =
+        appender
+            .submitCommand(new LogCommand.DiscardPieces())
+            .thenApply(_ -> new BlockAllocator(state, limits.getRowFileBytes()));
+    writer =
+        new StatementWriter(
+            loop, state, appender, allocator, replicator, diskSpace, pageCache, limits);
     retention = new RetentionPlanner(loop, state, coordinator, diskSpace);
-    var _ = appender.submitCommand(new LogCommand.DiscardPieces());
+
     loop.schedule(limits.retentionIntervalMillis(), this::applyRetention);
   }
 
   public void stopLeading() {
     isStopped = true;
+    replicator.setLeading(false);
     writer.removeTables();
   }
 
@@ -142,6 +154,14 @@ public final class LogLeader {
                     }
                   }
                   return applied;
+                })
+            .thenCompose(_ -> allocator)
+            .thenCompose(
+                files -> {
+                  LogCommand release = files.planRelease();
+                  return release == null
+                      ? CompletableFuture.completedFuture(Message.DONE)
+                      : appender.submitCommand(release);
                 })
             .whenComplete(
                 (_, failure) -> {

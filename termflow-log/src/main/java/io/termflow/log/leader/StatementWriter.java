@@ -11,9 +11,11 @@ import io.termflow.log.state.ProducerTable;
 import io.termflow.log.storage.PartitionId;
 import io.termflow.log.table.KeyedTable;
 import io.termflow.log.table.PageCache;
+import io.termflow.protocol.message.LogMessage.BlockAddress;
 import io.termflow.protocol.message.LogMessage.Continuation;
 import io.termflow.protocol.message.LogMessage.Mutation;
 import io.termflow.protocol.message.LogMessage.RecordWriteId;
+import io.termflow.protocol.message.LogMessage.StoreBlock;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.message.LogMessage.WriteResult;
 import io.termflow.protocol.message.LogMessage.WriteStatement;
@@ -21,7 +23,6 @@ import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Message.Done;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.runtime.EventLoop;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,23 +51,28 @@ final class StatementWriter {
   private final EventLoop loop;
   private final LogState state;
   private final CommandAppender appender;
+  private final CompletableFuture<BlockAllocator> allocator;
+  private final BlockReplicator replicator;
   private final DiskSpace diskSpace;
   private final PageCache pageCache;
   private final LogLimits limits;
   private final Map<ProducerKey, CompletableFuture<Done>> writesInProgress = new HashMap<>();
   private final Map<Long, TableQueue> tableQueues = new HashMap<>();
-  private long lastStatementId;
 
   StatementWriter(
       EventLoop loop,
       LogState state,
       CommandAppender appender,
+      CompletableFuture<BlockAllocator> allocator,
+      BlockReplicator replicator,
       DiskSpace diskSpace,
       PageCache pageCache,
       LogLimits limits) {
     this.loop = loop;
     this.state = state;
     this.appender = appender;
+    this.allocator = allocator;
+    this.replicator = replicator;
     this.diskSpace = diskSpace;
     this.pageCache = pageCache;
     this.limits = limits;
@@ -127,7 +133,7 @@ final class StatementWriter {
           statement.request().mutation() instanceof RecordWriteId id
               ? id.rowCount()
               : statement.rowCount();
-      submitted = submitPieces(statement, new KeyedTable.Outcome(statement.input(), rowCount, -1));
+      submitted = submitRows(statement, new KeyedTable.Outcome(statement.input(), rowCount, -1));
     } else {
       submitted = enqueueKeyedStatement(statement);
     }
@@ -231,7 +237,7 @@ final class StatementWriter {
             .thenComposeAsync(_ -> executeKeyedStatement(queue, statement), loop)
             .handle(
                 (outcome, failure) ->
-                    failure == null ? submitPieces(statement, outcome) : submitFailure(failure))
+                    failure == null ? submitRows(statement, outcome) : submitFailure(failure))
             .thenCompose(submission -> submission);
     queue.lastSubmitted = submitted.handle((_, _) -> Message.DONE);
     return submitted;
@@ -277,38 +283,47 @@ final class StatementWriter {
                 .thenCompose(_ -> CompletableFuture.failedFuture(failure))));
   }
 
-  private CompletableFuture<Submission> submitPieces(
+  /** The rows of a large statement are replicated first, and other statements commit meanwhile. */
+  private CompletableFuture<Submission> submitRows(
       Statement statement, KeyedTable.Outcome outcome) {
-    return submitPieces(
-        statement, outcome, EncodedBatches.encodePayload(outcome.rows()), ++lastStatementId, 0);
+    if (EncodedBatches.countBytes(outcome.rows()) <= limits.maxInlineBytes()) {
+      return CompletableFuture.completedFuture(
+          submitCommit(
+              statement, outcome, EncodedBatches.encodePayload(outcome.rows()), List.of()));
+    }
+    return allocator.thenCompose(
+        files -> {
+          List<StoreBlock> blocks =
+              outcome.rows().stream()
+                  .map(rows -> files.allocateBlock(statement.getTable().id(), rows))
+                  .toList();
+          List<BlockAddress> addresses = blocks.stream().map(StoreBlock::address).toList();
+          return replicator
+              .replicateBlocks(blocks)
+              .thenApply(
+                  _ -> {
+                    Submission submission =
+                        submitCommit(statement, outcome, new byte[0], addresses);
+                    var _ =
+                        submission.applied().thenRun(() -> addresses.forEach(files::markCommitted));
+                    return submission;
+                  });
+        });
   }
 
-  /** Submits one piece at a time, so other statements commit between the pieces of a large one. */
-  private CompletableFuture<Submission> submitPieces(
-      Statement statement,
-      KeyedTable.Outcome outcome,
-      byte[] payload,
-      long statementId,
-      int start) {
-    int end = Math.min(payload.length, start + limits.pieceBytes());
-    byte[] piece =
-        end - start == payload.length ? payload : Arrays.copyOfRange(payload, start, end);
-    if (end < payload.length) {
-      return appender
-          .submitCommand(new LogCommand.StorePiece(statementId, piece))
-          .thenCompose(_ -> submitPieces(statement, outcome, payload, statementId, end));
-    }
+  private Submission submitCommit(
+      Statement statement, KeyedTable.Outcome outcome, byte[] payload, List<BlockAddress> blocks) {
     WriteStatement request = statement.request();
-    return CompletableFuture.completedFuture(
-        new Submission(
-            appender.submitCommand(
-                new LogCommand.CommitStatement(
-                    statementId,
-                    new PartitionId(request.table().id(), request.partition()),
-                    statement.getProducer(),
-                    request.writeId().sequence(),
-                    outcome.tagRowCount(),
-                    outcome.baseRowCount(),
-                    piece))));
+    return new Submission(
+        appender.submitCommand(
+            new LogCommand.CommitStatement(
+                0,
+                new PartitionId(request.table().id(), request.partition()),
+                statement.getProducer(),
+                request.writeId().sequence(),
+                outcome.tagRowCount(),
+                outcome.baseRowCount(),
+                payload,
+                blocks)));
   }
 }

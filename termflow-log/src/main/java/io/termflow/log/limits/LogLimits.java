@@ -8,7 +8,7 @@ import io.termflow.protocol.runtime.ConsensusGroup;
  * @param segmentBytes a segment file is closed when it reaches this size
  * @param snapshotIntervalBytes how much a single server journals between two snapshots
  * @param cacheBytes the memory for recent blocks; half as much again holds blocks read from disk
- * @param pieceBytes a larger statement is journaled in several entries
+ * @param maxInlineBytes the rows of a larger statement go to row files instead of its entry
  * @param minCompactionRowCount a table with a primary key is compacted after at least this many
  *     changes
  * @param keyedTableBytes the memory for the rows of all tables with a primary key; the rest is on
@@ -20,7 +20,7 @@ public record LogLimits(
     long segmentBytes,
     long snapshotIntervalBytes,
     long cacheBytes,
-    int pieceBytes,
+    int maxInlineBytes,
     long minCompactionRowCount,
     long keyedTableBytes,
     long reservedDiskBytes,
@@ -32,7 +32,7 @@ public record LogLimits(
         32 << 20,
         ConsensusGroup.SNAPSHOT_INTERVAL_BYTES,
         Math.min(memoryBytes / 8, 384 << 20),
-        1 << 20,
+        64 << 10,
         1 << 16,
         memoryBytes / 8,
         512 << 20,
@@ -43,5 +43,14 @@ public record LogLimits(
   /** Returns the memory for recent blocks and for those read from disk. */
   public long getBlockCacheBytes() {
     return cacheBytes + cacheBytes / 2;
+  }
+
+  public long getRowFileBytes() {
+    return 4 * segmentBytes;
+  }
+
+  /** Returns how far a follower may be behind the blocks that the leader has sent. */
+  public long getReplicationWindowBytes() {
+    return cacheBytes / 4;
   }
 }

@@ -2,8 +2,10 @@ package io.termflow.log.state;
 
 import io.termflow.log.client.EncodedBatches;
 import io.termflow.log.storage.SegmentStores;
+import io.termflow.protocol.message.LogMessage.BlockAddress;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import org.jspecify.annotations.Nullable;
 
 /** Writes sealed blocks to their segments, and then evicts the oldest ones from memory. */
 final class BlockCache {
@@ -30,7 +32,7 @@ final class BlockCache {
     return unwrittenBytes;
   }
 
-  void addBlock(Partition partition, Block block) {
+  void addBlock(Partition partition, Block block, @Nullable BlockAddress address) {
     int encodedBytes = EncodedBatches.countBytes(block.getStored().rows());
     unwrittenBytes += encodedBytes;
     recentBlocks.add(block);
@@ -41,7 +43,7 @@ final class BlockCache {
       oldest.releaseSubsets();
     }
     stores.submitChange(
-        () -> partition.getStore().appendBlock(block.getStored()),
+        () -> partition.getStore().appendBlock(block.getStored(), address),
         () -> {
           unwrittenBytes -= encodedBytes;
           writtenBlocks.add(

@@ -1,7 +1,9 @@
 package io.termflow.log.state;
 
+import io.termflow.core.codec.Added;
 import io.termflow.core.codec.StoredName;
 import io.termflow.log.storage.PartitionId;
+import io.termflow.protocol.message.LogMessage.BlockAddress;
 import java.util.List;
 
 /** A change of the replicated state. The leader has validated it, so applying it cannot fail. */
@@ -15,7 +17,10 @@ public sealed interface LogCommand {
     public static final long GENERATED = 0;
   }
 
-  /** Holds back the next part of a large payload, until its statement commits. */
+  /**
+   * Holds back the next part of a large payload, until its statement commits. Only format version 1
+   * has it.
+   */
   @StoredName("StorePiece")
   record StorePiece(long statementId, byte[] bytes) implements LogCommand {}
 
@@ -24,7 +29,8 @@ public sealed interface LogCommand {
   record DiscardPieces() implements LogCommand {}
 
   /**
-   * Makes the stored pieces and {@code lastPiece} visible at once.
+   * Makes a statement visible at once: its {@code blocks} if it has any, and otherwise the stored
+   * pieces and {@code lastPiece}.
    *
    * @param tagRowCount the number for the command tag
    * @param baseRowCount how many of the last rows are a {@link PartitionBounds.Base}; -1 without
@@ -38,8 +44,19 @@ public sealed interface LogCommand {
       long sequence,
       long tagRowCount,
       long baseRowCount,
-      byte[] lastPiece)
-      implements LogCommand {}
+      byte[] lastPiece,
+      @Added List<BlockAddress> blocks)
+      implements LogCommand {
+    public long countBlockRows() {
+      return blocks.stream().mapToLong(BlockAddress::rowCount).sum();
+    }
+  }
+
+  /**
+   * Deletes {@code fileIds}, and the files below {@code firstOpenFileId} that no statement uses.
+   */
+  @StoredName("ReleaseRowFiles")
+  record ReleaseRowFiles(List<Long> fileIds, long firstOpenFileId) implements LogCommand {}
 
   /** Makes the refusal of a generated write id final, so that a delayed attempt cannot succeed. */
   @StoredName("RefuseWrite")

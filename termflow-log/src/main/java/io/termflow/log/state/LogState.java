@@ -1,17 +1,18 @@
 package io.termflow.log.state;
 
+import io.termflow.core.codec.Added;
 import io.termflow.core.codec.DiskFormat;
 import io.termflow.log.client.EncodedBatches;
 import io.termflow.log.state.LogCommand.CommitStatement;
 import io.termflow.log.state.LogCommand.DiscardPieces;
 import io.termflow.log.state.LogCommand.DropTable;
-import io.termflow.log.state.LogCommand.LogEntry;
 import io.termflow.log.state.LogCommand.NoOperation;
 import io.termflow.log.state.LogCommand.StorePiece;
 import io.termflow.log.state.LogCommand.TrimPartition;
 import io.termflow.log.storage.PartitionId;
 import io.termflow.log.storage.SegmentStore;
 import io.termflow.log.storage.SegmentStores;
+import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import io.termflow.protocol.message.LogMessage.WriteResult;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -47,10 +49,12 @@ public final class LogState {
       List<PartitionBounds> partitions,
       List<ProducerTable.LastWrite> writes,
       Map<Long, List<byte[]>> pieces,
-      List<Long> droppedTableIds) {}
+      List<Long> droppedTableIds,
+      @Added List<RowFileTable.RowFile> rowFiles) {}
 
   private final SegmentStores stores;
   private final BlockCache cache;
+  private final RowFileTable rowFiles = new RowFileTable();
   private final Map<Long, List<byte[]>> pieces = new TreeMap<>();
   private final LinkedHashSet<Long> droppedTableIds = new LinkedHashSet<>();
   private volatile NavigableMap<PartitionId, Partition> partitions = new ConcurrentSkipListMap<>();
@@ -64,6 +68,10 @@ public final class LogState {
 
   public long getEntryCount() {
     return entryCount;
+  }
+
+  public RowFileTable getRowFiles() {
+    return rowFiles;
   }
 
   public ProducerTable getProducers() {
@@ -105,20 +113,27 @@ public final class LogState {
     return new ReadPlan(0, 0, 0, 0, List.of(), null);
   }
 
-  public void applyEntry(byte[] bytes) {
-    LogEntry entry = DiskFormat.LOG.decodeRecord(LogEntry.class, bytes, "an entry of the log");
-    for (LogCommand command : entry.commands()) {
-      switch (command) {
-        case StorePiece piece ->
-            pieces.computeIfAbsent(piece.statementId(), _ -> new ArrayList<>()).add(piece.bytes());
-        case DiscardPieces _ -> pieces.clear();
-        case CommitStatement commit -> commitStatement(commit, entry.timeMicros());
-        case LogCommand.RefuseWrite refuse -> producers.recordWrite(refuse.refusal());
-        case TrimPartition trim -> trimPartition(trim);
-        case DropTable drop -> dropTable(drop.tableId());
-        case NoOperation _ -> {}
-      }
+  /** A statement with blocks needs {@link #commitStatement} instead. */
+  public void applyCommand(LogCommand command, long timeMicros) {
+    switch (command) {
+      case StorePiece piece ->
+          pieces.computeIfAbsent(piece.statementId(), _ -> new ArrayList<>()).add(piece.bytes());
+      case DiscardPieces _ -> pieces.clear();
+      case CommitStatement commit ->
+          commitStatement(
+              commit,
+              EncodedBatches.decodePayload(
+                  joinPieces(pieces.remove(commit.statementId()), commit.lastPiece())),
+              timeMicros);
+      case LogCommand.ReleaseRowFiles release -> releaseRowFiles(release);
+      case LogCommand.RefuseWrite refuse -> producers.recordWrite(refuse.refusal());
+      case TrimPartition trim -> trimPartition(trim);
+      case DropTable drop -> dropTable(drop.tableId());
+      case NoOperation _ -> {}
     }
+  }
+
+  public void finishEntry() {
     entryCount++;
   }
 
@@ -133,7 +148,8 @@ public final class LogState {
                 current.stream().map(Partition::getBounds).toList(),
                 producers.listWrites(),
                 pieces,
-                List.copyOf(droppedTableIds)),
+                List.copyOf(droppedTableIds),
+                List.copyOf(rowFiles.getFiles())),
             1 << 12);
     return stores
         .submitChange(() -> current.forEach(partition -> partition.getStore().syncFiles()))
@@ -155,6 +171,7 @@ public final class LogState {
         .thenRun(
             () -> {
               entryCount = snapshot.entryCount();
+              rowFiles.replaceFiles(snapshot.rowFiles());
               producers = new ProducerTable();
               snapshot.writes().forEach(producers::recordWrite);
               pieces.clear();
@@ -189,15 +206,31 @@ public final class LogState {
     return new Partition(bounds, stores.getStore(bounds.id()), cache);
   }
 
-  private void commitStatement(CommitStatement commit, long timeMicros) {
-    byte[] payload = joinPieces(pieces.remove(commit.statementId()), commit.lastPiece());
+  private void releaseRowFiles(LogCommand.ReleaseRowFiles release) {
+    Set<Long> usedIds = rowFiles.removeFiles(release.fileIds());
+    Set<Long> releasedIds = Set.copyOf(release.fileIds());
+    var _ =
+        stores.submitChange(
+            () ->
+                stores
+                    .getRowFiles()
+                    .deleteFiles(
+                        id ->
+                            releasedIds.contains(id)
+                                || (id < release.firstOpenFileId() && !usedIds.contains(id))));
+  }
+
+  /** {@code rows} are as for {@link Partition#appendStatement}. */
+  public void commitStatement(CommitStatement commit, List<EncodedBatch> rows, long timeMicros) {
     if (!isDropped(commit.partition().tableId())) {
       Partition partition =
           partitions.computeIfAbsent(
               commit.partition(), id -> createPartition(PartitionBounds.createEmpty(id)));
       long endOffset =
-          partition.appendStatement(
-              EncodedBatches.decodePayload(payload), commit.baseRowCount(), timeMicros);
+          partition.appendStatement(rows, commit.blocks(), commit.baseRowCount(), timeMicros);
+      commit
+          .blocks()
+          .forEach(block -> rowFiles.recordUse(block.fileId(), commit.partition(), endOffset));
       producers.recordWrite(
           new ProducerTable.LastWrite(
               commit.producer(),

@@ -6,6 +6,7 @@ import io.termflow.core.batch.Batch;
 import io.termflow.log.client.EncodedBatches;
 import io.termflow.log.storage.PartitionId;
 import io.termflow.log.storage.SegmentStore;
+import io.termflow.protocol.message.LogMessage.BlockAddress;
 import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
 import io.termflow.protocol.message.LogMessage.StoredBlock;
@@ -48,15 +49,35 @@ public final class Partition {
     return bounds;
   }
 
-  /** Appends a statement whose last {@code baseRowCount} rows are a base; -1 if it has none. */
+  /**
+   * Appends a statement whose last {@code baseRowCount} rows are a base; -1 if it has none. With
+   * {@code addresses}, empty {@code batches} mean that the store already has the rows.
+   */
   synchronized long appendStatement(
-      List<EncodedBatch> batches, long baseRowCount, long timeMicros) {
+      List<EncodedBatch> batches,
+      List<BlockAddress> addresses,
+      long baseRowCount,
+      long timeMicros) {
     long offset = bounds.endOffset();
+    if (batches.size() < addresses.size()) {
+      // The blocks in memory must be consecutive up to the end.
+      blocks.clear();
+      openBlocks.clear();
+      openBytes = 0;
+      offset += addresses.stream().mapToLong(BlockAddress::rowCount).sum();
+    }
     for (int index = 0; index < batches.size(); index++) {
-      addBlock(
+      Block block =
           new Block(
-              new StoredBlock(
-                  offset, batches.get(index), index == batches.size() - 1, timeMicros)));
+              new StoredBlock(offset, batches.get(index), index == batches.size() - 1, timeMicros));
+      if (addresses.isEmpty()) {
+        addBlock(block);
+      } else {
+        sealTail();
+        block.enableSubsets();
+        blocks.put(offset, block);
+        cache.addBlock(this, block, addresses.get(index));
+      }
       offset += batches.get(index).rowCount();
     }
     long startOffset = bounds.startOffset();
@@ -85,7 +106,7 @@ public final class Partition {
   public synchronized void sealTail() {
     if (!openBlocks.isEmpty()) {
       mergeTail();
-      cache.addBlock(this, openBlocks.removeFirst());
+      cache.addBlock(this, openBlocks.removeFirst(), null);
       openBytes = 0;
     }
   }

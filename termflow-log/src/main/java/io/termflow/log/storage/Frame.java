@@ -18,19 +18,18 @@ import org.jspecify.annotations.Nullable;
  * @param count the number of rows or entries
  */
 record Frame(
-    long first,
-    int count,
-    boolean isStatementEnd,
-    long timeMicros,
-    int payloadLength,
-    int payloadChecksum) {
+    long first, int count, int flags, long timeMicros, int payloadLength, int payloadChecksum) {
   static final int HEADER_BYTES = 34;
+  static final int STATEMENT_END = 1;
+
+  /** The payload is the address of the block in a row file. */
+  static final int REFERENCE = 2;
 
   static Frame writeFrame(
       ByteWriter output,
       long first,
       int count,
-      boolean isStatementEnd,
+      int flags,
       long timeMicros,
       Consumer<ByteWriter> payloadWriter) {
     int start = output.reserveBytes(HEADER_BYTES);
@@ -39,7 +38,7 @@ record Frame(
     int checksum = computeChecksum(output.getBuffer(), start + HEADER_BYTES, length);
     ByteWriter header = new ByteWriter(HEADER_BYTES);
     header.writeByte(DiskFormat.LOG.getVersion());
-    header.writeByte(isStatementEnd ? 1 : 0);
+    header.writeByte(flags);
     header.writeLong(first);
     header.writeInt(count);
     header.writeLong(timeMicros);
@@ -47,7 +46,7 @@ record Frame(
     header.writeInt(checksum);
     header.writeInt(computeChecksum(header.getBuffer(), 0, HEADER_BYTES - Integer.BYTES));
     System.arraycopy(header.getBuffer(), 0, output.getBuffer(), start, HEADER_BYTES);
-    return new Frame(first, count, isStatementEnd, timeMicros, length, checksum);
+    return new Frame(first, count, flags, timeMicros, length, checksum);
   }
 
   /** Returns null unless {@code bytes} has an intact header at {@code start}. */
@@ -57,12 +56,12 @@ record Frame(
     }
     ByteReader input = new ByteReader(bytes, start, start + HEADER_BYTES);
     int version = input.readByte();
-    boolean isStatementEnd = input.readByte() != 0;
+    int flags = input.readByte();
     Frame frame =
         new Frame(
             input.readLong(),
             input.readInt(),
-            isStatementEnd,
+            flags,
             input.readLong(),
             input.readInt(),
             input.readInt());
@@ -88,7 +87,7 @@ record Frame(
   /** Replaces {@code path} atomically by a file of one frame. */
   static void replaceFile(Disk disk, String path, long first, byte[] payload) {
     ByteWriter output = new ByteWriter(HEADER_BYTES + payload.length);
-    writeFrame(output, first, 0, false, 0, writer -> writer.writeRaw(payload, 0, payload.length));
+    writeFrame(output, first, 0, 0, 0, writer -> writer.writeRaw(payload, 0, payload.length));
     disk.replaceFile(path, output.toByteArray());
   }
 
@@ -104,6 +103,14 @@ record Frame(
   static TermflowException createCorruption(String path, String detail) {
     return new TermflowException(
         SqlState.DATA_CORRUPTED, "log file " + path + " is corrupt: " + detail);
+  }
+
+  boolean isStatementEnd() {
+    return (flags & STATEMENT_END) != 0;
+  }
+
+  boolean isReference() {
+    return (flags & REFERENCE) != 0;
   }
 
   long getEnd() {

@@ -72,7 +72,7 @@ final class JournalFiles {
     Disk.File file = requireNonNull(activeFile);
     buffer.truncate(0);
     Frame.writeFrame(
-        buffer, nextIndex, entries.size(), false, 0, output -> entries.forEach(output::writeBytes));
+        buffer, nextIndex, entries.size(), 0, 0, output -> entries.forEach(output::writeBytes));
     file.write(activeSize, buffer.getBuffer(), 0, buffer.getLength());
     DiskQueue.syncFile(file, activePath, activeSize);
     activeSize += buffer.getLength();

@@ -12,8 +12,12 @@ final class SegmentIndex {
     }
   }
 
+  /** Bounds the references of one segment, whose headers are held in memory. */
+  private static final int REFERENCE_WEIGHT_BYTES = 8 << 10;
+
   private final long startOffset;
   private final List<Location> locations = new ArrayList<>();
+  private long weightBytes;
 
   SegmentIndex(long startOffset) {
     this.startOffset = startOffset;
@@ -48,7 +52,13 @@ final class SegmentIndex {
   }
 
   void addFrame(Frame frame) {
+    weightBytes += frame.isReference() ? REFERENCE_WEIGHT_BYTES : frame.getByteCount();
     locations.add(new Location(frame, getByteCount()));
+  }
+
+  /** Returns the size that decides when the segment is closed. */
+  long getWeightBytes() {
+    return weightBytes;
   }
 
   long getStartOffset() {

@@ -2,9 +2,11 @@ package io.termflow.log.storage;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.core.codec.ByteReader;
 import io.termflow.core.codec.ByteWriter;
 import io.termflow.core.codec.RecordCodec;
 import io.termflow.log.client.EncodedBatches;
+import io.termflow.protocol.message.LogMessage.BlockAddress;
 import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import io.termflow.protocol.message.LogMessage.StoredBlock;
 import io.termflow.protocol.runtime.Disk;
@@ -35,17 +37,20 @@ public final class SegmentStore {
   private final long segmentBytes;
   private final NumberedFiles files;
   private final String floorPath;
+  private final RowFiles rowFiles;
   private final Map<Long, SegmentIndex> closedIndexes = new LinkedHashMap<>(16, 0.75f, true);
   private NavigableSet<Long> segmentStarts = new TreeSet<>();
   private @Nullable SegmentIndex active;
   private long floorOffset;
   private boolean isOpen;
   private volatile boolean isDirty;
+  private volatile long knownEndOffset;
 
   /** The size of the active segment when it was last synced or opened. */
   private volatile long syncedBytes;
 
-  SegmentStore(Disk disk, String directory, PartitionId id, long segmentBytes) {
+  SegmentStore(Disk disk, String directory, PartitionId id, long segmentBytes, RowFiles rowFiles) {
+    this.rowFiles = rowFiles;
     this.disk = disk;
     this.id = id;
     this.segmentBytes = segmentBytes;
@@ -100,11 +105,23 @@ public final class SegmentStore {
 
   public synchronized long getEndOffset() {
     openFiles(0);
-    return active == null ? floorOffset : active.getEndOffset();
+    long endOffset = active == null ? floorOffset : active.getEndOffset();
+    knownEndOffset = endOffset;
+    return endOffset;
+  }
+
+  /** Returns the last result of {@link #getEndOffset}, and does not block. */
+  public long getKnownEndOffset() {
+    return knownEndOffset;
   }
 
   /** Appends the rows of {@code block} that are not stored yet. */
   public void appendBlock(StoredBlock block) {
+    appendBlock(block, null);
+  }
+
+  /** With an {@code address}, at which the block is synced, only a reference is appended. */
+  public void appendBlock(StoredBlock block, @Nullable BlockAddress address) {
     long endOffset = getEndOffset();
     if (block.getEndOffset() <= endOffset) {
       return;
@@ -126,18 +143,25 @@ public final class SegmentStore {
             : EncodedBatches.encodeBatch(
                 EncodedBatches.decodeBatch(block.rows())
                     .slice((int) (endOffset - block.startOffset()), block.rows().rowCount()));
-    ByteWriter output =
-        new ByteWriter(EncodedBatches.countBytes(rows) + 8 * rows.columns().size() + 64);
+    BlockAddress reference = block.startOffset() == endOffset ? address : null;
+    ByteWriter output = new ByteWriter(reference == null ? RowFiles.getFrameBytes(rows) : 64);
     Frame frame =
         Frame.writeFrame(
             output,
             endOffset,
             rows.rowCount(),
-            block.isStatementEnd(),
+            (block.isStatementEnd() ? Frame.STATEMENT_END : 0)
+                | (reference == null ? 0 : Frame.REFERENCE),
             block.timeMicros(),
-            writer -> RecordCodec.write(writer, EncodedBatch.class, rows));
+            writer -> {
+              if (reference == null) {
+                RecordCodec.write(writer, EncodedBatch.class, rows);
+              } else {
+                RecordCodec.write(writer, BlockAddress.class, reference);
+              }
+            });
     SegmentIndex segment = getActive();
-    if (segment == null || segment.getByteCount() >= segmentBytes) {
+    if (segment == null || segment.getWeightBytes() >= segmentBytes) {
       syncFiles();
       segment = startSegment(endOffset);
     }
@@ -202,13 +226,19 @@ public final class SegmentStore {
       bytes = file.read(startPosition, Math.toIntExact(endPosition - startPosition));
     }
     List<StoredBlock> blocks = new ArrayList<>();
-    for (int position = 0; position < bytes.length; ) {
+    long byteCount = 0;
+    for (int position = 0; position < bytes.length && byteCount <= maxBytes; ) {
       Frame frame = Frame.parseFrame(bytes, position, path);
       if (frame == null) {
         throw Frame.createCorruption(
             path, "checksum mismatch at byte " + (startPosition + position));
       }
-      EncodedBatch rows = RecordCodec.read(frame.openPayload(bytes, position), EncodedBatch.class);
+      ByteReader payload = frame.openPayload(bytes, position);
+      EncodedBatch rows =
+          frame.isReference()
+              ? readReference(frame, RecordCodec.read(payload, BlockAddress.class))
+              : RecordCodec.read(payload, EncodedBatch.class);
+      byteCount += EncodedBatches.countBytes(rows);
       blocks.add(new StoredBlock(frame.first(), rows, frame.isStatementEnd(), frame.timeMicros()));
       position += frame.getByteCount();
     }
@@ -260,6 +290,17 @@ public final class SegmentStore {
     syncedBytes = 0;
     active = new SegmentIndex(startOffset);
     return active;
+  }
+
+  /** Retention can delete the row file after the reference was read. */
+  private EncodedBatch readReference(Frame frame, BlockAddress address) {
+    try {
+      return rowFiles.readBlock(address);
+    } catch (TermflowException failure) {
+      throw frame.first() < getFloorOffset()
+          ? createRemovedError(id, frame.first(), getFloorOffset())
+          : failure;
+    }
   }
 
   private Disk.File openSegment(String path) {

@@ -17,6 +17,7 @@ public final class SegmentStores {
   private final Disk disk;
   private final long segmentBytes;
   private final DiskQueue queue;
+  private final RowFiles rowFiles;
   private final Map<PartitionId, SegmentStore> stores = new TreeMap<>();
 
   public SegmentStores(NodeEnvironment environment, EventLoop loop, long segmentBytes) {
@@ -24,7 +25,12 @@ public final class SegmentStores {
     this.loop = loop;
     this.segmentBytes = segmentBytes;
     disk = environment.getDisk();
+    rowFiles = new RowFiles(disk);
     queue = new DiskQueue(loop, environment::halt);
+  }
+
+  public RowFiles getRowFiles() {
+    return rowFiles;
   }
 
   public static boolean hasPartitions(Disk disk) {
@@ -37,7 +43,11 @@ public final class SegmentStores {
         id,
         _ ->
             new SegmentStore(
-                disk, DIRECTORY + "/" + id.tableId() + "-" + id.partition(), id, segmentBytes));
+                disk,
+                DIRECTORY + "/" + id.tableId() + "-" + id.partition(),
+                id,
+                segmentBytes,
+                rowFiles));
   }
 
   /** Runs {@code change}, which may modify any store, after the changes submitted before it. */

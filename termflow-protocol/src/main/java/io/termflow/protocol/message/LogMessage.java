@@ -199,6 +199,14 @@ public sealed interface LogMessage extends Message {
 
   record LogProgress(long appliedEntryCount) implements LogMessage {}
 
+  /** Where every replica stores a block of a large statement. */
+  record BlockAddress(long fileId, long position, int length, int rowCount) {}
+
+  /**
+   * From the leader, before the block's statement is in an entry. It is answered after the sync.
+   */
+  record StoreBlock(BlockAddress address, EncodedBatch rows) implements LogMessage, Request<Done> {}
+
   /** From a replica that lacks the rows from {@code fromOffset} on. */
   record CopyBlocks(long tableId, int partition, long fromOffset)
       implements LogMessage, Request<CopiedBlocks> {}

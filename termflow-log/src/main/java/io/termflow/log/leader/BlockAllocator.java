@@ -1,0 +1,89 @@
+package io.termflow.log.leader;
+
+import io.termflow.log.state.LogCommand;
+import io.termflow.log.state.LogState;
+import io.termflow.log.state.RowFileTable.RowFile;
+import io.termflow.log.storage.PartitionId;
+import io.termflow.log.storage.RowFiles;
+import io.termflow.protocol.message.LogMessage.BlockAddress;
+import io.termflow.protocol.message.LogMessage.EncodedBatch;
+import io.termflow.protocol.message.LogMessage.StoreBlock;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the addresses of blocks during one term, and finds the row files that are no longer
+ * needed. The partitions of a table share a file, so that one sync covers them all.
+ */
+final class BlockAllocator {
+  private static final int FILE_NUMBER_BITS = 24;
+
+  private final LogState state;
+  private final long fileBytes;
+  private final Map<Long, BlockAddress> lastAddressesByTable = new HashMap<>();
+  private final NavigableMap<Long, Integer> uncommittedCountsByFile = new TreeMap<>();
+  private long nextFileId;
+  private boolean hasReleased;
+
+  /**
+   * The last applied entry must be of this term; its count then exceeds that of every earlier
+   * leader.
+   */
+  BlockAllocator(LogState state, long fileBytes) {
+    this.state = state;
+    this.fileBytes = fileBytes;
+    nextFileId = state.getEntryCount() << FILE_NUMBER_BITS;
+  }
+
+  StoreBlock allocateBlock(long tableId, EncodedBatch rows) {
+    BlockAddress last = lastAddressesByTable.get(tableId);
+    int length = RowFiles.getFrameBytes(rows);
+    BlockAddress address =
+        last == null || last.position() + last.length() >= fileBytes
+            ? new BlockAddress(nextFileId++, 0, length, rows.rowCount())
+            : new BlockAddress(
+                last.fileId(), last.position() + last.length(), length, rows.rowCount());
+    lastAddressesByTable.put(tableId, address);
+    uncommittedCountsByFile.merge(address.fileId(), 1, Integer::sum);
+    return new StoreBlock(address, rows);
+  }
+
+  void markCommitted(BlockAddress address) {
+    uncommittedCountsByFile.computeIfPresent(
+        address.fileId(), (_, count) -> count == 1 ? null : count - 1);
+  }
+
+  /**
+   * Returns null if there is nothing to delete. The first command of a term also removes what
+   * earlier leaders wrote and never committed.
+   */
+  @Nullable LogCommand planRelease() {
+    List<Long> fileIds =
+        state.getRowFiles().getFiles().stream()
+            .filter(this::isUnused)
+            .map(RowFile::fileId)
+            .toList();
+    if (fileIds.isEmpty() && hasReleased) {
+      return null;
+    }
+    hasReleased = true;
+    lastAddressesByTable.values().removeIf(address -> fileIds.contains(address.fileId()));
+    return new LogCommand.ReleaseRowFiles(
+        fileIds,
+        uncommittedCountsByFile.isEmpty() ? nextFileId : uncommittedCountsByFile.firstKey());
+  }
+
+  private boolean isUnused(RowFile file) {
+    return !uncommittedCountsByFile.containsKey(file.fileId())
+        && (state.isDropped(file.tableId())
+            || file.endOffsets().entrySet().stream()
+                .allMatch(
+                    end ->
+                        state.getBounds(new PartitionId(file.tableId(), end.getKey())).floorOffset()
+                            >= end.getValue()));
+  }
+}

@@ -1,0 +1,130 @@
+package io.termflow.log.leader;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.log.storage.PendingBlocks;
+import io.termflow.protocol.message.LogMessage.StoreBlock;
+import io.termflow.protocol.message.Message;
+import io.termflow.protocol.message.Message.Done;
+import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.runtime.Connection;
+import io.termflow.protocol.runtime.ConnectionPool;
+import io.termflow.protocol.runtime.EventLoop;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Stores blocks on the leader and a majority of its group, outside Raft. Blocks are pipelined and
+ * need no order or term, because they have no effect until an entry refers to them. A follower that
+ * is too far behind is skipped, and copies the rows when it applies that entry.
+ */
+public final class BlockReplicator {
+  private static final long CALL_TIMEOUT_MILLIS = 20_000;
+  private static final long RETRY_MILLIS = 25;
+
+  /** Bounds how long a large statement delays the others. */
+  private static final int CONCURRENT_BLOCKS_PER_STATEMENT = 3;
+
+  private final EventLoop loop;
+  private final PendingBlocks localBlocks;
+  private final List<Address> peers;
+  private final long windowBytes;
+  private final ConnectionPool connections;
+  private final long[] unacknowledgedBytes;
+
+  /** Changes when a leadership ends, which fails its transfers. */
+  private long leadershipCount;
+
+  private boolean isLeading;
+
+  public BlockReplicator(
+      EventLoop loop, PendingBlocks localBlocks, List<Address> peers, long windowBytes) {
+    this.loop = loop;
+    this.localBlocks = localBlocks;
+    this.peers = peers;
+    this.windowBytes = windowBytes;
+    connections = new ConnectionPool(loop, Connection.Handler.NONE);
+    unacknowledgedBytes = new long[peers.size()];
+  }
+
+  void setLeading(boolean newIsLeading) {
+    leadershipCount++;
+    isLeading = newIsLeading;
+    localBlocks.setLeading(isLeading);
+  }
+
+  /** Fails only when this server stops leading. */
+  CompletableFuture<?> replicateBlocks(List<StoreBlock> blocks) {
+    var sequences =
+        new CompletableFuture<?>[Math.min(blocks.size(), CONCURRENT_BLOCKS_PER_STATEMENT)];
+    Arrays.fill(sequences, CompletableFuture.completedFuture(Message.DONE));
+    for (int index = 0; index < blocks.size(); index++) {
+      Transfer transfer = new Transfer(blocks.get(index));
+      sequences[index % sequences.length] =
+          sequences[index % sequences.length].thenCompose(_ -> transfer.start());
+    }
+    return CompletableFuture.allOf(sequences);
+  }
+
+  private final class Transfer {
+    private final StoreBlock block;
+    private final long leadership = leadershipCount;
+    private final boolean[] isSent = new boolean[peers.size()];
+    private final CompletableFuture<Done> acknowledged = new CompletableFuture<>();
+    private int missingCount = (peers.size() + 1) / 2;
+
+    Transfer(StoreBlock block) {
+      this.block = block;
+    }
+
+    CompletableFuture<Done> start() {
+      sendToFollowers();
+      if (acknowledged.isCompletedExceptionally()) {
+        return acknowledged;
+      }
+      CompletableFuture<Done> synced = localBlocks.storeBlock(block);
+      return acknowledged.thenCompose(_ -> synced);
+    }
+
+    private void sendToFollowers() {
+      if (!isLeading || leadership != leadershipCount) {
+        acknowledged.completeExceptionally(
+            new TermflowException(
+                SqlState.CANNOT_CONNECT_NOW,
+                "the log server stopped leading before a majority had the rows"));
+      } else if (missingCount <= 0) {
+        acknowledged.complete(Message.DONE);
+      } else {
+        for (int peer = 0; peer < peers.size(); peer++) {
+          if (!isSent[peer] && unacknowledgedBytes[peer] < windowBytes) {
+            sendToFollower(peer);
+          }
+        }
+        EventLoop.Timer retry = loop.schedule(RETRY_MILLIS, this::sendToFollowers);
+        var _ = acknowledged.thenRun(retry::cancel);
+      }
+    }
+
+    private void sendToFollower(int peer) {
+      isSent[peer] = true;
+      unacknowledgedBytes[peer] += block.address().length();
+      Connection connection = connections.getConnection(peers.get(peer));
+      loop.observe(
+          connection
+              .call(block, CALL_TIMEOUT_MILLIS)
+              .whenComplete((_, _) -> unacknowledgedBytes[peer] -= block.address().length()),
+          _ -> {
+            if (--missingCount == 0) {
+              acknowledged.complete(Message.DONE);
+            }
+          },
+          failure -> {
+            isSent[peer] = false;
+            if (failure.getSqlState() == SqlState.CONNECTION_FAILURE) {
+              connection.close();
+            }
+          });
+    }
+  }
+}

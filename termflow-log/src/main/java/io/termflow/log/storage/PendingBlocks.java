@@ -1,0 +1,131 @@
+package io.termflow.log.storage;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.core.budget.Reservation;
+import io.termflow.protocol.message.LogMessage.BlockAddress;
+import io.termflow.protocol.message.LogMessage.EncodedBatch;
+import io.termflow.protocol.message.LogMessage.StoreBlock;
+import io.termflow.protocol.message.Message;
+import io.termflow.protocol.message.Message.Done;
+import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.protocol.runtime.NodeEnvironment;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the blocks of uncommitted statements to the {@link RowFiles}, and keeps them in memory for
+ * their entries. Blocks that arrive during one sync share the next. It runs on the main loop.
+ */
+public final class PendingBlocks {
+  public record PendingBlock(EncodedBatch rows, CompletableFuture<Done> synced) {}
+
+  private final NodeEnvironment environment;
+  private final EventLoop loop;
+  private final RowFiles files;
+  private final long capacityBytes;
+  private final DiskQueue queue;
+  private final Reservation memory;
+  private final LinkedHashMap<BlockAddress, PendingBlock> blocks = new LinkedHashMap<>();
+  private List<StoreBlock> nextGroup = new ArrayList<>();
+  private CompletableFuture<Done> nextSync = new CompletableFuture<>();
+  private @Nullable BlockAddress lastReceived;
+  private long lastReceivedMillis;
+  private long heldBytes;
+  private long unsyncedBytes;
+  private boolean isWriting;
+  private boolean isLeading;
+
+  public PendingBlocks(
+      NodeEnvironment environment, EventLoop loop, RowFiles files, long capacityBytes) {
+    this.environment = environment;
+    this.loop = loop;
+    this.files = files;
+    this.capacityBytes = capacityBytes;
+    queue = new DiskQueue(loop, environment::halt);
+    memory = environment.getMemoryBudget().createReservation("replication");
+  }
+
+  /** A leader keeps every block, whose memory its statement has reserved. */
+  public void setLeading(boolean newIsLeading) {
+    isLeading = newIsLeading;
+  }
+
+  /** Stores a block from the leader. A follower evicts its oldest blocks, which stay on disk. */
+  public CompletableFuture<Done> receiveBlock(StoreBlock block) {
+    if (isLeading || unsyncedBytes > capacityBytes) {
+      throw new TermflowException(
+          SqlState.CANNOT_CONNECT_NOW,
+          isLeading
+              ? "the log server leads"
+              : "the log disk is " + unsyncedBytes + " bytes behind");
+    }
+    lastReceived = block.address();
+    lastReceivedMillis = loop.getMonotonicMillis();
+    CompletableFuture<Done> synced = storeBlock(block);
+    while (heldBytes > capacityBytes) {
+      removeBlock(blocks.firstEntry().getKey());
+    }
+    memory.setReservedBytes(heldBytes);
+    return synced;
+  }
+
+  /**
+   * Returns when the last block arrived if it precedes {@code address} in its file, as then that
+   * one may follow.
+   */
+  public long getProgressMillis(BlockAddress address) {
+    return lastReceived != null
+            && lastReceived.fileId() == address.fileId()
+            && lastReceived.position() < address.position()
+        ? lastReceivedMillis
+        : Long.MIN_VALUE;
+  }
+
+  /** Completes when {@code block} is synced. */
+  public CompletableFuture<Done> storeBlock(StoreBlock block) {
+    PendingBlock known = blocks.get(block.address());
+    if (known != null) {
+      return known.synced();
+    }
+    CompletableFuture<Done> synced = nextSync;
+    blocks.put(block.address(), new PendingBlock(block.rows(), synced));
+    heldBytes += block.address().length();
+    unsyncedBytes += block.address().length();
+    nextGroup.add(block);
+    writeGroup();
+    return synced;
+  }
+
+  public @Nullable PendingBlock removeBlock(BlockAddress address) {
+    PendingBlock block = blocks.remove(address);
+    if (block != null) {
+      heldBytes -= address.length();
+      memory.setReservedBytes(isLeading ? 0 : heldBytes);
+    }
+    return block;
+  }
+
+  private void writeGroup() {
+    if (isWriting || nextGroup.isEmpty()) {
+      return;
+    }
+    isWriting = true;
+    List<StoreBlock> group = nextGroup;
+    CompletableFuture<Done> synced = nextSync;
+    nextGroup = new ArrayList<>();
+    nextSync = new CompletableFuture<>();
+    loop.observe(
+        queue.submitOperation(() -> files.writeBlocks(group)),
+        _ -> {
+          group.forEach(block -> unsyncedBytes -= block.address().length());
+          isWriting = false;
+          writeGroup();
+          synced.complete(Message.DONE);
+        },
+        environment::halt);
+  }
+}

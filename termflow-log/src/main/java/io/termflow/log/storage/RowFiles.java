@@ -1,0 +1,121 @@
+package io.termflow.log.storage;
+
+import io.termflow.core.codec.ByteWriter;
+import io.termflow.core.codec.RecordCodec;
+import io.termflow.log.client.EncodedBatches;
+import io.termflow.protocol.message.LogMessage.BlockAddress;
+import io.termflow.protocol.message.LogMessage.EncodedBatch;
+import io.termflow.protocol.message.LogMessage.StoreBlock;
+import io.termflow.protocol.runtime.Disk;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongPredicate;
+
+/**
+ * The files that hold the blocks of large statements, which entries and segments refer to. The
+ * leader chooses each block's address, and never uses one twice. A replica that missed a block has
+ * a hole there. All calls block.
+ */
+public final class RowFiles {
+  private static final int MAX_LENGTH_FIELD_BYTES = 5;
+
+  private final Disk disk;
+  private final NumberedFiles files;
+  private final ByteWriter buffer = new ByteWriter(1024);
+
+  /** The files whose directory entries this process has synced. */
+  private final Set<Long> durableFileIds = ConcurrentHashMap.newKeySet();
+
+  RowFiles(Disk disk) {
+    this.disk = disk;
+    files = new NumberedFiles(disk, "rows", ".rows");
+  }
+
+  /** Returns an upper bound of the size of the frame that holds {@code rows}. */
+  public static int getFrameBytes(EncodedBatch rows) {
+    return Frame.HEADER_BYTES
+        + EncodedBatches.countBytes(rows)
+        + MAX_LENGTH_FIELD_BYTES * (rows.columns().size() + 4);
+  }
+
+  /** Writes {@code blocks} durably, with one sync per file. Calls must not overlap. */
+  void writeBlocks(List<StoreBlock> blocks) {
+    Map<Long, List<StoreBlock>> blocksByFile = new TreeMap<>();
+    for (StoreBlock block : blocks) {
+      blocksByFile.computeIfAbsent(block.address().fileId(), _ -> new ArrayList<>()).add(block);
+    }
+    blocksByFile.forEach(this::writeFile);
+  }
+
+  /** Fails with {@code DATA_CORRUPTED} unless this server has the intact block. */
+  EncodedBatch readBlock(BlockAddress address) {
+    return readBlock(address, false);
+  }
+
+  /** Also syncs the block, because the process that wrote it may have ended before its sync. */
+  public EncodedBatch recoverBlock(BlockAddress address) {
+    return readBlock(address, true);
+  }
+
+  public void deleteFiles(LongPredicate isUnused) {
+    for (long fileId : files.listNumbers()) {
+      if (isUnused.test(fileId)) {
+        durableFileIds.remove(fileId);
+        disk.deleteFile(files.getPath(fileId));
+      }
+    }
+  }
+
+  private void writeFile(long fileId, List<StoreBlock> blocks) {
+    String path = files.getPath(fileId);
+    try (Disk.File file = disk.openFile(path)) {
+      long syncedBytes = file.getSize();
+      for (StoreBlock block : blocks) {
+        buffer.truncate(0);
+        Frame.writeFrame(
+            buffer,
+            block.address().position(),
+            block.rows().rowCount(),
+            0,
+            0,
+            writer -> RecordCodec.write(writer, EncodedBatch.class, block.rows()));
+        int frameEnd = buffer.reserveBytes(block.address().length() - buffer.getLength());
+        Arrays.fill(buffer.getBuffer(), frameEnd, buffer.getLength(), (byte) 0);
+        file.write(block.address().position(), buffer.getBuffer(), 0, buffer.getLength());
+      }
+      DiskQueue.syncFile(file, path, syncedBytes);
+    }
+    syncName(fileId);
+  }
+
+  private void syncName(long fileId) {
+    if (!durableFileIds.contains(fileId)) {
+      disk.syncDirectory(files.directory());
+      durableFileIds.add(fileId);
+    }
+  }
+
+  private EncodedBatch readBlock(BlockAddress address, boolean shouldSync) {
+    String path = files.getPath(address.fileId());
+    if (!disk.exists(path)) {
+      throw Frame.createCorruption(path, "the file is missing");
+    }
+    try (Disk.File file = disk.openFile(path)) {
+      byte[] bytes = file.read(address.position(), address.length());
+      Frame frame = Frame.parseFrame(bytes, 0, path);
+      if (frame == null || frame.first() != address.position()) {
+        throw Frame.createCorruption(path, "checksum mismatch at byte " + address.position());
+      }
+      if (shouldSync) {
+        file.sync();
+        syncName(address.fileId());
+      }
+      return RecordCodec.read(frame.openPayload(bytes, 0), EncodedBatch.class);
+    }
+  }
+}
