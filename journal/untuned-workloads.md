@@ -48,3 +48,19 @@ CPU under other work; the views were mostly not running, and it was stopped.
 On an idle 32-vCPU machine, size 10 with all 12 views on 8 workers kept 200,000 events/s with 3.8 cores and a
 p99 staleness of 0.47 s (commit 6e4ffb0, 15 answers checked). Workers held 53 GB, before full collections were
 added. The worst gap was the division of two growing views, which made them up to 8.3 s stale. It remains.
+
+## Two sets of 300 views with text keys
+
+The reference views showed nothing about other people's SQL, and one percentile over all reads hid the few views
+that lag. `workloads/untuned` and `workloads/holdout` each have 68 shapes: 58 for five regions each, and 10 over all
+rows. One model wrote both, without reading the planner or the operators. It had read the user manual, the list of
+planned optimizations and `workloads/examples`, and both sets share a schema, so they resemble each other more than
+two customers' views would. Those who changed the planner did not open or run `holdout`.
+
+| Decision | Alternative | Reason |
+|---|---|---|
+| One schedule and one set of key distributions for both schemas | A second generator | A difference in cost then comes from the views and row formats |
+| The benchmark polls each input view's epoch every 100 ms | Only the epochs that readers happened to see; `termflow.get_prefix` | A view is read once per second, which would add up to 1 s to its dependents' staleness. Polling also works on `1c89524`, and checks the inputs' prefixes against each other |
+| A view's cost is its tasks' step time, from their acknowledgements | Thread CPU time | It was already measured. It omits standbys, and counts time lost to other processes |
+
+Before any change to the planner, every fifth view of each set ran, and 237 answers at 50,000 events/s were right.
