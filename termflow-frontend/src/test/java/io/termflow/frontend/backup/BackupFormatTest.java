@@ -1,9 +1,11 @@
 package io.termflow.frontend.backup;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Value;
+import io.termflow.core.codec.RecordCodec;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.protocol.message.LogMessage.ProducerPosition;
@@ -12,15 +14,27 @@ import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.Password;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.SqlRole;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.Base64;
 import java.util.List;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 
 final class BackupFormatTest {
-  /** Backups outlive releases, so only an added component may change this checksum. */
+  /** The frames of the records below, as release 1c89524 encodes them. */
+  private static final String RELEASED_FRAMES =
+      """
+      AAAAY1GI66Cntc/RAAACDGV2ZW50cwIACG5vdGUALT0nAAEBAX7uHwAAAmYEtjIBAACPuBhuAOZHTMkAAmEALT0n
+      AAEBAC09JwABAQIAAgEICnRvcGljFmJyb2tlcjo5MDky5gUBAFgEAloAAAAYx+3ULODoooIAAgQEAAMCAgIAYQAA
+      AAECLQEAAAAAABKB4GH3SlFsmgACAgIAAgIGAEdBUAAAAAAAEV+bqll6CBuKAAIAAgxsb2FkZXIOBAAAAFFVSDi/
+      rKGkggAKbm90ZXMCAAhub3RlAC09JwABAQF+7h8AAAJmBLYyAQAAj7gYbgDmR0zJAAJhAC09JwABAQAtPScAAQEY
+      VEFCTEUgZXZlbnRzAloBAAAAIbi9Dh1956KCAAACDGxvYWRlcnOYG5kBfrs+igAQdmVyaWZpZXIAAAANJUwolDUX
+      TjwADndhcm5pbmcAAAAGZtxMTlT8S5wABA==""";
+
   @Test
-  void encodingIsStable() {
+  void releasedEncodingDecodesToTheSameRecords() throws IOException {
     Expression defaultValue =
         new Expression.Call(
             "f",
@@ -57,7 +71,7 @@ final class BackupFormatTest {
                 1, Batch.fromRows(List.of(DataType.TEXT), List.of(List.of(Value.of("GAP"))))),
             new BackupRecord.SavedProducers(List.of(new ProducerPosition(1, "loader", 7, 2))),
             new BackupRecord.SavedView(
-                "notes", columns, "TABLE events", "Z", true, 1, List.of(), List.of(), true),
+                "notes", columns, "TABLE events", "Z", true, 0, List.of(), List.of(), false),
             new BackupRecord.SavedRole(
                 new SqlRole(
                     1,
@@ -70,7 +84,15 @@ final class BackupFormatTest {
       frames.writeBytes(BackupFormat.encodeFrame(record));
     }
     var checksum = new CRC32C();
-    checksum.update(frames.toByteArray());
+    byte[] released = Base64.getMimeDecoder().decode(RELEASED_FRAMES);
+    checksum.update(released);
     assertEquals(699721862L, checksum.getValue());
+    var reencoded = new ByteArrayOutputStream();
+    for (var input = new ByteArrayInputStream(released); input.available() > 0; ) {
+      reencoded.writeBytes(
+          BackupFormat.encodeFrame(
+              RecordCodec.decode(BackupRecord.class, BackupFormat.readPayload(input))));
+    }
+    assertArrayEquals(frames.toByteArray(), reencoded.toByteArray());
   }
 }
