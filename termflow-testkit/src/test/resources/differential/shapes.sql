@@ -9,7 +9,9 @@ SELECT c0, (SELECT [max|min](concat(v, '/', b.c0)) FROM {b} [|WHERE {b.?}|WHERE 
 SELECT o.c0, r.* FROM (SELECT a.c0, {a.EQUAL} AS v FROM {a}) o [|LEFT] JOIN LATERAL (SELECT concat(v, '/', b.c0) AS label[ FROM {b} ORDER BY 1 LIMIT 2|, count(*) OVER () FROM {b}|, count(DISTINCT b.c1) FROM {b} GROUP BY 1| FROM {b} UNION SELECT concat(v, '.')| FROM {b} FULL JOIN (SELECT v AS w, 1 AS c0) f USING (c0)]) r ON true
 SELECT c0, [EXISTS|c0 IN|c0 NOT IN] (SELECT b.c0 FROM {b} GROUP BY 1 HAVING max(length(concat(v, '/')) + b.c0) % 3 = 0) FROM (SELECT a.c0, {a.EQUAL} AS v FROM {a}) o
 SELECT concat(v, '/', l.v, '/', r.v, '/'), count(*) FROM (SELECT {a.EQUAL} AS v FROM {a}) l [|LEFT|RIGHT|FULL] JOIN (SELECT {b.EQUAL} AS v FROM {b}) r USING (v) GROUP BY 1
-SELECT concat(v, '/') FROM (SELECT {a.EQUAL} AS v FROM {a} WHERE a."Col 2" = [1|2] [INTERSECT|INTERSECT ALL|EXCEPT ALL] SELECT {b.EQUAL} FROM {b} WHERE {b.?}) o
+SELECT concat(v, '/') FROM (SELECT {a.EQUAL} AS v FROM {a} WHERE a."Col 2" = [1|2] EXCEPT ALL SELECT {b.EQUAL} FROM {b} WHERE {b.?}) o
+-- PostgreSQL can swap the inputs of INTERSECT, so only the values of its result are determined.
+SELECT count(*), count(DISTINCT v) FROM (SELECT {a.EQUAL} AS v FROM {a} INTERSECT [|ALL] SELECT {b.EQUAL} FROM {b} WHERE {b.?}) o
 SELECT concat([greatest|least|nullif|coalesce]({a.EQUAL}, {b.EQUAL}), '/'), rank() OVER (PARTITION BY {a.EQUAL} ORDER BY {b.EQUAL}) FROM {a} JOIN {b} USING (c0)
 SELECT concat(v, '/'), n FROM (SELECT {a.EQUAL} AS v, count(*) OVER (PARTITION BY {a.EQUAL}) AS n FROM {a} OFFSET 0) o WHERE length(concat(v, '/')) % 2 = [0|1]
 
