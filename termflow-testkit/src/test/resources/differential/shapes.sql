@@ -22,3 +22,17 @@ SELECT * FROM (SELECT a.c0 FROM {a} [WHERE a.c0 IN (SELECT b.c0 FROM {b} WHERE b
 
 -- Batches whose values are larger than their rows suggest
 SELECT [sum(length(body))|count(*) FILTER (WHERE body LIKE '%7')|length(max(body))] FROM (SELECT concat(repeat('a', 40000), a.c0, n) AS body FROM (SELECT max(a.c0) AS c0 FROM {a} WHERE a.c0 = 1) a, generate_series(1, 2000) n) o
+
+-- Sliding aggregates
+SELECT [s.c1|s.c0 % 2|1], count(*), count({s.ANY}), sum({s.INTEGER}), max({s.INTEGER}), min([s.c3|{s.FLOAT}|{s.DATE}|s.c0]), max(s.c3) FROM {s} WHERE {s.now} GROUP BY 1
+SELECT sum(sign(s.c0::numeric)::bigint * 9223372036854775807), max(s."Col 2"), count(*) FILTER (WHERE {s.?}), bool_and({s.BOOLEAN}) FROM {s} WHERE {s.now}
+SELECT s.c0 % 2, count(DISTINCT {s.INTEGER1}), [min({s.INTEGER1})|count(DISTINCT {s.INTEGER1}) FILTER (WHERE {s.?})|count(*), max(s.c3)] FROM {s} WHERE {s.now} GROUP BY 1
+
+-- Existence
+SELECT a.c0, a.c1 FROM {a} WHERE [|NOT|a.c0 = 1 OR] EXISTS (SELECT FROM {s} WHERE [{s.now}|{s.now}|true] [AND s.c0 = a.c0|AND {s.EQUAL} = {a.EQUAL}|] [|AND s.c3 [<|>=] a.c3|AND a."Col 2" [<=|>|<>] {s.INTEGER}])
+SELECT a.c0, {a.INTEGER} [|NOT] IN (SELECT {s.INTEGER} FROM {s} WHERE {s.now}) FROM {a}
+SELECT a.c0, a.c1, s.c1 FROM {a} LEFT JOIN {s} ON s.c0 = a.c0 AND [{s.now}|{s.?}|{a.?}] WHERE [s.c0|{s.ANY}] IS NULL
+SELECT s.c0 FROM {s} WHERE [{s.now}|{s.?}] [EXCEPT|INTERSECT] SELECT {t.INTEGER} FROM {t} WHERE [{t.now}|{t.?}]
+
+-- Aggregation before a join
+SELECT [{k.ANY}|s.c1|s.c0 + k."Col 2"|coalesce(s."Col 2", 5)], count(*), count([{s.ANY}|{k.ANY}|DISTINCT s.c1]), [sum|max|min|count]([s."Col 2"|k."Col 2"|s."Col 2" - k."Col 2"|{s.NUMERIC}|{k.NUMERIC}|CASE WHEN {k.?} THEN s."Col 2" ELSE 0 END]) [|FILTER (WHERE [{s.?}|{k.?}|s."Col 2" > k."Col 2"])] FROM [{s}|(SELECT * FROM {s} WHERE {s.now}) s] [||LEFT|RIGHT|FULL] JOIN {k} ON k.c0 = s.c0 [||AND s."Col 2" >= k."Col 2"] [||WHERE {k.?}|WHERE {s.?}] GROUP BY [1|1|ROLLUP (1)]

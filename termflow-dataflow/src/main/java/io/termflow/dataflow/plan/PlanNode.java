@@ -313,4 +313,32 @@ public sealed interface PlanNode {
           : IntStream.range(0, left.getOutputTypes().size()).boxed().toList();
     }
   }
+
+/**
+ * An {@link Aggregate} of an append-only input whose rows expire one by one. The arguments of sum,
+ * min and max have LONG types, and no sum is floating-point.
+ *
+ * @param expiryColumn the timestamptz column with the expiry of a row, in whole seconds
+ * @param monotonicCalls the indexes of those min and max calls whose best row expires last
+ */
+@StoredName("SlidingAggregate")
+record SlidingAggregate(PlanNode input, List<Integer> groupKeys, List<AggregateCall> calls, int expiryColumn, List<Integer> monotonicCalls, List<Integer> partitionKeys) implements Unary {
+@Override public List<DataType> getOutputTypes() {
+List<DataType> types = new ArrayList<>(getPanes().getOutputTypes());
+types.remove(groupKeys.size());
+return types; }
+
+/** Returns the aggregate of the rows that share a group and an expiry. */
+public Aggregate getPanes() {
+return new Aggregate(input, Stream.concat(groupKeys.stream(), Stream.of(expiryColumn)).toList(), calls, true, new Expression.Column(expiryColumn, DataType.TIMESTAMPTZ), partitionKeys); }
+}
+
+/**
+ * Withholds each row of an append-only input until the time in its {@code startColumn}; for ever if
+ * that is NULL.
+ *
+ * @param partitionKeys null if rows may be on any task
+ */
+@StoredName("Delay")
+record Delay(PlanNode input, int startColumn, @Nullable List<Integer> partitionKeys) implements Unary {}
 }

@@ -1,5 +1,7 @@
 package io.termflow.dataflow.task;
 
+import io.termflow.dataflow.operator.aggregate.SlidingAggregateOperator;
+import io.termflow.dataflow.operator.DelayOperator;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.failure.FailureSites;
@@ -140,7 +142,7 @@ final class ProgramBuilder {
     PlanNode consumer =
         switch (node) {
           case PlanNode.TopCandidates candidates -> candidates.input();
-          case PlanNode.AdditiveJoin join -> join.getAggregate();
+          case PlanNode.AdditiveJoin join -> join.getAggregate(); case PlanNode.SlidingAggregate aggregate -> aggregate.getPanes();
           case PlanNode.Project project ->
               Objects.<PlanNode>requireNonNullElse(findGuard(project), node);
           default -> node;
@@ -152,7 +154,9 @@ final class ProgramBuilder {
     }
     if (node instanceof PlanNode.AdditiveJoin join) {
       nodeInputs.add(buildNode(join.input().right().node(), null));
-    } else if (node instanceof PlanNode.TableFunction function) {
+    } else if (node instanceof PlanNode.SlidingAggregate aggregate && reducedInput == null) {
+nodeInputs.set(0, addOperator(List.copyOf(nodeInputs), null, context -> AggregateOperator.createPreReduction(context, aggregate.getPanes())));
+} else if (node instanceof PlanNode.TableFunction function) {
       nodeInputs.set(
           0,
           addOperator(
@@ -179,7 +183,7 @@ final class ProgramBuilder {
           new AggregateOperator(
               context.withResultColumns(null), candidates.input(), candidates, isInputReduced);
       case PlanNode.AdditiveJoin join -> new AdditiveJoinOperator(context, join, isInputReduced);
-      case PlanNode.RankFilter filter -> new RankFilterOperator(context, filter);
+      case PlanNode.SlidingAggregate aggregate -> new SlidingAggregateOperator(context, aggregate); case PlanNode.Delay delay -> new DelayOperator(context, delay); case PlanNode.RankFilter filter -> new RankFilterOperator(context, filter);
       case PlanNode.TopN topN ->
           FirstRowOperator.canExecute(topN)
               ? new FirstRowOperator(context, topN)

@@ -1,5 +1,6 @@
 package io.termflow.sql.optimizer;
 
+import io.termflow.dataflow.value.ValueOrder;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.type.DataType;
@@ -38,7 +39,7 @@ final class AggregateNormalizer {
   private final Map<Branch, List<AggregateFunction>> branches = new LinkedHashMap<>();
 
   /** The further functions of a branch's lower aggregate, by its distinct arguments. */
-  private final Map<List<Expression>, List<AggregateFunction>> matchCounts = new LinkedHashMap<>();
+  private final Map<List<Expression>, List<AggregateFunction>> matchMarks = new LinkedHashMap<>();
 
   AggregateNormalizer(PlannerContext context) {
     this.context = context;
@@ -57,12 +58,12 @@ final class AggregateNormalizer {
                         function.column(),
                         isFilteredDistinctCount(function, aggregate)
                             ? addFilteredDistinctCount(function)
-                            : reduceFunction(function, notNullIds))));
+                            : reduceFunction(function, aggregate, notNullIds))));
     List<AggregateFunction> plain =
         Objects.requireNonNullElse(branches.remove(Branch.PLAIN), List.of());
     // The plain functions share the first DISTINCT branch, so the usual query reads its input once.
-    Branch first =
-        branches.keySet().stream().filter(Branch::isMergeable).findFirst().orElse(Branch.PLAIN);
+    // In a sliding window they would then keep their panes for each distinct value.
+Branch first = !plain.isEmpty() && Streams.hasSlidingWindow(aggregate) ? Branch.PLAIN : branches.keySet().stream().filter(Branch::isMergeable).findFirst().orElse(Branch.PLAIN);
     List<AggregateFunction> firstFunctions =
         Objects.requireNonNullElse(branches.remove(first), List.of());
     LogicalPlan input =
@@ -115,36 +116,32 @@ final class AggregateNormalizer {
   }
 
   /**
-   * Counts the matching rows of each value in the unfiltered branch, and then the values with one.
+   * Marks the values of the unfiltered branch that have a matching row, and counts those.
    */
   private Expression addFilteredDistinctCount(AggregateFunction function) {
     AggregateFunction matches =
         new AggregateFunction(
-            context.createColumn(DataType.BIGINT),
-            "count",
-            AggregateReducer.applyFilter(function.arguments(), function.filter()));
-    matchCounts.computeIfAbsent(function.arguments(), _ -> new ArrayList<>()).add(matches);
-    Expression hasMatch =
-        context.createCall(Expressions.GREATER, matches.column(), Expressions.createBigint(0));
+            context.createColumn(DataType.BOOLEAN), "max", AggregateReducer.applyFilter(List.of(Expressions.createIsNotNull(function.arguments().getFirst())), function.filter()));
+    matchMarks.computeIfAbsent(function.arguments(), _ -> new ArrayList<>()).add(matches);
+    
     return addCall(
         "count",
-        AggregateReducer.applyFilter(List.of(), hasMatch),
+        AggregateReducer.applyFilter(List.of(), matches.column()),
         DataType.BIGINT,
         function.arguments(),
         List.of());
   }
 
-  private Expression reduceFunction(AggregateFunction function, BitSet notNullIds) {
-    List<Expression> arguments =
-        AggregateReducer.addRowMarker(function.name(), function.arguments());
+private Expression reduceFunction(AggregateFunction function, Aggregate aggregate, BitSet notNullIds) {
+List<Expression> arguments = AggregateReducer.addRowMarker(function.name(), function.arguments());
     List<OrderKey> order = function.order();
     if (AggregateSignatures.isOrderedSetAggregate(function.name())) {
       arguments = Lists.concatenate(List.of(order.getFirst().expression()), arguments);
     }
     List<Expression> filtered = AggregateReducer.applyFilter(arguments, function.filter());
-    boolean isDistinct =
-        function.isDistinct()
-            && !Set.of("min", "max", "bool_and", "bool_or", "every").contains(function.name());
+    // An extreme ignores duplicates, so it reads the distinct values if they are computed anyway.
+boolean isDistinct = Set.of("min", "max", "bool_and", "bool_or", "every").contains(function.name())
+? ValueOrder.isCanonical(function.column().type()) && aggregate.functions().stream().anyMatch(other -> isDistinctCount(other) && other.filter() == null && other.arguments().equals(filtered)) : function.isDistinct();
     List<Expression> distinctArguments = isDistinct ? filtered : List.of();
     // DISTINCT requires each order key to be an argument, and the key must stay one.
     List<OrderKey> filteredOrder =
@@ -199,7 +196,7 @@ final class AggregateNormalizer {
             Lists.concatenate(
                 levels.partials(),
                 branch.isMergeable()
-                    ? matchCounts.getOrDefault(branch.distinctArguments(), List.of())
+                    ? matchMarks.getOrDefault(branch.distinctArguments(), List.of())
                     : List.of()));
     Aggregate upper =
         (Aggregate)

@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
 
 /**
  * Plans count, sum, min and max. If the input's expiry is a function of the keys, groups expire as
- * a whole. Otherwise rows are first reduced to one-second panes, which do.
+ * a whole. Otherwise a stream gets a sliding aggregate, and any other input is first reduced to one-second panes, which expire as a whole.
  */
 final class AggregatePlanner {
   private final PlannerContext context;
@@ -64,7 +64,7 @@ final class AggregatePlanner {
     Layout keyLayout = new Layout();
     keyLayout.addKeys(input, Assignment.getExpressions(keys));
     Expression expiry = input.expiry();
-    if (expiry == null || (!keys.isEmpty() && keyLayout.expressByColumns(expiry) != null)) {
+    if (expiry == null || (!keys.isEmpty() && keyLayout.expressByColumns(expiry) != null) || (input.isAppendOnly() && functions.stream().allMatch(AggregatePlanner::canSlide))) {
       return createAggregate(input, keys, functions, keys.size());
     }
     Column pane = context.createColumn(DataType.TIMESTAMPTZ);
@@ -72,9 +72,7 @@ final class AggregatePlanner {
     Map<Integer, Expression> definitions = new TreeMap<>(input.definitions());
     definitions.put(pane.index(), paneExpiry);
     Dataflow panedInput = input.withDefinitions(definitions).withExpiry(paneExpiry);
-    if (functions.isEmpty() && !keys.isEmpty() && input.isAppendOnly()) {
-      return planLatestPanes(panedInput, keys, pane);
-    }
+    
     PartialAggregation levels = PartialAggregation.split(functions, context);
     Dataflow panes =
         createAggregate(
@@ -99,23 +97,16 @@ final class AggregatePlanner {
     return merged.withDefinitions(results);
   }
 
-  /** A distinct value is present until its latest pane expires, so only that pane is stored. */
-  private static Dataflow planLatestPanes(Dataflow input, List<Assignment> keys, Column pane) {
-    Map<Integer, Expression> definitions = new TreeMap<>(input.definitions());
-    keys.forEach(
-        key -> definitions.put(key.column().index(), input.resolveColumns(key.expression())));
-    List<Column> columns = Assignment.getColumns(keys);
-    LogicalPlan.TopN latest =
-        new LogicalPlan.TopN(
-            LogicalPlan.SINGLE_ROW,
-            List.copyOf(columns),
-            List.of(new OrderKey(pane, true, true)),
-            0,
-            1,
-            null);
-    return TopNPlanner.planTopN(
-        input.withDefinitions(definitions), latest, Columns.collectIds(columns));
-  }
+private static boolean canSlide(AggregateFunction function) {
+if (function.name().equals("count")) { return true; }
+DataType type = function.arguments().getFirst().type();
+return function.name().equals("sum") ? ValueOrder.of(type) == ValueOrder.INTEGER : type.isLong();
+}
+
+/** Returns the indexes of the max calls whose argument determines the order of expiry. */
+private static List<Integer> findMonotonicCalls(List<AggregateCall> calls, Layout layout, Expression expiry) {
+return IntStream.range(0, calls.size()).filter(index -> calls.get(index).kind() == AggregateCall.Kind.MAX && TemporalBounds.isMonotonic(expiry, layout.getExpressions().get(calls.get(index).argumentColumn()))).boxed().toList();
+}
 
   /** Distributes the rows by some of the first {@code partitionKeyCount} keys. */
   private Dataflow createAggregate(
@@ -127,7 +118,7 @@ final class AggregatePlanner {
     List<Integer> keyPositions = layout.addKeys(source, Assignment.getExpressions(keys));
     // The keys are the first columns of both the input and the output.
     List<Integer> groupKeys = keyPositions.stream().distinct().toList();
-    Expression expiry = source.expiry() == null ? null : layout.expressByColumns(source.expiry());
+    Expression expiry = source.expiry() == null || keys.isEmpty() ? null : layout.expressByColumns(source.expiry());
     Map<Integer, Expression> definitions = new TreeMap<>();
     for (int index = 0; index < keys.size(); index++) {
       Column column = keys.get(index).column();
@@ -151,7 +142,9 @@ final class AggregatePlanner {
           function.column().index(),
           new Column(groupKeys.size() + calls.indexOf(call), call.type()));
     }
-    Dataflow input = source.materializeColumns(layout, new BitSet());
+    Expression rowExpiry = source.expiry() == null || expiry != null ? null : TemporalBounds.roundUpToSecond(source.expiry());
+int expiryColumn = rowExpiry == null ? -1 : layout.addColumn(rowExpiry);
+Dataflow input = source.materializeColumns(layout, new BitSet());
     if (!input.isAppendOnly()) {
       input = input.withNode(AdditiveJoins.markJoin(input.node(), groupKeys, calls));
     }
@@ -168,15 +161,14 @@ final class AggregatePlanner {
             joinKeys.isEmpty() || input.findPartitioning(partitionKeys) != null
                 ? partitionKeys
                 : joinKeys);
-    PlanNode node =
-        new PlanNode.Aggregate(
+    PlanNode node = rowExpiry != null ? new PlanNode.SlidingAggregate(input.node(), groupKeys, calls, expiryColumn, findMonotonicCalls(calls, layout, rowExpiry), input.partitionings().getFirst()) : new PlanNode.Aggregate(
             input.node(),
             groupKeys,
             calls,
             input.isAppendOnly(),
             expiry,
             input.partitionings().getFirst());
-    boolean isAppendOnly = isOneOff || (input.isAppendOnly() && calls.isEmpty() && expiry == null);
+    boolean isAppendOnly = isOneOff || (input.isAppendOnly() && calls.isEmpty() && source.expiry() == null);
     return new Dataflow(
         node,
         definitions,

@@ -101,7 +101,8 @@ final class Columns {
     return propagatesNulls(predicate, ids);
   }
 
-  private static boolean propagatesNulls(Expression expression, BitSet ids) {
+  /** Returns whether {@code expression} is NULL when all columns in {@code ids} are. */
+static boolean propagatesNulls(Expression expression, BitSet ids) {
     return switch (expression) {
       case Column column -> ids.get(column.index());
       case Call call when call.name().equals(Expressions.IN) ->

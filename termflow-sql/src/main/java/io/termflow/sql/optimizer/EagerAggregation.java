@@ -1,5 +1,6 @@
 package io.termflow.sql.optimizer;
 
+import io.termflow.sql.logical.LogicalPlan.Filter;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
@@ -51,86 +52,25 @@ final class EagerAggregation {
           ? pushAggregate(inlined)
           : null;
     }
-    if (!(aggregate.input() instanceof Join join) || join.kind() == JoinKind.FULL) {
-      return null;
-    }
-    LogicalPlan plan = pushToLeft(aggregate, join);
-    return plan != null || join.kind() != JoinKind.INNER
-        ? plan
-        : pushToLeft(
-            aggregate,
-            new Join(
-                JoinKind.INNER,
-                /* left= */ join.right(),
-                /* right= */ join.left(),
-                join.condition()));
-  }
+Filter filter = aggregate.input() instanceof Filter node ? node : new Filter(aggregate.input(), Expressions.TRUE);
+if (!(filter.input() instanceof Join join)) { return null; }
+LogicalPlan plan = pushToInput(aggregate, filter.predicate(), join, true);
+return plan != null || !join.kind().hasRightColumns() ? plan : pushToInput(aggregate, filter.predicate(), join, false);
+}
 
-  private @Nullable LogicalPlan pushToLeft(Aggregate aggregate, Join join) {
-    if (!PlanProperties.hasAtMostOneMatch(join.right(), join.condition())) {
-      return null;
-    }
-    BitSet leftIds = Columns.getOutputIds(join.left());
-    Map<Expression, Assignment> lowerKeys = new LinkedHashMap<>();
-    UnaryOperator<Expression> addKey =
-        key -> lowerKeys.computeIfAbsent(key, context::createAssignment).column();
-    List<Expression> condition = new ArrayList<>();
-    for (Expression conjunct : Expressions.splitConjuncts(join.condition())) {
-      EquiCondition equality = EquiCondition.matchJoinKey(conjunct, leftIds);
-      if (equality == null) {
-        return null;
-      }
-      condition.add(
-          Expressions.createCall(
-              ((Expression.Call) conjunct).name(),
-              DataType.BOOLEAN,
-              addKey.apply(equality.inside()),
-              equality.outside()));
-    }
-    List<Assignment> upperKeys = new ArrayList<>();
-    for (Assignment key : aggregate.keys()) {
-      boolean readsLeft = Columns.readsAny(key.expression(), leftIds);
-      if (readsLeft && !canEvaluateEarly(key.expression(), leftIds)) {
-        return null;
-      }
-      upperKeys.add(readsLeft ? new Assignment(key.column(), addKey.apply(key.expression())) : key);
-    }
-    List<AggregateFunction> upperFunctions = new ArrayList<>(aggregate.functions());
-    List<AggregateFunction> pushed =
-        Lists.extractItems(
-            upperFunctions,
-            function ->
-                function.arguments().stream()
-                    .allMatch(argument -> canEvaluateEarly(argument, leftIds)));
-    if (lowerKeys.isEmpty()
-        || !upperFunctions.stream().allMatch(function -> ignoresDuplicates(function, leftIds))
-        || PlanProperties.isUnique(join.left(), List.copyOf(lowerKeys.keySet()))) {
-      return null;
-    }
-    PartialAggregation levels = PartialAggregation.split(pushed, context);
-    LogicalPlan lower =
-        optimizePlan(
-            new Aggregate(join.left(), List.copyOf(lowerKeys.values()), levels.partials()));
-    return levels.createAggregate(
-        new Join(
-            join.kind(),
-            lower,
-            optimizePlan(join.right()),
-            Expressions.joinConjuncts(condition),
-            join.markColumn()),
-        upperKeys,
-        upperFunctions);
-  }
-
-  /** Rows without a match must not raise an error. */
-  private static boolean canEvaluateEarly(Expression expression, BitSet ids) {
-    return Columns.readsOnly(expression, ids)
-        && !Expressions.canFail(expression)
-        && !Expressions.containsNow(expression);
-  }
-
-  private static boolean ignoresDuplicates(AggregateFunction function, BitSet leftIds) {
-    return (function.name().equals("min") || function.name().equals("max"))
-        && !Columns.readsAny(function.arguments().getFirst(), leftIds);
-  }
+private @Nullable LogicalPlan pushToInput(Aggregate aggregate, Expression predicate, Join join, boolean isLeft) {
+LogicalPlan other = isLeft ? join.right() : join.left();
+if (join.kind().hasRightColumns() && !PlanProperties.hasAtMostOneMatch(other, join.condition())) { return null; }
+LowerAggregate lower = new LowerAggregate(context, isLeft ? join.left() : join.right(), isLeft ? join.kind().isRightPreserved() : join.kind().isLeftPreserved());
+List<Assignment> keys = Lists.mapList(aggregate.keys(), key -> new Assignment(key.column(), lower.rewriteGroupKey(key.expression())));
+List<Expression> condition = Lists.mapList(Expressions.splitConjuncts(join.condition()), lower::rewriteJoinConjunct);
+Expression upperPredicate = lower.rewriteExpression(predicate);
+List<AggregateFunction> functions = Lists.mapList(aggregate.functions(), lower::rewriteFunction);
+if (!lower.reducesRows()) { return null; }
+LogicalPlan groups = optimizePlan(lower.createPlan());
+LogicalPlan otherRows = optimizePlan(other);
+Join upperJoin = new Join(join.kind(), isLeft ? groups : otherRows, isLeft ? otherRows : groups, Expressions.joinConjuncts(condition), join.markColumn());
+return PartialAggregation.replaceNullCounts(new Aggregate(Plans.addFilter(upperJoin, List.of(upperPredicate)), keys, functions),
+aggregate.functions().stream().filter(function -> keys.isEmpty() && function.name().equals("count")).map(AggregateFunction::column).toList());
+}
 }

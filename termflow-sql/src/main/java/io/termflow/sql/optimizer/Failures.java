@@ -41,7 +41,10 @@ final class Failures {
     return !isUnsafe.test(conjunct);
   }
 
-  private static List<Assignment> listDefinitions(LogicalPlan plan) {
+  /** Returns whether a join input with the columns {@code ids} can compute it for unmatched rows. */
+static boolean canEvaluateEarly(Expression expression, BitSet ids) { return Columns.readsOnly(expression, ids) && !Expressions.canFail(expression) && !Expressions.containsNow(expression); }
+
+private static List<Assignment> listDefinitions(LogicalPlan plan) {
     return switch (plan) {
       case Project project -> project.assignments();
       case Aggregate aggregate -> aggregate.keys();

@@ -201,14 +201,16 @@ final class Normalizer {
                 Lists.concatenate(operation.left().getColumns(), List.of(tag)),
                 Lists.concatenate(operation.right().getColumns(), List.of(tag))),
             Lists.concatenate(columns, List.of(tag)));
-    Column leftCount = context.createColumn(DataType.BIGINT);
-    Column totalCount = context.createColumn(DataType.BIGINT);
+    // The presence of a row in a stream needs only its latest expiry, where a count needs them all.
+boolean usesPresence = !operation.isAll() && Streams.isStream(union);
+Column left = context.createColumn(usesPresence ? DataType.BOOLEAN : DataType.BIGINT);
+Column right = context.createColumn(left.type());
+String name = usesPresence ? "max" : "count";
     List<Assignment> keys = new ArrayList<>();
     List<AggregateFunction> functions =
         new ArrayList<>(
             List.of(
-                new AggregateFunction(leftCount, "count", List.of(tag)),
-                new AggregateFunction(totalCount, "count", List.of())));
+                new AggregateFunction(left, name, List.of(tag)), new AggregateFunction(right, name, AggregateReducer.applyFilter(List.of(), Expressions.createIsNull(tag)))));
     for (int index = 0; index < columns.size(); index++) {
       Column value = columns.get(index);
       Column result = operation.columns().get(index);
@@ -223,19 +225,15 @@ final class Normalizer {
       }
     }
     LogicalPlan counts = new Aggregate(union, keys, functions);
-    Expression rightCount = context.createCall("-", totalCount, leftCount);
-    Expression zero = Expressions.createBigint(0);
+    
     Expression one = Expressions.createBigint(1);
     boolean isIntersect = operation.kind() == SetOperation.Kind.INTERSECT;
     if (!operation.isAll()) {
-      return Plans.addFilter(
-          counts,
-          List.of(
-              context.createCall(">", leftCount, zero),
-              context.createCall(isIntersect ? ">" : "=", rightCount, zero)));
+      List<Expression> absences = Lists.mapList(List.of(left, right), column -> usesPresence ? Expressions.createIsNull(column) : context.createCall("=", column, Expressions.createBigint(0)));
+return Plans.addFilter(counts, List.of(Expressions.createNot(absences.getFirst()), isIntersect ? Expressions.createNot(absences.getLast()) : absences.getLast()));
     }
     Expression copyCount =
-        context.createCall(isIntersect ? Expressions.LEAST : "-", leftCount, rightCount);
+        context.createCall(isIntersect ? Expressions.LEAST : "-", left, right);
     return new TableFunction(
         counts,
         "generate_series",

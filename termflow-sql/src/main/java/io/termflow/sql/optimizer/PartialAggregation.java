@@ -75,7 +75,7 @@ record PartialAggregation(List<AggregateFunction> partials, List<AggregateFuncti
   }
 
   /** A partial sum keeps a fixed scale, which makes it cheaper to add up. */
-  private static DataType getPartialType(AggregateFunction function) {
+  static DataType getPartialType(AggregateFunction function) {
     DataType type = function.column().type();
     if (function.name().equals("sum")
         && type.kind() == TypeKind.NUMERIC

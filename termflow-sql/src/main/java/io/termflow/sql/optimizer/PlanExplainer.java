@@ -77,7 +77,7 @@ final class PlanExplainer {
         "  ".repeat(depth) + text + (growth == null ? "" : " [unbounded state: " + growth + "]"));
     boolean isUnbounded =
         switch (node) {
-          case Scan scan -> isUnbounded(getRelation(scan));
+          case Scan scan -> isUnbounded(getRelation(scan)); case PlanNode.SlidingAggregate _ -> false;
           case TemporalFilter filter -> isInputUnbounded && filter.expiry() == null;
           case Aggregate aggregate -> growth != null && !aggregate.groupKeys().isEmpty();
           case TopN topN -> growth != null && (!topN.groupKeys().isEmpty() || topN.limit() < 0);
@@ -142,7 +142,8 @@ final class PlanExplainer {
           "Project "
               + Lists.mapList(
                   project.expressions(), expression -> formatExpression(expression, names));
-      case Union _ -> "Union";
+      case Union _ -> "Union"; case PlanNode.Delay delay -> "Delay until=" + names.get(delay.startColumn());
+case PlanNode.SlidingAggregate aggregate -> "SlidingAggregate" + formatColumns("keys", aggregate.groupKeys(), names) + " calls=" + formatCalls(aggregate.getPanes(), names) + " expiry=" + names.get(aggregate.expiryColumn());
       case PlanNode.AdditiveJoin _ -> "AdditiveJoin";
       case PlanNode.TopCandidates candidates ->
           "TopCandidates"
@@ -210,7 +211,7 @@ final class PlanExplainer {
               IntStream.rangeClosed(1, values.types().size())
                   .mapToObj(number -> "column" + number)
                   .toList();
-          case Clock _ -> List.of("now");
+          case Clock _ -> List.of("now"); case PlanNode.SlidingAggregate aggregate -> Lists.concatenate(Lists.mapList(aggregate.groupKeys(), names::get), formatCalls(aggregate.getPanes(), names));
           case Project project ->
               Lists.mapList(
                   project.expressions(), expression -> formatExpression(expression, names));
@@ -238,8 +239,7 @@ final class PlanExplainer {
               TemporalFilter _,
               PlanNode.AdditiveJoin _,
               PlanNode.TopCandidates _,
-              PlanNode.RankFilter _ ->
-              names;
+              PlanNode.Delay _, PlanNode.RankFilter _ -> names;
         };
     return Lists.mapList(
         outputNames,

@@ -44,6 +44,6 @@ public final class Planner {
   static LogicalPlan optimizePlan(LogicalPlan root, PlannerContext context) {
     LogicalPlan normalized = new Normalizer(context).normalizePlan(root);
     return new EagerAggregation(context)
-        .optimizePlan(new PredicatePushdown(context).optimizePlan(normalized));
+        .optimizePlan(new ExistenceReduction(context).optimizePlan(new PredicatePushdown(context).optimizePlan(normalized)));
   }
 }

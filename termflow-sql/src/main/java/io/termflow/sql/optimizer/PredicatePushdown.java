@@ -289,13 +289,21 @@ final class PredicatePushdown {
     inputs.replaceAll(
         input -> {
           BitSet ids = Columns.getOutputIds(input);
-          return pushConjuncts(
-              input, Lists.extractItems(conjuncts, conjunct -> Columns.readsOnly(conjunct, ids)));
+List<Expression> pushed = Lists.extractItems(conjuncts, conjunct -> Columns.readsOnly(conjunct, ids));
+return pushConjuncts(input, Lists.concatenate(pushed, inferNotNull(input, conjuncts)));
         });
     return Plans.addFilter(JoinOrdering.joinInputs(inputs, conjuncts), rowChecks);
   }
 
-  private static void flattenInnerJoin(
+  /** Returns IS NOT NULL for each column of a stream whose NULL fails one of {@code conjuncts}. */
+private static List<Expression> inferNotNull(LogicalPlan input, List<Expression> conjuncts) {
+BitSet notNullIds = PlanProperties.getNotNullIds(input);
+Expression condition = Streams.isStream(input) ? Expressions.joinConjuncts(conjuncts) : Expressions.TRUE;
+return input.getColumns().stream().filter(column -> !notNullIds.get(column.index()) && Columns.rejectsNulls(condition, Expressions.collectColumns(column)))
+.map(Expressions::createIsNotNull).filter(conjunct -> Failures.isSafeInside(conjunct, input)).toList();
+}
+
+private static void flattenInnerJoin(
       LogicalPlan plan, List<LogicalPlan> inputs, List<Expression> predicates) {
     if (plan instanceof Join join && join.kind() == JoinKind.INNER) {
       flattenInnerJoin(join.left(), inputs, predicates);

@@ -117,7 +117,20 @@ final class AggregateLayout implements RowReader {
     }
   }
 
-  private Accumulator getAccumulator(AggregateCall call) {
+  /** Returns whether a group and its image have the same keys and results. */
+boolean hasSameOutput(RowStore imageStore, int image, RowStore table, int row) {    for (int index = 0; index < outputs.size(); index++) {
+      if (!outputs.get(index).hasSameOutput(imageStore, image, table, row)) {
+        return false;
+      }
+    }
+    for (int column = 0; column < keyCount; column++) {
+      if (!table.hasSameValue(row, column, imageStore, image)) {
+        return false;
+      }
+    }
+    return true;}
+
+private Accumulator getAccumulator(AggregateCall call) {
     Accumulator accumulator = accumulatorsByCall.get(call);
     if (accumulator == null) {
       accumulator =

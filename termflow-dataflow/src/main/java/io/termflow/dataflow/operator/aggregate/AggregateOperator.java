@@ -134,17 +134,7 @@ public final class AggregateOperator extends TableOperator {
 
   @Override
   protected boolean hasSameOutput(RowStore imageStore, int image, int row) {
-    for (int index = 0; index < layout.outputs.size(); index++) {
-      if (!layout.outputs.get(index).hasSameOutput(imageStore, image, table, row)) {
-        return false;
-      }
-    }
-    for (int column = 0; column < layout.keyCount; column++) {
-      if (!table.hasSameValue(row, column, imageStore, image)) {
-        return false;
-      }
-    }
-    return true;
+return layout.hasSameOutput(imageStore, image, table, row);
   }
 
   @Override

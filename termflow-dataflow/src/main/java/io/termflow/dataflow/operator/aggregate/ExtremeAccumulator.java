@@ -96,7 +96,7 @@ final class ExtremeAccumulator extends Accumulator {
     return sign > 0 ? 0 : -1;
   }
 
-  private void addValues(StateTable table, int[] rows, int count, Vector vector) {
+  void addValues(StateTable table, int[] rows, int count, Vector vector) {
     if (vector instanceof BytesVector bytes) {
       addBytes(table, rows, count, bytes);
       return;
