@@ -36,3 +36,8 @@ SELECT s.c0 FROM {s} WHERE [{s.now}|{s.?}] [EXCEPT|INTERSECT] SELECT {t.INTEGER}
 
 -- Aggregation before a join
 SELECT [{k.ANY}|s.c1|s.c0 + k."Col 2"|coalesce(s."Col 2", 5)], count(*), count([{s.ANY}|{k.ANY}|DISTINCT s.c1]), [sum|max|min|count]([s."Col 2"|k."Col 2"|s."Col 2" - k."Col 2"|{s.NUMERIC}|{k.NUMERIC}|CASE WHEN {k.?} THEN s."Col 2" ELSE 0 END]) [|FILTER (WHERE [{s.?}|{k.?}|s."Col 2" > k."Col 2"])] FROM [{s}|(SELECT * FROM {s} WHERE {s.now}) s] [||LEFT|RIGHT|FULL] JOIN {k} ON k.c0 = s.c0 [||AND s."Col 2" >= k."Col 2"] [||WHERE {k.?}|WHERE {s.?}] GROUP BY [1|1|ROLLUP (1)]
+
+-- Dominated rows
+SELECT * FROM (SELECT s.c0, s.c3, s."Col 2", [row_number() OVER ([|PARTITION BY s.c0 % 2] ORDER BY s."Col 2" [|DESC], s.c3, s.c0)|rank() OVER w|dense_rank() OVER w] AS n FROM {s} WHERE [{s.now}|{s.now}|true] WINDOW w AS ([|PARTITION BY s.c0 % 2] ORDER BY [s."Col 2"|s.c0|s.c3] [|DESC])) o WHERE n [= 1|<= 2|< 5]
+SELECT s.c0, s.c1, s.c3 FROM t_stream s [|RIGHT] JOIN (SELECT c0, [max|min]("Col 2") AS "Col 2", [max|min](c3) AS c3 FROM t_stream [|WHERE c0 > 0|WHERE c3 > now() - INTERVAL '30 seconds'] GROUP BY 1) m USING (c0, [c3|"Col 2"]) [|WHERE s.c3 > now() - INTERVAL '30 seconds']
+SELECT c0, c1 FROM t_events s WHERE "Col 2" = (SELECT [max|min]("Col 2") FROM t_events [|WHERE c0 = s.c0|WHERE c0 = s.c0 AND "Col 2" < 3])

@@ -1,5 +1,6 @@
 package io.termflow.dataflow.plan;
 
+import io.termflow.core.codec.Added;
 import io.termflow.core.batch.Value;
 import io.termflow.core.codec.StoredName;
 import io.termflow.core.type.DataType;
@@ -147,8 +148,9 @@ public sealed interface PlanNode {
    *
    * @param limit -1 for no limit
    * @param hasRowNumber whether the position is appended as a bigint column
-   * @param expiry only with an append-only input; no row expires before one that follows it in its
-   *     group, so rows beyond the limit can be discarded
+   * @param expiry only with an append-only input
+ * @param ranking any but ROW_NUMBER only without an offset and a row number
+ * @param isExpiryUnordered false only if no row expires before one that follows it in its group, so that all rows beyond the limit can be discarded
    */
   @StoredName("TopN")
   record TopN(
@@ -157,11 +159,10 @@ public sealed interface PlanNode {
       List<SortKey> order,
       long offset,
       long limit,
-      boolean hasRowNumber,
-      boolean isInputAppendOnly,
-      @Nullable Expression expiry,
-      List<Integer> partitionKeys)
-      implements Unary {
+      boolean hasRowNumber, boolean isInputAppendOnly, @Nullable Expression expiry, List<Integer> partitionKeys, @Added("ROW_NUMBER") Ranking ranking, @Added boolean isExpiryUnordered) implements Unary {
+public TopN(PlanNode input, List<Integer> groupKeys, List<SortKey> order, long offset, long limit, boolean hasRowNumber, boolean isInputAppendOnly, @Nullable Expression expiry, List<Integer> partitionKeys) { this(input, groupKeys, order, offset, limit, hasRowNumber, isInputAppendOnly, expiry, partitionKeys, Ranking.ROW_NUMBER, false); }
+
+
     @Override
     public List<DataType> getOutputTypes() {
       List<DataType> types = new ArrayList<>(input.getOutputTypes());

@@ -221,7 +221,7 @@ nodeInputs.set(0, addOperator(List.copyOf(nodeInputs), null, context -> Aggregat
       reduction = context -> FirstRowOperator.createPreReduction(context, topN);
     } else if (node instanceof PlanNode.TopN topN
         && topN.isInputAppendOnly()
-        && topN.limit() >= 0
+        && !topN.isExpiryUnordered() && topN.limit() >= 0
         && topN.groupKeys().isEmpty()) {
       reduction = context -> new TopNOperator(context, topN, true);
     } else {

@@ -1,5 +1,6 @@
 package io.termflow.dataflow.task;
 
+import io.termflow.dataflow.plan.Ranking;
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.operator.ColumnLists;
@@ -51,7 +52,9 @@ final class PlanModel {
               .filter(row -> hasStarted(row, filter.validFrom()))
               .toList();
       case PlanNode.Aggregate aggregate -> evaluateAggregate(aggregate);
-      case PlanNode.TopN topN -> evaluateTopN(topN);
+      case PlanNode.SlidingAggregate sliding -> evaluateAggregate(new PlanNode.Aggregate(sliding.input(), sliding.groupKeys(), sliding.calls(), true, sliding.getPanes().expiry(), sliding.partitionKeys()));
+case PlanNode.Delay delay -> evaluateNode(new PlanNode.TemporalFilter(delay.input(), new Expression.Column(delay.startColumn(), DataType.TIMESTAMPTZ), null, null));
+case PlanNode.TopN topN -> evaluateTopN(topN);
       default -> throw new IllegalArgumentException("the model lacks " + node);
     };
   }
@@ -171,9 +174,10 @@ final class PlanModel {
     List<List<Value>> output = new ArrayList<>();
     for (List<List<Value>> group : groupRows(node, node.groupKeys(), node.expiry()).values()) {
       List<List<Value>> sorted = group.stream().sorted(createOrder(types, keys)).toList();
-      long end =
-          node.limit() < 0 ? sorted.size() : Math.min(sorted.size(), node.offset() + node.limit());
-      for (int index = (int) node.offset(); index < end; index++) {
+long position = 0;
+for (int index = 0; index < sorted.size(); index++) {
+if (index == 0 || node.ranking() == Ranking.ROW_NUMBER || createOrder(types, node.order()).compare(sorted.get(index - 1), sorted.get(index)) != 0) { position = node.ranking() == Ranking.DENSE_RANK ? position + 1 : index + 1L; }
+if (position <= node.offset() || (node.limit() >= 0 && position > node.offset() + node.limit())) { continue; }
         List<Value> row = new ArrayList<>(sorted.get(index));
         if (node.hasRowNumber()) {
           row.add(Value.of(index + 1L));

@@ -1,5 +1,7 @@
 package io.termflow.dataflow.task;
 
+import io.termflow.dataflow.plan.Expression.Column;
+import io.termflow.dataflow.plan.Ranking;
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.operator.ColumnLists;
@@ -109,7 +111,8 @@ final class RandomPlans {
       return new DataflowPlan(
           createPlan(projection, null, null).sources(), projection, null, null, "UTC", true);
     }
-    List<Integer> partitionKeys = List.of();
+    if (isAppendOnly && random.nextInt(5) == 0) { node = new PlanNode.Delay(node, pickTime().index(), null); }
+List<Integer> partitionKeys = List.of();
     for (int depth = random.nextInt(1, 4); depth > 0; depth--) {
       List<Integer> keys = pickColumns(random.nextInt(3), ValueOrder::isCanonical);
       partitionKeys = keys.subList(0, random.nextInt(4) == 0 ? keys.size() / 2 : keys.size());
@@ -161,7 +164,9 @@ final class RandomPlans {
     // Sums of unconstrained numerics can be equal with different scales, which makes ties
     // ambiguous.
     boolean canSumNumerics = random.nextBoolean();
-    for (int column : pickColumns(random.nextInt(5), _ -> true)) {
+    Expression.Column rowExpiry = isAppendOnly && random.nextBoolean() ? pickTime() : null;
+boolean isSliding = rowExpiry != null && !keys.contains(rowExpiry.index());
+for (int column : pickColumns(random.nextInt(5), type -> !isSliding || type.isLong())) {
       DataType type = types.get(column);
       AggregateCall.Kind kind = List.of(AggregateCall.Kind.values()).get(random.nextInt(4));
       DataType sumType =
@@ -172,7 +177,7 @@ final class RandomPlans {
                 type.scale() >= 0
                     ? DataType.ofNumeric(38, type.scale())
                     : canSumNumerics ? type : null;
-            case DOUBLE, INTERVAL -> type;
+            case DOUBLE, INTERVAL -> isSliding ? null : type;
             default -> null;
           };
       if (kind == AggregateCall.Kind.MIN || kind == AggregateCall.Kind.MAX) {
@@ -194,15 +199,19 @@ final class RandomPlans {
             .findFirst()
             .map(key -> new Expression.Column(key, DataType.TIMESTAMPTZ))
             .orElse(null);
-    node = new PlanNode.Aggregate(input, keys, calls, isAppendOnly, expiry, partitionKeys);
+    List<AggregateCall> distinctCalls = calls.stream().distinct().toList();
+int monotonicCall = isSliding ? distinctCalls.indexOf(new AggregateCall(AggregateCall.Kind.MAX, rowExpiry.index(), rowExpiry.type())) : -1;
+node = isSliding ? new PlanNode.SlidingAggregate(input, keys, distinctCalls, rowExpiry.index(), monotonicCall < 0 ? List.of() : List.of(monotonicCall), partitionKeys) : new PlanNode.Aggregate(input, keys, calls, isAppendOnly, expiry, partitionKeys);
     uniqueKey = ColumnLists.createRange(keys.size());
   }
 
   private void addTopN(PlanNode input, List<Integer> keys, List<Integer> partitionKeys) {
     List<SortKey> order = new ArrayList<>(pickOrder(random.nextInt(3)));
     Expression.Column expiry = isAppendOnly && random.nextBoolean() ? pickTime() : null;
-    if (expiry != null) {
-      order.addFirst(new SortKey(expiry.index(), true, true));
+    boolean isExpiryUnordered = expiry != null && random.nextBoolean();
+Ranking ranking = List.of(Ranking.values()).get(Math.max(0, random.nextInt(-2, 3)));
+boolean keepsPeers = ranking != Ranking.ROW_NUMBER;
+if (expiry != null && !isExpiryUnordered) { order.addFirst(new SortKey(expiry.index(), true, true));
     }
     long limit = new long[] {-1, 0, 1, 1, 1, 2, 5, 40}[random.nextInt(8)];
     node =
@@ -210,13 +219,7 @@ final class RandomPlans {
             input,
             keys,
             order,
-            random.nextInt(4) == 0 ? 2 : 0,
-            limit,
-            random.nextBoolean(),
-            isAppendOnly,
-            expiry,
-            partitionKeys);
-    uniqueKey = limit == 1 ? keys : uniqueKey;
+            !keepsPeers && random.nextInt(4) == 0 ? 2 : 0, limit, !keepsPeers && random.nextBoolean(), isAppendOnly, expiry, partitionKeys, ranking, isExpiryUnordered); uniqueKey = limit == 1 && !keepsPeers ? keys : uniqueKey;
   }
 
   private Expression.@Nullable Column pickTime() {

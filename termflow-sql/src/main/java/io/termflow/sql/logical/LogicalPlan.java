@@ -1,5 +1,6 @@
 package io.termflow.sql.logical;
 
+import io.termflow.dataflow.plan.Ranking;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.dataflow.plan.JoinKind;
@@ -249,8 +250,10 @@ public sealed interface LogicalPlan {
       List<OrderKey> order,
       long offset,
       long limit,
-      @Nullable Column rowNumber)
-      implements LogicalPlan {
+      @Nullable Column rowNumber, Ranking ranking) implements LogicalPlan {
+public TopN(LogicalPlan input, List<Expression> keys, List<OrderKey> order, long offset, long limit, @Nullable Column rowNumber) { this(input, keys, order, offset, limit, rowNumber, Ranking.ROW_NUMBER); }
+
+
     /**
      * Returns an optimization fence: no outer expression fails on a row that {@code input}
      * discards.

@@ -1,5 +1,6 @@
 package io.termflow.sql.optimizer;
 
+import io.termflow.dataflow.plan.Ranking;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.AggregateCall;
 import io.termflow.dataflow.plan.DataflowPlan;
@@ -179,7 +180,7 @@ case PlanNode.SlidingAggregate aggregate -> "SlidingAggregate" + formatColumns("
               + formatOrder(topN.order(), names)
               + (topN.offset() > 0 ? " offset=" + topN.offset() : "")
               + (topN.limit() < 0 ? "" : " limit=" + topN.limit())
-              + (topN.isInputAppendOnly() ? " append-only" : "")
+              + (topN.ranking() == Ranking.ROW_NUMBER ? "" : " by=" + topN.ranking().name().toLowerCase(Locale.ROOT)) + (topN.isInputAppendOnly() ? " append-only" : "")
               + formatOption("expiry", topN.expiry(), names);
       case Window window ->
           (window.isRowPerGroup() ? "OrderedAggregate" : "Window")

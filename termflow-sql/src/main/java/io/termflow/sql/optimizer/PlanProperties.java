@@ -1,5 +1,6 @@
 package io.termflow.sql.optimizer;
 
+import io.termflow.dataflow.plan.Ranking;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.type.TypeKind;
@@ -208,7 +209,7 @@ final class PlanProperties {
 
   private static List<BitSet> getTopNKeys(TopN topN) {
     List<BitSet> keys = new ArrayList<>(getUniqueKeys(topN.input()));
-    if (topN.keys().stream().allMatch(key -> key instanceof Column)) {
+    if (topN.ranking() == Ranking.ROW_NUMBER && topN.keys().stream().allMatch(key -> key instanceof Column)) {
       BitSet groupIds = Columns.collectIds(topN.keys());
       if (topN.limit() == 0 || topN.limit() == 1) {
         keys.add(groupIds);

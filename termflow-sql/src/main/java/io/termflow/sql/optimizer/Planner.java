@@ -43,7 +43,7 @@ public final class Planner {
 
   static LogicalPlan optimizePlan(LogicalPlan root, PlannerContext context) {
     LogicalPlan normalized = new Normalizer(context).normalizePlan(root);
-    return new EagerAggregation(context)
-        .optimizePlan(new ExistenceReduction(context).optimizePlan(new PredicatePushdown(context).optimizePlan(normalized)));
+LogicalPlan plan = ExtremeJoins.optimizePlan(new PredicatePushdown(context).optimizePlan(normalized));
+return new EagerAggregation(context).optimizePlan(new ExistenceReduction(context).optimizePlan(plan));
   }
 }

@@ -74,11 +74,7 @@ final class PredicatePushdown {
         yield Plans.addFilter(pushConjuncts(fence.input(), pushed), conjuncts);
       }
       case TopN topN -> pushOnColumns(topN, conjuncts, collectKeyIds(topN.keys()));
-      case Window window -> {
-        TopN topN = limitRowNumber(window, conjuncts);
-        yield pushOnColumns(
-            topN == null ? window : topN, conjuncts, collectKeyIds(window.partitionKeys()));
-      }
+      case Window window -> pushOnColumns(RankLimits.limitWindow(window, conjuncts), conjuncts, collectKeyIds(window.partitionKeys()));
       case TableFunction function ->
           pushOnColumns(function, conjuncts, Columns.getOutputIds(function.input()));
       case Union union ->
@@ -162,42 +158,6 @@ final class PredicatePushdown {
                     Expressions.joinConjuncts(
                         branch.stream().filter(conjunct -> !common.contains(conjunct)).toList())));
     return Lists.concatenate(common, List.of(remainder));
-  }
-
-  /** Removes upper bounds on a sole row_number() from {@code conjuncts}; null if there is none. */
-  private static @Nullable TopN limitRowNumber(Window window, List<Expression> conjuncts) {
-    if (window.functions().size() != 1
-        || !window.functions().getFirst().name().equals("row_number")) {
-      return null;
-    }
-    Column rowNumber = window.functions().getFirst().column();
-    long limit = Long.MAX_VALUE;
-    for (Expression conjunct : List.copyOf(conjuncts)) {
-      if (conjunct instanceof Call call
-          && Expressions.isComparison(call.name())
-          && call.arguments().contains(rowNumber)) {
-        int side = call.arguments().indexOf(rowNumber);
-        String name = side == 0 ? call.name() : Expressions.commuteComparison(call.name());
-        if (call.arguments().get(1 - side) instanceof Literal(Value.LongValue(long bound), _)
-            && bound > 0
-            && bound < Integer.MAX_VALUE
-            && Set.of("<", "<=", "=").contains(name)) {
-          limit = Math.min(limit, name.equals("<") ? bound - 1 : bound);
-          if (!name.equals("=") || bound == 1) {
-            conjuncts.remove(conjunct);
-          }
-        }
-      }
-    }
-    return limit == Long.MAX_VALUE
-        ? null
-        : new TopN(
-            window.input(),
-            window.partitionKeys(),
-            Lists.concatenate(window.order(), window.tieBreakers()),
-            0,
-            limit,
-            rowNumber);
   }
 
   private LogicalPlan pushToJoin(Join original, List<Expression> conjuncts) {

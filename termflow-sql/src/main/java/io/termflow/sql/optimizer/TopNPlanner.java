@@ -26,7 +26,7 @@ final class TopNPlanner {
     List<Integer> partitionKeys = input.partitionings().getFirst();
     boolean isAppendOnly = input.isAppendOnly();
     if (expiry != null
-        && !(isAppendOnly && expiresInOrder(expiry, groupKeys, order, node.getOutputTypes()))) {
+        && !isAppendOnly) {
       node = new PlanNode.TemporalFilter(node, null, expiry, partitionKeys);
       expiry = null;
       isAppendOnly = false;
@@ -45,9 +45,7 @@ final class TopNPlanner {
             topN.offset(),
             topN.limit(),
             hasRowNumber,
-            isAppendOnly,
-            expiry,
-            partitionKeys),
+            isAppendOnly, expiry, partitionKeys, topN.ranking(), expiry != null && !expiresInOrder(expiry, groupKeys, order, node.getOutputTypes())),
         definitions,
         null,
         false,

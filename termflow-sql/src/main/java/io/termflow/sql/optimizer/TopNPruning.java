@@ -1,5 +1,6 @@
 package io.termflow.sql.optimizer;
 
+import io.termflow.dataflow.plan.Ranking;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.AggregateCall;
 import io.termflow.dataflow.plan.Expression;
@@ -23,7 +24,7 @@ final class TopNPruning {
     if (!(source.node() instanceof PlanNode.Aggregate aggregate)
         || source.expiry() != null
         || aggregate.groupKeys().isEmpty()
-        || topN.order().isEmpty()
+        || topN.ranking() == Ranking.DENSE_RANK || topN.order().isEmpty()
         || topN.limit() <= 0
         || topN.limit() > MAX_RANK_COUNT - topN.offset()) {
       return source;

@@ -1,5 +1,6 @@
 package io.termflow.dataflow.operator.topn;
 
+import io.termflow.dataflow.plan.Ranking;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.LongVector;
 import io.termflow.dataflow.operator.Batches;
@@ -33,7 +34,7 @@ public final class FirstRowOperator extends TableOperator {
   }
 
   public static boolean canExecute(PlanNode.TopN node) {
-    return node.isInputAppendOnly() && node.offset() == 0 && node.limit() == 1;
+    return node.isInputAppendOnly() && node.offset() == 0 && node.limit() == 1 && node.ranking() == Ranking.ROW_NUMBER && !node.isExpiryUnordered();
   }
 
   /** Creates the operator that passes only each group's first row to the exchange below a node. */

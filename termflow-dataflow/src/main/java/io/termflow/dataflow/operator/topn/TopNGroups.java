@@ -13,10 +13,13 @@ final class TopNGroups {
   static final int HEAP_ROOT = 0;
   static final int LIST_HEAD = 1;
 
-  /** The last row of a list that reaches the limit. */
+  /** A row that reaches the limit together with earlier ones, none of which expires before it. */
   static final int FULL_TAIL = 2;
 
-  private static final int IS_CHANGED = 3;
+  /** The number of changes after which the heap is pruned again; not a row. */
+static final int PRUNE_CREDIT = 3;
+
+private static final int IS_CHANGED = 4;
 
   final StateTable table;
   final IntList changedGroups = new IntList();

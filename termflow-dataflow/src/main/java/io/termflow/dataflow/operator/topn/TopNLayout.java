@@ -1,5 +1,6 @@
 package io.termflow.dataflow.operator.topn;
 
+import io.termflow.dataflow.plan.Ranking;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.operator.ColumnLists;
 import io.termflow.dataflow.plan.PlanNode;
@@ -26,6 +27,9 @@ final class TopNLayout {
   final List<DataType> types;
   final List<SortKey> order;
   final RowComparator comparator;
+
+/** Is 0 for rows that share a position. */
+final RowComparator rankComparator;
   private final PlanNode.TopN node;
 
   TopNLayout(PlanNode.TopN node) {
@@ -44,7 +48,7 @@ final class TopNLayout {
                     new SortKey(
                         tableColumns.get(key.column()), key.isDescending(), key.areNullsFirst()))
             .toList();
-    comparator = new RowComparator(types, groupKeyCount, order);
+    comparator = new RowComparator(types, groupKeyCount, order); rankComparator = node.ranking() == Ranking.ROW_NUMBER ? comparator : new RowComparator(types, types.size(), order);
   }
 
   /** Returns the specification of a table that has {@code extraWordCount} more columns. */
