@@ -24,7 +24,7 @@ SELECT * FROM (SELECT a.c0 FROM {a} [WHERE a.c0 IN (SELECT b.c0 FROM {b} WHERE b
 SELECT [sum(length(body))|count(*) FILTER (WHERE body LIKE '%7')|length(max(body))] FROM (SELECT concat(repeat('a', 40000), a.c0, n) AS body FROM (SELECT max(a.c0) AS c0 FROM {a} WHERE a.c0 = 1) a, generate_series(1, 2000) n) o
 
 -- Sliding aggregates
-SELECT [s.c1|s.c0 % 2|1], count(*), count({s.ANY}), sum({s.INTEGER}), max({s.INTEGER}), min([s.c3|{s.FLOAT}|{s.DATE}|s.c0]), max(s.c3) FROM {s} WHERE {s.now} GROUP BY 1
+SELECT [s.c1|s.c0 % 2|1], count(*), count({s.ANY}), sum([{s.INTEGER}|{s.FLOAT}::float8]), max({s.INTEGER}), min([s.c3|{s.FLOAT}|{s.DATE}|s.c0]), max(s.c3) FROM {s} WHERE {s.now} GROUP BY 1
 SELECT sum(sign(s.c0::numeric)::bigint * 9223372036854775807), max(s."Col 2"), count(*) FILTER (WHERE {s.?}), bool_and({s.BOOLEAN}) FROM {s} WHERE {s.now}
 SELECT s.c0 % 2, count(DISTINCT {s.INTEGER1}), [min({s.INTEGER1})|count(DISTINCT {s.INTEGER1}) FILTER (WHERE {s.?})|count(*), max(s.c3)] FROM {s} WHERE {s.now} GROUP BY 1
 
@@ -41,3 +41,7 @@ SELECT [{k.ANY}|s.c1|s.c0 + k."Col 2"|coalesce(s."Col 2", 5)], count(*), count([
 SELECT * FROM (SELECT s.c0, s.c3, s."Col 2", [row_number() OVER ([|PARTITION BY s.c0 % 2] ORDER BY s."Col 2" [|DESC], s.c3, s.c0)|rank() OVER w|dense_rank() OVER w] AS n FROM {s} WHERE [{s.now}|{s.now}|true] WINDOW w AS ([|PARTITION BY s.c0 % 2] ORDER BY [s."Col 2"|s.c0|s.c3] [|DESC])) o WHERE n [= 1|<= 2|< 5]
 SELECT s.c0, s.c1, s.c3 FROM t_stream s [|RIGHT] JOIN (SELECT c0, [max|min]("Col 2") AS "Col 2", [max|min](c3) AS c3 FROM t_stream [|WHERE c0 > 0|WHERE c3 > now() - INTERVAL '30 seconds'] GROUP BY 1) m USING (c0, [c3|"Col 2"]) [|WHERE s.c3 > now() - INTERVAL '30 seconds']
 SELECT c0, c1 FROM t_events s WHERE "Col 2" = (SELECT [max|min]("Col 2") FROM t_events [|WHERE c0 = s.c0|WHERE c0 = s.c0 AND "Col 2" < 3])
+SELECT * FROM (SELECT s.c3, s."Col 2" AS x, k."Col 2" AS y, [row_number() OVER (w ORDER BY s.c3 DESC, k."Col 2", s."Col 2")|[|dense_]rank() OVER (w ORDER BY [|k."Col 2", ]s."Col 2")] AS n FROM [{s}|(SELECT * FROM {s} WHERE {s.now}) s] [|LEFT|RIGHT] JOIN {k} USING (c0) WINDOW w AS ([|PARTITION BY [s.c0|{k.ANY}|s.c1]])) o WHERE n [= 1|<= 3]
+
+-- Grouping sets
+SELECT {s.ANY1}, {s.ANY2}, grouping({s.ANY1}, {s.ANY2}), count(*), round(avg({s.INTEGER}), 4), max(s.c3) FILTER (WHERE {s.?}) FROM {s} WHERE [{s.now}|{s.?}] GROUP BY [[ROLLUP|CUBE] ({s.ANY1}, {s.ANY2})|{s.ANY1}, ROLLUP ({s.ANY2})|GROUPING SETS ((), {s.ANY1}, (), {s.ANY2})] [|HAVING {s.ANY1} IS [|NOT] NULL]

@@ -317,7 +317,7 @@ public TopN(PlanNode input, List<Integer> groupKeys, List<SortKey> order, long o
 
 /**
  * An {@link Aggregate} of an append-only input whose rows expire one by one. The arguments of sum,
- * min and max have LONG types, and no sum is floating-point.
+ * min and max have LONG types.
  *
  * @param expiryColumn the timestamptz column with the expiry of a row, in whole seconds
  * @param monotonicCalls the indexes of those min and max calls whose best row expires last

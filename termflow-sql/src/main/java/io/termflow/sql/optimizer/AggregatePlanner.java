@@ -97,11 +97,7 @@ final class AggregatePlanner {
     return merged.withDefinitions(results);
   }
 
-private static boolean canSlide(AggregateFunction function) {
-if (function.name().equals("count")) { return true; }
-DataType type = function.arguments().getFirst().type();
-return function.name().equals("sum") ? ValueOrder.of(type) == ValueOrder.INTEGER : type.isLong();
-}
+private static boolean canSlide(AggregateFunction function) { return function.name().equals("count") || function.arguments().getFirst().type().isLong(); }
 
 /** Returns the indexes of the max calls whose argument determines the order of expiry. */
 private static List<Integer> findMonotonicCalls(List<AggregateCall> calls, Layout layout, Expression expiry) {

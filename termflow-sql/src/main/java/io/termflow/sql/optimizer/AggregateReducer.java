@@ -1,5 +1,6 @@
 package io.termflow.sql.optimizer;
 
+import java.util.function.UnaryOperator;
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
@@ -204,7 +205,9 @@ final class AggregateReducer {
 
   /** Returns n * sum(x * y) - sum(x) * sum(y), which numeric arithmetic computes exactly. */
   private Expression addCoMoment(Expression count, Expression x, Expression y) {
-    Expression products = addSum(createProduct(toNumeric(x), toNumeric(y)));
+    // The square of an integer fits a bigint, which is far cheaper to add up than a wide numeric.
+UnaryOperator<Expression> widen = value -> value.type().kind() == TypeKind.INTEGER ? Expressions.createCast(value, DataType.BIGINT) : toNumeric(value);
+Expression products = addSum(createProduct(widen.apply(x), widen.apply(y)));
     return context.createCall(
         "-",
         createProduct(count, products),

@@ -100,7 +100,7 @@ record Dataflow(
           if (keptIds.get(id)) {
             boolean isDeferred =
                 defersErrors
-                    && Expressions.canFail(definition)
+                    && Failures.canFailInRange(definition)
                     && !layout.getExpressions().contains(definition);
             kept.put(
                 id,

@@ -144,10 +144,7 @@ final class DomainPushdown {
 
   private LogicalPlan padGroups(Bound outer, Bound grouped, Aggregate aggregate) {
     List<Column> counts =
-        aggregate.functions().stream()
-            .filter(function -> function.name().equals("count"))
-            .map(AggregateFunction::column)
-            .toList();
+        PartialAggregation.listCounts(aggregate.functions());
     return PartialAggregation.replaceNullCounts(
         new Join(
             JoinKind.LEFT,

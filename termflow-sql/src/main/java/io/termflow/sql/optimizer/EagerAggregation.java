@@ -71,6 +71,6 @@ LogicalPlan groups = optimizePlan(lower.createPlan());
 LogicalPlan otherRows = optimizePlan(other);
 Join upperJoin = new Join(join.kind(), isLeft ? groups : otherRows, isLeft ? otherRows : groups, Expressions.joinConjuncts(condition), join.markColumn());
 return PartialAggregation.replaceNullCounts(new Aggregate(Plans.addFilter(upperJoin, List.of(upperPredicate)), keys, functions),
-aggregate.functions().stream().filter(function -> keys.isEmpty() && function.name().equals("count")).map(AggregateFunction::column).toList());
+keys.isEmpty() ? PartialAggregation.listCounts(aggregate.functions()) : List.of());
 }
 }

@@ -1,5 +1,8 @@
 package io.termflow.sql.optimizer;
 
+import io.termflow.core.type.DataType;
+import io.termflow.dataflow.plan.Expression.Call;
+import java.util.Set;
 import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
@@ -43,6 +46,11 @@ final class Failures {
 
   /** Returns whether a join input with the columns {@code ids} can compute it for unmatched rows. */
 static boolean canEvaluateEarly(Expression expression, BitSet ids) { return Columns.readsOnly(expression, ids) && !Expressions.canFail(expression) && !Expressions.containsNow(expression); }
+
+/** Returns whether {@code expression} can fail other than by a numeric of over 1,000 digits. */
+static boolean canFailInRange(Expression expression) {
+return expression instanceof Call call && call.type().equals(DataType.NUMERIC) && Set.of("+", "-", "*").contains(call.name()) ? call.arguments().stream().anyMatch(Failures::canFailInRange) : Expressions.canFail(expression);
+}
 
 private static List<Assignment> listDefinitions(LogicalPlan plan) {
     return switch (plan) {

@@ -70,7 +70,9 @@ List.of(function.arguments().isEmpty() ? addRowCount() : rewriteArgument(functio
 private Expression rewriteArgument(AggregateFunction function, Expression argument) {
 boolean isCount = function.name().equals("count");
 if (canComputeBelow(argument)) {
-Column partial = addPartial(new AggregateFunction(function.column(), function.name(), List.of(argument)));
+if (!isCount && !function.name().equals("sum") && keys.containsKey(argument)) { return addKey(argument); }
+boolean countsAllRows = isCount && PlanProperties.isNotNull(argument, PlanProperties.getNotNullIds(input));
+Column partial = addPartial(new AggregateFunction(function.column(), function.name(), countsAllRows ? List.of() : List.of(argument)));
 return isCount && isPadded ? PartialAggregation.replaceNull(partial) : partial;
 }
 List<Expression> operands = Expressions.getArguments(argument);

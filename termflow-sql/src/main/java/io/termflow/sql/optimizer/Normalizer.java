@@ -168,9 +168,7 @@ final class Normalizer {
     List<Column> columns = operation.columns();
     if (operation.kind() == SetOperation.Kind.UNION) {
       List<LogicalPlan> inputs = new ArrayList<>();
-      collectUnionInputs(operation, operation.isAll(), inputs);
-      LogicalPlan union =
-          new Union(
+      collectUnionInputs(operation, operation.isAll(), inputs); LogicalPlan merged = GroupingSets.mergeInputs(inputs, columns, context); LogicalPlan union = merged != null ? merged : new Union(
               Lists.mapList(inputs, this::normalizePlan),
               Lists.mapList(inputs, LogicalPlan::getColumns),
               columns);

@@ -107,7 +107,9 @@ final class PlanProperties {
     return switch (plan) {
       case Scan scan ->
           Columns.collectIds(Lists.mapList(scan.notNullColumns(), scan.columns()::get));
-      case Filter filter -> getNotNullIds(filter.input());
+      case Filter filter -> { BitSet ids = getNotNullIds(filter.input());
+ids.or(Columns.collectIds(filter.getColumns().stream().filter(column -> Columns.rejectsNulls(filter.predicate(), Expressions.collectColumns(column))).toList()));
+yield ids; }
       case TopN topN -> getNotNullIds(topN.input());
       case Window window -> getNotNullIds(window.input());
       case TableFunction function -> getNotNullIds(function.input());

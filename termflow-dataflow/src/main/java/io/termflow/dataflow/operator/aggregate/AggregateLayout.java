@@ -46,8 +46,11 @@ final class AggregateLayout implements RowReader {
   private final PlanNode.Aggregate node;
   private final Map<AggregateCall, Accumulator> accumulatorsByCall = new HashMap<>();
   private final boolean mustMarkUpdates;
+private final boolean hasExactFloatSums;
 
-  AggregateLayout(PlanNode.Aggregate node) {
+  AggregateLayout(PlanNode.Aggregate node) { this(node, !node.isInputAppendOnly()); }
+
+AggregateLayout(PlanNode.Aggregate node, boolean hasExactFloatSums) { this.hasExactFloatSums = hasExactFloatSums;
     this.node = node;
     keyCount = node.groupKeys().size();
     inputColumns =
@@ -164,9 +167,7 @@ private Accumulator getAccumulator(AggregateCall call) {
     boolean isAppendOnly = node.isInputAppendOnly();
     return switch (type.kind()) {
       case REAL, DOUBLE ->
-          isAppendOnly
-              ? new FloatSum(column, argument, resultType)
-              : new ExactFloatSum(column, argument, resultType);
+          hasExactFloatSums ? new ExactFloatSum(column, argument, resultType) : new FloatSum(column, argument, resultType);
       case INTERVAL -> new IntervalSum(column, argument, isAppendOnly);
       default ->
           FixedPointSum.canSum(type)

@@ -54,7 +54,7 @@ final class ExactFloatSum extends SumAccumulator {
     ((LongVectorBuilder) output).appendLong(Double.doubleToLongBits(sum));
   }
 
-  private static void addValue(long[] page, int offset, long bits, long weight) {
+  static void addValue(long[] page, int offset, long bits, long weight) {
     double value = Double.longBitsToDouble(bits);
     if (!Double.isFinite(value)) {
       int infinityCount = value > 0 ? POSITIVE_INFINITY_COUNT : NEGATIVE_INFINITY_COUNT;

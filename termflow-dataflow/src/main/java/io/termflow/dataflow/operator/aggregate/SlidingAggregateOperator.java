@@ -1,5 +1,6 @@
 package io.termflow.dataflow.operator.aggregate;
 
+import io.termflow.dataflow.value.ValueOrder;
 import java.util.Map;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.operator.Batches;
@@ -35,7 +36,7 @@ private final int[] scratchRows = new int[Batch.TARGET_ROW_COUNT];
 
 public SlidingAggregateOperator(OperatorContext context, PlanNode.SlidingAggregate node) {
 PlanNode.Aggregate panes = node.getPanes();
-AggregateLayout layout = new AggregateLayout(new PlanNode.Aggregate(node.input(), node.groupKeys(), node.calls(), true, panes.expiry(), node.partitionKeys()));
+AggregateLayout layout = new AggregateLayout(new PlanNode.Aggregate(node.input(), node.groupKeys(), node.calls(), true, panes.expiry(), node.partitionKeys()), /* hasExactFloatSums= */ true);
 List<List<Integer>> callsByList = assignLists(node);
 super(context, node, new TableSpec(layout.types).setKeyCount(layout.keyCount).setExpiryColumn(layout.keyCount).setPartitionColumns(layout.partitionColumns).setDerivedWordCount(callsByList.size()), layout, ColumnLists.createRange(layout.keyCount));
 this.layout = layout;
@@ -45,7 +46,11 @@ for (List<Integer> calls : callsByList) {
 int endsWord = layout.types.size() + paneLists.size();
 List<Accumulator> inputs = ColumnLists.selectItems(inputLayout.outputs, calls);
 List<Accumulator> outputs = ColumnLists.selectItems(layout.outputs, calls);
-paneLists.add(inputs.getFirst() instanceof ExtremeAccumulator extreme ? new ExtremePanes(context.state(), layout, table, endsWord, extreme, outputs.getFirst().column) : new SumPanes(context.state(), layout, table, endsWord, inputs, outputs));
+int column = outputs.getFirst().column;
+paneLists.add(switch (inputs.getFirst()) {
+case ExtremeAccumulator extreme -> new ExtremePanes(context.state(), layout, table, endsWord, extreme, column);
+case FloatSum sum -> new FloatSumPanes(context.state(), layout, table, endsWord, sum, column);
+default -> new SumPanes(context.state(), layout, table, endsWord, inputs, outputs); });
 }
 for (int call : node.monotonicCalls()) { monotonicInputs.put((ExtremeAccumulator) layout.outputs.get(call), inputLayout.outputs.get(call)); }
 }
@@ -56,7 +61,7 @@ List<List<Integer>> lists = new ArrayList<>();
 List<Integer> sums = new ArrayList<>();
 for (int call = 0; call < node.calls().size(); call++) {
 AggregateCall.Kind kind = node.calls().get(call).kind();
-if (kind == AggregateCall.Kind.COUNT || kind == AggregateCall.Kind.SUM) { sums.add(call); } else if (!node.monotonicCalls().contains(call)) { lists.add(List.of(call)); }
+if (kind == AggregateCall.Kind.COUNT || (kind == AggregateCall.Kind.SUM && ValueOrder.of(node.calls().get(call).type()) != ValueOrder.FLOAT)) { sums.add(call); } else if (!node.monotonicCalls().contains(call)) { lists.add(List.of(call)); }
 }
 for (int start = 0; start < sums.size(); start += PaneChunks.MAX_FIELD_COUNT) { lists.add(sums.subList(start, Math.min(sums.size(), start + PaneChunks.MAX_FIELD_COUNT))); }
 return lists;
