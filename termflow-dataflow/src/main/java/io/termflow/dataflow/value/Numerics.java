@@ -223,15 +223,25 @@ public final class Numerics {
     return (magnitude ^ mask) - mask;
   }
 
-  private static void encodeDigits(BigDecimal value, ByteWriter output) {
-    String digits = value.unscaledValue().abs() + "0";
-    int digitCount = digits.length() - 1;
+  /** Returns the digits of {@code magnitude}, followed by a zero. */
+private static String formatDigits(BigInteger magnitude) {
+if (magnitude.bitLength() < Long.SIZE) { return magnitude.longValue() + "0"; }
+if (magnitude.bitLength() > 92) { return magnitude + "0"; }
+// Divides by 10^9 in two steps of 32 bits.
+long divisor = POWERS_OF_TEN[9];
+long high = magnitude.shiftRight(Integer.SIZE).longValue();
+long low = ((high % divisor) << Integer.SIZE) | Integer.toUnsignedLong(magnitude.intValue());
+return (((high / divisor) << Integer.SIZE) + low / divisor) + Long.toString(10 * (divisor + low % divisor)).substring(1);
+}
+
+private static void encodeDigits(BigDecimal value, ByteWriter output) {
+    String digits = formatDigits(value.unscaledValue().abs()); int digitCount = digits.length() - 1;
     while (digits.charAt(digitCount - 1) == '0') {
       digitCount--;
     }
     int mask = value.signum() >> 1;
     int pairCount = (digitCount + 1) / 2;
-    int start = writeFrame(mask, value.precision() - value.scale(), pairCount, output);
+    int start = writeFrame(mask, digits.length() - 1 - value.scale(), pairCount, output);
     for (int index = 0; index < pairCount; index++) {
       int pair = (digits.charAt(2 * index) - '0') * 10 + digits.charAt(2 * index + 1) - '0';
       output.getBuffer()[start + index] = (byte) ((pair + 1) ^ mask);
