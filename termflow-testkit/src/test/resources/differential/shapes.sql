@@ -45,3 +45,6 @@ SELECT * FROM (SELECT s.c3, s."Col 2" AS x, k."Col 2" AS y, [row_number() OVER (
 
 -- Grouping sets
 SELECT {s.ANY1}, {s.ANY2}, grouping({s.ANY1}, {s.ANY2}), count(*), round(avg({s.INTEGER}), 4), max(s.c3) FILTER (WHERE {s.?}) FROM {s} WHERE [{s.now}|{s.?}] GROUP BY [[ROLLUP|CUBE] ({s.ANY1}, {s.ANY2})|{s.ANY1}, ROLLUP ({s.ANY2})|GROUPING SETS ((), {s.ANY1}, (), {s.ANY2})] [|HAVING {s.ANY1} IS [|NOT] NULL]
+
+-- Packed events
+SELECT {s.ANY}, s.c3, {k.ANY} FROM [{s} JOIN {k}|{k} JOIN {s}] ON [s.c0 = k.c0|s.c0 = k."Col 2"|s."Col 2" = k.c0 AND s.c0 < k."Col 2"|s.c0 > k.c0] WHERE {s.now}

@@ -66,7 +66,7 @@ public final class FailureSites {
     switch (node) {
       case PlanNode.TemporalFilter filter -> setExpiry(filter.input(), filter.expiry());
       case PlanNode.Aggregate aggregate -> setExpiry(aggregate.input(), aggregate.expiry());
-      case PlanNode.SlidingAggregate aggregate -> setExpiry(aggregate.input(), aggregate.getPanes().expiry()); case PlanNode.TopN topN -> setExpiry(topN.input(), topN.expiry());
+      case PlanNode.SlidingAggregate aggregate -> setExpiry(aggregate.input(), aggregate.getPanes().expiry()); case PlanNode.PackedJoin join -> setExpiry(join.stream().node(), join.stream().expiry()); case PlanNode.TopN topN -> setExpiry(topN.input(), topN.expiry());
       case PlanNode.Window window -> setExpiry(window.input(), window.expiry());
       case PlanNode.Join join -> {
         setExpiry(join.left().node(), join.left().expiry());

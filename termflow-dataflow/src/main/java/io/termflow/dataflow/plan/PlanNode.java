@@ -342,4 +342,22 @@ return new Aggregate(input, Stream.concat(groupKeys.stream(), Stream.of(expiryCo
  */
 @StoredName("Delay")
 record Delay(PlanNode input, int startColumn, @Nullable List<Integer> partitionKeys) implements Unary {}
+
+/**
+ * The inner join of an append-only, expiring {@code stream} with a {@code table} that has no expiry.
+ * NULL keys match nothing. An epoch may add and retract a pair that belongs to no epoch.
+ */
+@StoredName("PackedJoin")
+record PackedJoin(JoinInput stream, JoinInput table) implements PlanNode {
+public static final int MAX_PACKED_COLUMN_COUNT = 5;
+
+/** Returns the stream's columns that are stored per row; the others are stored per value. */
+public List<Integer> listPackedColumns() {
+List<DataType> types = stream.node().getOutputTypes();
+return IntStream.range(0, types.size()).filter(column -> types.get(column).isLong() && !stream.keys().contains(column)).boxed().toList(); }
+
+@Override public List<DataType> getOutputTypes() { return getInputs().stream().flatMap(input -> input.getOutputTypes().stream()).toList(); }
+
+@Override public List<PlanNode> getInputs() { return List.of(stream.node(), table.node()); }
+}
 }

@@ -1,5 +1,6 @@
 package io.termflow.dataflow.task;
 
+import io.termflow.dataflow.operator.aggregate.PackedJoinOperator;
 import io.termflow.dataflow.operator.aggregate.SlidingAggregateOperator;
 import io.termflow.dataflow.operator.DelayOperator;
 import io.termflow.core.type.DataType;
@@ -183,7 +184,7 @@ nodeInputs.set(0, addOperator(List.copyOf(nodeInputs), null, context -> Aggregat
           new AggregateOperator(
               context.withResultColumns(null), candidates.input(), candidates, isInputReduced);
       case PlanNode.AdditiveJoin join -> new AdditiveJoinOperator(context, join, isInputReduced);
-      case PlanNode.SlidingAggregate aggregate -> new SlidingAggregateOperator(context, aggregate); case PlanNode.Delay delay -> new DelayOperator(context, delay); case PlanNode.RankFilter filter -> new RankFilterOperator(context, filter);
+      case PlanNode.SlidingAggregate aggregate -> new SlidingAggregateOperator(context, aggregate); case PlanNode.Delay delay -> new DelayOperator(context, delay); case PlanNode.PackedJoin join -> new PackedJoinOperator(context, join); case PlanNode.RankFilter filter -> new RankFilterOperator(context, filter);
       case PlanNode.TopN topN ->
           FirstRowOperator.canExecute(topN)
               ? new FirstRowOperator(context, topN)

@@ -36,8 +36,7 @@ public sealed interface LogicalPlan {
       List<Column> columns,
       List<Integer> notNullColumns,
       @Nullable List<Integer> uniqueKey,
-      boolean isAppendOnly)
-      implements LogicalPlan {
+      boolean isAppendOnly, boolean isKeyedTable) implements LogicalPlan {
     public static Scan create(Relation relation, ColumnAllocator allocator) {
       List<Column> columns =
           relation.getColumnTypes().stream().map(allocator::createColumn).toList();
@@ -55,7 +54,7 @@ public sealed interface LogicalPlan {
           };
       boolean isAppendOnly = relation instanceof Relation.Table && uniqueKey == null;
       return new Scan(
-          relation.id(), relation.name(), columns, notNullColumns, uniqueKey, isAppendOnly);
+          relation.id(), relation.name(), columns, notNullColumns, uniqueKey, isAppendOnly, relation instanceof Relation.Table && !isAppendOnly);
     }
 
     @Override

@@ -61,7 +61,10 @@ return plan != null || !join.kind().hasRightColumns() ? plan : pushToInput(aggre
 private @Nullable LogicalPlan pushToInput(Aggregate aggregate, Expression predicate, Join join, boolean isLeft) {
 LogicalPlan other = isLeft ? join.right() : join.left();
 if (join.kind().hasRightColumns() && !PlanProperties.hasAtMostOneMatch(other, join.condition())) { return null; }
-LowerAggregate lower = new LowerAggregate(context, isLeft ? join.left() : join.right(), isLeft ? join.kind().isRightPreserved() : join.kind().isLeftPreserved());
+LogicalPlan input = isLeft ? join.left() : join.right();
+// Packed rows cost less than sliding groups for each operand; see journal/small-state-rules.md.
+boolean canPackRows = join.kind() == JoinKind.INNER && Streams.isStream(input) && Streams.usesNow(input) && Streams.readsOnlyKeyedTables(other);
+LowerAggregate lower = new LowerAggregate(context, input, isLeft ? join.kind().isRightPreserved() : join.kind().isLeftPreserved(), Streams.hasRowPerEvent(input) && !canPackRows);
 List<Assignment> keys = Lists.mapList(aggregate.keys(), key -> new Assignment(key.column(), lower.rewriteGroupKey(key.expression())));
 List<Expression> condition = Lists.mapList(Expressions.splitConjuncts(join.condition()), lower::rewriteJoinConjunct);
 Expression upperPredicate = lower.rewriteExpression(predicate);

@@ -29,11 +29,14 @@ private final BitSet inputIds;
 
 /** Whether the join also emits rows in which all columns of this input are NULL. */
 private final boolean isPadded;
+
+/** Whether a value that is neither a join key nor a group key may become a key. */
+private final boolean allowsOperandKeys;
 private final Map<Expression, Assignment> keys = new LinkedHashMap<>();
 private final List<AggregateFunction> partials = new ArrayList<>();
 private boolean hasUnsuitableKey;
 
-LowerAggregate(PlannerContext context, LogicalPlan input, boolean isPadded) {
+LowerAggregate(PlannerContext context, LogicalPlan input, boolean isPadded, boolean allowsOperandKeys) { this.allowsOperandKeys = allowsOperandKeys;
 this.context = context; this.input = input; this.isPadded = isPadded;
 inputIds = Columns.getOutputIds(input);
 }
@@ -54,7 +57,7 @@ Expression rewriteGroupKey(Expression key) { return canComputeBelow(key) ? addKe
 Expression rewriteExpression(Expression expression) {
 if (canComputeBelow(expression)) {
 // A group would merge equal values that the rest of the expression can distinguish.
-hasUnsuitableKey |= !ValueOrder.isCanonical(expression.type()) || !(keys.containsKey(expression) || (hasFewValues(expression.type()) && Streams.hasRowPerEvent(input)));
+hasUnsuitableKey |= !ValueOrder.isCanonical(expression.type()) || !(keys.containsKey(expression) || (hasFewValues(expression.type()) && allowsOperandKeys));
 return addKey(expression);
 }
 return expression instanceof Call call ? new Call(call.name(), Lists.mapList(call.arguments(), this::rewriteExpression), call.type()) : expression;

@@ -43,6 +43,9 @@ final class PhysicalPlanner {
   /** The columns that a join above uses as keys; an aggregate distributes its rows by them. */
   private final BitSet joinKeyIds = new BitSet();
 
+/** The columns that an aggregate above groups by. */
+private final BitSet groupKeyIds = new BitSet();
+
   /** A one-off plan runs for a single epoch, so none of its operators retracts a row. */
   PhysicalPlanner(PlannerContext context, boolean isOneOff) {
     this.context = context;
@@ -137,7 +140,7 @@ final class PhysicalPlanner {
           case Filter filter -> planFilter(filter, usedIds);
           case Project project -> planProject(project, usedIds);
           case Union union -> planUnion(union, usedIds);
-          case Join join -> planJoin(join, usedIds);
+          case Join join -> PackedJoins.packEvents(planJoin(join, usedIds), join, groupKeyIds);
           case Aggregate aggregate -> planAggregate(aggregate, usedIds);
           case TopN topN ->
               TopNPlanner.planTopN(
@@ -271,7 +274,8 @@ final class PhysicalPlanner {
                   Lists.mapList(aggregate.functions(), AggregatePlanner::aggregateSingleRow))),
           usedIds);
     }
-    Dataflow input = planInput(aggregate.input(), aggregate, new BitSet());
+    groupKeyIds.or(Columns.collectIds(Assignment.getExpressions(aggregate.keys())));
+Dataflow input = planInput(aggregate.input(), aggregate, new BitSet());
     return isMergeable
         ? new AggregatePlanner(context, isOneOff, joinKeyIds)
             .planAggregate(input, aggregate, usedIds)

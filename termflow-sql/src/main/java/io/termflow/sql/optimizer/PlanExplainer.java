@@ -78,7 +78,7 @@ final class PlanExplainer {
         "  ".repeat(depth) + text + (growth == null ? "" : " [unbounded state: " + growth + "]"));
     boolean isUnbounded =
         switch (node) {
-          case Scan scan -> isUnbounded(getRelation(scan)); case PlanNode.SlidingAggregate _ -> false;
+          case Scan scan -> isUnbounded(getRelation(scan)); case PlanNode.SlidingAggregate _, PlanNode.PackedJoin _ -> false;
           case TemporalFilter filter -> isInputUnbounded && filter.expiry() == null;
           case Aggregate aggregate -> growth != null && !aggregate.groupKeys().isEmpty();
           case TopN topN -> growth != null && (!topN.groupKeys().isEmpty() || topN.limit() < 0);
@@ -143,7 +143,7 @@ final class PlanExplainer {
           "Project "
               + Lists.mapList(
                   project.expressions(), expression -> formatExpression(expression, names));
-      case Union _ -> "Union"; case PlanNode.Delay delay -> "Delay until=" + names.get(delay.startColumn());
+      case Union _ -> "Union"; case PlanNode.PackedJoin join -> "PackedJoin" + formatColumns("left_keys", join.stream().keys(), names) + formatColumns("right_keys", join.table().keys(), inputs.getLast().names()) + formatOption("left_expiry", join.stream().expiry(), names); case PlanNode.Delay delay -> "Delay until=" + names.get(delay.startColumn());
 case PlanNode.SlidingAggregate aggregate -> "SlidingAggregate" + formatColumns("keys", aggregate.groupKeys(), names) + " calls=" + formatCalls(aggregate.getPanes(), names) + " expiry=" + names.get(aggregate.expiryColumn());
       case PlanNode.AdditiveJoin _ -> "AdditiveJoin";
       case PlanNode.TopCandidates candidates ->
@@ -212,7 +212,7 @@ case PlanNode.SlidingAggregate aggregate -> "SlidingAggregate" + formatColumns("
               IntStream.rangeClosed(1, values.types().size())
                   .mapToObj(number -> "column" + number)
                   .toList();
-          case Clock _ -> List.of("now"); case PlanNode.SlidingAggregate aggregate -> Lists.concatenate(Lists.mapList(aggregate.groupKeys(), names::get), formatCalls(aggregate.getPanes(), names));
+          case Clock _ -> List.of("now"); case PlanNode.PackedJoin _ -> Lists.concatenate(names, inputs.getLast().names()); case PlanNode.SlidingAggregate aggregate -> Lists.concatenate(Lists.mapList(aggregate.groupKeys(), names::get), formatCalls(aggregate.getPanes(), names));
           case Project project ->
               Lists.mapList(
                   project.expressions(), expression -> formatExpression(expression, names));

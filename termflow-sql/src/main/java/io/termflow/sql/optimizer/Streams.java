@@ -39,7 +39,10 @@ static boolean hasSlidingWindow(Aggregate aggregate) {
 return isStream(aggregate.input()) && usesNow(aggregate.input()) && aggregate.keys().stream().noneMatch(key -> key.column().type().kind() == TypeKind.TIMESTAMPTZ);
 }
 
-private static boolean usesNow(LogicalPlan plan) {
+static boolean readsOnlyKeyedTables(LogicalPlan plan) {
+return plan instanceof Scan scan ? scan.isKeyedTable() : !(plan instanceof LogicalPlan.Clock) && Plans.getInputs(plan).stream().allMatch(Streams::readsOnlyKeyedTables); }
+
+static boolean usesNow(LogicalPlan plan) {
 return Plans.getExpressions(plan).stream().anyMatch(Expressions::containsNow) || Plans.getInputs(plan).stream().anyMatch(Streams::usesNow);
 }
 }

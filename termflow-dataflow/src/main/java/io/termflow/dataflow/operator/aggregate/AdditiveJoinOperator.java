@@ -117,7 +117,7 @@ public final class AdditiveJoinOperator implements Operator {
   @Override
   public void runStep() {
     if (!leftChanges.isEmpty()) {
-      joinLeftChanges();
+      context.emitBatch(LookupJoins.joinChanges(leftChanges, join.left().keys(), right, walker));
     } else if (phase == Phase.FLUSH_LEFT) {
       flushGroups();
     } else if (phase == Phase.FLUSH_RIGHT) {
@@ -233,27 +233,6 @@ public final class AdditiveJoinOperator implements Operator {
     return zeroCount == 0
         ? List.of(totalRows)
         : List.of(totalRows, new Batch(count, zeros, zeroWeights).gather(positions, zeroCount));
-  }
-
-  private void joinLeftChanges() {
-    Batch changes = leftChanges.getFirst();
-    if (!walker.hasRows()) {
-      right.findChains(changes.selectColumns(join.left().keys()), walker.cursors);
-      walker.startChains(changes.rowCount());
-    }
-    int count = right.collectPairs(walker);
-    long[] weights = new long[count];
-    for (int index = 0; index < count; index++) {
-      weights[index] =
-          Math.multiplyExact(
-              changes.getWeight(walker.pairProbes[index]), right.getWeight(walker.pairRows[index]));
-    }
-    List<Vector> columns = new ArrayList<>(changes.gather(walker.pairProbes, count).columns());
-    columns.addAll(right.gatherRows(walker.pairRows, count).columns());
-    context.emitBatch(new Batch(count, columns, weights));
-    if (!walker.hasRows()) {
-      leftChanges.removeFirst();
-    }
   }
 
   private void joinRightChanges() {

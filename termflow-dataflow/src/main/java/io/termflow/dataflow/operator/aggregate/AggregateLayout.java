@@ -101,7 +101,19 @@ AggregateLayout(PlanNode.Aggregate node, boolean hasExactFloatSums) { this.hasEx
         : spec.setExpiryColumn(keyCount).setImmutableCount(keyCount + 1);
   }
 
-  /** Returns the partial states in {@code rows[0..count)}, with a constant column as a marker. */
+  /** Returns the specification of groups that expire with their latest row, and have pane lists. */
+TableSpec createSlidingSpec(int listCount) { return new TableSpec(types).setKeyCount(keyCount).setExpiryColumn(keyCount).setPartitionColumns(partitionColumns).setDerivedWordCount(listCount); }
+
+/** Stores the group of each of {@code keys} in {@code rows}, and keeps it until {@code seconds}. */
+void extendGroups(StateTable table, Batch keys, long[] seconds, int[] rows) {
+int insertedCount = table.findOrInsertRows(keys, rows);
+for (int index = 0; index < insertedCount; index++) { int position = table.getInsertedIndexes()[index]; table.setExpiry(rows[position], seconds[position]); }
+table.prefetchRows(rows, keys.rowCount());
+for (int position = 0; position < keys.rowCount(); position++) {
+if (seconds[position] > table.getWord(rows[position], keyCount)) { table.markUpdated(rows[position]); table.setWord(rows[position], keyCount, seconds[position]); }
+} }
+
+/** Returns the partial states in {@code rows[0..count)}, with a constant column as a marker. */
   Batch readStates(StateTable table, int[] rows, int count) {
     return Batches.appendColumn(table.gatherRows(types.size(), rows, count, null), new long[count]);
   }

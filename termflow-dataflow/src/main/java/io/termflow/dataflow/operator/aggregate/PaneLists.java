@@ -60,13 +60,16 @@ abstract void addRows(int[] groupRows, long[] seconds, Batch batch, boolean hasS
 /** Updates a group after its pane {@link #current} was removed from the list. */
 abstract void retractPane(int group);
 
+/** Returns false if the panes are ordered only within each chunk. */
+boolean isOrdered() { return true; }
+
 /** Links some restored chunks; returns true when all are linked. The arrays are scratch space. */
 final boolean finishRestore(int[] rows, int[] groupRows) {
 int count = table.scanRows(nextRestoredRow, rows);
 if (count > 0) {
 nextRestoredRow = rows[count - 1] + 1;
 groups.findRows(table.gatherRows(keyCount, rows, count, null), groupRows);
-for (int index = 0; index < count; index++) { linkChunk(groupRows[index], findChunk(groupRows[index], chunks.getFirstSecond(rows[index])), rows[index]); }
+for (int index = 0; index < count; index++) { linkChunk(groupRows[index], findChunk(groupRows[index], isOrdered() ? chunks.getFirstSecond(rows[index]) : StateTable.NEVER), rows[index]); }
 }
 return count == 0;
 }
@@ -123,18 +126,45 @@ return next >= 0;
 /** Replaces the panes from {@code startIndex} to the cursor, possibly none, by one. */
 final void replacePanes(int group, int startIndex) {
 if (cursorChunk < 0) {
-System.arraycopy(replacement, 0, panes[0], 0, replacement.length);
-storePanes(group, insertChunk(group, -1, replacement[0]), 0, 1, 0);
+startChunk(group, -1);
 return;
 }
 int end = chunks.getEnd(cursorChunk);
 boolean isLast = cursorIndex + 1 == end;
 if ((isLast || startIndex == cursorIndex) && chunks.tryWritePane(cursorChunk, startIndex, replacement, isLast ? startIndex + 1 : end)) { return; }
-int count = 0;
-for (int index = chunks.getStart(cursorChunk); index < startIndex; index++) { chunks.readPane(cursorChunk, index, panes[count++]); }
-System.arraycopy(replacement, 0, panes[count++], 0, replacement.length);
+int count = loadWithReplacement(cursorChunk, startIndex);
 for (int index = cursorIndex + 1; index < end; index++) { chunks.readPane(cursorChunk, index, panes[count++]); }
 storePanes(group, cursorChunk, 0, count, isLast ? count - 1 : count / 2);
+}
+
+/**
+ * Adds {@link #replacement} to a list that is not ordered, in constant time. Its last chunk takes the
+ * panes that arrive in order, and its first chunk the late ones.
+ */
+final void appendPane(int group) {
+int last = getLink(groups, group, endsWord, true);
+boolean isLate = last >= 0 && !followsPanes(last);
+int chunk = isLate ? getNextChunk(group, -1) : last;
+if (chunk >= 0 && (!isLate || followsPanes(chunk))) {
+int end = chunks.getEnd(chunk);
+if (chunks.tryWritePane(chunk, end, replacement, end + 1) || chunks.tryWritePanes(chunk, panes, 0, loadWithReplacement(chunk, end))) { return; }
+}
+startChunk(group, isLate ? -1 : last);
+}
+
+/** Loads the panes before {@code end} and then {@link #replacement}; returns their count. */
+private int loadWithReplacement(int chunk, int end) {
+int count = 0;
+for (int index = chunks.getStart(chunk); index < end; index++) { chunks.readPane(chunk, index, panes[count++]); }
+System.arraycopy(replacement, 0, panes[count], 0, replacement.length);
+return count + 1;
+}
+
+private boolean followsPanes(int chunk) { chunks.readPane(chunk, chunks.getEnd(chunk) - 1, current); return replacement[0] >= current[0]; }
+
+private void startChunk(int group, int previous) {
+System.arraycopy(replacement, 0, panes[0], 0, replacement.length);
+storePanes(group, insertChunk(group, previous, replacement[0]), 0, 1, 0);
 }
 
 final int getPreviousChunk(int chunk) { return getLink(table, chunk, linksWord, false); }
@@ -179,7 +209,8 @@ if (previous < 0) { setLink(groups, group, endsWord, false, next); } else { setL
 if (next < 0) { setLink(groups, group, endsWord, true, previous); } else { setLink(table, next, linksWord, false, previous); }
 }
 
-private int getNextChunk(int group, int chunk) { return chunk < 0 ? getLink(groups, group, endsWord, false) : getLink(table, chunk, linksWord, true); }
+/** Returns the first chunk for -1, and -1 for the last. */
+final int getNextChunk(int group, int chunk) { return chunk < 0 ? getLink(groups, group, endsWord, false) : getLink(table, chunk, linksWord, true); }
 
 private static int getLink(StateTable store, int row, int word, boolean isLater) { return (int) (store.getWord(row, word) >>> (isLater ? Integer.SIZE : 0)) - 1; }
 

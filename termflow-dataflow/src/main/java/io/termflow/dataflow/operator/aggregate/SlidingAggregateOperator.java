@@ -38,7 +38,7 @@ public SlidingAggregateOperator(OperatorContext context, PlanNode.SlidingAggrega
 PlanNode.Aggregate panes = node.getPanes();
 AggregateLayout layout = new AggregateLayout(new PlanNode.Aggregate(node.input(), node.groupKeys(), node.calls(), true, panes.expiry(), node.partitionKeys()), /* hasExactFloatSums= */ true);
 List<List<Integer>> callsByList = assignLists(node);
-super(context, node, new TableSpec(layout.types).setKeyCount(layout.keyCount).setExpiryColumn(layout.keyCount).setPartitionColumns(layout.partitionColumns).setDerivedWordCount(callsByList.size()), layout, ColumnLists.createRange(layout.keyCount));
+super(context, node, layout.createSlidingSpec(callsByList.size()), layout, ColumnLists.createRange(layout.keyCount));
 this.layout = layout;
 inputLayout = new AggregateLayout(panes);
 expiry = new ExpiryFilter(node.input(), new Expression.Column(layout.keyCount, DataType.TIMESTAMPTZ), context);
@@ -82,15 +82,7 @@ int columnCount = batch.columns().size();
 boolean hasStates = columnCount > inputLayout.types.size();
 Batch live = expiry.selectLiveRows(batch, ColumnLists.createRange(columnCount), timeMicros);
 long[] seconds = Accumulator.getWords(live, columnCount);
-int insertedCount = table.findOrInsertRows(Batches.selectFirstColumns(live, layout.keyCount), rows);
-for (int index = 0; index < insertedCount; index++) {
-int position = table.getInsertedIndexes()[index];
-table.setExpiry(rows[position], seconds[position]);
-}
-table.prefetchRows(rows, live.rowCount());
-for (int position = 0; position < live.rowCount(); position++) {
-if (seconds[position] > table.getWord(rows[position], layout.keyCount)) { table.markUpdated(rows[position]); table.setWord(rows[position], layout.keyCount, seconds[position]); }
-}
+layout.extendGroups(table, Batches.selectFirstColumns(live, layout.keyCount), seconds, rows);
 monotonicInputs.forEach((output, input) -> output.addValues(table, rows, live.rowCount(), live.getColumn(hasStates ? input.column : input.argument)));
 for (PaneLists lists : paneLists) { lists.prefetchChunks(rows, live.rowCount(), scratchRows); lists.addRows(rows, seconds, live, hasStates); }
 }

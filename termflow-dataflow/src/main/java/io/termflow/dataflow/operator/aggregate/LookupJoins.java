@@ -1,0 +1,37 @@
+package io.termflow.dataflow.operator.aggregate;
+
+import java.util.List;
+import io.termflow.core.batch.Batch;
+import io.termflow.dataflow.join.KeyedRows;
+import java.util.ArrayDeque;
+import io.termflow.dataflow.state.ChainWalker;
+import io.termflow.core.batch.Vector;
+import java.util.ArrayList;
+/** Joins rows that are not stored for the join with those that are. */
+final class LookupJoins {
+private LookupJoins() {}
+
+/**
+ * Returns some pairs of the first of {@code leftChanges} and the present {@code right} rows, and
+ * removes that batch when {@code walker} has visited all of its pairs.
+ */
+static Batch joinChanges(ArrayDeque<Batch> leftChanges, List<Integer> keys, KeyedRows right, ChainWalker walker) {
+    Batch changes = leftChanges.getFirst();
+    if (!walker.hasRows()) {
+      right.findChains(changes.selectColumns(keys), walker.cursors);
+      walker.startChains(changes.rowCount());
+    }
+    int count = right.collectPairs(walker);
+    long[] weights = new long[count];
+    for (int index = 0; index < count; index++) {
+      weights[index] =
+          Math.multiplyExact(
+              changes.getWeight(walker.pairProbes[index]), right.getWeight(walker.pairRows[index]));
+    }
+    List<Vector> columns = new ArrayList<>(changes.gather(walker.pairProbes, count).columns());
+    columns.addAll(right.gatherRows(walker.pairRows, count).columns());
+    
+    if (!walker.hasRows()) {
+      leftChanges.removeFirst();
+    }
+  return new Batch(count, columns, weights); } }
