@@ -54,7 +54,7 @@ final class PlanModel {
       case PlanNode.Aggregate aggregate -> evaluateAggregate(aggregate);
       case PlanNode.SlidingAggregate sliding -> evaluateAggregate(new PlanNode.Aggregate(sliding.input(), sliding.groupKeys(), sliding.calls(), true, sliding.getPanes().expiry(), sliding.partitionKeys()));
 case PlanNode.Delay delay -> evaluateNode(new PlanNode.TemporalFilter(delay.input(), new Expression.Column(delay.startColumn(), DataType.TIMESTAMPTZ), null, null));
-case PlanNode.TopN topN -> evaluateTopN(topN);
+case PlanNode.PackedJoin join -> evaluateJoin(join.stream(), join.table()); case PlanNode.TopN topN -> evaluateTopN(topN);
       default -> throw new IllegalArgumentException("the model lacks " + node);
     };
   }
@@ -187,4 +187,15 @@ if (position <= node.offset() || (node.limit() >= 0 && position > node.offset() 
     }
     return output;
   }
+
+private List<List<Value>> evaluateJoin(PlanNode.JoinInput stream, PlanNode.JoinInput table) {
+List<List<Value>> tableRows = evaluateNode(table.node());
+List<List<Value>> pairs = new ArrayList<>();
+for (List<Value> left : evaluateNode(new PlanNode.TemporalFilter(stream.node(), null, stream.expiry(), null))) {
+List<Value> key = ColumnLists.selectItems(left, stream.keys());
+for (List<Value> right : tableRows) {
+if (!key.contains(Value.NULL) && key.equals(ColumnLists.selectItems(right, table.keys()))) { pairs.add(Stream.concat(left.stream(), right.stream()).toList()); }
+} }
+return pairs;
+}
 }

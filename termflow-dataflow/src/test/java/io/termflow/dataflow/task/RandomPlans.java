@@ -1,5 +1,6 @@
 package io.termflow.dataflow.task;
 
+import java.util.stream.IntStream;
 import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.dataflow.plan.Ranking;
 import io.termflow.core.batch.Value;
@@ -43,7 +44,7 @@ final class RandomPlans {
           DataType.INTERVAL);
 
   private final Random random;
-  private final int keyCount;
+  private final int keyCount; private final int timeFactor;
 
   /** Properties of the output of the plan so far. */
   private PlanNode node = new PlanNode.Scan(0, TYPES);
@@ -51,7 +52,10 @@ final class RandomPlans {
   private boolean isAppendOnly;
   private @Nullable List<Integer> uniqueKey;
 
-  RandomPlans(Random random, boolean isSourceAppendOnly, int keyCount) {
+  RandomPlans(Random random, boolean isSourceAppendOnly, int keyCount) { this(random, isSourceAppendOnly, keyCount, 1); }
+
+/** A {@code timeFactor} above 1 spreads the times of the rows over that many more seconds. */
+RandomPlans(Random random, boolean isSourceAppendOnly, int keyCount, int timeFactor) { this.timeFactor = timeFactor;
     this.random = random;
     this.keyCount = keyCount;
     isAppendOnly = isSourceAppendOnly;
@@ -82,8 +86,8 @@ final class RandomPlans {
             Value.of(random.nextInt(keyCount)),
             Value.of("k".repeat(key % 11) + key),
             Value.of(bigints[random.nextInt(bigints.length)]),
-            Value.of(timeMicros + random.nextInt(-2, 9) * SECOND / 2),
-            Value.of(timeMicros + random.nextInt(-6, 6) * SECOND / 2),
+            Value.of(timeMicros + random.nextInt(-2, 9 * timeFactor) * SECOND / 2),
+            Value.of(timeMicros + random.nextInt(-6, 6 * timeFactor) * SECOND / 2),
             Value.of(Double.doubleToLongBits(random.nextInt(-40, 40) / 4.0)),
             Value.of(
                 Numerics.encode(
@@ -112,6 +116,7 @@ final class RandomPlans {
           createPlan(projection, null, null).sources(), projection, null, null, "UTC", true);
     }
     if (isAppendOnly && random.nextInt(5) == 0) { node = new PlanNode.Delay(node, pickTime().index(), null); }
+if (isAppendOnly && random.nextInt(4) == 0) { addPackedJoin(); }
 List<Integer> partitionKeys = List.of();
     for (int depth = random.nextInt(1, 4); depth > 0; depth--) {
       List<Integer> keys = pickColumns(random.nextInt(3), ValueOrder::isCanonical);
@@ -158,7 +163,17 @@ List<Integer> partitionKeys = List.of();
         .toList();
   }
 
-  private void addAggregate(PlanNode input, List<Integer> keys, List<Integer> partitionKeys) {
+  /** Joins the source with a table whose rows appear and disappear as time passes. */
+private void addPackedJoin() {
+List<Integer> keys = List.of(random.nextInt(2));
+List<Expression> columns = Stream.of(0, 1, 2, 3, 5).<Expression>map(column -> new Expression.Column(column, TYPES.get(column))).toList();
+Expression expiry = columns.get(3);
+PlanNode table = new PlanNode.TemporalFilter(new PlanNode.Values(IntStream.range(0, 12).mapToObj(second -> createRow(second * SECOND)).toList(), TYPES), new Expression.Column(4, DataType.TIMESTAMPTZ), expiry, List.of());
+node = new PlanNode.PackedJoin(new PlanNode.JoinInput(new PlanNode.Exchange(new PlanNode.Project(node, columns), keys), keys, expiry, keys, true), new PlanNode.JoinInput(new PlanNode.Exchange(table, keys), keys, null, keys));
+isAppendOnly = false;
+}
+
+private void addAggregate(PlanNode input, List<Integer> keys, List<Integer> partitionKeys) {
     List<DataType> types = input.getOutputTypes();
     List<AggregateCall> calls = new ArrayList<>();
     // Sums of unconstrained numerics can be equal with different scales, which makes ties
