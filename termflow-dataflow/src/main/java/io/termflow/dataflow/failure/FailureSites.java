@@ -66,7 +66,10 @@ public final class FailureSites {
     switch (node) {
       case PlanNode.TemporalFilter filter -> setExpiry(filter.input(), filter.expiry());
       case PlanNode.Aggregate aggregate -> setExpiry(aggregate.input(), aggregate.expiry());
-      case PlanNode.SlidingAggregate aggregate -> setExpiry(aggregate.input(), aggregate.getPanes().expiry()); case PlanNode.PackedJoin join -> setExpiry(join.stream().node(), join.stream().expiry()); case PlanNode.TopN topN -> setExpiry(topN.input(), topN.expiry());
+      case PlanNode.SlidingAggregate aggregate ->
+          setExpiry(aggregate.input(), aggregate.getPanes().expiry());
+      case PlanNode.PackedJoin join -> setExpiry(join.stream().node(), join.stream().expiry());
+      case PlanNode.TopN topN -> setExpiry(topN.input(), topN.expiry());
       case PlanNode.Window window -> setExpiry(window.input(), window.expiry());
       case PlanNode.Join join -> {
         setExpiry(join.left().node(), join.left().expiry());
@@ -91,7 +94,11 @@ public final class FailureSites {
           Expressions.collectColumns(expiry).length() <= function.input().getOutputTypes().size()
               ? expiry
               : null;
-      case PlanNode.Filter _, PlanNode.Exchange _, PlanNode.Union _, PlanNode.RankFilter _, PlanNode.Delay _ ->
+      case PlanNode.Filter _,
+          PlanNode.Exchange _,
+          PlanNode.Union _,
+          PlanNode.RankFilter _,
+          PlanNode.Delay _ ->
           expiry;
       default -> null;
     };

@@ -102,12 +102,15 @@ final class Casts {
       throw TermflowException.createUnsupported("numeric value " + value);
     }
     // A decimal of up to 15 digits that converts to the value is the result of rounding it.
-for (int scale = 0; !isReal && scale <= 9; scale += 3) {
-double factor = (double) Numerics.getPowerOfTen(scale);
-double unscaled = Math.rint(value * factor);
-if (Math.abs(unscaled) < 1e15 && unscaled / factor == value) { return BigDecimal.valueOf((long) unscaled, scale).stripTrailingZeros(); }
-}
-return new BigDecimal(value) .round(new MathContext(isReal ? 6 : 15, RoundingMode.HALF_EVEN))
+    for (int scale = 0; !isReal && scale <= 9; scale += 3) {
+      double factor = (double) Numerics.getPowerOfTen(scale);
+      double unscaled = Math.rint(value * factor);
+      if (Math.abs(unscaled) < 1e15 && unscaled / factor == value) {
+        return BigDecimal.valueOf((long) unscaled, scale).stripTrailingZeros();
+      }
+    }
+    return new BigDecimal(value)
+        .round(new MathContext(isReal ? 6 : 15, RoundingMode.HALF_EVEN))
         .stripTrailingZeros();
   }
 

@@ -1,7 +1,7 @@
 package io.termflow.dataflow.plan;
 
-import io.termflow.core.codec.Added;
 import io.termflow.core.batch.Value;
+import io.termflow.core.codec.Added;
 import io.termflow.core.codec.StoredName;
 import io.termflow.core.type.DataType;
 import java.util.ArrayList;
@@ -149,8 +149,9 @@ public sealed interface PlanNode {
    * @param limit -1 for no limit
    * @param hasRowNumber whether the position is appended as a bigint column
    * @param expiry only with an append-only input
- * @param ranking any but ROW_NUMBER only without an offset and a row number
- * @param isExpiryUnordered false only if no row expires before one that follows it in its group, so that all rows beyond the limit can be discarded
+   * @param ranking any but ROW_NUMBER only without an offset and a row number
+   * @param isExpiryUnordered false only if no row expires before one that follows it in its group,
+   *     so that all rows beyond the limit can be discarded
    */
   @StoredName("TopN")
   record TopN(
@@ -159,9 +160,36 @@ public sealed interface PlanNode {
       List<SortKey> order,
       long offset,
       long limit,
-      boolean hasRowNumber, boolean isInputAppendOnly, @Nullable Expression expiry, List<Integer> partitionKeys, @Added("ROW_NUMBER") Ranking ranking, @Added boolean isExpiryUnordered) implements Unary {
-public TopN(PlanNode input, List<Integer> groupKeys, List<SortKey> order, long offset, long limit, boolean hasRowNumber, boolean isInputAppendOnly, @Nullable Expression expiry, List<Integer> partitionKeys) { this(input, groupKeys, order, offset, limit, hasRowNumber, isInputAppendOnly, expiry, partitionKeys, Ranking.ROW_NUMBER, false); }
-
+      boolean hasRowNumber,
+      boolean isInputAppendOnly,
+      @Nullable Expression expiry,
+      List<Integer> partitionKeys,
+      @Added("ROW_NUMBER") Ranking ranking,
+      @Added boolean isExpiryUnordered)
+      implements Unary {
+    public TopN(
+        PlanNode input,
+        List<Integer> groupKeys,
+        List<SortKey> order,
+        long offset,
+        long limit,
+        boolean hasRowNumber,
+        boolean isInputAppendOnly,
+        @Nullable Expression expiry,
+        List<Integer> partitionKeys) {
+      this(
+          input,
+          groupKeys,
+          order,
+          offset,
+          limit,
+          hasRowNumber,
+          isInputAppendOnly,
+          expiry,
+          partitionKeys,
+          Ranking.ROW_NUMBER,
+          false);
+    }
 
     @Override
     public List<DataType> getOutputTypes() {
@@ -315,49 +343,76 @@ public TopN(PlanNode input, List<Integer> groupKeys, List<SortKey> order, long o
     }
   }
 
-/**
- * An {@link Aggregate} of an append-only input whose rows expire one by one. The arguments of sum,
- * min and max have LONG types.
- *
- * @param expiryColumn the timestamptz column with the expiry of a row, in whole seconds
- * @param monotonicCalls the indexes of those min and max calls whose best row expires last
- */
-@StoredName("SlidingAggregate")
-record SlidingAggregate(PlanNode input, List<Integer> groupKeys, List<AggregateCall> calls, int expiryColumn, List<Integer> monotonicCalls, List<Integer> partitionKeys) implements Unary {
-@Override public List<DataType> getOutputTypes() {
-List<DataType> types = new ArrayList<>(getPanes().getOutputTypes());
-types.remove(groupKeys.size());
-return types; }
+  /**
+   * An {@link Aggregate} of an append-only input whose rows expire one by one. The arguments of
+   * sum, min and max have LONG types.
+   *
+   * @param expiryColumn the timestamptz column with the expiry of a row, in whole seconds
+   * @param monotonicCalls the indexes of those min and max calls whose best row expires last
+   */
+  @StoredName("SlidingAggregate")
+  record SlidingAggregate(
+      PlanNode input,
+      List<Integer> groupKeys,
+      List<AggregateCall> calls,
+      int expiryColumn,
+      List<Integer> monotonicCalls,
+      List<Integer> partitionKeys)
+      implements Unary {
+    @Override
+    public List<DataType> getOutputTypes() {
+      List<DataType> types = new ArrayList<>(getPanes().getOutputTypes());
+      types.remove(groupKeys.size());
+      return types;
+    }
 
-/** Returns the aggregate of the rows that share a group and an expiry. */
-public Aggregate getPanes() {
-return new Aggregate(input, Stream.concat(groupKeys.stream(), Stream.of(expiryColumn)).toList(), calls, true, new Expression.Column(expiryColumn, DataType.TIMESTAMPTZ), partitionKeys); }
-}
+    /** Returns the aggregate of the rows that share a group and an expiry. */
+    public Aggregate getPanes() {
+      return new Aggregate(
+          input,
+          Stream.concat(groupKeys.stream(), Stream.of(expiryColumn)).toList(),
+          calls,
+          true,
+          new Expression.Column(expiryColumn, DataType.TIMESTAMPTZ),
+          partitionKeys);
+    }
+  }
 
-/**
- * Withholds each row of an append-only input until the time in its {@code startColumn}; for ever if
- * that is NULL.
- *
- * @param partitionKeys null if rows may be on any task
- */
-@StoredName("Delay")
-record Delay(PlanNode input, int startColumn, @Nullable List<Integer> partitionKeys) implements Unary {}
+  /**
+   * Withholds each row of an append-only input until the time in its {@code startColumn}; for ever
+   * if that is NULL.
+   *
+   * @param partitionKeys null if rows may be on any task
+   */
+  @StoredName("Delay")
+  record Delay(PlanNode input, int startColumn, @Nullable List<Integer> partitionKeys)
+      implements Unary {}
 
-/**
- * The inner join of an append-only, expiring {@code stream} with a {@code table} that has no expiry.
- * NULL keys match nothing. An epoch may add and retract a pair that belongs to no epoch.
- */
-@StoredName("PackedJoin")
-record PackedJoin(JoinInput stream, JoinInput table) implements PlanNode {
-public static final int MAX_PACKED_COLUMN_COUNT = 5;
+  /**
+   * The inner join of an append-only, expiring {@code stream} with a {@code table} that has no
+   * expiry. NULL keys match nothing. An epoch may add and retract a pair that belongs to no epoch.
+   */
+  @StoredName("PackedJoin")
+  record PackedJoin(JoinInput stream, JoinInput table) implements PlanNode {
+    public static final int MAX_PACKED_COLUMN_COUNT = 5;
 
-/** Returns the stream's columns that are stored per row; the others are stored per value. */
-public List<Integer> listPackedColumns() {
-List<DataType> types = stream.node().getOutputTypes();
-return IntStream.range(0, types.size()).filter(column -> types.get(column).isLong() && !stream.keys().contains(column)).boxed().toList(); }
+    /** Returns the stream's columns that are stored per row; the others are stored per value. */
+    public List<Integer> listPackedColumns() {
+      List<DataType> types = stream.node().getOutputTypes();
+      return IntStream.range(0, types.size())
+          .filter(column -> types.get(column).isLong() && !stream.keys().contains(column))
+          .boxed()
+          .toList();
+    }
 
-@Override public List<DataType> getOutputTypes() { return getInputs().stream().flatMap(input -> input.getOutputTypes().stream()).toList(); }
+    @Override
+    public List<DataType> getOutputTypes() {
+      return getInputs().stream().flatMap(input -> input.getOutputTypes().stream()).toList();
+    }
 
-@Override public List<PlanNode> getInputs() { return List.of(stream.node(), table.node()); }
-}
+    @Override
+    public List<PlanNode> getInputs() {
+      return List.of(stream.node(), table.node());
+    }
+  }
 }

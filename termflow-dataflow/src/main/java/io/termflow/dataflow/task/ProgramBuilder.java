@@ -1,8 +1,5 @@
 package io.termflow.dataflow.task;
 
-import io.termflow.dataflow.operator.aggregate.PackedJoinOperator;
-import io.termflow.dataflow.operator.aggregate.SlidingAggregateOperator;
-import io.termflow.dataflow.operator.DelayOperator;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.failure.FailureSites;
@@ -10,6 +7,7 @@ import io.termflow.dataflow.failure.FailureTable;
 import io.termflow.dataflow.join.JoinOperator;
 import io.termflow.dataflow.join.TableFunctionOperator;
 import io.termflow.dataflow.operator.ColumnLists;
+import io.termflow.dataflow.operator.DelayOperator;
 import io.termflow.dataflow.operator.Operator;
 import io.termflow.dataflow.operator.OperatorContext;
 import io.termflow.dataflow.operator.RowMerger;
@@ -18,6 +16,8 @@ import io.termflow.dataflow.operator.TableOperator;
 import io.termflow.dataflow.operator.TemporalFilterOperator;
 import io.termflow.dataflow.operator.aggregate.AdditiveJoinOperator;
 import io.termflow.dataflow.operator.aggregate.AggregateOperator;
+import io.termflow.dataflow.operator.aggregate.PackedJoinOperator;
+import io.termflow.dataflow.operator.aggregate.SlidingAggregateOperator;
 import io.termflow.dataflow.operator.topn.FirstRowOperator;
 import io.termflow.dataflow.operator.topn.RankFilterOperator;
 import io.termflow.dataflow.operator.topn.TopNOperator;
@@ -143,7 +143,8 @@ final class ProgramBuilder {
     PlanNode consumer =
         switch (node) {
           case PlanNode.TopCandidates candidates -> candidates.input();
-          case PlanNode.AdditiveJoin join -> join.getAggregate(); case PlanNode.SlidingAggregate aggregate -> aggregate.getPanes();
+          case PlanNode.AdditiveJoin join -> join.getAggregate();
+          case PlanNode.SlidingAggregate aggregate -> aggregate.getPanes();
           case PlanNode.Project project ->
               Objects.<PlanNode>requireNonNullElse(findGuard(project), node);
           default -> node;
@@ -156,8 +157,13 @@ final class ProgramBuilder {
     if (node instanceof PlanNode.AdditiveJoin join) {
       nodeInputs.add(buildNode(join.input().right().node(), null));
     } else if (node instanceof PlanNode.SlidingAggregate aggregate && reducedInput == null) {
-nodeInputs.set(0, addOperator(List.copyOf(nodeInputs), null, context -> AggregateOperator.createPreReduction(context, aggregate.getPanes())));
-} else if (node instanceof PlanNode.TableFunction function) {
+      nodeInputs.set(
+          0,
+          addOperator(
+              List.copyOf(nodeInputs),
+              null,
+              context -> AggregateOperator.createPreReduction(context, aggregate.getPanes())));
+    } else if (node instanceof PlanNode.TableFunction function) {
       nodeInputs.set(
           0,
           addOperator(
@@ -184,7 +190,10 @@ nodeInputs.set(0, addOperator(List.copyOf(nodeInputs), null, context -> Aggregat
           new AggregateOperator(
               context.withResultColumns(null), candidates.input(), candidates, isInputReduced);
       case PlanNode.AdditiveJoin join -> new AdditiveJoinOperator(context, join, isInputReduced);
-      case PlanNode.SlidingAggregate aggregate -> new SlidingAggregateOperator(context, aggregate); case PlanNode.Delay delay -> new DelayOperator(context, delay); case PlanNode.PackedJoin join -> new PackedJoinOperator(context, join); case PlanNode.RankFilter filter -> new RankFilterOperator(context, filter);
+      case PlanNode.SlidingAggregate aggregate -> new SlidingAggregateOperator(context, aggregate);
+      case PlanNode.Delay delay -> new DelayOperator(context, delay);
+      case PlanNode.PackedJoin join -> new PackedJoinOperator(context, join);
+      case PlanNode.RankFilter filter -> new RankFilterOperator(context, filter);
       case PlanNode.TopN topN ->
           FirstRowOperator.canExecute(topN)
               ? new FirstRowOperator(context, topN)
@@ -222,7 +231,8 @@ nodeInputs.set(0, addOperator(List.copyOf(nodeInputs), null, context -> Aggregat
       reduction = context -> FirstRowOperator.createPreReduction(context, topN);
     } else if (node instanceof PlanNode.TopN topN
         && topN.isInputAppendOnly()
-        && !topN.isExpiryUnordered() && topN.limit() >= 0
+        && !topN.isExpiryUnordered()
+        && topN.limit() >= 0
         && topN.groupKeys().isEmpty()) {
       reduction = context -> new TopNOperator(context, topN, true);
     } else {

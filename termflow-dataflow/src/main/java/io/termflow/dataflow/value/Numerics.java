@@ -224,18 +224,24 @@ public final class Numerics {
   }
 
   /** Returns the digits of {@code magnitude}, followed by a zero. */
-private static String formatDigits(BigInteger magnitude) {
-if (magnitude.bitLength() < Long.SIZE) { return magnitude.longValue() + "0"; }
-if (magnitude.bitLength() > 92) { return magnitude + "0"; }
-// Divides by 10^9 in two steps of 32 bits.
-long divisor = POWERS_OF_TEN[9];
-long high = magnitude.shiftRight(Integer.SIZE).longValue();
-long low = ((high % divisor) << Integer.SIZE) | Integer.toUnsignedLong(magnitude.intValue());
-return (((high / divisor) << Integer.SIZE) + low / divisor) + Long.toString(10 * (divisor + low % divisor)).substring(1);
-}
+  private static String formatDigits(BigInteger magnitude) {
+    if (magnitude.bitLength() < Long.SIZE) {
+      return magnitude.longValue() + "0";
+    }
+    if (magnitude.bitLength() > 92) {
+      return magnitude + "0";
+    }
+    // Divides by 10^9 in two steps of 32 bits.
+    long divisor = POWERS_OF_TEN[9];
+    long high = magnitude.shiftRight(Integer.SIZE).longValue();
+    long low = ((high % divisor) << Integer.SIZE) | Integer.toUnsignedLong(magnitude.intValue());
+    return (((high / divisor) << Integer.SIZE) + low / divisor)
+        + Long.toString(10 * (divisor + low % divisor)).substring(1);
+  }
 
-private static void encodeDigits(BigDecimal value, ByteWriter output) {
-    String digits = formatDigits(value.unscaledValue().abs()); int digitCount = digits.length() - 1;
+  private static void encodeDigits(BigDecimal value, ByteWriter output) {
+    String digits = formatDigits(value.unscaledValue().abs());
+    int digitCount = digits.length() - 1;
     while (digits.charAt(digitCount - 1) == '0') {
       digitCount--;
     }

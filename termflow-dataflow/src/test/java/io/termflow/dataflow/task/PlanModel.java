@@ -1,12 +1,12 @@
 package io.termflow.dataflow.task;
 
-import io.termflow.dataflow.plan.Ranking;
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.operator.ColumnLists;
 import io.termflow.dataflow.plan.AggregateCall;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.PlanNode;
+import io.termflow.dataflow.plan.Ranking;
 import io.termflow.dataflow.plan.SortKey;
 import io.termflow.dataflow.value.Interval;
 import io.termflow.dataflow.value.Intervals;
@@ -52,9 +52,24 @@ final class PlanModel {
               .filter(row -> hasStarted(row, filter.validFrom()))
               .toList();
       case PlanNode.Aggregate aggregate -> evaluateAggregate(aggregate);
-      case PlanNode.SlidingAggregate sliding -> evaluateAggregate(new PlanNode.Aggregate(sliding.input(), sliding.groupKeys(), sliding.calls(), true, sliding.getPanes().expiry(), sliding.partitionKeys()));
-case PlanNode.Delay delay -> evaluateNode(new PlanNode.TemporalFilter(delay.input(), new Expression.Column(delay.startColumn(), DataType.TIMESTAMPTZ), null, null));
-case PlanNode.PackedJoin join -> evaluateJoin(join.stream(), join.table()); case PlanNode.TopN topN -> evaluateTopN(topN);
+      case PlanNode.SlidingAggregate sliding ->
+          evaluateAggregate(
+              new PlanNode.Aggregate(
+                  sliding.input(),
+                  sliding.groupKeys(),
+                  sliding.calls(),
+                  true,
+                  sliding.getPanes().expiry(),
+                  sliding.partitionKeys()));
+      case PlanNode.Delay delay ->
+          evaluateNode(
+              new PlanNode.TemporalFilter(
+                  delay.input(),
+                  new Expression.Column(delay.startColumn(), DataType.TIMESTAMPTZ),
+                  null,
+                  null));
+      case PlanNode.PackedJoin join -> evaluateJoin(join.stream(), join.table());
+      case PlanNode.TopN topN -> evaluateTopN(topN);
       default -> throw new IllegalArgumentException("the model lacks " + node);
     };
   }
@@ -174,10 +189,18 @@ case PlanNode.PackedJoin join -> evaluateJoin(join.stream(), join.table()); case
     List<List<Value>> output = new ArrayList<>();
     for (List<List<Value>> group : groupRows(node, node.groupKeys(), node.expiry()).values()) {
       List<List<Value>> sorted = group.stream().sorted(createOrder(types, keys)).toList();
-long position = 0;
-for (int index = 0; index < sorted.size(); index++) {
-if (index == 0 || node.ranking() == Ranking.ROW_NUMBER || createOrder(types, node.order()).compare(sorted.get(index - 1), sorted.get(index)) != 0) { position = node.ranking() == Ranking.DENSE_RANK ? position + 1 : index + 1L; }
-if (position <= node.offset() || (node.limit() >= 0 && position > node.offset() + node.limit())) { continue; }
+      long position = 0;
+      for (int index = 0; index < sorted.size(); index++) {
+        if (index == 0
+            || node.ranking() == Ranking.ROW_NUMBER
+            || createOrder(types, node.order()).compare(sorted.get(index - 1), sorted.get(index))
+                != 0) {
+          position = node.ranking() == Ranking.DENSE_RANK ? position + 1 : index + 1L;
+        }
+        if (position <= node.offset()
+            || (node.limit() >= 0 && position > node.offset() + node.limit())) {
+          continue;
+        }
         List<Value> row = new ArrayList<>(sorted.get(index));
         if (node.hasRowNumber()) {
           row.add(Value.of(index + 1L));
@@ -188,14 +211,18 @@ if (position <= node.offset() || (node.limit() >= 0 && position > node.offset() 
     return output;
   }
 
-private List<List<Value>> evaluateJoin(PlanNode.JoinInput stream, PlanNode.JoinInput table) {
-List<List<Value>> tableRows = evaluateNode(table.node());
-List<List<Value>> pairs = new ArrayList<>();
-for (List<Value> left : evaluateNode(new PlanNode.TemporalFilter(stream.node(), null, stream.expiry(), null))) {
-List<Value> key = ColumnLists.selectItems(left, stream.keys());
-for (List<Value> right : tableRows) {
-if (!key.contains(Value.NULL) && key.equals(ColumnLists.selectItems(right, table.keys()))) { pairs.add(Stream.concat(left.stream(), right.stream()).toList()); }
-} }
-return pairs;
-}
+  private List<List<Value>> evaluateJoin(PlanNode.JoinInput stream, PlanNode.JoinInput table) {
+    List<List<Value>> tableRows = evaluateNode(table.node());
+    List<List<Value>> pairs = new ArrayList<>();
+    for (List<Value> left :
+        evaluateNode(new PlanNode.TemporalFilter(stream.node(), null, stream.expiry(), null))) {
+      List<Value> key = ColumnLists.selectItems(left, stream.keys());
+      for (List<Value> right : tableRows) {
+        if (!key.contains(Value.NULL) && key.equals(ColumnLists.selectItems(right, table.keys()))) {
+          pairs.add(Stream.concat(left.stream(), right.stream()).toList());
+        }
+      }
+    }
+    return pairs;
+  }
 }

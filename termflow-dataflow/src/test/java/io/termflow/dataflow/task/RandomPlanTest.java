@@ -52,9 +52,15 @@ class RandomPlanTest {
     }
   }
 
-  @Test void matchesModelWithLongWindowsOfFewGroups() { for (int seed = 0; seed < SEED_COUNT / 8; seed++) { new Scenario(seed, 60, 2, 8, PageSpace::createResidentSpace).runEpochs(40); } }
+  @Test
+  void matchesModelWithLongWindowsOfFewGroups() {
+    for (int seed = 0; seed < SEED_COUNT / 8; seed++) {
+      new Scenario(seed, 60, 2, 8, PageSpace::createResidentSpace).runEpochs(40);
+    }
+  }
 
-@Test void matchesModelWhileAllPagesAreSpilled() {
+  @Test
+  void matchesModelWhileAllPagesAreSpilled() {
     for (int seed = 0; seed < SEED_COUNT / 4; seed++) {
       BufferPool pool = new MemorySpillFile().createPool(0);
       new Scenario(seed, 60, 6, pool::createSpace).runEpochs(14);
@@ -87,9 +93,16 @@ class RandomPlanTest {
     private long timeMicros;
     private boolean hasOwnChain;
 
-    Scenario(int seed, int maxChangeCount, int keyCount, Supplier<PageSpace> spaceFactory) { this(seed, maxChangeCount, keyCount, 1, spaceFactory); }
+    Scenario(int seed, int maxChangeCount, int keyCount, Supplier<PageSpace> spaceFactory) {
+      this(seed, maxChangeCount, keyCount, 1, spaceFactory);
+    }
 
-Scenario(int seed, int maxChangeCount, int keyCount, int timeFactor, Supplier<PageSpace> spaceFactory) {
+    Scenario(
+        int seed,
+        int maxChangeCount,
+        int keyCount,
+        int timeFactor,
+        Supplier<PageSpace> spaceFactory) {
       this.seed = seed;
       this.maxChangeCount = maxChangeCount;
       random = new Random(Hashing.combineHash(1, seed));

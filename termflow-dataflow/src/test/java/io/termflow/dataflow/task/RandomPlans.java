@@ -1,8 +1,5 @@
 package io.termflow.dataflow.task;
 
-import java.util.stream.IntStream;
-import io.termflow.dataflow.plan.Expression.Column;
-import io.termflow.dataflow.plan.Ranking;
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.operator.ColumnLists;
@@ -10,6 +7,7 @@ import io.termflow.dataflow.plan.AggregateCall;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.PlanNode;
+import io.termflow.dataflow.plan.Ranking;
 import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.dataflow.plan.SortKey;
 import io.termflow.dataflow.state.RowStore;
@@ -24,6 +22,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +43,8 @@ final class RandomPlans {
           DataType.INTERVAL);
 
   private final Random random;
-  private final int keyCount; private final int timeFactor;
+  private final int keyCount;
+  private final int timeFactor;
 
   /** Properties of the output of the plan so far. */
   private PlanNode node = new PlanNode.Scan(0, TYPES);
@@ -52,10 +52,13 @@ final class RandomPlans {
   private boolean isAppendOnly;
   private @Nullable List<Integer> uniqueKey;
 
-  RandomPlans(Random random, boolean isSourceAppendOnly, int keyCount) { this(random, isSourceAppendOnly, keyCount, 1); }
+  RandomPlans(Random random, boolean isSourceAppendOnly, int keyCount) {
+    this(random, isSourceAppendOnly, keyCount, 1);
+  }
 
-/** A {@code timeFactor} above 1 spreads the times of the rows over that many more seconds. */
-RandomPlans(Random random, boolean isSourceAppendOnly, int keyCount, int timeFactor) { this.timeFactor = timeFactor;
+  /** A {@code timeFactor} above 1 spreads the times of the rows over that many more seconds. */
+  RandomPlans(Random random, boolean isSourceAppendOnly, int keyCount, int timeFactor) {
+    this.timeFactor = timeFactor;
     this.random = random;
     this.keyCount = keyCount;
     isAppendOnly = isSourceAppendOnly;
@@ -115,9 +118,13 @@ RandomPlans(Random random, boolean isSourceAppendOnly, int keyCount, int timeFac
       return new DataflowPlan(
           createPlan(projection, null, null).sources(), projection, null, null, "UTC", true);
     }
-    if (isAppendOnly && random.nextInt(5) == 0) { node = new PlanNode.Delay(node, pickTime().index(), null); }
-if (isAppendOnly && random.nextInt(4) == 0) { addPackedJoin(); }
-List<Integer> partitionKeys = List.of();
+    if (isAppendOnly && random.nextInt(5) == 0) {
+      node = new PlanNode.Delay(node, pickTime().index(), null);
+    }
+    if (isAppendOnly && random.nextInt(4) == 0) {
+      addPackedJoin();
+    }
+    List<Integer> partitionKeys = List.of();
     for (int depth = random.nextInt(1, 4); depth > 0; depth--) {
       List<Integer> keys = pickColumns(random.nextInt(3), ValueOrder::isCanonical);
       partitionKeys = keys.subList(0, random.nextInt(4) == 0 ? keys.size() / 2 : keys.size());
@@ -164,24 +171,42 @@ List<Integer> partitionKeys = List.of();
   }
 
   /** Joins the source with a table whose rows appear and disappear as time passes. */
-private void addPackedJoin() {
-List<Integer> keys = List.of(random.nextInt(2));
-List<Expression> columns = Stream.of(0, 1, 2, 3, 5).<Expression>map(column -> new Expression.Column(column, TYPES.get(column))).toList();
-Expression expiry = columns.get(3);
-PlanNode table = new PlanNode.TemporalFilter(new PlanNode.Values(IntStream.range(0, 12).mapToObj(second -> createRow(second * SECOND)).toList(), TYPES), new Expression.Column(4, DataType.TIMESTAMPTZ), expiry, List.of());
-node = new PlanNode.PackedJoin(new PlanNode.JoinInput(new PlanNode.Exchange(new PlanNode.Project(node, columns), keys), keys, expiry, keys, true), new PlanNode.JoinInput(new PlanNode.Exchange(table, keys), keys, null, keys));
-isAppendOnly = false;
-}
+  private void addPackedJoin() {
+    List<Integer> keys = List.of(random.nextInt(2));
+    List<Expression> columns =
+        Stream.of(0, 1, 2, 3, 5)
+            .<Expression>map(column -> new Expression.Column(column, TYPES.get(column)))
+            .toList();
+    Expression expiry = columns.get(3);
+    PlanNode table =
+        new PlanNode.TemporalFilter(
+            new PlanNode.Values(
+                IntStream.range(0, 12).mapToObj(second -> createRow(second * SECOND)).toList(),
+                TYPES),
+            new Expression.Column(4, DataType.TIMESTAMPTZ),
+            expiry,
+            List.of());
+    node =
+        new PlanNode.PackedJoin(
+            new PlanNode.JoinInput(
+                new PlanNode.Exchange(new PlanNode.Project(node, columns), keys),
+                keys,
+                expiry,
+                keys,
+                true),
+            new PlanNode.JoinInput(new PlanNode.Exchange(table, keys), keys, null, keys));
+    isAppendOnly = false;
+  }
 
-private void addAggregate(PlanNode input, List<Integer> keys, List<Integer> partitionKeys) {
+  private void addAggregate(PlanNode input, List<Integer> keys, List<Integer> partitionKeys) {
     List<DataType> types = input.getOutputTypes();
     List<AggregateCall> calls = new ArrayList<>();
     // Sums of unconstrained numerics can be equal with different scales, which makes ties
     // ambiguous.
     boolean canSumNumerics = random.nextBoolean();
     Expression.Column rowExpiry = isAppendOnly && random.nextBoolean() ? pickTime() : null;
-boolean isSliding = rowExpiry != null && !keys.contains(rowExpiry.index());
-for (int column : pickColumns(random.nextInt(5), type -> !isSliding || type.isLong())) {
+    boolean isSliding = rowExpiry != null && !keys.contains(rowExpiry.index());
+    for (int column : pickColumns(random.nextInt(5), type -> !isSliding || type.isLong())) {
       DataType type = types.get(column);
       AggregateCall.Kind kind = List.of(AggregateCall.Kind.values()).get(random.nextInt(4));
       DataType sumType =
@@ -215,8 +240,21 @@ for (int column : pickColumns(random.nextInt(5), type -> !isSliding || type.isLo
             .map(key -> new Expression.Column(key, DataType.TIMESTAMPTZ))
             .orElse(null);
     List<AggregateCall> distinctCalls = calls.stream().distinct().toList();
-int monotonicCall = isSliding ? distinctCalls.indexOf(new AggregateCall(AggregateCall.Kind.MAX, rowExpiry.index(), rowExpiry.type())) : -1;
-node = isSliding ? new PlanNode.SlidingAggregate(input, keys, distinctCalls, rowExpiry.index(), monotonicCall < 0 ? List.of() : List.of(monotonicCall), partitionKeys) : new PlanNode.Aggregate(input, keys, calls, isAppendOnly, expiry, partitionKeys);
+    int monotonicCall =
+        isSliding
+            ? distinctCalls.indexOf(
+                new AggregateCall(AggregateCall.Kind.MAX, rowExpiry.index(), rowExpiry.type()))
+            : -1;
+    node =
+        isSliding
+            ? new PlanNode.SlidingAggregate(
+                input,
+                keys,
+                distinctCalls,
+                rowExpiry.index(),
+                monotonicCall < 0 ? List.of() : List.of(monotonicCall),
+                partitionKeys)
+            : new PlanNode.Aggregate(input, keys, calls, isAppendOnly, expiry, partitionKeys);
     uniqueKey = ColumnLists.createRange(keys.size());
   }
 
@@ -224,9 +262,10 @@ node = isSliding ? new PlanNode.SlidingAggregate(input, keys, distinctCalls, row
     List<SortKey> order = new ArrayList<>(pickOrder(random.nextInt(3)));
     Expression.Column expiry = isAppendOnly && random.nextBoolean() ? pickTime() : null;
     boolean isExpiryUnordered = expiry != null && random.nextBoolean();
-Ranking ranking = List.of(Ranking.values()).get(Math.max(0, random.nextInt(-2, 3)));
-boolean keepsPeers = ranking != Ranking.ROW_NUMBER;
-if (expiry != null && !isExpiryUnordered) { order.addFirst(new SortKey(expiry.index(), true, true));
+    Ranking ranking = List.of(Ranking.values()).get(Math.max(0, random.nextInt(-2, 3)));
+    boolean keepsPeers = ranking != Ranking.ROW_NUMBER;
+    if (expiry != null && !isExpiryUnordered) {
+      order.addFirst(new SortKey(expiry.index(), true, true));
     }
     long limit = new long[] {-1, 0, 1, 1, 1, 2, 5, 40}[random.nextInt(8)];
     node =
@@ -234,7 +273,15 @@ if (expiry != null && !isExpiryUnordered) { order.addFirst(new SortKey(expiry.in
             input,
             keys,
             order,
-            !keepsPeers && random.nextInt(4) == 0 ? 2 : 0, limit, !keepsPeers && random.nextBoolean(), isAppendOnly, expiry, partitionKeys, ranking, isExpiryUnordered); uniqueKey = limit == 1 && !keepsPeers ? keys : uniqueKey;
+            !keepsPeers && random.nextInt(4) == 0 ? 2 : 0,
+            limit,
+            !keepsPeers && random.nextBoolean(),
+            isAppendOnly,
+            expiry,
+            partitionKeys,
+            ranking,
+            isExpiryUnordered);
+    uniqueKey = limit == 1 && !keepsPeers ? keys : uniqueKey;
   }
 
   private Expression.@Nullable Column pickTime() {

@@ -1,9 +1,9 @@
 package io.termflow.sql.logical;
 
-import io.termflow.dataflow.plan.Ranking;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.dataflow.plan.JoinKind;
+import io.termflow.dataflow.plan.Ranking;
 import io.termflow.protocol.model.Relation;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -36,7 +36,9 @@ public sealed interface LogicalPlan {
       List<Column> columns,
       List<Integer> notNullColumns,
       @Nullable List<Integer> uniqueKey,
-      boolean isAppendOnly, boolean isKeyedTable) implements LogicalPlan {
+      boolean isAppendOnly,
+      boolean isKeyedTable)
+      implements LogicalPlan {
     public static Scan create(Relation relation, ColumnAllocator allocator) {
       List<Column> columns =
           relation.getColumnTypes().stream().map(allocator::createColumn).toList();
@@ -54,7 +56,13 @@ public sealed interface LogicalPlan {
           };
       boolean isAppendOnly = relation instanceof Relation.Table && uniqueKey == null;
       return new Scan(
-          relation.id(), relation.name(), columns, notNullColumns, uniqueKey, isAppendOnly, relation instanceof Relation.Table && !isAppendOnly);
+          relation.id(),
+          relation.name(),
+          columns,
+          notNullColumns,
+          uniqueKey,
+          isAppendOnly,
+          relation instanceof Relation.Table && !isAppendOnly);
     }
 
     @Override
@@ -249,9 +257,18 @@ public sealed interface LogicalPlan {
       List<OrderKey> order,
       long offset,
       long limit,
-      @Nullable Column rowNumber, Ranking ranking) implements LogicalPlan {
-public TopN(LogicalPlan input, List<Expression> keys, List<OrderKey> order, long offset, long limit, @Nullable Column rowNumber) { this(input, keys, order, offset, limit, rowNumber, Ranking.ROW_NUMBER); }
-
+      @Nullable Column rowNumber,
+      Ranking ranking)
+      implements LogicalPlan {
+    public TopN(
+        LogicalPlan input,
+        List<Expression> keys,
+        List<OrderKey> order,
+        long offset,
+        long limit,
+        @Nullable Column rowNumber) {
+      this(input, keys, order, offset, limit, rowNumber, Ranking.ROW_NUMBER);
+    }
 
     /**
      * Returns an optimization fence: no outer expression fails on a row that {@code input}

@@ -1,6 +1,5 @@
 package io.termflow.sql.optimizer;
 
-import io.termflow.dataflow.value.ValueOrder;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.type.DataType;
@@ -8,6 +7,7 @@ import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.dataflow.plan.JoinKind;
+import io.termflow.dataflow.value.ValueOrder;
 import io.termflow.sql.logical.AggregateFunction;
 import io.termflow.sql.logical.AggregateSignatures;
 import io.termflow.sql.logical.Assignment;
@@ -63,7 +63,13 @@ final class AggregateNormalizer {
         Objects.requireNonNullElse(branches.remove(Branch.PLAIN), List.of());
     // The plain functions share the first DISTINCT branch, so the usual query reads its input once.
     // In a sliding window they would then keep their panes for each distinct value.
-Branch first = !plain.isEmpty() && Streams.hasSlidingWindow(aggregate) ? Branch.PLAIN : branches.keySet().stream().filter(Branch::isMergeable).findFirst().orElse(Branch.PLAIN);
+    Branch first =
+        !plain.isEmpty() && Streams.hasSlidingWindow(aggregate)
+            ? Branch.PLAIN
+            : branches.keySet().stream()
+                .filter(Branch::isMergeable)
+                .findFirst()
+                .orElse(Branch.PLAIN);
     List<AggregateFunction> firstFunctions =
         Objects.requireNonNullElse(branches.remove(first), List.of());
     LogicalPlan input =
@@ -115,15 +121,17 @@ Branch first = !plain.isEmpty() && Streams.hasSlidingWindow(aggregate) ? Branch.
     return function.isDistinct() && function.name().equals("count");
   }
 
-  /**
-   * Marks the values of the unfiltered branch that have a matching row, and counts those.
-   */
+  /** Marks the values of the unfiltered branch that have a matching row, and counts those. */
   private Expression addFilteredDistinctCount(AggregateFunction function) {
     AggregateFunction matches =
         new AggregateFunction(
-            context.createColumn(DataType.BOOLEAN), "max", AggregateReducer.applyFilter(List.of(Expressions.createIsNotNull(function.arguments().getFirst())), function.filter()));
+            context.createColumn(DataType.BOOLEAN),
+            "max",
+            AggregateReducer.applyFilter(
+                List.of(Expressions.createIsNotNull(function.arguments().getFirst())),
+                function.filter()));
     matchMarks.computeIfAbsent(function.arguments(), _ -> new ArrayList<>()).add(matches);
-    
+
     return addCall(
         "count",
         AggregateReducer.applyFilter(List.of(), matches.column()),
@@ -132,16 +140,26 @@ Branch first = !plain.isEmpty() && Streams.hasSlidingWindow(aggregate) ? Branch.
         List.of());
   }
 
-private Expression reduceFunction(AggregateFunction function, Aggregate aggregate, BitSet notNullIds) {
-List<Expression> arguments = AggregateReducer.addRowMarker(function.name(), function.arguments());
+  private Expression reduceFunction(
+      AggregateFunction function, Aggregate aggregate, BitSet notNullIds) {
+    List<Expression> arguments =
+        AggregateReducer.addRowMarker(function.name(), function.arguments());
     List<OrderKey> order = function.order();
     if (AggregateSignatures.isOrderedSetAggregate(function.name())) {
       arguments = Lists.concatenate(List.of(order.getFirst().expression()), arguments);
     }
     List<Expression> filtered = AggregateReducer.applyFilter(arguments, function.filter());
     // An extreme ignores duplicates, so it reads the distinct values if they are computed anyway.
-boolean isDistinct = Set.of("min", "max", "bool_and", "bool_or", "every").contains(function.name())
-? ValueOrder.isCanonical(function.column().type()) && aggregate.functions().stream().anyMatch(other -> isDistinctCount(other) && other.filter() == null && other.arguments().equals(filtered)) : function.isDistinct();
+    boolean isDistinct =
+        Set.of("min", "max", "bool_and", "bool_or", "every").contains(function.name())
+            ? ValueOrder.isCanonical(function.column().type())
+                && aggregate.functions().stream()
+                    .anyMatch(
+                        other ->
+                            isDistinctCount(other)
+                                && other.filter() == null
+                                && other.arguments().equals(filtered))
+            : function.isDistinct();
     List<Expression> distinctArguments = isDistinct ? filtered : List.of();
     // DISTINCT requires each order key to be an argument, and the key must stay one.
     List<OrderKey> filteredOrder =

@@ -9,9 +9,7 @@ import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.value.ValueOrder;
 import io.termflow.sql.logical.AggregateFunction;
 import io.termflow.sql.logical.Assignment;
-import io.termflow.sql.logical.LogicalPlan;
 import io.termflow.sql.logical.LogicalPlan.Aggregate;
-import io.termflow.sql.logical.OrderKey;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -22,7 +20,8 @@ import java.util.stream.IntStream;
 
 /**
  * Plans count, sum, min and max. If the input's expiry is a function of the keys, groups expire as
- * a whole. Otherwise a stream gets a sliding aggregate, and any other input is first reduced to one-second panes, which expire as a whole.
+ * a whole. Otherwise a stream gets a sliding aggregate, and any other input is first reduced to
+ * one-second panes, which expire as a whole.
  */
 final class AggregatePlanner {
   private final PlannerContext context;
@@ -64,7 +63,9 @@ final class AggregatePlanner {
     Layout keyLayout = new Layout();
     keyLayout.addKeys(input, Assignment.getExpressions(keys));
     Expression expiry = input.expiry();
-    if (expiry == null || (!keys.isEmpty() && keyLayout.expressByColumns(expiry) != null) || (input.isAppendOnly() && functions.stream().allMatch(AggregatePlanner::canSlide))) {
+    if (expiry == null
+        || (!keys.isEmpty() && keyLayout.expressByColumns(expiry) != null)
+        || (input.isAppendOnly() && functions.stream().allMatch(AggregatePlanner::canSlide))) {
       return createAggregate(input, keys, functions, keys.size());
     }
     Column pane = context.createColumn(DataType.TIMESTAMPTZ);
@@ -72,7 +73,7 @@ final class AggregatePlanner {
     Map<Integer, Expression> definitions = new TreeMap<>(input.definitions());
     definitions.put(pane.index(), paneExpiry);
     Dataflow panedInput = input.withDefinitions(definitions).withExpiry(paneExpiry);
-    
+
     PartialAggregation levels = PartialAggregation.split(functions, context);
     Dataflow panes =
         createAggregate(
@@ -97,12 +98,22 @@ final class AggregatePlanner {
     return merged.withDefinitions(results);
   }
 
-private static boolean canSlide(AggregateFunction function) { return function.name().equals("count") || function.arguments().getFirst().type().isLong(); }
+  private static boolean canSlide(AggregateFunction function) {
+    return function.name().equals("count") || function.arguments().getFirst().type().isLong();
+  }
 
-/** Returns the indexes of the max calls whose argument determines the order of expiry. */
-private static List<Integer> findMonotonicCalls(List<AggregateCall> calls, Layout layout, Expression expiry) {
-return IntStream.range(0, calls.size()).filter(index -> calls.get(index).kind() == AggregateCall.Kind.MAX && TemporalBounds.isMonotonic(expiry, layout.getExpressions().get(calls.get(index).argumentColumn()))).boxed().toList();
-}
+  /** Returns the indexes of the max calls whose argument determines the order of expiry. */
+  private static List<Integer> findMonotonicCalls(
+      List<AggregateCall> calls, Layout layout, Expression expiry) {
+    return IntStream.range(0, calls.size())
+        .filter(
+            index ->
+                calls.get(index).kind() == AggregateCall.Kind.MAX
+                    && TemporalBounds.isMonotonic(
+                        expiry, layout.getExpressions().get(calls.get(index).argumentColumn())))
+        .boxed()
+        .toList();
+  }
 
   /** Distributes the rows by some of the first {@code partitionKeyCount} keys. */
   private Dataflow createAggregate(
@@ -114,7 +125,8 @@ return IntStream.range(0, calls.size()).filter(index -> calls.get(index).kind() 
     List<Integer> keyPositions = layout.addKeys(source, Assignment.getExpressions(keys));
     // The keys are the first columns of both the input and the output.
     List<Integer> groupKeys = keyPositions.stream().distinct().toList();
-    Expression expiry = source.expiry() == null || keys.isEmpty() ? null : layout.expressByColumns(source.expiry());
+    Expression expiry =
+        source.expiry() == null || keys.isEmpty() ? null : layout.expressByColumns(source.expiry());
     Map<Integer, Expression> definitions = new TreeMap<>();
     for (int index = 0; index < keys.size(); index++) {
       Column column = keys.get(index).column();
@@ -138,9 +150,12 @@ return IntStream.range(0, calls.size()).filter(index -> calls.get(index).kind() 
           function.column().index(),
           new Column(groupKeys.size() + calls.indexOf(call), call.type()));
     }
-    Expression rowExpiry = source.expiry() == null || expiry != null ? null : TemporalBounds.roundUpToSecond(source.expiry());
-int expiryColumn = rowExpiry == null ? -1 : layout.addColumn(rowExpiry);
-Dataflow input = source.materializeColumns(layout, new BitSet());
+    Expression rowExpiry =
+        source.expiry() == null || expiry != null
+            ? null
+            : TemporalBounds.roundUpToSecond(source.expiry());
+    int expiryColumn = rowExpiry == null ? -1 : layout.addColumn(rowExpiry);
+    Dataflow input = source.materializeColumns(layout, new BitSet());
     if (!input.isAppendOnly()) {
       input = input.withNode(AdditiveJoins.markJoin(input.node(), groupKeys, calls));
     }
@@ -157,14 +172,24 @@ Dataflow input = source.materializeColumns(layout, new BitSet());
             joinKeys.isEmpty() || input.findPartitioning(partitionKeys) != null
                 ? partitionKeys
                 : joinKeys);
-    PlanNode node = rowExpiry != null ? new PlanNode.SlidingAggregate(input.node(), groupKeys, calls, expiryColumn, findMonotonicCalls(calls, layout, rowExpiry), input.partitionings().getFirst()) : new PlanNode.Aggregate(
-            input.node(),
-            groupKeys,
-            calls,
-            input.isAppendOnly(),
-            expiry,
-            input.partitionings().getFirst());
-    boolean isAppendOnly = isOneOff || (input.isAppendOnly() && calls.isEmpty() && source.expiry() == null);
+    PlanNode node =
+        rowExpiry != null
+            ? new PlanNode.SlidingAggregate(
+                input.node(),
+                groupKeys,
+                calls,
+                expiryColumn,
+                findMonotonicCalls(calls, layout, rowExpiry),
+                input.partitionings().getFirst())
+            : new PlanNode.Aggregate(
+                input.node(),
+                groupKeys,
+                calls,
+                input.isAppendOnly(),
+                expiry,
+                input.partitionings().getFirst());
+    boolean isAppendOnly =
+        isOneOff || (input.isAppendOnly() && calls.isEmpty() && source.expiry() == null);
     return new Dataflow(
         node,
         definitions,

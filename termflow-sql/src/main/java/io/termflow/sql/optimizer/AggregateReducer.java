@@ -1,6 +1,5 @@
 package io.termflow.sql.optimizer;
 
-import java.util.function.UnaryOperator;
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
@@ -9,6 +8,7 @@ import io.termflow.dataflow.plan.Expression;
 import io.termflow.sql.logical.AggregateSignatures;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Expresses aggregates through count, sum, min and max, where that is possible. */
@@ -206,8 +206,12 @@ final class AggregateReducer {
   /** Returns n * sum(x * y) - sum(x) * sum(y), which numeric arithmetic computes exactly. */
   private Expression addCoMoment(Expression count, Expression x, Expression y) {
     // The square of an integer fits a bigint, which is far cheaper to add up than a wide numeric.
-UnaryOperator<Expression> widen = value -> value.type().kind() == TypeKind.INTEGER ? Expressions.createCast(value, DataType.BIGINT) : toNumeric(value);
-Expression products = addSum(createProduct(widen.apply(x), widen.apply(y)));
+    UnaryOperator<Expression> widen =
+        value ->
+            value.type().kind() == TypeKind.INTEGER
+                ? Expressions.createCast(value, DataType.BIGINT)
+                : toNumeric(value);
+    Expression products = addSum(createProduct(widen.apply(x), widen.apply(y)));
     return context.createCall(
         "-",
         createProduct(count, products),

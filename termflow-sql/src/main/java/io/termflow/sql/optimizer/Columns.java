@@ -102,7 +102,7 @@ final class Columns {
   }
 
   /** Returns whether {@code expression} is NULL when all columns in {@code ids} are. */
-static boolean propagatesNulls(Expression expression, BitSet ids) {
+  static boolean propagatesNulls(Expression expression, BitSet ids) {
     return switch (expression) {
       case Column column -> ids.get(column.index());
       case Call call when call.name().equals(Expressions.IN) ->

@@ -195,16 +195,24 @@ record Dataflow(
         input.partitionings);
   }
 
-/**
- * Withholds the rows of an append-only dataflow until {@code validFrom}. The result is append-only
- * too, and its expiry stays pending. Only {@code keptIds} stay defined.
- */
-Dataflow delayRows(Expression validFrom, BitSet keptIds) {
-Layout layout = new Layout();
-int startColumn = layout.addColumn(validFrom);
-Map<Integer, Expression> kept = addColumns(layout, keptIds, true);
-Dataflow input = materializeColumns(layout, new BitSet());
-List<List<Integer>> keptPartitionings = input.partitionings.stream().limit(1).toList();
-return new Dataflow(new PlanNode.Delay(input.node, startColumn, keptPartitionings.isEmpty() ? null : keptPartitionings.getFirst()), kept, input.expiry, true, keptPartitionings);
-}
+  /**
+   * Withholds the rows of an append-only dataflow until {@code validFrom}. The result is
+   * append-only too, and its expiry stays pending. Only {@code keptIds} stay defined.
+   */
+  Dataflow delayRows(Expression validFrom, BitSet keptIds) {
+    Layout layout = new Layout();
+    int startColumn = layout.addColumn(validFrom);
+    Map<Integer, Expression> kept = addColumns(layout, keptIds, true);
+    Dataflow input = materializeColumns(layout, new BitSet());
+    List<List<Integer>> keptPartitionings = input.partitionings.stream().limit(1).toList();
+    return new Dataflow(
+        new PlanNode.Delay(
+            input.node,
+            startColumn,
+            keptPartitionings.isEmpty() ? null : keptPartitionings.getFirst()),
+        kept,
+        input.expiry,
+        true,
+        keptPartitionings);
+  }
 }

@@ -8,7 +8,6 @@ import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.dataflow.plan.JoinKind;
 import io.termflow.dataflow.value.ValueOrder;
-import io.termflow.sql.logical.AggregateFunction;
 import io.termflow.sql.logical.Assignment;
 import io.termflow.sql.logical.LogicalPlan;
 import io.termflow.sql.logical.LogicalPlan.Aggregate;
@@ -143,8 +142,7 @@ final class DomainPushdown {
   }
 
   private LogicalPlan padGroups(Bound outer, Bound grouped, Aggregate aggregate) {
-    List<Column> counts =
-        PartialAggregation.listCounts(aggregate.functions());
+    List<Column> counts = PartialAggregation.listCounts(aggregate.functions());
     return PartialAggregation.replaceNullCounts(
         new Join(
             JoinKind.LEFT,

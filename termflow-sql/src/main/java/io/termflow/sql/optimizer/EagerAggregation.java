@@ -1,7 +1,5 @@
 package io.termflow.sql.optimizer;
 
-import io.termflow.sql.logical.LogicalPlan.Filter;
-import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.JoinKind;
@@ -9,14 +7,10 @@ import io.termflow.sql.logical.AggregateFunction;
 import io.termflow.sql.logical.Assignment;
 import io.termflow.sql.logical.LogicalPlan;
 import io.termflow.sql.logical.LogicalPlan.Aggregate;
+import io.termflow.sql.logical.LogicalPlan.Filter;
 import io.termflow.sql.logical.LogicalPlan.Join;
 import io.termflow.sql.logical.LogicalPlan.Project;
-import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,28 +46,62 @@ final class EagerAggregation {
           ? pushAggregate(inlined)
           : null;
     }
-Filter filter = aggregate.input() instanceof Filter node ? node : new Filter(aggregate.input(), Expressions.TRUE);
-if (!(filter.input() instanceof Join join)) { return null; }
-LogicalPlan plan = pushToInput(aggregate, filter.predicate(), join, true);
-return plan != null || !join.kind().hasRightColumns() ? plan : pushToInput(aggregate, filter.predicate(), join, false);
-}
+    Filter filter =
+        aggregate.input() instanceof Filter node
+            ? node
+            : new Filter(aggregate.input(), Expressions.TRUE);
+    if (!(filter.input() instanceof Join join)) {
+      return null;
+    }
+    LogicalPlan plan = pushToInput(aggregate, filter.predicate(), join, true);
+    return plan != null || !join.kind().hasRightColumns()
+        ? plan
+        : pushToInput(aggregate, filter.predicate(), join, false);
+  }
 
-private @Nullable LogicalPlan pushToInput(Aggregate aggregate, Expression predicate, Join join, boolean isLeft) {
-LogicalPlan other = isLeft ? join.right() : join.left();
-if (join.kind().hasRightColumns() && !PlanProperties.hasAtMostOneMatch(other, join.condition())) { return null; }
-LogicalPlan input = isLeft ? join.left() : join.right();
-// Packed rows cost less than sliding groups for each operand; see journal/small-state-rules.md.
-boolean canPackRows = join.kind() == JoinKind.INNER && Streams.isStream(input) && Streams.usesNow(input) && Streams.readsOnlyKeyedTables(other);
-LowerAggregate lower = new LowerAggregate(context, input, isLeft ? join.kind().isRightPreserved() : join.kind().isLeftPreserved(), Streams.hasRowPerEvent(input) && !canPackRows);
-List<Assignment> keys = Lists.mapList(aggregate.keys(), key -> new Assignment(key.column(), lower.rewriteGroupKey(key.expression())));
-List<Expression> condition = Lists.mapList(Expressions.splitConjuncts(join.condition()), lower::rewriteJoinConjunct);
-Expression upperPredicate = lower.rewriteExpression(predicate);
-List<AggregateFunction> functions = Lists.mapList(aggregate.functions(), lower::rewriteFunction);
-if (!lower.reducesRows()) { return null; }
-LogicalPlan groups = optimizePlan(lower.createPlan());
-LogicalPlan otherRows = optimizePlan(other);
-Join upperJoin = new Join(join.kind(), isLeft ? groups : otherRows, isLeft ? otherRows : groups, Expressions.joinConjuncts(condition), join.markColumn());
-return PartialAggregation.replaceNullCounts(new Aggregate(Plans.addFilter(upperJoin, List.of(upperPredicate)), keys, functions),
-keys.isEmpty() ? PartialAggregation.listCounts(aggregate.functions()) : List.of());
-}
+  private @Nullable LogicalPlan pushToInput(
+      Aggregate aggregate, Expression predicate, Join join, boolean isLeft) {
+    LogicalPlan other = isLeft ? join.right() : join.left();
+    if (join.kind().hasRightColumns()
+        && !PlanProperties.hasAtMostOneMatch(other, join.condition())) {
+      return null;
+    }
+    LogicalPlan input = isLeft ? join.left() : join.right();
+    // Packed rows cost less than sliding groups for each operand; see journal/small-state-rules.md.
+    boolean canPackRows =
+        join.kind() == JoinKind.INNER
+            && Streams.isStream(input)
+            && Streams.usesNow(input)
+            && Streams.readsOnlyKeyedTables(other);
+    LowerAggregate lower =
+        new LowerAggregate(
+            context,
+            input,
+            isLeft ? join.kind().isRightPreserved() : join.kind().isLeftPreserved(),
+            Streams.hasRowPerEvent(input) && !canPackRows);
+    List<Assignment> keys =
+        Lists.mapList(
+            aggregate.keys(),
+            key -> new Assignment(key.column(), lower.rewriteGroupKey(key.expression())));
+    List<Expression> condition =
+        Lists.mapList(Expressions.splitConjuncts(join.condition()), lower::rewriteJoinConjunct);
+    Expression upperPredicate = lower.rewriteExpression(predicate);
+    List<AggregateFunction> functions =
+        Lists.mapList(aggregate.functions(), lower::rewriteFunction);
+    if (!lower.reducesRows()) {
+      return null;
+    }
+    LogicalPlan groups = optimizePlan(lower.createPlan());
+    LogicalPlan otherRows = optimizePlan(other);
+    Join upperJoin =
+        new Join(
+            join.kind(),
+            isLeft ? groups : otherRows,
+            isLeft ? otherRows : groups,
+            Expressions.joinConjuncts(condition),
+            join.markColumn());
+    return PartialAggregation.replaceNullCounts(
+        new Aggregate(Plans.addFilter(upperJoin, List.of(upperPredicate)), keys, functions),
+        keys.isEmpty() ? PartialAggregation.listCounts(aggregate.functions()) : List.of());
+  }
 }

@@ -1,45 +1,80 @@
 package io.termflow.sql.optimizer;
 
-import io.termflow.sql.logical.LogicalPlan.Join;
-import java.util.BitSet;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
-import java.util.List;
-import java.util.ArrayList;
 import io.termflow.sql.logical.LogicalPlan;
+import io.termflow.sql.logical.LogicalPlan.Join;
 import io.termflow.sql.logical.LogicalPlan.Project;
 import io.termflow.sql.logical.LogicalPlan.TopN;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
 /**
  * Repeats a top-N below the join of a stream with a table. Events with the same join key match the
  * same rows, so only the first of them can be among the first results.
  */
 final class EagerTopN {
-private EagerTopN() {}
+  private EagerTopN() {}
 
-static LogicalPlan optimizePlan(LogicalPlan plan) {
-return Plans.rewriteNodes(plan, node -> node instanceof TopN topN && topN.limit() > 0 ? Plans.mapInputs(topN, input -> limitBelow(input, topN)) : node);
-}
+  static LogicalPlan optimizePlan(LogicalPlan plan) {
+    return Plans.rewriteNodes(
+        plan,
+        node ->
+            node instanceof TopN topN && topN.limit() > 0
+                ? Plans.mapInputs(topN, input -> limitBelow(input, topN))
+                : node);
+  }
 
-/** Returns {@code plan} without some rows that {@code topN}, which reads its columns, discards. */
-private static LogicalPlan limitBelow(LogicalPlan plan, TopN topN) {
-if (plan instanceof Project project) {
-TopN inlined = (TopN) Plans.mapExpressions(topN, Columns.createInliner(project.assignments()));
-return Plans.getExpressions(inlined).stream().anyMatch(key -> Columns.countNodes(key) > Columns.MAX_INLINED_NODE_COUNT) ? plan : Plans.mapInputs(project, input -> limitBelow(input, inlined));
-}
-if (!(plan instanceof Join join) || join.kind().isRightPreserved() || Streams.hasRowPerEvent(join.left()) == Streams.hasRowPerEvent(join.right())) { return plan; }
-return new Join(join.kind(), limitInput(join.left(), join, topN), join.kind().hasRightColumns() ? limitInput(join.right(), join, topN) : join.right(), join.condition(), join.markColumn());
-}
+  /**
+   * Returns {@code plan} without some rows that {@code topN}, which reads its columns, discards.
+   */
+  private static LogicalPlan limitBelow(LogicalPlan plan, TopN topN) {
+    if (plan instanceof Project project) {
+      TopN inlined =
+          (TopN) Plans.mapExpressions(topN, Columns.createInliner(project.assignments()));
+      return Plans.getExpressions(inlined).stream()
+              .anyMatch(key -> Columns.countNodes(key) > Columns.MAX_INLINED_NODE_COUNT)
+          ? plan
+          : Plans.mapInputs(project, input -> limitBelow(input, inlined));
+    }
+    if (!(plan instanceof Join join)
+        || join.kind().isRightPreserved()
+        || Streams.hasRowPerEvent(join.left()) == Streams.hasRowPerEvent(join.right())) {
+      return plan;
+    }
+    return new Join(
+        join.kind(),
+        limitInput(join.left(), join, topN),
+        join.kind().hasRightColumns() ? limitInput(join.right(), join, topN) : join.right(),
+        join.condition(),
+        join.markColumn());
+  }
 
-private static LogicalPlan limitInput(LogicalPlan input, Join join, TopN topN) {
-BitSet ids = Columns.getOutputIds(input);
-List<Expression> keys = new ArrayList<>(topN.keys());
-for (Expression conjunct : Expressions.splitConjuncts(join.condition())) {
-EquiCondition equality = EquiCondition.matchJoinKey(conjunct, ids);
-if (equality == null && Columns.readsAny(conjunct, ids)) { return input; }
-keys.add(equality == null ? conjunct : equality.inside());
-}
-keys.removeIf(key -> !Columns.readsAny(key, ids));
-TopN lower = new TopN(input, keys, topN.order().stream().filter(key -> Columns.readsAny(key.expression(), ids)).toList(), 0, topN.offset() + topN.limit(), null, topN.ranking());
-return Streams.hasRowPerEvent(input) && Plans.getExpressions(lower).stream().allMatch(key -> Failures.canEvaluateEarly(key, ids)) ? Plans.mapInputs(lower, _ -> limitBelow(input, lower)) : input;
-}
+  private static LogicalPlan limitInput(LogicalPlan input, Join join, TopN topN) {
+    BitSet ids = Columns.getOutputIds(input);
+    List<Expression> keys = new ArrayList<>(topN.keys());
+    for (Expression conjunct : Expressions.splitConjuncts(join.condition())) {
+      EquiCondition equality = EquiCondition.matchJoinKey(conjunct, ids);
+      if (equality == null && Columns.readsAny(conjunct, ids)) {
+        return input;
+      }
+      keys.add(equality == null ? conjunct : equality.inside());
+    }
+    keys.removeIf(key -> !Columns.readsAny(key, ids));
+    TopN lower =
+        new TopN(
+            input,
+            keys,
+            topN.order().stream().filter(key -> Columns.readsAny(key.expression(), ids)).toList(),
+            0,
+            topN.offset() + topN.limit(),
+            null,
+            topN.ranking());
+    return Streams.hasRowPerEvent(input)
+            && Plans.getExpressions(lower).stream()
+                .allMatch(key -> Failures.canEvaluateEarly(key, ids))
+        ? Plans.mapInputs(lower, _ -> limitBelow(input, lower))
+        : input;
+  }
 }

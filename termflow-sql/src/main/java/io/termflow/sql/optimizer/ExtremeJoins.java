@@ -1,78 +1,160 @@
 package io.termflow.sql.optimizer;
 
-import io.termflow.dataflow.value.ValueOrder;
-import io.termflow.sql.logical.LogicalPlan.TopN;
-import java.util.Objects;
-import java.util.List;
-import java.util.function.UnaryOperator;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import io.termflow.dataflow.expression.Expressions;
-import io.termflow.dataflow.plan.Expression.Column;
-import io.termflow.sql.logical.LogicalPlan.Filter;
-import io.termflow.sql.logical.LogicalPlan.Scan;
-import io.termflow.sql.logical.LogicalPlan;
-import io.termflow.sql.logical.OrderKey;
-import io.termflow.sql.logical.LogicalPlan.Project;
 import io.termflow.dataflow.plan.Expression;
-import java.util.BitSet;
+import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.dataflow.plan.Ranking;
-import io.termflow.sql.logical.LogicalPlan.Join;
+import io.termflow.dataflow.value.ValueOrder;
 import io.termflow.sql.logical.Assignment;
+import io.termflow.sql.logical.LogicalPlan;
 import io.termflow.sql.logical.LogicalPlan.Aggregate;
+import io.termflow.sql.logical.LogicalPlan.Filter;
+import io.termflow.sql.logical.LogicalPlan.Join;
+import io.termflow.sql.logical.LogicalPlan.Project;
+import io.termflow.sql.logical.LogicalPlan.Scan;
+import io.termflow.sql.logical.LogicalPlan.TopN;
+import io.termflow.sql.logical.OrderKey;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Finds the joins of a stream with its own maximum or minimum per key. Only the first rows of each
  * key can match, so a top-N keeps all others from the join.
  */
 final class ExtremeJoins {
-/**
- * A filtered and projected stream. Expressions name the table's columns by their positions.
- *
- * @param resolver translates an expression on the output columns
- */
-private record Selection(long relationId, List<Expression> conjuncts, UnaryOperator<Expression> resolver) {}
+  /**
+   * A filtered and projected stream. Expressions name the table's columns by their positions.
+   *
+   * @param resolver translates an expression on the output columns
+   */
+  private record Selection(
+      long relationId, List<Expression> conjuncts, UnaryOperator<Expression> resolver) {}
 
-private ExtremeJoins() {}
+  private ExtremeJoins() {}
 
-static LogicalPlan optimizePlan(LogicalPlan plan) {
-return Plans.rewriteNodes(plan, node -> node instanceof Join join ? new Join(join.kind(),
-join.kind().isLeftPreserved() ? join.left() : limitInput(join.left(), join.right(), join.condition()),
-join.kind().isRightPreserved() ? join.right() : limitInput(join.right(), join.left(), join.condition()), join.condition(), join.markColumn()) : node);
-}
+  static LogicalPlan optimizePlan(LogicalPlan plan) {
+    return Plans.rewriteNodes(
+        plan,
+        node ->
+            node instanceof Join join
+                ? new Join(
+                    join.kind(),
+                    join.kind().isLeftPreserved()
+                        ? join.left()
+                        : limitInput(join.left(), join.right(), join.condition()),
+                    join.kind().isRightPreserved()
+                        ? join.right()
+                        : limitInput(join.right(), join.left(), join.condition()),
+                    join.condition(),
+                    join.markColumn())
+                : node);
+  }
 
-private static LogicalPlan limitInput(LogicalPlan input, LogicalPlan other, Expression condition) {
-if (!Streams.isStream(input) || Columns.countNodes(condition) > Columns.MAX_INLINED_NODE_COUNT) { return input; }
-return switch (other) {
-case Project project -> limitInput(input, project.input(), Columns.createInliner(project.assignments()).apply(condition));
-case Filter filter -> limitInput(input, filter.input(), condition);
-case Aggregate aggregate -> limitToExtreme(input, aggregate, condition);
-default -> input; };
-}
+  private static LogicalPlan limitInput(
+      LogicalPlan input, LogicalPlan other, Expression condition) {
+    if (!Streams.isStream(input)
+        || Columns.countNodes(condition) > Columns.MAX_INLINED_NODE_COUNT) {
+      return input;
+    }
+    return switch (other) {
+      case Project project ->
+          limitInput(
+              input,
+              project.input(),
+              Columns.createInliner(project.assignments()).apply(condition));
+      case Filter filter -> limitInput(input, filter.input(), condition);
+      case Aggregate aggregate -> limitToExtreme(input, aggregate, condition);
+      default -> input;
+    };
+  }
 
-private static LogicalPlan limitToExtreme(LogicalPlan input, Aggregate aggregate, Expression condition) {
-Selection rows = findSelection(input);
-Selection aggregated = findSelection(aggregate.input());
-if (rows == null || aggregated == null || rows.relationId() != aggregated.relationId()) { return input; }
-List<EquiCondition> equalities = Expressions.splitConjuncts(condition).stream().map(conjunct -> EquiCondition.match(conjunct, Columns.getOutputIds(input))).filter(Objects::nonNull).toList();
-Function<Assignment, Stream<Expression>> findOperand = output -> equalities.stream()
-.filter(equality -> equality.outside().equals(output.column()) && rows.resolver().apply(equality.inside()).equals(aggregated.resolver().apply(output.expression()))).map(EquiCondition::inside).limit(1);
-List<Expression> keys = aggregate.keys().stream().flatMap(findOperand).toList();
-// A conjunct on the keys removes whole groups, so it changes no extreme.
-BitSet keyIds = Columns.collectIds(keys.stream().map(rows.resolver()).filter(key -> key instanceof Column && ValueOrder.isCanonical(key.type())).toList());
-if (keys.size() < aggregate.keys().size() || !aggregated.conjuncts().stream().allMatch(conjunct -> rows.conjuncts().contains(conjunct) || Columns.readsOnly(conjunct, keyIds))) { return input; }
-return aggregate.functions().stream().filter(function -> function.name().equals("max") || function.name().equals("min"))
-.flatMap(function -> findOperand.apply(new Assignment(function.column(), function.arguments().getFirst())).map(value -> new OrderKey(value, function.name().equals("max"), false)))
-.<LogicalPlan>map(order -> new TopN(input, keys, List.of(order), 0, 1, null, Ranking.RANK)).findFirst().orElse(input);
-}
+  private static LogicalPlan limitToExtreme(
+      LogicalPlan input, Aggregate aggregate, Expression condition) {
+    Selection rows = findSelection(input);
+    Selection aggregated = findSelection(aggregate.input());
+    if (rows == null || aggregated == null || rows.relationId() != aggregated.relationId()) {
+      return input;
+    }
+    List<EquiCondition> equalities =
+        Expressions.splitConjuncts(condition).stream()
+            .map(conjunct -> EquiCondition.match(conjunct, Columns.getOutputIds(input)))
+            .filter(Objects::nonNull)
+            .toList();
+    Function<Assignment, Stream<Expression>> findOperand =
+        output ->
+            equalities.stream()
+                .filter(
+                    equality ->
+                        equality.outside().equals(output.column())
+                            && rows.resolver()
+                                .apply(equality.inside())
+                                .equals(aggregated.resolver().apply(output.expression())))
+                .map(EquiCondition::inside)
+                .limit(1);
+    List<Expression> keys = aggregate.keys().stream().flatMap(findOperand).toList();
+    // A conjunct on the keys removes whole groups, so it changes no extreme.
+    BitSet keyIds =
+        Columns.collectIds(
+            keys.stream()
+                .map(rows.resolver())
+                .filter(key -> key instanceof Column && ValueOrder.isCanonical(key.type()))
+                .toList());
+    if (keys.size() < aggregate.keys().size()
+        || !aggregated.conjuncts().stream()
+            .allMatch(
+                conjunct ->
+                    rows.conjuncts().contains(conjunct) || Columns.readsOnly(conjunct, keyIds))) {
+      return input;
+    }
+    return aggregate.functions().stream()
+        .filter(function -> function.name().equals("max") || function.name().equals("min"))
+        .flatMap(
+            function ->
+                findOperand
+                    .apply(new Assignment(function.column(), function.arguments().getFirst()))
+                    .map(value -> new OrderKey(value, function.name().equals("max"), false)))
+        .<LogicalPlan>map(order -> new TopN(input, keys, List.of(order), 0, 1, null, Ranking.RANK))
+        .findFirst()
+        .orElse(input);
+  }
 
-private static @Nullable Selection findSelection(LogicalPlan plan) {
-if (plan instanceof Scan scan) { return new Selection(scan.relationId(), List.of(), Columns.createSubstitution(scan.columns(), Lists.mapList(scan.columns(), column -> new Column(scan.columns().indexOf(column), column.type())))); }
-Selection input = plan instanceof Filter || plan instanceof Project ? findSelection(Plans.getInputs(plan).getFirst()) : null;
-if (input == null) { return null; }
-List<Expression> expressions = Lists.mapList(Plans.getExpressions(plan), input.resolver());
-if (expressions.stream().anyMatch(expression -> Columns.countNodes(expression) > Columns.MAX_INLINED_NODE_COUNT)) { return null; }
-return plan instanceof Filter ? new Selection(input.relationId(), Lists.concatenate(input.conjuncts(), Expressions.splitConjuncts(expressions.getFirst())), input.resolver())
-: new Selection(input.relationId(), input.conjuncts(), Columns.createSubstitution(plan.getColumns(), expressions));
-}
+  private static @Nullable Selection findSelection(LogicalPlan plan) {
+    if (plan instanceof Scan scan) {
+      return new Selection(
+          scan.relationId(),
+          List.of(),
+          Columns.createSubstitution(
+              scan.columns(),
+              Lists.mapList(
+                  scan.columns(),
+                  column -> new Column(scan.columns().indexOf(column), column.type()))));
+    }
+    Selection input =
+        plan instanceof Filter || plan instanceof Project
+            ? findSelection(Plans.getInputs(plan).getFirst())
+            : null;
+    if (input == null) {
+      return null;
+    }
+    List<Expression> expressions = Lists.mapList(Plans.getExpressions(plan), input.resolver());
+    if (expressions.stream()
+        .anyMatch(expression -> Columns.countNodes(expression) > Columns.MAX_INLINED_NODE_COUNT)) {
+      return null;
+    }
+    return plan instanceof Filter
+        ? new Selection(
+            input.relationId(),
+            Lists.concatenate(
+                input.conjuncts(), Expressions.splitConjuncts(expressions.getFirst())),
+            input.resolver())
+        : new Selection(
+            input.relationId(),
+            input.conjuncts(),
+            Columns.createSubstitution(plan.getColumns(), expressions));
+  }
 }

@@ -1,11 +1,10 @@
 package io.termflow.sql.optimizer;
 
 import io.termflow.core.type.DataType;
-import io.termflow.dataflow.plan.Expression.Call;
-import java.util.Set;
 import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.Expression.Call;
 import io.termflow.sql.logical.Assignment;
 import io.termflow.sql.logical.LogicalPlan;
 import io.termflow.sql.logical.LogicalPlan.Aggregate;
@@ -14,6 +13,7 @@ import io.termflow.sql.logical.LogicalPlan.Union;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -44,15 +44,25 @@ final class Failures {
     return !isUnsafe.test(conjunct);
   }
 
-  /** Returns whether a join input with the columns {@code ids} can compute it for unmatched rows. */
-static boolean canEvaluateEarly(Expression expression, BitSet ids) { return Columns.readsOnly(expression, ids) && !Expressions.canFail(expression) && !Expressions.containsNow(expression); }
+  /**
+   * Returns whether a join input with the columns {@code ids} can compute it for unmatched rows.
+   */
+  static boolean canEvaluateEarly(Expression expression, BitSet ids) {
+    return Columns.readsOnly(expression, ids)
+        && !Expressions.canFail(expression)
+        && !Expressions.containsNow(expression);
+  }
 
-/** Returns whether {@code expression} can fail other than by a numeric of over 1,000 digits. */
-static boolean canFailInRange(Expression expression) {
-return expression instanceof Call call && call.type().equals(DataType.NUMERIC) && Set.of("+", "-", "*").contains(call.name()) ? call.arguments().stream().anyMatch(Failures::canFailInRange) : Expressions.canFail(expression);
-}
+  /** Returns whether {@code expression} can fail other than by a numeric of over 1,000 digits. */
+  static boolean canFailInRange(Expression expression) {
+    return expression instanceof Call call
+            && call.type().equals(DataType.NUMERIC)
+            && Set.of("+", "-", "*").contains(call.name())
+        ? call.arguments().stream().anyMatch(Failures::canFailInRange)
+        : Expressions.canFail(expression);
+  }
 
-private static List<Assignment> listDefinitions(LogicalPlan plan) {
+  private static List<Assignment> listDefinitions(LogicalPlan plan) {
     return switch (plan) {
       case Project project -> project.assignments();
       case Aggregate aggregate -> aggregate.keys();

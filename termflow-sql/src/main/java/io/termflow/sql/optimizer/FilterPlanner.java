@@ -58,6 +58,10 @@ final class FilterPlanner {
                   TemporalBounds.solvePredicate(input.resolveColumns(conjunct), context)));
     }
     Dataflow flow = input.withExpiry(bounds.expiry());
-    return bounds.validFrom() == null ? flow : flow.isAppendOnly() ? flow.delayRows(bounds.validFrom(), usedIds) : flow.enforceBounds(bounds.validFrom(), usedIds);
+    return bounds.validFrom() == null
+        ? flow
+        : flow.isAppendOnly()
+            ? flow.delayRows(bounds.validFrom(), usedIds)
+            : flow.enforceBounds(bounds.validFrom(), usedIds);
   }
 }

@@ -1,115 +1,179 @@
 package io.termflow.sql.optimizer;
 
-import java.util.BitSet;
-import java.util.Map;
 import io.termflow.core.type.DataType;
-import java.util.ArrayList;
-import io.termflow.sql.logical.LogicalPlan;
 import io.termflow.dataflow.expression.Expressions;
-import io.termflow.sql.logical.AggregateFunction;
-import java.util.List;
-import java.util.LinkedHashMap;
-import io.termflow.sql.logical.LogicalPlan.Aggregate;
-import io.termflow.dataflow.plan.Expression.Column;
-import io.termflow.dataflow.plan.Expression.Call;
-import io.termflow.dataflow.value.ValueOrder;
 import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.Expression.Call;
+import io.termflow.dataflow.plan.Expression.Column;
+import io.termflow.dataflow.value.ValueOrder;
+import io.termflow.sql.logical.AggregateFunction;
 import io.termflow.sql.logical.Assignment;
+import io.termflow.sql.logical.LogicalPlan;
+import io.termflow.sql.logical.LogicalPlan.Aggregate;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
 /**
  * The aggregate that {@link EagerAggregation} puts below a join. It collects its keys and partial
  * results while the expressions above it are rewritten to read them.
  */
 final class LowerAggregate {
-/** A numeric of more digits is assumed to differ in most rows of a group. */
-private static final int MAX_KEY_PRECISION = 6;
+  /** A numeric of more digits is assumed to differ in most rows of a group. */
+  private static final int MAX_KEY_PRECISION = 6;
 
-private final PlannerContext context;
-private final LogicalPlan input;
-private final BitSet inputIds;
+  private final PlannerContext context;
+  private final LogicalPlan input;
+  private final BitSet inputIds;
 
-/** Whether the join also emits rows in which all columns of this input are NULL. */
-private final boolean isPadded;
+  /** Whether the join also emits rows in which all columns of this input are NULL. */
+  private final boolean isPadded;
 
-/** Whether a value that is neither a join key nor a group key may become a key. */
-private final boolean allowsOperandKeys;
-private final Map<Expression, Assignment> keys = new LinkedHashMap<>();
-private final List<AggregateFunction> partials = new ArrayList<>();
-private boolean hasUnsuitableKey;
+  /** Whether a value that is neither a join key nor a group key may become a key. */
+  private final boolean allowsOperandKeys;
 
-LowerAggregate(PlannerContext context, LogicalPlan input, boolean isPadded, boolean allowsOperandKeys) { this.allowsOperandKeys = allowsOperandKeys;
-this.context = context; this.input = input; this.isPadded = isPadded;
-inputIds = Columns.getOutputIds(input);
-}
+  private final Map<Expression, Assignment> keys = new LinkedHashMap<>();
+  private final List<AggregateFunction> partials = new ArrayList<>();
+  private boolean hasUnsuitableKey;
 
-/** Returns whether the groups are expected to be fewer than the input rows. */
-boolean reducesRows() { return !keys.isEmpty() && !hasUnsuitableKey && !PlanProperties.isUnique(input, List.copyOf(keys.keySet())); }
+  LowerAggregate(
+      PlannerContext context, LogicalPlan input, boolean isPadded, boolean allowsOperandKeys) {
+    this.allowsOperandKeys = allowsOperandKeys;
+    this.context = context;
+    this.input = input;
+    this.isPadded = isPadded;
+    inputIds = Columns.getOutputIds(input);
+  }
 
-Aggregate createPlan() { return new Aggregate(input, List.copyOf(keys.values()), partials); }
+  /** Returns whether the groups are expected to be fewer than the input rows. */
+  boolean reducesRows() {
+    return !keys.isEmpty()
+        && !hasUnsuitableKey
+        && !PlanProperties.isUnique(input, List.copyOf(keys.keySet()));
+  }
 
-Expression rewriteJoinConjunct(Expression conjunct) {
-EquiCondition equality = EquiCondition.matchJoinKey(conjunct, inputIds);
-return equality == null ? rewriteExpression(conjunct) : Expressions.createCall(((Call) conjunct).name(), DataType.BOOLEAN, addKey(equality.inside()), equality.outside());
-}
+  Aggregate createPlan() {
+    return new Aggregate(input, List.copyOf(keys.values()), partials);
+  }
 
-Expression rewriteGroupKey(Expression key) { return canComputeBelow(key) ? addKey(key) : rewriteExpression(key); }
+  Expression rewriteJoinConjunct(Expression conjunct) {
+    EquiCondition equality = EquiCondition.matchJoinKey(conjunct, inputIds);
+    return equality == null
+        ? rewriteExpression(conjunct)
+        : Expressions.createCall(
+            ((Call) conjunct).name(),
+            DataType.BOOLEAN,
+            addKey(equality.inside()),
+            equality.outside());
+  }
 
-/** Makes a key of each largest part of {@code expression} that the input can compute. */
-Expression rewriteExpression(Expression expression) {
-if (canComputeBelow(expression)) {
-// A group would merge equal values that the rest of the expression can distinguish.
-hasUnsuitableKey |= !ValueOrder.isCanonical(expression.type()) || !(keys.containsKey(expression) || (hasFewValues(expression.type()) && allowsOperandKeys));
-return addKey(expression);
-}
-return expression instanceof Call call ? new Call(call.name(), Lists.mapList(call.arguments(), this::rewriteExpression), call.type()) : expression;
-}
+  Expression rewriteGroupKey(Expression key) {
+    return canComputeBelow(key) ? addKey(key) : rewriteExpression(key);
+  }
 
-/** Returns the call for the aggregate above the join. A count becomes a sum, NULL without rows. */
-AggregateFunction rewriteFunction(AggregateFunction function) {
-return new AggregateFunction(function.column(), function.name().equals("count") ? "sum" : function.name(),
-List.of(function.arguments().isEmpty() ? addRowCount() : rewriteArgument(function, function.arguments().getFirst())));
-}
+  /** Makes a key of each largest part of {@code expression} that the input can compute. */
+  Expression rewriteExpression(Expression expression) {
+    if (canComputeBelow(expression)) {
+      // A group would merge equal values that the rest of the expression can distinguish.
+      hasUnsuitableKey |=
+          !ValueOrder.isCanonical(expression.type())
+              || !(keys.containsKey(expression)
+                  || (hasFewValues(expression.type()) && allowsOperandKeys));
+      return addKey(expression);
+    }
+    return expression instanceof Call call
+        ? new Call(
+            call.name(), Lists.mapList(call.arguments(), this::rewriteExpression), call.type())
+        : expression;
+  }
 
-/** Returns the result of {@code function} over the rows that one joined row stands for. */
-private Expression rewriteArgument(AggregateFunction function, Expression argument) {
-boolean isCount = function.name().equals("count");
-if (canComputeBelow(argument)) {
-if (!isCount && !function.name().equals("sum") && keys.containsKey(argument)) { return addKey(argument); }
-boolean countsAllRows = isCount && PlanProperties.isNotNull(argument, PlanProperties.getNotNullIds(input));
-Column partial = addPartial(new AggregateFunction(function.column(), function.name(), countsAllRows ? List.of() : List.of(argument)));
-return isCount && isPadded ? PartialAggregation.replaceNull(partial) : partial;
-}
-List<Expression> operands = Expressions.getArguments(argument);
-if (Expressions.isCall(argument, Expressions.CASE) && operands.size() == 3 && Columns.readsAny(argument, inputIds)) {
-Expression result = rewriteArgument(function, operands.get(1));
-return Expressions.createIf(rewriteExpression(operands.getFirst()), result, context.foldConstants(Expressions.createCast(rewriteArgument(function, operands.getLast()), result.type())));
-}
-Expression value = rewriteExpression(argument);
-if (isCount) { return Expressions.createIf(Expressions.createIsNull(value), Expressions.createBigint(0), addRowCount()); }
-if (!function.name().equals("sum")) { return value; }
-DataType type = PartialAggregation.getPartialType(function);
-return Expressions.createCast(context.createCall("*", Expressions.createCast(value, type), addRowCount()), type);
-}
+  /**
+   * Returns the call for the aggregate above the join. A count becomes a sum, NULL without rows.
+   */
+  AggregateFunction rewriteFunction(AggregateFunction function) {
+    return new AggregateFunction(
+        function.column(),
+        function.name().equals("count") ? "sum" : function.name(),
+        List.of(
+            function.arguments().isEmpty()
+                ? addRowCount()
+                : rewriteArgument(function, function.arguments().getFirst())));
+  }
 
-private Expression addRowCount() {
-Column count = addPartial(new AggregateFunction(context.createColumn(DataType.BIGINT), "count", List.of()));
-return isPadded ? Expressions.createCall(Expressions.COALESCE, DataType.BIGINT, count, Expressions.createBigint(1)) : count;
-}
+  /** Returns the result of {@code function} over the rows that one joined row stands for. */
+  private Expression rewriteArgument(AggregateFunction function, Expression argument) {
+    boolean isCount = function.name().equals("count");
+    if (canComputeBelow(argument)) {
+      if (!isCount && !function.name().equals("sum") && keys.containsKey(argument)) {
+        return addKey(argument);
+      }
+      boolean countsAllRows =
+          isCount && PlanProperties.isNotNull(argument, PlanProperties.getNotNullIds(input));
+      Column partial =
+          addPartial(
+              new AggregateFunction(
+                  function.column(),
+                  function.name(),
+                  countsAllRows ? List.of() : List.of(argument)));
+      return isCount && isPadded ? PartialAggregation.replaceNull(partial) : partial;
+    }
+    List<Expression> operands = Expressions.getArguments(argument);
+    if (Expressions.isCall(argument, Expressions.CASE)
+        && operands.size() == 3
+        && Columns.readsAny(argument, inputIds)) {
+      Expression result = rewriteArgument(function, operands.get(1));
+      return Expressions.createIf(
+          rewriteExpression(operands.getFirst()),
+          result,
+          context.foldConstants(
+              Expressions.createCast(
+                  rewriteArgument(function, operands.getLast()), result.type())));
+    }
+    Expression value = rewriteExpression(argument);
+    if (isCount) {
+      return Expressions.createIf(
+          Expressions.createIsNull(value), Expressions.createBigint(0), addRowCount());
+    }
+    if (!function.name().equals("sum")) {
+      return value;
+    }
+    DataType type = PartialAggregation.getPartialType(function);
+    return Expressions.createCast(
+        context.createCall("*", Expressions.createCast(value, type), addRowCount()), type);
+  }
 
-private Column addPartial(AggregateFunction function) {
-partials.addAll(PartialAggregation.split(List.of(function), context).partials());
-return partials.getLast().column();
-}
+  private Expression addRowCount() {
+    Column count =
+        addPartial(
+            new AggregateFunction(context.createColumn(DataType.BIGINT), "count", List.of()));
+    return isPadded
+        ? Expressions.createCall(
+            Expressions.COALESCE, DataType.BIGINT, count, Expressions.createBigint(1))
+        : count;
+  }
 
-private Column addKey(Expression key) { return keys.computeIfAbsent(key, context::createAssignment).column(); }
+  private Column addPartial(AggregateFunction function) {
+    partials.addAll(PartialAggregation.split(List.of(function), context).partials());
+    return partials.getLast().column();
+  }
 
-private boolean canComputeBelow(Expression expression) {
-return Columns.readsAny(expression, inputIds) && Failures.canEvaluateEarly(expression, inputIds) && (!isPadded || Columns.propagatesNulls(expression, inputIds));
-}
+  private Column addKey(Expression key) {
+    return keys.computeIfAbsent(key, context::createAssignment).column();
+  }
 
-private static boolean hasFewValues(DataType type) {
-return switch (type.kind()) {
-case BOOLEAN, SMALLINT, INTEGER, DATE, TEXT, VARCHAR -> true;
-case NUMERIC -> type.isLong() && type.precision() <= MAX_KEY_PRECISION;
-default -> false; };
-}
+  private boolean canComputeBelow(Expression expression) {
+    return Columns.readsAny(expression, inputIds)
+        && Failures.canEvaluateEarly(expression, inputIds)
+        && (!isPadded || Columns.propagatesNulls(expression, inputIds));
+  }
+
+  private static boolean hasFewValues(DataType type) {
+    return switch (type.kind()) {
+      case BOOLEAN, SMALLINT, INTEGER, DATE, TEXT, VARCHAR -> true;
+      case NUMERIC -> type.isLong() && type.precision() <= MAX_KEY_PRECISION;
+      default -> false;
+    };
+  }
 }

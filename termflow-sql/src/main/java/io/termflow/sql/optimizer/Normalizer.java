@@ -168,10 +168,15 @@ final class Normalizer {
     List<Column> columns = operation.columns();
     if (operation.kind() == SetOperation.Kind.UNION) {
       List<LogicalPlan> inputs = new ArrayList<>();
-      collectUnionInputs(operation, operation.isAll(), inputs); LogicalPlan merged = GroupingSets.mergeInputs(inputs, columns, context); LogicalPlan union = merged != null ? merged : new Union(
-              Lists.mapList(inputs, this::normalizePlan),
-              Lists.mapList(inputs, LogicalPlan::getColumns),
-              columns);
+      collectUnionInputs(operation, operation.isAll(), inputs);
+      LogicalPlan merged = GroupingSets.mergeInputs(inputs, columns, context);
+      LogicalPlan union =
+          merged != null
+              ? merged
+              : new Union(
+                  Lists.mapList(inputs, this::normalizePlan),
+                  Lists.mapList(inputs, LogicalPlan::getColumns),
+                  columns);
       return operation.isAll()
           ? union
           : new Aggregate(union, Assignment.createIdentities(columns), List.of());
@@ -200,15 +205,19 @@ final class Normalizer {
                 Lists.concatenate(operation.right().getColumns(), List.of(tag))),
             Lists.concatenate(columns, List.of(tag)));
     // The presence of a row in a stream needs only its latest expiry, where a count needs them all.
-boolean usesPresence = !operation.isAll() && Streams.isStream(union);
-Column left = context.createColumn(usesPresence ? DataType.BOOLEAN : DataType.BIGINT);
-Column right = context.createColumn(left.type());
-String name = usesPresence ? "max" : "count";
+    boolean usesPresence = !operation.isAll() && Streams.isStream(union);
+    Column left = context.createColumn(usesPresence ? DataType.BOOLEAN : DataType.BIGINT);
+    Column right = context.createColumn(left.type());
+    String name = usesPresence ? "max" : "count";
     List<Assignment> keys = new ArrayList<>();
     List<AggregateFunction> functions =
         new ArrayList<>(
             List.of(
-                new AggregateFunction(left, name, List.of(tag)), new AggregateFunction(right, name, AggregateReducer.applyFilter(List.of(), Expressions.createIsNull(tag)))));
+                new AggregateFunction(left, name, List.of(tag)),
+                new AggregateFunction(
+                    right,
+                    name,
+                    AggregateReducer.applyFilter(List.of(), Expressions.createIsNull(tag)))));
     for (int index = 0; index < columns.size(); index++) {
       Column value = columns.get(index);
       Column result = operation.columns().get(index);
@@ -223,15 +232,24 @@ String name = usesPresence ? "max" : "count";
       }
     }
     LogicalPlan counts = new Aggregate(union, keys, functions);
-    
+
     Expression one = Expressions.createBigint(1);
     boolean isIntersect = operation.kind() == SetOperation.Kind.INTERSECT;
     if (!operation.isAll()) {
-      List<Expression> absences = Lists.mapList(List.of(left, right), column -> usesPresence ? Expressions.createIsNull(column) : context.createCall("=", column, Expressions.createBigint(0)));
-return Plans.addFilter(counts, List.of(Expressions.createNot(absences.getFirst()), isIntersect ? Expressions.createNot(absences.getLast()) : absences.getLast()));
+      List<Expression> absences =
+          Lists.mapList(
+              List.of(left, right),
+              column ->
+                  usesPresence
+                      ? Expressions.createIsNull(column)
+                      : context.createCall("=", column, Expressions.createBigint(0)));
+      return Plans.addFilter(
+          counts,
+          List.of(
+              Expressions.createNot(absences.getFirst()),
+              isIntersect ? Expressions.createNot(absences.getLast()) : absences.getLast()));
     }
-    Expression copyCount =
-        context.createCall(isIntersect ? Expressions.LEAST : "-", left, right);
+    Expression copyCount = context.createCall(isIntersect ? Expressions.LEAST : "-", left, right);
     return new TableFunction(
         counts,
         "generate_series",

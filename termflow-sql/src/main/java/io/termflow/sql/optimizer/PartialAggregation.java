@@ -86,5 +86,10 @@ record PartialAggregation(List<AggregateFunction> partials, List<AggregateFuncti
     return type;
   }
 
-static List<Column> listCounts(List<AggregateFunction> functions) { return functions.stream().filter(function -> function.name().equals("count")).map(AggregateFunction::column).toList(); }
+  static List<Column> listCounts(List<AggregateFunction> functions) {
+    return functions.stream()
+        .filter(function -> function.name().equals("count"))
+        .map(AggregateFunction::column)
+        .toList();
+  }
 }

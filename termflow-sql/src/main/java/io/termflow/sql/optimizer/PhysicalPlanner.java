@@ -43,8 +43,8 @@ final class PhysicalPlanner {
   /** The columns that a join above uses as keys; an aggregate distributes its rows by them. */
   private final BitSet joinKeyIds = new BitSet();
 
-/** The columns that an aggregate above groups by. */
-private final BitSet groupKeyIds = new BitSet();
+  /** The columns that an aggregate above groups by. */
+  private final BitSet groupKeyIds = new BitSet();
 
   /** A one-off plan runs for a single epoch, so none of its operators retracts a row. */
   PhysicalPlanner(PlannerContext context, boolean isOneOff) {
@@ -275,7 +275,7 @@ private final BitSet groupKeyIds = new BitSet();
           usedIds);
     }
     groupKeyIds.or(Columns.collectIds(Assignment.getExpressions(aggregate.keys())));
-Dataflow input = planInput(aggregate.input(), aggregate, new BitSet());
+    Dataflow input = planInput(aggregate.input(), aggregate, new BitSet());
     return isMergeable
         ? new AggregatePlanner(context, isOneOff, joinKeyIds)
             .planAggregate(input, aggregate, usedIds)

@@ -1,6 +1,5 @@
 package io.termflow.sql.optimizer;
 
-import io.termflow.dataflow.plan.Ranking;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.AggregateCall;
 import io.termflow.dataflow.plan.DataflowPlan;
@@ -20,6 +19,7 @@ import io.termflow.dataflow.plan.PlanNode.TopN;
 import io.termflow.dataflow.plan.PlanNode.Union;
 import io.termflow.dataflow.plan.PlanNode.Values;
 import io.termflow.dataflow.plan.PlanNode.Window;
+import io.termflow.dataflow.plan.Ranking;
 import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.dataflow.plan.SortKey;
 import io.termflow.protocol.model.Relation;
@@ -78,7 +78,8 @@ final class PlanExplainer {
         "  ".repeat(depth) + text + (growth == null ? "" : " [unbounded state: " + growth + "]"));
     boolean isUnbounded =
         switch (node) {
-          case Scan scan -> isUnbounded(getRelation(scan)); case PlanNode.SlidingAggregate _, PlanNode.PackedJoin _ -> false;
+          case Scan scan -> isUnbounded(getRelation(scan));
+          case PlanNode.SlidingAggregate _, PlanNode.PackedJoin _ -> false;
           case TemporalFilter filter -> isInputUnbounded && filter.expiry() == null;
           case Aggregate aggregate -> growth != null && !aggregate.groupKeys().isEmpty();
           case TopN topN -> growth != null && (!topN.groupKeys().isEmpty() || topN.limit() < 0);
@@ -143,8 +144,20 @@ final class PlanExplainer {
           "Project "
               + Lists.mapList(
                   project.expressions(), expression -> formatExpression(expression, names));
-      case Union _ -> "Union"; case PlanNode.PackedJoin join -> "PackedJoin" + formatColumns("left_keys", join.stream().keys(), names) + formatColumns("right_keys", join.table().keys(), inputs.getLast().names()) + formatOption("left_expiry", join.stream().expiry(), names); case PlanNode.Delay delay -> "Delay until=" + names.get(delay.startColumn());
-case PlanNode.SlidingAggregate aggregate -> "SlidingAggregate" + formatColumns("keys", aggregate.groupKeys(), names) + " calls=" + formatCalls(aggregate.getPanes(), names) + " expiry=" + names.get(aggregate.expiryColumn());
+      case Union _ -> "Union";
+      case PlanNode.PackedJoin join ->
+          "PackedJoin"
+              + formatColumns("left_keys", join.stream().keys(), names)
+              + formatColumns("right_keys", join.table().keys(), inputs.getLast().names())
+              + formatOption("left_expiry", join.stream().expiry(), names);
+      case PlanNode.Delay delay -> "Delay until=" + names.get(delay.startColumn());
+      case PlanNode.SlidingAggregate aggregate ->
+          "SlidingAggregate"
+              + formatColumns("keys", aggregate.groupKeys(), names)
+              + " calls="
+              + formatCalls(aggregate.getPanes(), names)
+              + " expiry="
+              + names.get(aggregate.expiryColumn());
       case PlanNode.AdditiveJoin _ -> "AdditiveJoin";
       case PlanNode.TopCandidates candidates ->
           "TopCandidates"
@@ -180,7 +193,10 @@ case PlanNode.SlidingAggregate aggregate -> "SlidingAggregate" + formatColumns("
               + formatOrder(topN.order(), names)
               + (topN.offset() > 0 ? " offset=" + topN.offset() : "")
               + (topN.limit() < 0 ? "" : " limit=" + topN.limit())
-              + (topN.ranking() == Ranking.ROW_NUMBER ? "" : " by=" + topN.ranking().name().toLowerCase(Locale.ROOT)) + (topN.isInputAppendOnly() ? " append-only" : "")
+              + (topN.ranking() == Ranking.ROW_NUMBER
+                  ? ""
+                  : " by=" + topN.ranking().name().toLowerCase(Locale.ROOT))
+              + (topN.isInputAppendOnly() ? " append-only" : "")
               + formatOption("expiry", topN.expiry(), names);
       case Window window ->
           (window.isRowPerGroup() ? "OrderedAggregate" : "Window")
@@ -212,7 +228,12 @@ case PlanNode.SlidingAggregate aggregate -> "SlidingAggregate" + formatColumns("
               IntStream.rangeClosed(1, values.types().size())
                   .mapToObj(number -> "column" + number)
                   .toList();
-          case Clock _ -> List.of("now"); case PlanNode.PackedJoin _ -> Lists.concatenate(names, inputs.getLast().names()); case PlanNode.SlidingAggregate aggregate -> Lists.concatenate(Lists.mapList(aggregate.groupKeys(), names::get), formatCalls(aggregate.getPanes(), names));
+          case Clock _ -> List.of("now");
+          case PlanNode.PackedJoin _ -> Lists.concatenate(names, inputs.getLast().names());
+          case PlanNode.SlidingAggregate aggregate ->
+              Lists.concatenate(
+                  Lists.mapList(aggregate.groupKeys(), names::get),
+                  formatCalls(aggregate.getPanes(), names));
           case Project project ->
               Lists.mapList(
                   project.expressions(), expression -> formatExpression(expression, names));
@@ -240,7 +261,9 @@ case PlanNode.SlidingAggregate aggregate -> "SlidingAggregate" + formatColumns("
               TemporalFilter _,
               PlanNode.AdditiveJoin _,
               PlanNode.TopCandidates _,
-              PlanNode.Delay _, PlanNode.RankFilter _ -> names;
+              PlanNode.Delay _,
+              PlanNode.RankFilter _ ->
+              names;
         };
     return Lists.mapList(
         outputNames,

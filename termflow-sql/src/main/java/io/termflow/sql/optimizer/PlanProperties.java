@@ -1,6 +1,5 @@
 package io.termflow.sql.optimizer;
 
-import io.termflow.dataflow.plan.Ranking;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.type.TypeKind;
@@ -9,6 +8,7 @@ import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Call;
 import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.dataflow.plan.JoinKind;
+import io.termflow.dataflow.plan.Ranking;
 import io.termflow.sql.logical.Assignment;
 import io.termflow.sql.logical.LogicalPlan;
 import io.termflow.sql.logical.LogicalPlan.Aggregate;
@@ -107,9 +107,18 @@ final class PlanProperties {
     return switch (plan) {
       case Scan scan ->
           Columns.collectIds(Lists.mapList(scan.notNullColumns(), scan.columns()::get));
-      case Filter filter -> { BitSet ids = getNotNullIds(filter.input());
-ids.or(Columns.collectIds(filter.getColumns().stream().filter(column -> Columns.rejectsNulls(filter.predicate(), Expressions.collectColumns(column))).toList()));
-yield ids; }
+      case Filter filter -> {
+        BitSet ids = getNotNullIds(filter.input());
+        ids.or(
+            Columns.collectIds(
+                filter.getColumns().stream()
+                    .filter(
+                        column ->
+                            Columns.rejectsNulls(
+                                filter.predicate(), Expressions.collectColumns(column)))
+                    .toList()));
+        yield ids;
+      }
       case TopN topN -> getNotNullIds(topN.input());
       case Window window -> getNotNullIds(window.input());
       case TableFunction function -> getNotNullIds(function.input());
@@ -211,7 +220,8 @@ yield ids; }
 
   private static List<BitSet> getTopNKeys(TopN topN) {
     List<BitSet> keys = new ArrayList<>(getUniqueKeys(topN.input()));
-    if (topN.ranking() == Ranking.ROW_NUMBER && topN.keys().stream().allMatch(key -> key instanceof Column)) {
+    if (topN.ranking() == Ranking.ROW_NUMBER
+        && topN.keys().stream().allMatch(key -> key instanceof Column)) {
       BitSet groupIds = Columns.collectIds(topN.keys());
       if (topN.limit() == 0 || topN.limit() == 1) {
         keys.add(groupIds);

@@ -43,7 +43,9 @@ public final class Planner {
 
   static LogicalPlan optimizePlan(LogicalPlan root, PlannerContext context) {
     LogicalPlan normalized = new Normalizer(context).normalizePlan(root);
-LogicalPlan plan = ExtremeJoins.optimizePlan(new PredicatePushdown(context).optimizePlan(normalized));
-return new EagerAggregation(context).optimizePlan(EagerTopN.optimizePlan(new ExistenceReduction(context).optimizePlan(plan)));
+    LogicalPlan plan =
+        ExtremeJoins.optimizePlan(new PredicatePushdown(context).optimizePlan(normalized));
+    return new EagerAggregation(context)
+        .optimizePlan(EagerTopN.optimizePlan(new ExistenceReduction(context).optimizePlan(plan)));
   }
 }

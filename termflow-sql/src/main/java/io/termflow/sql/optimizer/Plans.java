@@ -88,7 +88,8 @@ final class Plans {
               node.order(),
               node.offset(),
               node.limit(),
-              node.rowNumber(), node.ranking());
+              node.rowNumber(),
+              node.ranking());
       case SetOperation node ->
           new SetOperation(
               node.kind(),
@@ -171,7 +172,8 @@ final class Plans {
               mapOrder(node.order(), mapper),
               node.offset(),
               node.limit(),
-              node.rowNumber(), node.ranking());
+              node.rowNumber(),
+              node.ranking());
       case TableFunction node ->
           new TableFunction(
               node.input(),

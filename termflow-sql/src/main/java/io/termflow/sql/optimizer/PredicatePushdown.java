@@ -1,11 +1,8 @@
 package io.termflow.sql.optimizer;
 
-import io.termflow.core.batch.Value;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
-import io.termflow.dataflow.plan.Expression.Call;
 import io.termflow.dataflow.plan.Expression.Column;
-import io.termflow.dataflow.plan.Expression.Literal;
 import io.termflow.dataflow.plan.JoinKind;
 import io.termflow.dataflow.value.ValueOrder;
 import io.termflow.sql.logical.Assignment;
@@ -26,7 +23,6 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Moves each conjunct of a normalized plan as far down as it can go. On the way it narrows outer
@@ -74,7 +70,11 @@ final class PredicatePushdown {
         yield Plans.addFilter(pushConjuncts(fence.input(), pushed), conjuncts);
       }
       case TopN topN -> pushOnColumns(topN, conjuncts, collectKeyIds(topN.keys()));
-      case Window window -> pushOnColumns(RankLimits.limitWindow(window, conjuncts), conjuncts, collectKeyIds(window.partitionKeys()));
+      case Window window ->
+          pushOnColumns(
+              RankLimits.limitWindow(window, conjuncts),
+              conjuncts,
+              collectKeyIds(window.partitionKeys()));
       case TableFunction function ->
           pushOnColumns(function, conjuncts, Columns.getOutputIds(function.input()));
       case Union union ->
@@ -249,21 +249,29 @@ final class PredicatePushdown {
     inputs.replaceAll(
         input -> {
           BitSet ids = Columns.getOutputIds(input);
-List<Expression> pushed = Lists.extractItems(conjuncts, conjunct -> Columns.readsOnly(conjunct, ids));
-return pushConjuncts(input, Lists.concatenate(pushed, inferNotNull(input, conjuncts)));
+          List<Expression> pushed =
+              Lists.extractItems(conjuncts, conjunct -> Columns.readsOnly(conjunct, ids));
+          return pushConjuncts(input, Lists.concatenate(pushed, inferNotNull(input, conjuncts)));
         });
     return Plans.addFilter(JoinOrdering.joinInputs(inputs, conjuncts), rowChecks);
   }
 
   /** Returns IS NOT NULL for each column of a stream whose NULL fails one of {@code conjuncts}. */
-private static List<Expression> inferNotNull(LogicalPlan input, List<Expression> conjuncts) {
-BitSet notNullIds = PlanProperties.getNotNullIds(input);
-Expression condition = Streams.isStream(input) ? Expressions.joinConjuncts(conjuncts) : Expressions.TRUE;
-return input.getColumns().stream().filter(column -> !notNullIds.get(column.index()) && Columns.rejectsNulls(condition, Expressions.collectColumns(column)))
-.map(Expressions::createIsNotNull).filter(conjunct -> Failures.isSafeInside(conjunct, input)).toList();
-}
+  private static List<Expression> inferNotNull(LogicalPlan input, List<Expression> conjuncts) {
+    BitSet notNullIds = PlanProperties.getNotNullIds(input);
+    Expression condition =
+        Streams.isStream(input) ? Expressions.joinConjuncts(conjuncts) : Expressions.TRUE;
+    return input.getColumns().stream()
+        .filter(
+            column ->
+                !notNullIds.get(column.index())
+                    && Columns.rejectsNulls(condition, Expressions.collectColumns(column)))
+        .map(Expressions::createIsNotNull)
+        .filter(conjunct -> Failures.isSafeInside(conjunct, input))
+        .toList();
+  }
 
-private static void flattenInnerJoin(
+  private static void flattenInnerJoin(
       LogicalPlan plan, List<LogicalPlan> inputs, List<Expression> predicates) {
     if (plan instanceof Join join && join.kind() == JoinKind.INNER) {
       flattenInnerJoin(join.left(), inputs, predicates);

@@ -25,8 +25,7 @@ final class TopNPlanner {
     PlanNode node = input.node();
     List<Integer> partitionKeys = input.partitionings().getFirst();
     boolean isAppendOnly = input.isAppendOnly();
-    if (expiry != null
-        && !isAppendOnly) {
+    if (expiry != null && !isAppendOnly) {
       node = new PlanNode.TemporalFilter(node, null, expiry, partitionKeys);
       expiry = null;
       isAppendOnly = false;
@@ -45,7 +44,11 @@ final class TopNPlanner {
             topN.offset(),
             topN.limit(),
             hasRowNumber,
-            isAppendOnly, expiry, partitionKeys, topN.ranking(), expiry != null && !expiresInOrder(expiry, groupKeys, order, node.getOutputTypes())),
+            isAppendOnly,
+            expiry,
+            partitionKeys,
+            topN.ranking(),
+            expiry != null && !expiresInOrder(expiry, groupKeys, order, node.getOutputTypes())),
         definitions,
         null,
         false,

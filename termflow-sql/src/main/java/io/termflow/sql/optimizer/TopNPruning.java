@@ -1,11 +1,11 @@
 package io.termflow.sql.optimizer;
 
-import io.termflow.dataflow.plan.Ranking;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.AggregateCall;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.dataflow.plan.PlanNode;
+import io.termflow.dataflow.plan.Ranking;
 import io.termflow.dataflow.plan.SortKey;
 import io.termflow.sql.logical.LogicalPlan;
 import io.termflow.sql.logical.OrderKey;
@@ -24,7 +24,8 @@ final class TopNPruning {
     if (!(source.node() instanceof PlanNode.Aggregate aggregate)
         || source.expiry() != null
         || aggregate.groupKeys().isEmpty()
-        || topN.ranking() == Ranking.DENSE_RANK || topN.order().isEmpty()
+        || topN.ranking() == Ranking.DENSE_RANK
+        || topN.order().isEmpty()
         || topN.limit() <= 0
         || topN.limit() > MAX_RANK_COUNT - topN.offset()) {
       return source;

@@ -91,7 +91,8 @@ final class RowComparison {
     if (typeOid == TypeKind.CHAR.getOid()) {
       return text.stripTrailing();
     }
-    if (typeOid == TypeKind.NUMERIC.getOid() || (typeOid == TypeKind.JSONB.getOid() && text.matches("-?[0-9.]+"))) {
+    if (typeOid == TypeKind.NUMERIC.getOid()
+        || (typeOid == TypeKind.JSONB.getOid() && text.matches("-?[0-9.]+"))) {
       return new BigDecimal(text).stripTrailingZeros().toString();
     }
     if (typeOid == TypeKind.DOUBLE.getOid() || typeOid == TypeKind.REAL.getOid()) {

@@ -46,11 +46,14 @@ final class AggregateLayout implements RowReader {
   private final PlanNode.Aggregate node;
   private final Map<AggregateCall, Accumulator> accumulatorsByCall = new HashMap<>();
   private final boolean mustMarkUpdates;
-private final boolean hasExactFloatSums;
+  private final boolean hasExactFloatSums;
 
-  AggregateLayout(PlanNode.Aggregate node) { this(node, !node.isInputAppendOnly()); }
+  AggregateLayout(PlanNode.Aggregate node) {
+    this(node, !node.isInputAppendOnly());
+  }
 
-AggregateLayout(PlanNode.Aggregate node, boolean hasExactFloatSums) { this.hasExactFloatSums = hasExactFloatSums;
+  AggregateLayout(PlanNode.Aggregate node, boolean hasExactFloatSums) {
+    this.hasExactFloatSums = hasExactFloatSums;
     this.node = node;
     keyCount = node.groupKeys().size();
     inputColumns =
@@ -102,18 +105,33 @@ AggregateLayout(PlanNode.Aggregate node, boolean hasExactFloatSums) { this.hasEx
   }
 
   /** Returns the specification of groups that expire with their latest row, and have pane lists. */
-TableSpec createSlidingSpec(int listCount) { return new TableSpec(types).setKeyCount(keyCount).setExpiryColumn(keyCount).setPartitionColumns(partitionColumns).setDerivedWordCount(listCount); }
+  TableSpec createSlidingSpec(int listCount) {
+    return new TableSpec(types)
+        .setKeyCount(keyCount)
+        .setExpiryColumn(keyCount)
+        .setPartitionColumns(partitionColumns)
+        .setDerivedWordCount(listCount);
+  }
 
-/** Stores the group of each of {@code keys} in {@code rows}, and keeps it until {@code seconds}. */
-void extendGroups(StateTable table, Batch keys, long[] seconds, int[] rows) {
-int insertedCount = table.findOrInsertRows(keys, rows);
-for (int index = 0; index < insertedCount; index++) { int position = table.getInsertedIndexes()[index]; table.setExpiry(rows[position], seconds[position]); }
-table.prefetchRows(rows, keys.rowCount());
-for (int position = 0; position < keys.rowCount(); position++) {
-if (seconds[position] > table.getWord(rows[position], keyCount)) { table.markUpdated(rows[position]); table.setWord(rows[position], keyCount, seconds[position]); }
-} }
+  /**
+   * Stores the group of each of {@code keys} in {@code rows}, and keeps it until {@code seconds}.
+   */
+  void extendGroups(StateTable table, Batch keys, long[] seconds, int[] rows) {
+    int insertedCount = table.findOrInsertRows(keys, rows);
+    for (int index = 0; index < insertedCount; index++) {
+      int position = table.getInsertedIndexes()[index];
+      table.setExpiry(rows[position], seconds[position]);
+    }
+    table.prefetchRows(rows, keys.rowCount());
+    for (int position = 0; position < keys.rowCount(); position++) {
+      if (seconds[position] > table.getWord(rows[position], keyCount)) {
+        table.markUpdated(rows[position]);
+        table.setWord(rows[position], keyCount, seconds[position]);
+      }
+    }
+  }
 
-/** Returns the partial states in {@code rows[0..count)}, with a constant column as a marker. */
+  /** Returns the partial states in {@code rows[0..count)}, with a constant column as a marker. */
   Batch readStates(StateTable table, int[] rows, int count) {
     return Batches.appendColumn(table.gatherRows(types.size(), rows, count, null), new long[count]);
   }
@@ -133,7 +151,8 @@ if (seconds[position] > table.getWord(rows[position], keyCount)) { table.markUpd
   }
 
   /** Returns whether a group and its image have the same keys and results. */
-boolean hasSameOutput(RowStore imageStore, int image, RowStore table, int row) {    for (int index = 0; index < outputs.size(); index++) {
+  boolean hasSameOutput(RowStore imageStore, int image, RowStore table, int row) {
+    for (int index = 0; index < outputs.size(); index++) {
       if (!outputs.get(index).hasSameOutput(imageStore, image, table, row)) {
         return false;
       }
@@ -143,9 +162,10 @@ boolean hasSameOutput(RowStore imageStore, int image, RowStore table, int row) {
         return false;
       }
     }
-    return true;}
+    return true;
+  }
 
-private Accumulator getAccumulator(AggregateCall call) {
+  private Accumulator getAccumulator(AggregateCall call) {
     Accumulator accumulator = accumulatorsByCall.get(call);
     if (accumulator == null) {
       accumulator =
@@ -179,7 +199,9 @@ private Accumulator getAccumulator(AggregateCall call) {
     boolean isAppendOnly = node.isInputAppendOnly();
     return switch (type.kind()) {
       case REAL, DOUBLE ->
-          hasExactFloatSums ? new ExactFloatSum(column, argument, resultType) : new FloatSum(column, argument, resultType);
+          hasExactFloatSums
+              ? new ExactFloatSum(column, argument, resultType)
+              : new FloatSum(column, argument, resultType);
       case INTERVAL -> new IntervalSum(column, argument, isAppendOnly);
       default ->
           FixedPointSum.canSum(type)

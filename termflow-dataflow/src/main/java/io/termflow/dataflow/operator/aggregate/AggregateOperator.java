@@ -134,7 +134,7 @@ public final class AggregateOperator extends TableOperator {
 
   @Override
   protected boolean hasSameOutput(RowStore imageStore, int image, int row) {
-return layout.hasSameOutput(imageStore, image, table, row);
+    return layout.hasSameOutput(imageStore, image, table, row);
   }
 
   @Override

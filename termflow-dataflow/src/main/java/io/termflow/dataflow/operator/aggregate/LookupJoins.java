@@ -1,21 +1,23 @@
 package io.termflow.dataflow.operator.aggregate;
 
-import java.util.List;
 import io.termflow.core.batch.Batch;
-import io.termflow.dataflow.join.KeyedRows;
-import java.util.ArrayDeque;
-import io.termflow.dataflow.state.ChainWalker;
 import io.termflow.core.batch.Vector;
+import io.termflow.dataflow.join.KeyedRows;
+import io.termflow.dataflow.state.ChainWalker;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.List;
+
 /** Joins rows that are not stored for the join with those that are. */
 final class LookupJoins {
-private LookupJoins() {}
+  private LookupJoins() {}
 
-/**
- * Returns some pairs of the first of {@code leftChanges} and the present {@code right} rows, and
- * removes that batch when {@code walker} has visited all of its pairs.
- */
-static Batch joinChanges(ArrayDeque<Batch> leftChanges, List<Integer> keys, KeyedRows right, ChainWalker walker) {
+  /**
+   * Returns some pairs of the first of {@code leftChanges} and the present {@code right} rows, and
+   * removes that batch when {@code walker} has visited all of its pairs.
+   */
+  static Batch joinChanges(
+      ArrayDeque<Batch> leftChanges, List<Integer> keys, KeyedRows right, ChainWalker walker) {
     Batch changes = leftChanges.getFirst();
     if (!walker.hasRows()) {
       right.findChains(changes.selectColumns(keys), walker.cursors);
@@ -30,8 +32,10 @@ static Batch joinChanges(ArrayDeque<Batch> leftChanges, List<Integer> keys, Keye
     }
     List<Vector> columns = new ArrayList<>(changes.gather(walker.pairProbes, count).columns());
     columns.addAll(right.gatherRows(walker.pairRows, count).columns());
-    
+
     if (!walker.hasRows()) {
       leftChanges.removeFirst();
     }
-  return new Batch(count, columns, weights); } }
+    return new Batch(count, columns, weights);
+  }
+}

@@ -1,221 +1,302 @@
 package io.termflow.dataflow.operator.aggregate;
 
-import java.util.List;
-import io.termflow.dataflow.state.StateTable;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.state.StateStore;
-import java.util.Collections;
+import io.termflow.dataflow.state.StateTable;
 import io.termflow.dataflow.state.TableSpec;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
 /**
  * A list of panes for each group, in the order of their expiry. A list is a chain of {@link
  * PaneChunks}, which is searched from its end. The links are derived, and rebuilt by a restore.
  */
 abstract class PaneLists {
-final StateTable groups;
-final PaneChunks chunks;
+  final StateTable groups;
+  final PaneChunks chunks;
 
-/** The second and the fields of the pane at the cursor. */
-final long[] current;
+  /** The second and the fields of the pane at the cursor. */
+  final long[] current;
 
-/** The pane that {@link #replacePanes} writes. */
-final long[] replacement;
+  /** The pane that {@link #replacePanes} writes. */
+  final long[] replacement;
 
-/** The position of {@link #current}; the chunk is -1 before the first pane. */
-int cursorChunk;
-int cursorIndex;
+  /** The position of {@link #current}; the chunk is -1 before the first pane. */
+  int cursorChunk;
 
-private static final Batch EMPTY_ROW = new Batch(1, List.of(), null);
+  int cursorIndex;
 
-private final StateTable table;
-private final int keyCount;
+  private static final Batch EMPTY_ROW = new Batch(1, List.of(), null);
 
-/** The derived word of a group with its first and last chunk. */
-private final int endsWord;
+  private final StateTable table;
+  private final int keyCount;
 
-/** The derived word of a chunk with its previous and next chunk; its group follows. */
-private final int linksWord;
+  /** The derived word of a group with its first and last chunk. */
+  private final int endsWord;
 
-private final long[][] panes;
-private final int[] insertedRow = new int[1];
-private int nextRestoredRow;
+  /** The derived word of a chunk with its previous and next chunk; its group follows. */
+  private final int linksWord;
 
-PaneLists(StateStore state, AggregateLayout layout, StateTable groups, int endsWord, int fieldCount) {
-this.groups = groups; this.endsWord = endsWord;
-keyCount = layout.keyCount;
-List<DataType> types = new ArrayList<>(layout.types.subList(0, keyCount));
-types.addAll(Collections.nCopies(PaneChunks.countWords(fieldCount), TableSpec.WORD));
-linksWord = types.size();
-table = state.createTable(new TableSpec(types).setImmutableCount(keyCount).setExpiryColumn(keyCount).setPartitionColumns(layout.partitionColumns).setDerivedWordCount(2));
-chunks = new PaneChunks(table, keyCount, fieldCount);
-current = new long[fieldCount + 1];
-replacement = new long[fieldCount + 1];
-panes = new long[PaneChunks.MAX_PANE_COUNT + 1][fieldCount + 1];
-}
+  private final long[][] panes;
+  private final int[] insertedRow = new int[1];
+  private int nextRestoredRow;
 
-/** Adds each of the rows or partial states in {@code batch} to its group and its pane. */
-abstract void addRows(int[] groupRows, long[] seconds, Batch batch, boolean hasStates);
+  PaneLists(
+      StateStore state, AggregateLayout layout, StateTable groups, int endsWord, int fieldCount) {
+    this.groups = groups;
+    this.endsWord = endsWord;
+    keyCount = layout.keyCount;
+    List<DataType> types = new ArrayList<>(layout.types.subList(0, keyCount));
+    types.addAll(Collections.nCopies(PaneChunks.countWords(fieldCount), TableSpec.WORD));
+    linksWord = types.size();
+    table =
+        state.createTable(
+            new TableSpec(types)
+                .setImmutableCount(keyCount)
+                .setExpiryColumn(keyCount)
+                .setPartitionColumns(layout.partitionColumns)
+                .setDerivedWordCount(2));
+    chunks = new PaneChunks(table, keyCount, fieldCount);
+    current = new long[fieldCount + 1];
+    replacement = new long[fieldCount + 1];
+    panes = new long[PaneChunks.MAX_PANE_COUNT + 1][fieldCount + 1];
+  }
 
-/** Updates a group after its pane {@link #current} was removed from the list. */
-abstract void retractPane(int group);
+  /** Adds each of the rows or partial states in {@code batch} to its group and its pane. */
+  abstract void addRows(int[] groupRows, long[] seconds, Batch batch, boolean hasStates);
 
-/** Returns false if the panes are ordered only within each chunk. */
-boolean isOrdered() { return true; }
+  /** Updates a group after its pane {@link #current} was removed from the list. */
+  abstract void retractPane(int group);
 
-/** Links some restored chunks; returns true when all are linked. The arrays are scratch space. */
-final boolean finishRestore(int[] rows, int[] groupRows) {
-int count = table.scanRows(nextRestoredRow, rows);
-if (count > 0) {
-nextRestoredRow = rows[count - 1] + 1;
-groups.findRows(table.gatherRows(keyCount, rows, count, null), groupRows);
-for (int index = 0; index < count; index++) { linkChunk(groupRows[index], findChunk(groupRows[index], isOrdered() ? chunks.getFirstSecond(rows[index]) : StateTable.NEVER), rows[index]); }
-}
-return count == 0;
-}
+  /** Returns false if the panes are ordered only within each chunk. */
+  boolean isOrdered() {
+    return true;
+  }
 
-final boolean hasExpiredPanes(long second) { return table.hasExpiredRows(second); }
+  /** Links some restored chunks; returns true when all are linked. The arrays are scratch space. */
+  final boolean finishRestore(int[] rows, int[] groupRows) {
+    int count = table.scanRows(nextRestoredRow, rows);
+    if (count > 0) {
+      nextRestoredRow = rows[count - 1] + 1;
+      groups.findRows(table.gatherRows(keyCount, rows, count, null), groupRows);
+      for (int index = 0; index < count; index++) {
+        linkChunk(
+            groupRows[index],
+            findChunk(
+                groupRows[index],
+                isOrdered() ? chunks.getFirstSecond(rows[index]) : StateTable.NEVER),
+            rows[index]);
+      }
+    }
+    return count == 0;
+  }
 
-/** Removes some panes that expire up to {@code second}. The arrays are scratch space. */
-final void expirePanes(long second, int[] rows, int[] groupRows) {
-int count = table.pollExpiredRows(second, rows);
-for (int index = 0; index < count; index++) { groupRows[index] = (int) table.getWord(rows[index], linksWord + 1); }
-groups.markUpdated(groupRows, count);
-for (int index = 0; index < count; index++) {
-int chunk = rows[index];
-do {
-int start = chunks.getStart(chunk);
-int end = chunks.getEnd(chunk);
-chunks.readPane(chunk, start, current);
-if (start + 1 == end) { deleteChunk(groupRows[index], chunk); } else {
-chunks.readPane(chunk, start + 1, replacement);
-chunks.retainPanes(chunk, start + 1, end, replacement[0]);
-}
-retractPane(groupRows[index]);
-} while (table.isLive(chunk) && chunks.getFirstSecond(chunk) <= second);
-if (table.isLive(chunk)) { table.setExpiry(chunk, chunks.getFirstSecond(chunk)); }
-} }
+  final boolean hasExpiredPanes(long second) {
+    return table.hasExpiredRows(second);
+  }
 
-/** Loads the last chunk of each group, so that the cache misses overlap. */
-final void prefetchChunks(int[] groupRows, int count, int[] rows) {
-int chunkCount = 0;
-for (int index = 0; index < count; index++) {
-rows[chunkCount] = getLink(groups, groupRows[index], endsWord, true);
-chunkCount += rows[chunkCount] < 0 ? 0 : 1;
-}
-table.prefetchRows(rows, chunkCount);
-}
+  /** Removes some panes that expire up to {@code second}. The arrays are scratch space. */
+  final void expirePanes(long second, int[] rows, int[] groupRows) {
+    int count = table.pollExpiredRows(second, rows);
+    for (int index = 0; index < count; index++) {
+      groupRows[index] = (int) table.getWord(rows[index], linksWord + 1);
+    }
+    groups.markUpdated(groupRows, count);
+    for (int index = 0; index < count; index++) {
+      int chunk = rows[index];
+      do {
+        int start = chunks.getStart(chunk);
+        int end = chunks.getEnd(chunk);
+        chunks.readPane(chunk, start, current);
+        if (start + 1 == end) {
+          deleteChunk(groupRows[index], chunk);
+        } else {
+          chunks.readPane(chunk, start + 1, replacement);
+          chunks.retainPanes(chunk, start + 1, end, replacement[0]);
+        }
+        retractPane(groupRows[index]);
+      } while (table.isLive(chunk) && chunks.getFirstSecond(chunk) <= second);
+      if (table.isLive(chunk)) {
+        table.setExpiry(chunk, chunks.getFirstSecond(chunk));
+      }
+    }
+  }
 
-/** Moves the cursor to the last pane of {@code group} that expires at {@code second} or before. */
-final boolean seekPane(int group, long second) {
-cursorChunk = findChunk(group, second);
-if (cursorChunk < 0) { return false; }
-cursorIndex = chunks.getEnd(cursorChunk);
-do { chunks.readPane(cursorChunk, --cursorIndex, current); } while (current[0] > second);
-return true;
-}
+  /** Loads the last chunk of each group, so that the cache misses overlap. */
+  final void prefetchChunks(int[] groupRows, int count, int[] rows) {
+    int chunkCount = 0;
+    for (int index = 0; index < count; index++) {
+      rows[chunkCount] = getLink(groups, groupRows[index], endsWord, true);
+      chunkCount += rows[chunkCount] < 0 ? 0 : 1;
+    }
+    table.prefetchRows(rows, chunkCount);
+  }
 
-/** Reads the pane that follows the cursor into {@code pane}; returns false if there is none. */
-final boolean readNextPane(int group, long[] pane) {
-if (cursorChunk >= 0 && cursorIndex + 1 < chunks.getEnd(cursorChunk)) { chunks.readPane(cursorChunk, cursorIndex + 1, pane); return true; }
-int next = getNextChunk(group, cursorChunk);
-if (next >= 0) { chunks.readPane(next, chunks.getStart(next), pane); }
-return next >= 0;
-}
+  /**
+   * Moves the cursor to the last pane of {@code group} that expires at {@code second} or before.
+   */
+  final boolean seekPane(int group, long second) {
+    cursorChunk = findChunk(group, second);
+    if (cursorChunk < 0) {
+      return false;
+    }
+    cursorIndex = chunks.getEnd(cursorChunk);
+    do {
+      chunks.readPane(cursorChunk, --cursorIndex, current);
+    } while (current[0] > second);
+    return true;
+  }
 
-/** Replaces the panes from {@code startIndex} to the cursor, possibly none, by one. */
-final void replacePanes(int group, int startIndex) {
-if (cursorChunk < 0) {
-startChunk(group, -1);
-return;
-}
-int end = chunks.getEnd(cursorChunk);
-boolean isLast = cursorIndex + 1 == end;
-if ((isLast || startIndex == cursorIndex) && chunks.tryWritePane(cursorChunk, startIndex, replacement, isLast ? startIndex + 1 : end)) { return; }
-int count = loadWithReplacement(cursorChunk, startIndex);
-for (int index = cursorIndex + 1; index < end; index++) { chunks.readPane(cursorChunk, index, panes[count++]); }
-storePanes(group, cursorChunk, 0, count, isLast ? count - 1 : count / 2);
-}
+  /** Reads the pane that follows the cursor into {@code pane}; returns false if there is none. */
+  final boolean readNextPane(int group, long[] pane) {
+    if (cursorChunk >= 0 && cursorIndex + 1 < chunks.getEnd(cursorChunk)) {
+      chunks.readPane(cursorChunk, cursorIndex + 1, pane);
+      return true;
+    }
+    int next = getNextChunk(group, cursorChunk);
+    if (next >= 0) {
+      chunks.readPane(next, chunks.getStart(next), pane);
+    }
+    return next >= 0;
+  }
 
-/**
- * Adds {@link #replacement} to a list that is not ordered, in constant time. Its last chunk takes the
- * panes that arrive in order, and its first chunk the late ones.
- */
-final void appendPane(int group) {
-int last = getLink(groups, group, endsWord, true);
-boolean isLate = last >= 0 && !followsPanes(last);
-int chunk = isLate ? getNextChunk(group, -1) : last;
-if (chunk >= 0 && (!isLate || followsPanes(chunk))) {
-int end = chunks.getEnd(chunk);
-if (chunks.tryWritePane(chunk, end, replacement, end + 1) || chunks.tryWritePanes(chunk, panes, 0, loadWithReplacement(chunk, end))) { return; }
-}
-startChunk(group, isLate ? -1 : last);
-}
+  /** Replaces the panes from {@code startIndex} to the cursor, possibly none, by one. */
+  final void replacePanes(int group, int startIndex) {
+    if (cursorChunk < 0) {
+      startChunk(group, -1);
+      return;
+    }
+    int end = chunks.getEnd(cursorChunk);
+    boolean isLast = cursorIndex + 1 == end;
+    if ((isLast || startIndex == cursorIndex)
+        && chunks.tryWritePane(
+            cursorChunk, startIndex, replacement, isLast ? startIndex + 1 : end)) {
+      return;
+    }
+    int count = loadWithReplacement(cursorChunk, startIndex);
+    for (int index = cursorIndex + 1; index < end; index++) {
+      chunks.readPane(cursorChunk, index, panes[count++]);
+    }
+    storePanes(group, cursorChunk, 0, count, isLast ? count - 1 : count / 2);
+  }
 
-/** Loads the panes before {@code end} and then {@link #replacement}; returns their count. */
-private int loadWithReplacement(int chunk, int end) {
-int count = 0;
-for (int index = chunks.getStart(chunk); index < end; index++) { chunks.readPane(chunk, index, panes[count++]); }
-System.arraycopy(replacement, 0, panes[count], 0, replacement.length);
-return count + 1;
-}
+  /**
+   * Adds {@link #replacement} to a list that is not ordered, in constant time. Its last chunk takes
+   * the panes that arrive in order, and its first chunk the late ones.
+   */
+  final void appendPane(int group) {
+    int last = getLink(groups, group, endsWord, true);
+    boolean isLate = last >= 0 && !followsPanes(last);
+    int chunk = isLate ? getNextChunk(group, -1) : last;
+    if (chunk >= 0 && (!isLate || followsPanes(chunk))) {
+      int end = chunks.getEnd(chunk);
+      if (chunks.tryWritePane(chunk, end, replacement, end + 1)
+          || chunks.tryWritePanes(chunk, panes, 0, loadWithReplacement(chunk, end))) {
+        return;
+      }
+    }
+    startChunk(group, isLate ? -1 : last);
+  }
 
-private boolean followsPanes(int chunk) { chunks.readPane(chunk, chunks.getEnd(chunk) - 1, current); return replacement[0] >= current[0]; }
+  /** Loads the panes before {@code end} and then {@link #replacement}; returns their count. */
+  private int loadWithReplacement(int chunk, int end) {
+    int count = 0;
+    for (int index = chunks.getStart(chunk); index < end; index++) {
+      chunks.readPane(chunk, index, panes[count++]);
+    }
+    System.arraycopy(replacement, 0, panes[count], 0, replacement.length);
+    return count + 1;
+  }
 
-private void startChunk(int group, int previous) {
-System.arraycopy(replacement, 0, panes[0], 0, replacement.length);
-storePanes(group, insertChunk(group, previous, replacement[0]), 0, 1, 0);
-}
+  private boolean followsPanes(int chunk) {
+    chunks.readPane(chunk, chunks.getEnd(chunk) - 1, current);
+    return replacement[0] >= current[0];
+  }
 
-final int getPreviousChunk(int chunk) { return getLink(table, chunk, linksWord, false); }
+  private void startChunk(int group, int previous) {
+    System.arraycopy(replacement, 0, panes[0], 0, replacement.length);
+    storePanes(group, insertChunk(group, previous, replacement[0]), 0, 1, 0);
+  }
 
-final void deleteChunk(int group, int chunk) {
-connectChunks(group, getPreviousChunk(chunk), getNextChunk(group, chunk));
-insertedRow[0] = chunk;
-table.deleteRows(insertedRow, 1);
-}
+  final int getPreviousChunk(int chunk) {
+    return getLink(table, chunk, linksWord, false);
+  }
 
-/** Writes {@code panes[start..end)} to {@code chunk} and to new chunks; returns the last one. */
-private int storePanes(int group, int chunk, int start, int end, int splitIndex) {
-if (chunks.tryWritePanes(chunk, panes, start, end)) { return chunk; }
-int last = storePanes(group, chunk, start, splitIndex, (start + splitIndex) / 2);
-return storePanes(group, insertChunk(group, last, panes[splitIndex][0]), splitIndex, end, (splitIndex + end) / 2);
-}
+  final void deleteChunk(int group, int chunk) {
+    connectChunks(group, getPreviousChunk(chunk), getNextChunk(group, chunk));
+    insertedRow[0] = chunk;
+    table.deleteRows(insertedRow, 1);
+  }
 
-private int insertChunk(int group, int previous, long second) {
-table.insertRows(EMPTY_ROW, insertedRow);
-int chunk = insertedRow[0];
-for (int column = 0; column < keyCount; column++) { table.copyValue(chunk, column, groups, group, column); }
-table.setExpiry(chunk, second);
-linkChunk(group, previous, chunk);
-return chunk;
-}
+  /** Writes {@code panes[start..end)} to {@code chunk} and to new chunks; returns the last one. */
+  private int storePanes(int group, int chunk, int start, int end, int splitIndex) {
+    if (chunks.tryWritePanes(chunk, panes, start, end)) {
+      return chunk;
+    }
+    int last = storePanes(group, chunk, start, splitIndex, (start + splitIndex) / 2);
+    return storePanes(
+        group,
+        insertChunk(group, last, panes[splitIndex][0]),
+        splitIndex,
+        end,
+        (splitIndex + end) / 2);
+  }
 
-private int findChunk(int group, long second) {
-int chunk = getLink(groups, group, endsWord, true);
-while (chunk >= 0 && chunks.getFirstSecond(chunk) > second) { chunk = getPreviousChunk(chunk); }
-return chunk;
-}
+  private int insertChunk(int group, int previous, long second) {
+    table.insertRows(EMPTY_ROW, insertedRow);
+    int chunk = insertedRow[0];
+    for (int column = 0; column < keyCount; column++) {
+      table.copyValue(chunk, column, groups, group, column);
+    }
+    table.setExpiry(chunk, second);
+    linkChunk(group, previous, chunk);
+    return chunk;
+  }
 
-private void linkChunk(int group, int previous, int chunk) {
-table.setWord(chunk, linksWord + 1, group);
-connectChunks(group, chunk, getNextChunk(group, previous));
-connectChunks(group, previous, chunk);
-}
+  private int findChunk(int group, long second) {
+    int chunk = getLink(groups, group, endsWord, true);
+    while (chunk >= 0 && chunks.getFirstSecond(chunk) > second) {
+      chunk = getPreviousChunk(chunk);
+    }
+    return chunk;
+  }
 
-/** Makes two chunks adjacent; -1 stands for an end of the list. */
-private void connectChunks(int group, int previous, int next) {
-if (previous < 0) { setLink(groups, group, endsWord, false, next); } else { setLink(table, previous, linksWord, true, next); }
-if (next < 0) { setLink(groups, group, endsWord, true, previous); } else { setLink(table, next, linksWord, false, previous); }
-}
+  private void linkChunk(int group, int previous, int chunk) {
+    table.setWord(chunk, linksWord + 1, group);
+    connectChunks(group, chunk, getNextChunk(group, previous));
+    connectChunks(group, previous, chunk);
+  }
 
-/** Returns the first chunk for -1, and -1 for the last. */
-final int getNextChunk(int group, int chunk) { return chunk < 0 ? getLink(groups, group, endsWord, false) : getLink(table, chunk, linksWord, true); }
+  /** Makes two chunks adjacent; -1 stands for an end of the list. */
+  private void connectChunks(int group, int previous, int next) {
+    if (previous < 0) {
+      setLink(groups, group, endsWord, false, next);
+    } else {
+      setLink(table, previous, linksWord, true, next);
+    }
+    if (next < 0) {
+      setLink(groups, group, endsWord, true, previous);
+    } else {
+      setLink(table, next, linksWord, false, previous);
+    }
+  }
 
-private static int getLink(StateTable store, int row, int word, boolean isLater) { return (int) (store.getWord(row, word) >>> (isLater ? Integer.SIZE : 0)) - 1; }
+  /** Returns the first chunk for -1, and -1 for the last. */
+  final int getNextChunk(int group, int chunk) {
+    return chunk < 0
+        ? getLink(groups, group, endsWord, false)
+        : getLink(table, chunk, linksWord, true);
+  }
 
-private static void setLink(StateTable store, int row, int word, boolean isLater, int chunk) {
-int shift = isLater ? Integer.SIZE : 0;
-store.setWord(row, word, (store.getWord(row, word) & ~(0xFFFF_FFFFL << shift)) | ((chunk + 1L) << shift));
-}
+  private static int getLink(StateTable store, int row, int word, boolean isLater) {
+    return (int) (store.getWord(row, word) >>> (isLater ? Integer.SIZE : 0)) - 1;
+  }
+
+  private static void setLink(StateTable store, int row, int word, boolean isLater, int chunk) {
+    int shift = isLater ? Integer.SIZE : 0;
+    store.setWord(
+        row, word, (store.getWord(row, word) & ~(0xFFFF_FFFFL << shift)) | ((chunk + 1L) << shift));
+  }
 }

@@ -1,6 +1,5 @@
 package io.termflow.dataflow.operator.topn;
 
-import io.termflow.dataflow.plan.Ranking;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.LongVector;
 import io.termflow.dataflow.operator.Batches;
@@ -10,6 +9,7 @@ import io.termflow.dataflow.operator.OperatorContext;
 import io.termflow.dataflow.operator.PreReduction;
 import io.termflow.dataflow.operator.TableOperator;
 import io.termflow.dataflow.plan.PlanNode;
+import io.termflow.dataflow.plan.Ranking;
 import io.termflow.dataflow.result.RowReader;
 import io.termflow.dataflow.state.TableSpec;
 import java.util.Arrays;
@@ -34,7 +34,11 @@ public final class FirstRowOperator extends TableOperator {
   }
 
   public static boolean canExecute(PlanNode.TopN node) {
-    return node.isInputAppendOnly() && node.offset() == 0 && node.limit() == 1 && node.ranking() == Ranking.ROW_NUMBER && !node.isExpiryUnordered();
+    return node.isInputAppendOnly()
+        && node.offset() == 0
+        && node.limit() == 1
+        && node.ranking() == Ranking.ROW_NUMBER
+        && !node.isExpiryUnordered();
   }
 
   /** Creates the operator that passes only each group's first row to the exchange below a node. */

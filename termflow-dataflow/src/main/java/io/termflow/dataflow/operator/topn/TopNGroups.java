@@ -17,9 +17,9 @@ final class TopNGroups {
   static final int FULL_TAIL = 2;
 
   /** The number of changes after which the heap is pruned again; not a row. */
-static final int PRUNE_CREDIT = 3;
+  static final int PRUNE_CREDIT = 3;
 
-private static final int IS_CHANGED = 4;
+  private static final int IS_CHANGED = 4;
 
   final StateTable table;
   final IntList changedGroups = new IntList();

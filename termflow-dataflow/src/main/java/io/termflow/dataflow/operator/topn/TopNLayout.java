@@ -1,9 +1,9 @@
 package io.termflow.dataflow.operator.topn;
 
-import io.termflow.dataflow.plan.Ranking;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.operator.ColumnLists;
 import io.termflow.dataflow.plan.PlanNode;
+import io.termflow.dataflow.plan.Ranking;
 import io.termflow.dataflow.plan.SortKey;
 import io.termflow.dataflow.state.RowComparator;
 import io.termflow.dataflow.state.TableSpec;
@@ -28,8 +28,9 @@ final class TopNLayout {
   final List<SortKey> order;
   final RowComparator comparator;
 
-/** Is 0 for rows that share a position. */
-final RowComparator rankComparator;
+  /** Is 0 for rows that share a position. */
+  final RowComparator rankComparator;
+
   private final PlanNode.TopN node;
 
   TopNLayout(PlanNode.TopN node) {
@@ -48,7 +49,11 @@ final RowComparator rankComparator;
                     new SortKey(
                         tableColumns.get(key.column()), key.isDescending(), key.areNullsFirst()))
             .toList();
-    comparator = new RowComparator(types, groupKeyCount, order); rankComparator = node.ranking() == Ranking.ROW_NUMBER ? comparator : new RowComparator(types, types.size(), order);
+    comparator = new RowComparator(types, groupKeyCount, order);
+    rankComparator =
+        node.ranking() == Ranking.ROW_NUMBER
+            ? comparator
+            : new RowComparator(types, types.size(), order);
   }
 
   /** Returns the specification of a table that has {@code extraWordCount} more columns. */

@@ -1,14 +1,14 @@
 package io.termflow.dataflow.operator.topn;
 
-import io.termflow.core.batch.LongVector;
-import io.termflow.dataflow.plan.Ranking;
 import io.termflow.core.Checks;
 import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.LongVector;
 import io.termflow.dataflow.operator.Batches;
 import io.termflow.dataflow.operator.ExpiryFilter;
 import io.termflow.dataflow.operator.Operator;
 import io.termflow.dataflow.operator.OperatorContext;
 import io.termflow.dataflow.plan.PlanNode;
+import io.termflow.dataflow.plan.Ranking;
 import io.termflow.dataflow.state.IntList;
 import io.termflow.dataflow.state.PairingHeap;
 import io.termflow.dataflow.state.StateTable;
@@ -20,8 +20,9 @@ import io.termflow.dataflow.state.TableSpec;
  * changes cost constant time. When the input ends, each changed group's list is merged with the
  * front of its heap, and the rows whose positions changed are emitted.
  *
- * <p>With an append-only input, rows beyond the limit are discarded; if they can outlive earlier rows, only those that {@link Dominance} finds, whenever a heap has doubled. Lists and heaps are not
- * checkpointed; a restore inserts all rows into the heaps and merges without emitting.
+ * <p>With an append-only input, rows beyond the limit are discarded; if they can outlive earlier
+ * rows, only those that {@link Dominance} finds, whenever a heap has doubled. Lists and heaps are
+ * not checkpointed; a restore inserts all rows into the heaps and merges without emitting.
  */
 public final class TopNOperator implements Operator {
   /**
@@ -50,8 +51,8 @@ public final class TopNOperator implements Operator {
   private final PairingHeap heap;
   private final TopNOutput output;
   private final long lastPosition;
-private final boolean keepsRowsBeyondLimit;
-private final Dominance dominance;
+  private final boolean keepsRowsBeyondLimit;
+  private final Dominance dominance;
   private final int weightColumn;
 
   /** In a list, the next row; the word is shared with the heap's links. */
@@ -92,8 +93,8 @@ private final Dominance dominance;
             ? Long.MAX_VALUE - 1
             : Math.min(Long.MAX_VALUE - 1, node.offset() + node.limit());
     keepsRowsBeyondLimit = !node.isInputAppendOnly() || node.isExpiryUnordered();
-dominance = new Dominance(node.ranking(), lastPosition);
-weightColumn = layout.types.size() + (node.expiry() == null ? 0 : 1);
+    dominance = new Dominance(node.ranking(), lastPosition);
+    weightColumn = layout.types.size() + (node.expiry() == null ? 0 : 1);
     nextWord = weightColumn + 1;
     lengthWord = nextWord + 1;
     startWord = nextWord + PairingHeap.WORD_COUNT;
@@ -146,7 +147,10 @@ weightColumn = layout.types.size() + (node.expiry() == null ? 0 : 1);
       live = dropRowsBeyondLimit(live);
       unmergedRowCount += live.rowCount();
       merge =
-          unmergedRowCount > Math.max(keepsRowsBeyondLimit ? Batch.TARGET_ROW_COUNT / 2 : MAX_UNMERGED_ROW_COUNT, table.getRowCount() / 2)
+          unmergedRowCount
+                  > Math.max(
+                      keepsRowsBeyondLimit ? Batch.TARGET_ROW_COUNT / 2 : MAX_UNMERGED_ROW_COUNT,
+                      table.getRowCount() / 2)
               ? Merge.DISCARD
               : Merge.NONE;
     }
@@ -184,7 +188,8 @@ weightColumn = layout.types.size() + (node.expiry() == null ? 0 : 1);
 
   private Batch dropRowsBeyondLimit(Batch batch) {
     groups.table.findRows(batch, groupRows);
-long[] seconds = node.isExpiryUnordered() ? ((LongVector) batch.columns().getLast()).values() : null;
+    long[] seconds =
+        node.isExpiryUnordered() ? ((LongVector) batch.columns().getLast()).values() : null;
     int count = 0;
     for (int position = 0; position < batch.rowCount(); position++) {
       int last =
@@ -192,7 +197,8 @@ long[] seconds = node.isExpiryUnordered() ? ((LongVector) batch.columns().getLas
       // The last row expires first, so the list is still full unless that row has expired.
       if (last < 0
           || table.getWord(last, weightColumn) == 0
-          || (seconds != null && seconds[position] > getExpirySecond(last)) || layout.rankComparator.compareBatchRow(batch, position, table, last) <= 0) {
+          || (seconds != null && seconds[position] > getExpirySecond(last))
+          || layout.rankComparator.compareBatchRow(batch, position, table, last) <= 0) {
         rows[count++] = position;
       }
     }
@@ -206,8 +212,13 @@ long[] seconds = node.isExpiryUnordered() ? ((LongVector) batch.columns().getLas
       int row = rows[position];
       int group = groupRows[position];
       long start = table.getWord(row, startWord);
-if (node.isExpiryUnordered()) { groups.setLink(group, TopNGroups.PRUNE_CREDIT, groups.getLink(group, TopNGroups.PRUNE_CREDIT) - 1);
-if (groups.getLink(group, TopNGroups.FULL_TAIL) == row) { groups.setLink(group, TopNGroups.FULL_TAIL, -1); } }
+      if (node.isExpiryUnordered()) {
+        groups.setLink(
+            group, TopNGroups.PRUNE_CREDIT, groups.getLink(group, TopNGroups.PRUNE_CREDIT) - 1);
+        if (groups.getLink(group, TopNGroups.FULL_TAIL) == row) {
+          groups.setLink(group, TopNGroups.FULL_TAIL, -1);
+        }
+      }
       if (table.getWord(row, weightColumn) != 0) {
         if (start == UNLINKED) {
           insertIntoHeap(group, row);
@@ -277,8 +288,11 @@ if (groups.getLink(group, TopNGroups.FULL_TAIL) == row) { groups.setLink(group, 
     long weight = table.getWord(row, weightColumn);
     Checks.checkState(weight >= 0, "a top-N input retracted a row that it did not contain");
     boolean isPeer = isPeerOfTail(row);
-long positionCount = Math.min(weight, lastPosition - mergedWeight);
-long length = node.ranking() != Ranking.ROW_NUMBER && (positionCount > 0 || isPeer) ? weight : positionCount;
+    long positionCount = Math.min(weight, lastPosition - mergedWeight);
+    long length =
+        node.ranking() != Ranking.ROW_NUMBER && (positionCount > 0 || isPeer)
+            ? weight
+            : positionCount;
     if (merge != Merge.DISCARD || length == 0) {
       if (merge != Merge.RESTORE) {
         output.addChange(
@@ -293,7 +307,8 @@ long length = node.ranking() != Ranking.ROW_NUMBER && (positionCount > 0 || isPe
     }
     if (length > 0) {
       appendToList(row);
-      mergedWeight += node.ranking() != Ranking.DENSE_RANK ? positionCount : isPeer ? 0 : 1; } else if (weight > 0 && keepsRowsBeyondLimit) {
+      mergedWeight += node.ranking() != Ranking.DENSE_RANK ? positionCount : isPeer ? 0 : 1;
+    } else if (weight > 0 && keepsRowsBeyondLimit) {
       insertIntoHeap(mergedGroup, row);
     } else {
       discardRow(row);
@@ -319,8 +334,14 @@ long length = node.ranking() != Ranking.ROW_NUMBER && (positionCount > 0 || isPe
       }
       groups.setLink(mergedGroup, TopNGroups.HEAP_ROOT, -1);
     }
-    if (!node.isExpiryUnordered()) { groups.setLink( mergedGroup, TopNGroups.FULL_TAIL, mergedWeight == lastPosition ? mergedTail : -1); }
-else if (root >= 0 && merge != Merge.RESTORE && groups.getLink(mergedGroup, TopNGroups.PRUNE_CREDIT) < 0) { pruneHeap(root); }
+    if (!node.isExpiryUnordered()) {
+      groups.setLink(
+          mergedGroup, TopNGroups.FULL_TAIL, mergedWeight == lastPosition ? mergedTail : -1);
+    } else if (root >= 0
+        && merge != Merge.RESTORE
+        && groups.getLink(mergedGroup, TopNGroups.PRUNE_CREDIT) < 0) {
+      pruneHeap(root);
+    }
     if (merge != Merge.DISCARD) {
       groups.finishGroup(mergedGroup);
     }
@@ -328,35 +349,61 @@ else if (root >= 0 && merge != Merge.RESTORE && groups.getLink(mergedGroup, TopN
   }
 
   /** Discards the dominated rows in the heap of the merged group. */
-private void pruneHeap(int root) {
-IntList sortedRows = new IntList();
-for (int row = groups.getLink(mergedGroup, TopNGroups.LIST_HEAD); row >= 0; row = (int) table.getWord(row, nextWord)) { sortedRows.add(row); }
-int listLength = sortedRows.size();
-for (int row = root; row >= 0; row = heap.removeRow(row, row)) { sortedRows.add(row); }
-IntList keptRows = new IntList();
-int threshold = -1;
-dominance.startGroup();
-for (int index = 0; index < sortedRows.size(); index++) {
-int row = sortedRows.get(index);
-long second = getExpirySecond(row);
-boolean isDominated = dominance.isDominated(second);
-if (isDominated) { discardRow(row); } else { dominance.addRow(second); if (index >= listLength) { keptRows.add(row); } }
-if (index + 1 == sortedRows.size() || !arePeers(row, sortedRows.get(index + 1))) { dominance.finishPeers(); }
-if (!isDominated && dominance.isDominated(second)) { threshold = row; }
-}
-groups.setLink(mergedGroup, TopNGroups.FULL_TAIL, threshold);
-groups.setLink(mergedGroup, TopNGroups.PRUNE_CREDIT, listLength + keptRows.size());
-groups.setLink(mergedGroup, TopNGroups.HEAP_ROOT, -1);
-while (!keptRows.isEmpty()) { insertIntoHeap(mergedGroup, keptRows.removeLast()); }
-}
+  private void pruneHeap(int root) {
+    IntList sortedRows = new IntList();
+    for (int row = groups.getLink(mergedGroup, TopNGroups.LIST_HEAD);
+        row >= 0;
+        row = (int) table.getWord(row, nextWord)) {
+      sortedRows.add(row);
+    }
+    int listLength = sortedRows.size();
+    for (int row = root; row >= 0; row = heap.removeRow(row, row)) {
+      sortedRows.add(row);
+    }
+    IntList keptRows = new IntList();
+    int threshold = -1;
+    dominance.startGroup();
+    for (int index = 0; index < sortedRows.size(); index++) {
+      int row = sortedRows.get(index);
+      long second = getExpirySecond(row);
+      boolean isDominated = dominance.isDominated(second);
+      if (isDominated) {
+        discardRow(row);
+      } else {
+        dominance.addRow(second);
+        if (index >= listLength) {
+          keptRows.add(row);
+        }
+      }
+      if (index + 1 == sortedRows.size() || !arePeers(row, sortedRows.get(index + 1))) {
+        dominance.finishPeers();
+      }
+      if (!isDominated && dominance.isDominated(second)) {
+        threshold = row;
+      }
+    }
+    groups.setLink(mergedGroup, TopNGroups.FULL_TAIL, threshold);
+    groups.setLink(mergedGroup, TopNGroups.PRUNE_CREDIT, listLength + keptRows.size());
+    groups.setLink(mergedGroup, TopNGroups.HEAP_ROOT, -1);
+    while (!keptRows.isEmpty()) {
+      insertIntoHeap(mergedGroup, keptRows.removeLast());
+    }
+  }
 
-private boolean isPeerOfTail(int row) { return mergedTail >= 0 && arePeers(row, mergedTail); }
+  private boolean isPeerOfTail(int row) {
+    return mergedTail >= 0 && arePeers(row, mergedTail);
+  }
 
-private boolean arePeers(int row, int otherRow) { return node.ranking() != Ranking.ROW_NUMBER && layout.rankComparator.compareRows(table, row, otherRow) == 0; }
+  private boolean arePeers(int row, int otherRow) {
+    return node.ranking() != Ranking.ROW_NUMBER
+        && layout.rankComparator.compareRows(table, row, otherRow) == 0;
+  }
 
-private long getExpirySecond(int row) { return table.getWord(row, layout.types.size()); }
+  private long getExpirySecond(int row) {
+    return table.getWord(row, layout.types.size());
+  }
 
-private void discardRow(int row) {
+  private void discardRow(int row) {
     table.addWeight(row, -table.getWord(row, weightColumn));
     deletedRows.add(row);
   }
