@@ -30,7 +30,29 @@ class PlannerTest {
   void slidingWindowUsesPanesAndOneExchange() {
     assertOperators(
         "SELECT a, max(b) FROM e WHERE " + RECENT + " GROUP BY a",
-        "Aggregate Aggregate Exchange Scan");
+        "SlidingAggregate Exchange Scan");
+  }
+
+  @Test
+  void plansKeepOnlyTheRowsThatLaterInputNeeds() {
+    String window = "ts > now() - INTERVAL '1 minute'";
+    assertOperators(
+        "SELECT id FROM t WHERE NOT EXISTS (SELECT FROM e WHERE a = t.id AND " + window + ")",
+        "Join Exchange Scan SlidingAggregate Exchange Scan");
+    assertOperators(
+        "SELECT DISTINCT ON (a) a, b FROM e WHERE ts <= now() AND "
+            + window
+            + " ORDER BY a, ts DESC",
+        "TopN Exchange Delay Scan");
+    assertOperators(
+        "SELECT a, b FROM e JOIN (SELECT a, max(ts) AS ts FROM e GROUP BY a) m USING (a, ts)",
+        "Join TopN Exchange Scan Aggregate Exchange Scan");
+    assertOperators(
+        "SELECT DISTINCT ON (a) a, t.s FROM e JOIN t ON a = t.id ORDER BY a, e.ts DESC",
+        "TopN Join TopN Exchange Scan Exchange Scan");
+    assertOperators(
+        "SELECT a, b, t.s FROM e JOIN t ON a = t.id WHERE e." + window,
+        "PackedJoin Exchange Scan Exchange Scan");
   }
 
   @Test
@@ -40,7 +62,7 @@ class PlannerTest {
         "TopN Exchange Scan");
     assertOperators(
         "SELECT DISTINCT ON (a) a, b FROM e WHERE " + RECENT + " ORDER BY a, ts",
-        "TopN TemporalFilter Exchange Scan");
+        "TopN Exchange Scan");
   }
 
   @Test
@@ -53,7 +75,7 @@ class PlannerTest {
         "Aggregate Exchange Join Aggregate Exchange Scan Exchange Scan");
     assertOperators(
         "SELECT t.s, sum(1 / e.b) FROM e JOIN t ON t.id = e.a GROUP BY 1",
-        "Aggregate Exchange Join Exchange Scan Exchange Scan");
+        "Aggregate Exchange Join Aggregate Exchange Scan Exchange Scan");
   }
 
   @Test
