@@ -147,6 +147,23 @@ final class CutGroup {
     }
   }
 
+  /**
+   * Called when the view has found no new input epochs. A target that its inputs have reached is
+   * then unreachable: it had no offsets, and they ended at different ones.
+   */
+  void discardUnreachableTargets(long viewId) {
+    List<ViewRecord> inputs = state.listInputViews(viewId);
+    targets
+        .entrySet()
+        .removeIf(
+            entry -> {
+              CutTarget target = entry.getValue();
+              return (entry.getKey() == viewId || target.isAwaitingView(viewId))
+                  && !target.hasOpenedEpoch(viewId)
+                  && inputs.stream().noneMatch(input -> target.isAwaitingView(input.viewId()));
+            });
+  }
+
   /** Lets the view go straight to the latest cut. */
   void discardTargets(long viewId) {
     targets.values().removeIf(target -> target.isAwaitingView(viewId));

@@ -278,6 +278,9 @@ public final class CutPlanner {
             .matchesCut(cut)) {
       group.recordBarrier(viewId, cut);
     }
+    if (group != null && (plan == null || plan.freshMicros() == EpochPlan.UNCHANGED)) {
+      group.discardUnreachableTargets(viewId);
+    }
     return plan;
   }
 

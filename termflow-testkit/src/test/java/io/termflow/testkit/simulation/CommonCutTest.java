@@ -3,19 +3,10 @@ package io.termflow.testkit.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.termflow.coordinator.CoordinatorNode;
-import io.termflow.log.LogNode;
-import io.termflow.protocol.message.CatalogMessage.CreateRelation;
 import io.termflow.protocol.message.CatalogMessage.HoldChannels;
 import io.termflow.protocol.message.LogMessage.WriteId;
-import io.termflow.protocol.message.MembershipMessage.GetClusterStatus;
 import io.termflow.protocol.message.MembershipMessage.ViewStatus;
-import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.ViewState;
-import io.termflow.protocol.runtime.NodeConfig.Role;
-import io.termflow.simulation.SimulatedCluster;
-import io.termflow.simulation.SimulatedMachine;
-import io.termflow.worker.WorkerNode;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -30,74 +21,36 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Views on views whose inputs run at different speeds; {@link History} checks every commit. */
 final class CommonCutTest {
-  private static final long TIMEOUT_MILLIS = 90_000;
-
-  private final SimulatedCluster cluster = new SimulatedCluster(2, 1, 1);
-  private final History history = new History();
-  private final CommitObserver observer = new CommitObserver(cluster.getConsensus(), history);
-  private final SimulatedMachine coordinator =
-      cluster.addMachine("coordinator-0", Role.COORDINATOR, "coordinators");
-  private final SimulatedClient client = createClient("client");
-  private final SimulatedClient writer = createClient("writer");
+  private final ScriptedCluster cluster = new ScriptedCluster(4);
   private final Map<String, History.View> views = new LinkedHashMap<>();
 
   /** The coordinator resets a view that makes no progress, but must not reset any other. */
   private final Set<String> stalledNames = new HashSet<>();
 
-  private SimulatedClient createClient(String name) {
-    return new SimulatedClient(
-        cluster.addMachine(name, Role.FRONTEND, name).startProcess(), history);
-  }
-
   @BeforeEach
   void createViews() {
-    CoordinatorNode.start(coordinator.startProcess(), observer);
-    LogNode.start(
-        cluster.addMachine("log-0", Role.LOG, "logs").startProcess(), cluster.getConsensus());
-    for (int index = 0; index < 4; index++) {
-      WorkerNode.start(
-          cluster.addMachine("worker-" + index, Role.WORKER, "host-" + index).startProcess());
-    }
-    cluster.runFor(2000);
-    createRelation(Workload.EVENTS, 0);
-    createRelation(Workload.LABELS, 0);
     for (Workload.Shape shape : Workload.UPSTREAM_SHAPES) {
-      history.addUpstreamView(shape.view().id());
-      views.put(
-          shape.view().name(),
-          new History.View(createRelation(shape.view(), 2), shape.view(), shape));
+      cluster.history.addUpstreamView(shape.view().id());
+      views.put(shape.view().name(), cluster.createView(shape, 2));
     }
-    client.createView(Workload.NESTED_DIAMOND_SHAPE, 2, view -> views.put("top", view));
-    writer.writeEvents("producer", 1, 10, false);
-    writer.writeLabels(1, 10);
+    views.put("top", cluster.createView(Workload.NESTED_DIAMOND_SHAPE, 2));
+    cluster.startWrites(10);
     cluster.runFor(3000);
-    writer.readViews(List.copyOf(views.values()));
-  }
-
-  private long createRelation(Relation relation, int parallelism) {
-    return cluster
-        .await(client.changeCatalog(new CreateRelation(relation, parallelism)), TIMEOUT_MILLIS)
-        .relationId();
+    cluster.writer.readViews(List.copyOf(views.values()));
   }
 
   @AfterEach
   void checkViewsAreFreshAndExact() {
-    writer.stop();
-    cluster.runUntil(writer::isIdle, TIMEOUT_MILLIS);
-    cluster.runFor(3000);
-    views.forEach(
-        (name, view) -> {
-          assertTrue(getStatus(name).term() == 1 || stalledNames.contains(name), name);
-          checkStalenessBelow(name, 600);
-          client.readView(view, 0);
-        });
-    cluster.runUntil(client::isIdle, TIMEOUT_MILLIS);
-    history.checkHistory();
+    cluster.stopWrites();
+    for (String name : views.keySet()) {
+      assertTrue(getStatus(name).term() == 1 || stalledNames.contains(name), name);
+      checkStalenessBelow(name, 600);
+    }
+    cluster.checkReads(views.values());
   }
 
   private Map<String, ViewStatus> getStatuses() {
-    List<ViewStatus> statuses =
-        cluster.await(client.callCoordinator(new GetClusterStatus()), TIMEOUT_MILLIS).views();
+    List<ViewStatus> statuses = cluster.listViews();
     Map<String, ViewStatus> statusesByName = new HashMap<>();
     views.keySet().forEach(name -> statusesByName.put(name, statuses.get(statusesByName.size())));
     return statusesByName;
@@ -114,10 +67,7 @@ final class CommonCutTest {
 
   private void setStalled(String name, boolean isStalled) {
     stalledNames.add(name);
-    cluster.await(
-        client.callCoordinator(
-            new HoldChannels(views.get(name).id(), isStalled ? Long.MAX_VALUE : 0)),
-        TIMEOUT_MILLIS);
+    cluster.callCoordinator(new HoldChannels(views.get(name).id(), isStalled ? Long.MAX_VALUE : 0));
   }
 
   @Test
@@ -138,8 +88,7 @@ final class CommonCutTest {
   void stalledInputDelaysOnlyItsDependentsAcrossLeaders() {
     setStalled("recent", true);
     cluster.runFor(45_000);
-    coordinator.killProcess();
-    CoordinatorNode.start(coordinator.startProcess(), observer);
+    cluster.restartCoordinator();
     cluster.runFor(45_000);
     for (String name : List.of("histogram", "expired", "top")) {
       assertTrue(getStatus(name).stalenessMillis() >= 90_000, name);
@@ -177,24 +126,38 @@ final class CommonCutTest {
   }
 
   @Test
+  void dependentsResumeAfterCutsThatHadNoOffsets() {
+    // Inputs that read to the log's end on their own then rarely reach the same offsets.
+    for (int index = 0; index < 20; index++) {
+      cluster.writer.writeEvents("producer-" + index, 1, 10, false);
+    }
+    cluster.simulation.getNetwork().setMaxDelayMicros(20_000);
+    cluster.simulation.getNetwork().blockLink("coordinator-0", "log-0");
+    cluster.runFor(10_000);
+    cluster.simulation.getNetwork().healPartitions();
+    cluster.simulation.getNetwork().setMaxDelayMicros(1000);
+    cluster.runFor(10_000);
+    checkStalenessBelow("top", 600);
+  }
+
+  @Test
   void inputsRunWhileTheCoordinatorCannotReachTheLog() {
-    cluster.getNetwork().blockLink("coordinator-0", "log-0");
+    cluster.simulation.getNetwork().blockLink("coordinator-0", "log-0");
     for (int sample = 0; sample < 100; sample++) {
       cluster.runFor(100);
       List.of("recent", "totals", "labelled").forEach(name -> checkStalenessBelow(name, 700));
     }
-    cluster.getNetwork().healPartitions();
+    cluster.simulation.getNetwork().healPartitions();
   }
 
   @Test
   void diamondResumesWhenTheFailingRowOfOneSideIsCorrected() {
-    client.createView(Workload.RATIO_DIAMOND_SHAPE, 2, view -> views.put("diamond", view));
+    cluster.client.createView(Workload.RATIO_DIAMOND_SHAPE, 2, view -> views.put("diamond", view));
     cluster.runFor(3000);
-    client.writeLabel(new WriteId("poison", 1), 50, Workload.POISON_VALUE, () -> {});
+    cluster.client.writeLabel(new WriteId("poison", 1), 50, Workload.POISON_VALUE, () -> {});
     cluster.runFor(2000);
     long lastGoodEpoch = getStatus("ratios").committedEpoch();
-    coordinator.killProcess();
-    CoordinatorNode.start(coordinator.startProcess(), observer);
+    cluster.restartCoordinator();
     // Holders delete the chunks of an epoch that nothing retains within this time.
     cluster.runFor(60_000);
     ViewStatus suspended = getStatus("ratios");
@@ -206,7 +169,7 @@ final class CommonCutTest {
         List.of(suspended.state(), suspended.committedEpoch(), suspended.lastError()));
     assertTrue(getStatus("diamond").lastError().endsWith(suspended.lastError()));
     checkStalenessBelow("top", 600);
-    client.readView(views.get("diamond"), 0);
-    client.writeLabel(new WriteId("poison", 2), 50, 1L, () -> {});
+    cluster.client.readView(views.get("diamond"), 0);
+    cluster.client.writeLabel(new WriteId("poison", 2), 50, 1L, () -> {});
   }
 }
