@@ -1,9 +1,9 @@
 package io.termflow.coordinator;
 
-import io.termflow.coordinator.cut.CutPlanner;
 import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.RetainedEpochs;
 import io.termflow.coordinator.state.ViewRecord;
+import io.termflow.coordinator.view.ViewRegistry;
 import io.termflow.protocol.message.ChangeMessage.ChunkSpan;
 import io.termflow.protocol.message.ChangeMessage.GetHolders;
 import io.termflow.protocol.message.ChangeMessage.Holders;
@@ -28,10 +28,10 @@ final class ChunkRequests {
 
   private final ClusterState state;
   private final RetainedEpochs retained;
-  private final CutPlanner cuts;
+  private final ViewRegistry registry;
 
-  ChunkRequests(ClusterState state, CutPlanner cuts) {
-    this.cuts = cuts;
+  ChunkRequests(ClusterState state, ViewRegistry registry) {
+    this.registry = registry;
     this.state = state;
     retained = state.getRetainedEpochs();
   }
@@ -60,7 +60,7 @@ final class ChunkRequests {
       ViewRecord view = state.findView(viewId);
       if (view != null) {
         List<CommittedEpoch> epochs = retained.listEpochs(viewId);
-        epochs.addAll(cuts.listCandidateEpochs(viewId));
+        epochs.addAll(registry.listRetainedEpochs(viewId));
         if (view.committed() != null) {
           epochs.add(view.committed());
         }

@@ -21,11 +21,14 @@ import io.termflow.protocol.message.CatalogMessage.AwaitOffsets;
 import io.termflow.protocol.message.CatalogMessage.CatalogChanged;
 import io.termflow.protocol.message.CatalogMessage.CatalogSnapshot;
 import io.termflow.protocol.message.CatalogMessage.ChangeCatalog;
+import io.termflow.protocol.message.CatalogMessage.ChangeParallelism;
 import io.termflow.protocol.message.CatalogMessage.GetCatalog;
 import io.termflow.protocol.message.CatalogMessage.GetEpochs;
 import io.termflow.protocol.message.CatalogMessage.GetRetention;
 import io.termflow.protocol.message.CatalogMessage.GetViewPlan;
 import io.termflow.protocol.message.CatalogMessage.HoldChannels;
+import io.termflow.protocol.message.CatalogMessage.MoveState;
+import io.termflow.protocol.message.CatalogMessage.ParallelismChange;
 import io.termflow.protocol.message.CatalogMessage.RenewEpochLease;
 import io.termflow.protocol.message.CatalogMessage.ViewPlan;
 import io.termflow.protocol.message.ChangeMessage.AwaitNextEpoch;
@@ -62,6 +65,7 @@ import java.util.function.Supplier;
 final class Leader {
   private static final int TICKS_PER_DEADLINE_CHECK = 2;
   private static final long HOLD_TIMEOUT_MILLIS = 2000;
+  private static final long MOVE_POLL_MILLIS = 100;
 
   private final NodeConfig config;
   private final StorageCheck storageCheck;
@@ -120,7 +124,7 @@ final class Leader {
                 environment.getSchedulingSettings()),
             log,
             this::handleViewChange);
-    chunks = new ChunkRequests(state, views.getCutPlanner());
+    chunks = new ChunkRequests(state, views);
     queries = new StateQueries(state, membership, views);
     membership.setListener(views);
   }
@@ -208,7 +212,10 @@ final class Leader {
       case GetLogServers _ -> readState(() -> new LogServers(state.getNodes().getLogServers()));
       case CatalogMessage.GetMoveProgress(String target) ->
           readState(() -> drains.getProgress(target));
+      case ChangeParallelism change ->
+          proposer.confirmLeadership().thenCompose(_ -> changeParallelism(change));
       case GetRetention _ -> readState(() -> queries.getRetention(loop.getWallMicros()));
+
       case GetClusterStatus _ ->
           readState(() -> queries.getClusterStatus(config.nodeId(), loop.getWallMicros()));
       case GetClusterProgress _ ->
@@ -271,6 +278,16 @@ final class Leader {
           }
           response.complete(changed);
         });
+    return response;
+  }
+
+  /** The delay of a pending response paces the client's requests. */
+  private CompletableFuture<Message> changeParallelism(ChangeParallelism request) {
+    MoveState moveState = views.changeParallelism(request);
+    CompletableFuture<Message> response = new CompletableFuture<>();
+    loop.schedule(
+        moveState == MoveState.PENDING ? MOVE_POLL_MILLIS : 0,
+        () -> response.complete(new ParallelismChange(moveState)));
     return response;
   }
 

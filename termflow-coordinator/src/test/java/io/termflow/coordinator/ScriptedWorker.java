@@ -101,8 +101,10 @@ final class ScriptedWorker implements NodeSession.Listener {
 
   @Override
   public CompletableFuture<? extends Message> handleRequest(Request<?> request) {
-    if (request instanceof TaskMessage.AdvanceStandby) {
-      return CompletableFuture.completedFuture(new TaskMessage.StandbyStatus(true));
+    if (request instanceof TaskMessage) {
+      long epoch =
+          request instanceof TaskMessage.AdvanceStandby advance ? advance.epoch().epoch() : 0;
+      return CompletableFuture.completedFuture(new TaskMessage.StandbyStatus(true, epoch, epoch));
     }
     if (request instanceof ListChunks(Long viewId)) {
       return CompletableFuture.completedFuture(

@@ -29,6 +29,7 @@ import io.termflow.protocol.message.StatusMessage.GetTaskActivity;
 import io.termflow.protocol.message.TaskMessage;
 import io.termflow.protocol.message.TaskMessage.AdvanceStandby;
 import io.termflow.protocol.message.TaskMessage.FenceView;
+import io.termflow.protocol.message.TaskMessage.PrepareRescale;
 import io.termflow.protocol.message.TaskMessage.RunningTask;
 import io.termflow.protocol.read.EpochClient;
 import io.termflow.protocol.read.ViewReader;
@@ -157,6 +158,9 @@ public final class WorkerNode {
       }
       if (request instanceof ListChunks listing) {
         return CompletableFuture.completedFuture(store.listChunks(listing));
+      }
+      if (request instanceof PrepareRescale rescale) {
+        return CompletableFuture.completedFuture(tasks.prepareRescale(rescale));
       }
       if (request instanceof CopyChunks copy) {
         return ChunkCopier.copyChunks(services.loop(), services.peers(), copy);

@@ -43,8 +43,20 @@ public sealed interface Change {
       List<Member> members,
       int parallelism,
       String cause,
-      @Nullable String error)
-      implements Change {}
+      @Nullable String error,
+      @Added @Nullable Boolean isParallelismFixed)
+      implements Change {
+    /** Keeps whether the user has chosen the parallelism. */
+    public PlaceView(
+        long viewId,
+        long currentTerm,
+        List<Member> members,
+        int parallelism,
+        String cause,
+        @Nullable String error) {
+      this(viewId, currentTerm, members, parallelism, cause, error, null);
+    }
+  }
 
   /** Pins the inputs' latest epochs. Only logs of release 1c89524 contain it. */
   @StoredName("PinInputEpochs")

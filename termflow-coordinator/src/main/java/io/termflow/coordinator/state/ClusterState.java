@@ -309,6 +309,11 @@ public final class ClusterState {
         || !placement.members().stream().allMatch(nodes::isAlive)) {
       return false;
     }
+    if (placement.isParallelismFixed() != null) {
+      view =
+          view.withRequestedParallelism(
+              placement.isParallelismFixed() ? placement.parallelism() : 0);
+    }
     long term = view.members().isEmpty() && !isResuming ? view.term() : view.term() + 1;
     if (term != view.term()) {
       resets.startReset(catalog.getView(view.viewId()), term, placement.cause(), wallMicros);
@@ -389,7 +394,7 @@ public final class ClusterState {
         checkParallelism(parallelism);
         resetView(
             getView(viewId).withRequestedParallelism(parallelism),
-            "parallelism set to " + (parallelism == 0 ? "automatic" : parallelism),
+            describeParallelismChange(parallelism),
             wallMicros);
       }
       case CatalogMessage.SetErrorPolicy(long viewId, boolean skipsFailingRows) -> {
@@ -434,7 +439,12 @@ public final class ClusterState {
         catalog.listRelations().stream().map(Relation::name).collect(Collectors.toSet()));
   }
 
-  private static void checkParallelism(int parallelism) {
+  public static String describeParallelismChange(int parallelism) {
+    return "parallelism set to " + (parallelism == 0 ? "automatic" : parallelism);
+  }
+
+  public static void checkParallelism(int parallelism) {
+
     if (parallelism < 0 || parallelism > Relation.View.MAX_PARALLELISM) {
       throw new TermflowException(
           SqlState.INVALID_PARAMETER_VALUE,

@@ -24,6 +24,13 @@ public record LeaderContext(
         clock.getMillis(), loop.getRandom(), schedulingSettings.fixedEpochMillis());
   }
 
+  /** Returns false while a new leader still expects a worker to register. */
+  boolean areAllWorkersKnown() {
+    return state.getNodes().listWorkers().stream()
+        .map(NodeRecord::getNodeId)
+        .noneMatch(membership::isExpected);
+  }
+
   /** Returns whether the worker should get neither tasks nor checkpoint copies. */
   boolean isDeprioritized(NodeRecord worker) {
     return worker.isDraining() || membership.isQuarantined(worker);

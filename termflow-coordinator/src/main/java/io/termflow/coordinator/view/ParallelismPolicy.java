@@ -2,8 +2,10 @@ package io.termflow.coordinator.view;
 
 import static java.util.Objects.requireNonNull;
 
+import io.termflow.coordinator.state.NodeTable;
 import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.protocol.model.Checkpoint;
+import io.termflow.protocol.runtime.MemoryShares;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -11,8 +13,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when a view needs more tasks. A raise costs the view a reset, so the need must persist,
- * and more tasks must be able to help. Parallelism is never lowered automatically.
+ * Decides when a view needs more tasks, or fewer. A change copies the view's state, so the need
+ * must persist, and more tasks must be able to help.
  */
 final class ParallelismPolicy {
   /** A standby makes a large task recover quickly, so size matters only for the worker's memory. */
@@ -37,14 +39,11 @@ final class ParallelismPolicy {
    */
   private static final int MAX_PARALLELISM_FOR_LOAD = 8;
 
-  /**
-   * About three minutes. A raise can make a view seconds stale, so after that time, when readers
-   * rely on it, a view that keeps up is left alone.
-   */
-  private static final long NEW_VIEW_EPOCH_COUNT = 600;
+  /** Tasks are merged only into ones this far below the limits, so that no raise follows. */
+  private static final int MERGE_MARGIN_FACTOR = 4;
 
-  /** Every new task loads the whole checkpoint, so a larger view that keeps up is left alone. */
-  private static final long MAX_BYTES_FOR_LOAD = 64L << 20;
+  /** Surplus tasks cost little, so a pause in the input should not remove them. */
+  private static final long SURPLUS_PERSISTENCE_MILLIS = 120_000;
 
   private static final long LAGGING_MILLIS = 2000;
   private static final long PERSISTENCE_MILLIS = 15_000;
@@ -54,19 +53,23 @@ final class ParallelismPolicy {
   /** If the largest task exceeds the mean by more, a hot key dominates and cannot be divided. */
   private static final double MAX_SKEW = 1.75;
 
-  /** The measurements of a running view. */
+  /**
+   * The measurements of a running view. {@code minWorkerBytes} is the memory for state of its
+   * smallest worker.
+   */
   record Sample(
       long viewId,
       int taskCount,
       boolean isAdjustable,
-      long epoch,
+      long minWorkerBytes,
       long termAgeMillis,
       long lagMillis,
       double maxBusyFraction,
       double totalBusyFraction,
       long maxTaskBytes,
       long totalBytes) {
-    static Sample create(ViewRecord view, LoadMeter meter, long nowMillis, long wallMicros) {
+    static Sample create(
+        ViewRecord view, NodeTable nodes, LoadMeter meter, long nowMillis, long wallMicros) {
       long maxTaskBytes =
           requireNonNull(view.committed()).checkpoints().stream()
               .mapToLong(Checkpoint::stateBytes)
@@ -76,7 +79,13 @@ final class ParallelismPolicy {
           view.viewId(),
           view.members().size(),
           !view.isParallelismFixed(),
-          requireNonNull(view.committed()).epoch(),
+          view.getMemberIds().stream()
+              .mapToLong(
+                  nodeId ->
+                      MemoryShares.getAdmissionLimitBytes(
+                          nodes.getNode(nodeId).info().memoryBytes()))
+              .min()
+              .orElse(0),
           meter.getAgeMillis(nowMillis),
           (wallMicros - meter.getFreshMicros()) / 1000,
           meter.getSustainedBusyFraction(),
@@ -88,7 +97,49 @@ final class ParallelismPolicy {
 
   record Decision(long viewId, int parallelism, String cause) {}
 
+  private final int minTaskCount;
   private Map<Long, Long> needStartMillis = new HashMap<>();
+  private Map<Long, Long> surplusStartMillis = new HashMap<>();
+
+  ParallelismPolicy(int minTaskCount) {
+    this.minTaskCount = minTaskCount;
+  }
+
+  /** Returns at most one view whose tasks should be halved. */
+  @Nullable Decision decideReduction(List<Sample> samples, long nowMillis) {
+    Map<Long, Long> previousStartMillis = surplusStartMillis;
+    surplusStartMillis = new HashMap<>();
+    Decision decision = null;
+    for (Sample sample : samples) {
+      int parallelism = Math.max(minTaskCount, Math.ceilDiv(sample.taskCount(), 2));
+      if (parallelism >= sample.taskCount() || !canMergeTasks(sample, parallelism)) {
+        continue;
+      }
+      long startMillis = previousStartMillis.getOrDefault(sample.viewId(), nowMillis);
+      if (decision == null && nowMillis - startMillis >= SURPLUS_PERSISTENCE_MILLIS) {
+        decision =
+            new Decision(
+                sample.viewId(),
+                parallelism,
+                "parallelism lowered from "
+                    + sample.taskCount()
+                    + " to "
+                    + parallelism
+                    + ": the load has fallen");
+      } else {
+        surplusStartMillis.put(sample.viewId(), startMillis);
+      }
+    }
+    return decision;
+  }
+
+  private static boolean canMergeTasks(Sample sample, int taskCount) {
+    return sample.isAdjustable()
+        && sample.lagMillis() <= LAGGING_MILLIS
+        && MERGE_MARGIN_FACTOR * sample.totalBusyFraction() / taskCount <= MAX_BUSY_FRACTION
+        && MERGE_MARGIN_FACTOR * sample.totalBytes() / taskCount
+            <= Math.min(MAX_TASK_BYTES, sample.minWorkerBytes());
+  }
 
   /**
    * Returns at most one raise per call.
@@ -165,10 +216,7 @@ final class ParallelismPolicy {
     boolean isLagging = sample.lagMillis() > LAGGING_MILLIS;
     boolean isSaturated = isLagging && sample.maxBusyFraction() > SATURATED_BUSY_FRACTION;
     boolean isOutlier =
-        sample.epoch() < NEW_VIEW_EPOCH_COUNT
-            && sample.totalBytes() <= MAX_BYTES_FOR_LOAD
-            && sample.maxBusyFraction() > busyLimit
-            && 2 * sample.taskCount() <= MAX_PARALLELISM_FOR_LOAD;
+        sample.maxBusyFraction() > busyLimit && 2 * sample.taskCount() <= MAX_PARALLELISM_FOR_LOAD;
     return (isSaturated || isOutlier)
         && sample.maxBusyFraction() * sample.taskCount() <= MAX_SKEW * sample.totalBusyFraction();
   }

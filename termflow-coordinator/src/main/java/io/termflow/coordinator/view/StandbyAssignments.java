@@ -67,14 +67,14 @@ final class StandbyAssignments {
       } else if (policy != null) {
         Member standby = chooseStandby(view, epoch, taskIndex, policy);
         if (standby != null && !standbys.containsValue(standby)) {
-          requestWarmUp(viewId, epoch, standby);
+          requestWarmUp(context, viewId, epoch, standby);
         }
         assignStandby(viewId, taskIndex, standby);
       }
     }
     for (int taskIndex : List.copyOf(standbys.keySet())) {
       if (taskIndex < epoch.checkpoints().size()) {
-        announceEpoch(new AdvanceStandby(viewId, taskIndex, epoch));
+        announceEpoch(new AdvanceStandby(viewId, taskIndex, epoch, false));
       } else {
         assignStandby(viewId, taskIndex, null);
       }
@@ -119,14 +119,15 @@ final class StandbyAssignments {
     Member previous =
         standby == null ? standbys.remove(taskIndex) : standbys.put(taskIndex, standby);
     if (previous != null && !previous.equals(standby)) {
-      context.membership().sendMessage(previous, new DropStandby(viewId, taskIndex));
+      context.membership().sendMessage(previous, new DropStandby(viewId, taskIndex, false));
     }
   }
 
   /**
    * The warm-up run is like the rebuild of a view whose input starts at the end of {@code epoch}.
    */
-  private void requestWarmUp(long viewId, CommittedEpoch epoch, Member standby) {
+  static void requestWarmUp(
+      LeaderContext context, long viewId, CommittedEpoch epoch, Member standby) {
     RelationCatalog catalog = context.state().getCatalog();
     Relation.View view = catalog.getView(viewId);
     List<PartitionRange> offsets =

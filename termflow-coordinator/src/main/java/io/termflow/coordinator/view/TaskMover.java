@@ -32,7 +32,7 @@ final class TaskMover {
   private final LeaderContext context;
   private final Map<Long, ViewSupervisor> supervisors;
   private final Supplier<Placer> placerFactory;
-  private final ParallelismPolicy parallelismPolicy = new ParallelismPolicy();
+  private final ParallelismPolicy parallelismPolicy;
   private final JoinedWorkers joinedWorkers;
   private final OverloadRelief overloadRelief = new OverloadRelief();
   private final Map<Long, Long> moveStartMillis = new HashMap<>();
@@ -45,6 +45,7 @@ final class TaskMover {
       Map<Long, ViewSupervisor> supervisors,
       Supplier<Placer> placerFactory) {
     this.context = context;
+    parallelismPolicy = new ParallelismPolicy(context.schedulingSettings().defaultParallelism());
     this.supervisors = supervisors;
     this.placerFactory = placerFactory;
     joinedWorkers = new JoinedWorkers(context);
@@ -52,6 +53,9 @@ final class TaskMover {
 
   /** Called once a second. */
   void startMoves() {
+    if (!context.areAllWorkersKnown()) {
+      return;
+    }
     long nowMillis = context.clock().getMillis();
     moveStartMillis
         .entrySet()
@@ -80,7 +84,7 @@ final class TaskMover {
           move.avoidedIds(),
           move.supervisor().getView().parallelism());
     }
-    raiseParallelism(runningViews, nowMillis);
+    adjustParallelism(runningViews, nowMillis);
   }
 
   private boolean canMove(ViewSupervisor supervisor) {
@@ -185,14 +189,18 @@ final class TaskMover {
     moveTasks(supervisor, "rebalance", sourceIds, view.parallelism());
   }
 
-  private void raiseParallelism(List<ViewSupervisor> runningViews, long nowMillis) {
+  private void adjustParallelism(List<ViewSupervisor> runningViews, long nowMillis) {
     long wallMicros = context.loop().getWallMicros();
     List<ParallelismPolicy.Sample> samples =
         runningViews.stream()
             .map(
                 supervisor ->
                     ParallelismPolicy.Sample.create(
-                        supervisor.getView(), supervisor.getMeter(), nowMillis, wallMicros))
+                        supervisor.getView(),
+                        context.state().getNodes(),
+                        supervisor.getMeter(),
+                        nowMillis,
+                        wallMicros))
             .toList();
     // A view that fails forever must not keep the others from growing.
     boolean isRecovering =
@@ -206,6 +214,9 @@ final class TaskMover {
     ParallelismPolicy.Decision decision =
         parallelismPolicy.decideRaise(
             samples, isRecovering, placerFactory.get().getTaskCounts().size(), nowMillis);
+    if (decision == null && !isRecovering && moveStartMillis.isEmpty()) {
+      decision = parallelismPolicy.decideReduction(samples, nowMillis);
+    }
     if (decision != null && moveStartMillis.isEmpty()) {
       moveTasks(
           requireNonNull(supervisors.get(decision.viewId())),

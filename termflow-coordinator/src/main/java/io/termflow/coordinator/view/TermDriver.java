@@ -204,7 +204,7 @@ final class TermDriver {
                           .getCutPlanner()
                           .handleCommit(
                               initialView.viewId(), proposal.plan(), proposal.hasBacklog());
-                      services.handleViewChange(initialView.viewId());
+                      services.handleCommit(initialView.viewId());
                     }
                     handleEvent(new TermEvent.CommitDecided(outcome.isApplied()));
                   });
@@ -263,15 +263,6 @@ final class TermDriver {
    * The controller deploys only before the term's first commit, so the initial epoch is current.
    */
   private Deploy createDeployment(int taskIndex) {
-    NodeTable nodes = context.state().getNodes();
-    RelationCatalog catalog = context.state().getCatalog();
-    Relation.View view = catalog.getView(initialView.viewId());
-    Map<String, WorkerEndpoint> checkpointWorkers = new LinkedHashMap<>();
-    if (initialView.committed() != null) {
-      nodes.collectLiveEndpoints(initialView.committed(), checkpointWorkers);
-    }
-    List<WorkerEndpoint> members =
-        getMembers().stream().map(member -> nodes.getNode(member.nodeId()).toEndpoint()).toList();
     CommittedEpoch restored = initialView.committed();
     if (restored != null && isRebuilding) {
       restored =
@@ -283,18 +274,46 @@ final class TermDriver {
               List.of(),
               List.of());
     }
+    return createDeployment(getTaskId(taskIndex), getMembers(), restored, chooseHolders(taskIndex));
+  }
+
+  private Deploy createDeployment(
+      TaskId task, List<Member> members, @Nullable CommittedEpoch restored, HolderPolicy holders) {
+    NodeTable nodes = context.state().getNodes();
+    RelationCatalog catalog = context.state().getCatalog();
+    Relation.View view = catalog.getView(task.viewId());
+    Map<String, WorkerEndpoint> checkpointWorkers = new LinkedHashMap<>();
+    if (restored != null) {
+      nodes.collectLiveEndpoints(restored, checkpointWorkers);
+    }
     return new Deploy(
-        getTaskId(taskIndex),
+        task,
         view.name(),
         view.plan(),
         catalog.listInputTables(view.id()),
-        members,
+        members.stream().map(member -> nodes.getNode(member.nodeId()).toEndpoint()).toList(),
         restored,
         List.copyOf(checkpointWorkers.values()),
-        chooseHolders(taskIndex));
+        holders);
   }
 
-  private HolderPolicy chooseHolders(int taskIndex) {
+  /**
+   * Returns the deployment that the next term would have with {@code members} after {@code epoch}.
+   */
+  Deploy createNextDeployment(int taskIndex, List<Member> members, CommittedEpoch epoch) {
+    TaskId task = new TaskId(initialView.viewId(), getTerm() + 1, taskIndex);
+    NodeRecord owner = context.state().getNodes().getNode(members.get(taskIndex).nodeId());
+    List<String> memberIds = members.stream().map(Member::nodeId).toList();
+    return createDeployment(
+        task,
+        members,
+        epoch,
+        services
+            .getHolderSelector()
+            .createPolicy(task, owner, listPreferredHolders(taskIndex), memberIds));
+  }
+
+  private List<String> listPreferredHolders(int taskIndex) {
     NodeTable nodes = context.state().getNodes();
     ViewRecord view = requireNonNull(context.state().findView(initialView.viewId()));
     List<String> preferredIds =
@@ -303,11 +322,19 @@ final class TermDriver {
     if (standbyId != null) {
       preferredIds.add(standbyId);
     }
-    NodeRecord owner = nodes.getNode(getMembers().get(taskIndex).nodeId());
+    return preferredIds;
+  }
+
+  private HolderPolicy chooseHolders(int taskIndex) {
+    NodeRecord owner = context.state().getNodes().getNode(getMembers().get(taskIndex).nodeId());
     HolderPolicy policy =
         services
             .getHolderSelector()
-            .createPolicy(getTaskId(taskIndex), owner, preferredIds, view.getMemberIds());
+            .createPolicy(
+                getTaskId(taskIndex),
+                owner,
+                listPreferredHolders(taskIndex),
+                initialView.getMemberIds());
     sentPolicies.put(taskIndex, policy);
     return policy;
   }

@@ -6,6 +6,7 @@ import io.termflow.coordinator.cut.CutPlanner;
 import io.termflow.coordinator.membership.Membership;
 import io.termflow.coordinator.placement.HolderSelector;
 import io.termflow.coordinator.placement.Placer;
+import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.Member;
 import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.RowFailure;
@@ -15,8 +16,10 @@ import io.termflow.log.client.LogClient;
 import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.message.CatalogMessage.AttachKafkaSource;
 import io.termflow.protocol.message.CatalogMessage.CatalogChange;
+import io.termflow.protocol.message.CatalogMessage.ChangeParallelism;
 import io.termflow.protocol.message.CatalogMessage.CreateRelation;
 import io.termflow.protocol.message.CatalogMessage.DropRelations;
+import io.termflow.protocol.message.CatalogMessage.MoveState;
 import io.termflow.protocol.message.CatalogMessage.Rebalance;
 import io.termflow.protocol.message.CatalogMessage.ReplacePlainView;
 import io.termflow.protocol.message.CatalogMessage.ResetView;
@@ -32,6 +35,7 @@ import io.termflow.protocol.message.TaskMessage.RunningTask;
 import io.termflow.protocol.message.TaskMessage.TaskFailed;
 import io.termflow.protocol.message.TaskMessage.TaskId;
 import io.termflow.protocol.message.TaskMessage.TaskProgress;
+import io.termflow.protocol.model.CommittedEpoch;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -42,6 +46,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The leader's views: routes events to their supervisors, and runs their timers and placements. */
@@ -65,7 +70,11 @@ public final class ViewRegistry implements Membership.Listener {
     /** Places all views that need it, after the events that are pending. */
     void schedulePlacement();
 
-    /** The view has committed an epoch, or was suspended or dropped. */
+    Placer createPlacer();
+
+    void handleCommit(long viewId);
+
+    /** The view was placed or suspended. */
     void handleViewChange(long viewId);
   }
 
@@ -103,8 +112,12 @@ public final class ViewRegistry implements Membership.Listener {
     cuts = new CutPlanner(context, log, new PlannedViews());
   }
 
-  public CutPlanner getCutPlanner() {
-    return cuts;
+  /** Returns the epochs of the view whose chunks only this leader knows to be needed. */
+  public List<CommittedEpoch> listRetainedEpochs(long viewId) {
+    return Stream.concat(
+            cuts.listCandidateEpochs(viewId).stream(),
+            requireNonNull(supervisors.get(viewId)).listRetainedEpochs().stream())
+        .toList();
   }
 
   /** Takes over the views from the previous leader, whose workers still run their terms. */
@@ -209,6 +222,12 @@ public final class ViewRegistry implements Membership.Listener {
       driver.expediteCommits();
       cuts.requestEpoch(viewId);
     }
+  }
+
+  public MoveState changeParallelism(ChangeParallelism request) {
+    ClusterState.checkParallelism(request.parallelism());
+    long viewId = context.state().getCatalog().getView(request.viewId()).id();
+    return requireNonNull(supervisors.get(viewId)).changeParallelism(request.parallelism());
   }
 
   /** Returns the wall time up to which the view's committed epoch contains all input. */
@@ -453,6 +472,17 @@ public final class ViewRegistry implements Membership.Listener {
         isPlacementScheduled = true;
         context.loop().schedule(0, ViewRegistry.this::placeViews);
       }
+    }
+
+    @Override
+    public Placer createPlacer() {
+      return ViewRegistry.this.createPlacer();
+    }
+
+    @Override
+    public void handleCommit(long viewId) {
+      requireNonNull(supervisors.get(viewId)).handleCommit();
+      handleViewChange(viewId);
     }
 
     @Override

@@ -7,11 +7,13 @@ import io.termflow.coordinator.placement.PlacementRequest;
 import io.termflow.coordinator.placement.Placer;
 import io.termflow.coordinator.placement.TaskLoad;
 import io.termflow.coordinator.state.Change;
+import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.Member;
 import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.RetainedEpochs.PinnedEpoch;
 import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.core.SqlState;
+import io.termflow.protocol.message.CatalogMessage.MoveState;
 import io.termflow.protocol.message.MembershipMessage.ResetStatus;
 import io.termflow.protocol.message.TaskMessage.FenceView;
 import io.termflow.protocol.message.TaskMessage.TaskFailed;
@@ -59,9 +61,8 @@ final class ViewSupervisor {
   private long loggedTerm;
   private String resetCause = "";
   private @Nullable String resetError;
-  private int nextParallelism;
+  private @Nullable PlannedMove move;
   private long nextCapacityCheckMillis;
-  private boolean isMoving;
   private boolean isProposing;
 
   /** Whether a task has missed a chunk, so that no term starts before the holders have answered. */
@@ -106,8 +107,9 @@ final class ViewSupervisor {
     return meter.getIdleMillis(context.clock().getMillis());
   }
 
+  /** Returns false during a planned move too. */
   boolean isRunning() {
-    return findActiveDriver() != null && getView().state() == ViewState.RUNNING;
+    return move == null && findActiveDriver() != null && getView().state() == ViewState.RUNNING;
   }
 
   boolean needsPlacement() {
@@ -161,6 +163,11 @@ final class ViewSupervisor {
     } else if (driver == null) {
       startDriver(view, isNewTerm);
     }
+    // This follows the deployments, which take over the standbys that they can use.
+    if (move != null && (driver == null || view.term() != move.getPlacement().currentTerm())) {
+      move.dropStandbys();
+      move = null;
+    }
   }
 
   void stopDriver() {
@@ -177,8 +184,6 @@ final class ViewSupervisor {
     fenceOldMembers(view.term(), view.members());
     isCheckpointInDoubt = false;
     resetError = null;
-    nextParallelism = 0;
-    isMoving = false;
     meter = meter.startTerm(view.members().size(), context.clock().getMillis());
     TermDriver started =
         new TermDriver(
@@ -228,16 +233,80 @@ final class ViewSupervisor {
   }
 
   /**
-   * Resets a running view, to move tasks or to change its parallelism.
+   * Starts to move a running view's tasks or to change its parallelism. The view resets once the
+   * new tasks are prepared.
    *
    * @param sourceIds the workers that lose their tasks
    */
   void moveTasks(String cause, List<String> sourceIds, int parallelism) {
-    handleEvent(new TermEvent.ResetRequired(cause));
+    startMove(cause, sourceIds, parallelism, getView().isParallelismFixed());
+  }
+
+  /** Handles one of the repeated {@link ChangeParallelism} requests of a statement. */
+  MoveState changeParallelism(int parallelism) {
+    ViewRecord view = getView();
+    if ((view.isParallelismFixed() ? view.parallelism() : 0) == parallelism) {
+      return MoveState.FINISHED;
+    }
+    if (isRunning() && !context.areAllWorkersKnown()) {
+      return MoveState.PENDING;
+    }
+    if (isRunning()) {
+      startMove(
+          ClusterState.describeParallelismChange(parallelism),
+          List.of(),
+          parallelism == 0 ? context.schedulingSettings().defaultParallelism() : parallelism,
+          parallelism != 0);
+    }
+    return move == null ? MoveState.NOT_RUNNING : MoveState.PENDING;
+  }
+
+  /** Does nothing if the placer finds no members, or the move would change nothing. */
+  private void startMove(String cause, List<String> sourceIds, int parallelism, boolean isFixed) {
+    ViewRecord view = getView();
     avoidedIds.clear();
     avoidedIds.addAll(sourceIds);
-    nextParallelism = parallelism;
-    isMoving = true;
+    planMembers(view, services.createPlacer(), parallelism, isFixed);
+    boolean isUnchanged =
+        plannedMembers.equals(view.members())
+            && parallelism == view.parallelism()
+            && isFixed == view.isParallelismFixed();
+    if (plannedMembers.isEmpty() || isUnchanged) {
+      plannedMembers = view.members();
+      return;
+    }
+    LOGGER.info("view {} prepares a move: {}", getName(), cause);
+    move =
+        new PlannedMove(
+            context,
+            requireNonNull(driver),
+            new Change.PlaceView(
+                viewId,
+                view.term(),
+                plannedMembers,
+                Math.max(parallelism, plannedMembers.size()),
+                cause,
+                null,
+                isFixed));
+  }
+
+  void handleCommit() {
+    if (move != null && findActiveDriver() != null) {
+      move.handleCommit(requireNonNull(getView().committed()));
+      if (!move.areMembersAlive()) {
+        // The cause of the move persists, and starts another.
+        move.dropStandbys();
+        move = null;
+        plannedMembers = getView().members();
+      } else if (move.isPrepared()) {
+        handleEvent(new TermEvent.ResetRequired(move.getPlacement().cause()));
+      }
+    }
+  }
+
+  /** Returns the superseded epochs that a planned move still reads. */
+  List<CommittedEpoch> listRetainedEpochs() {
+    return move == null ? List.of() : move.listRetainedEpochs();
   }
 
   private void handleTermEnd(TermAction.EndTerm end) {
@@ -342,7 +411,7 @@ final class ViewSupervisor {
       if (!demand.isBackingOff(context.clock().getMillis())) {
         resetCause = "capacity is available";
         resetError = null;
-        proposePlacement(view, ownerIds, placer);
+        proposePlacement(view, placer);
       }
 
     } else if (loss != null && !loss.isPermanent()) {
@@ -359,19 +428,31 @@ final class ViewSupervisor {
           SqlState.DISK_FULL,
           "the remaining memory and disk space are needed if host " + hostId + " fails");
     } else {
-      proposePlacement(view, ownerIds, placer);
+      proposePlacement(view, placer);
     }
   }
 
-  private void proposePlacement(ViewRecord view, List<String> ownerIds, Placer placer) {
+  private void planMembers(ViewRecord view, Placer placer, int parallelism, boolean isFixed) {
     forEachPlannedTask(placer::removeTask);
-    int parallelism = chooseParallelism(view);
+
     plannedMembers =
         placer.chooseMembers(
-            taskCount -> createRequest(view, ownerIds, taskCount),
+            taskCount -> createRequest(view, taskCount),
             parallelism,
-            view.isParallelismFixed() ? parallelism : ParallelismPolicy.MAX_AUTOMATIC_PARALLELISM);
+            isFixed ? parallelism : ParallelismPolicy.MAX_AUTOMATIC_PARALLELISM);
     forEachPlannedTask(placer::addTask);
+  }
+
+  private void proposePlacement(ViewRecord view, Placer placer) {
+    if (move != null && move.isPrepared() && move.areMembersAlive()) {
+      proposeChange(move.getPlacement());
+      return;
+    }
+    int parallelism =
+        view.parallelism() > 0
+            ? view.parallelism()
+            : context.schedulingSettings().defaultParallelism();
+    planMembers(view, placer, parallelism, view.isParallelismFixed());
     if (!plannedMembers.isEmpty()) {
       proposeChange(
           new Change.PlaceView(
@@ -395,18 +476,9 @@ final class ViewSupervisor {
     }
   }
 
-  private int chooseParallelism(ViewRecord view) {
-    if (view.isParallelismFixed()) {
-      return view.parallelism();
-    } else if (nextParallelism > 0) {
-      return nextParallelism;
-    } else if (view.parallelism() > 0) {
-      return view.parallelism();
-    }
-    return context.schedulingSettings().defaultParallelism();
-  }
-
-  private PlacementRequest createRequest(ViewRecord view, List<String> ownerIds, int parallelism) {
+  private PlacementRequest createRequest(ViewRecord view, int parallelism) {
+    boolean isMoving = findActiveDriver() != null;
+    List<String> ownerIds = view.committed() == null ? List.of() : view.committed().owners();
     List<String> memberIds = view.members().isEmpty() ? previousMemberIds : view.getMemberIds();
     List<PlacementRequest.Task> tasks = new ArrayList<>();
     for (int taskIndex = 0; taskIndex < parallelism; taskIndex++) {

@@ -12,13 +12,16 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class ParallelismPolicyTest {
+  private static final long WORKER_BYTES = 256 << 20;
+
   private static Sample createLaggingView(long viewId, double totalBusyFraction) {
-    return new Sample(viewId, 2, true, 5000, 100_000, 5000, 0.95, totalBusyFraction, 1000, 2000);
+    return new Sample(
+        viewId, 2, true, WORKER_BYTES, 100_000, 5000, 0.95, totalBusyFraction, 1000, 2000);
   }
 
   /** Returns the first decision in a minute, during which a recovery occurs every period. */
   private static Decision findDecision(List<Sample> samples, int recoveryPeriodSeconds) {
-    ParallelismPolicy policy = new ParallelismPolicy();
+    ParallelismPolicy policy = new ParallelismPolicy(2);
     return IntStream.range(1, 60)
         .mapToObj(
             second ->
@@ -38,21 +41,49 @@ class ParallelismPolicyTest {
   void busyViewIsDividedOnlyIfOtherWorkersAreIdle() {
     List<Sample> busyViews =
         LongStream.range(0, 8)
-            .mapToObj(id -> new Sample(id, 2, true, 100, 100_000, 100, 0.2, 0.4, 1000, 2000))
+            .mapToObj(
+                id -> new Sample(id, 2, true, WORKER_BYTES, 100_000, 100, 0.2, 0.4, 1000, 2000))
             .toList();
     assertEquals(8, findDecision(busyViews.subList(0, 1), 100).parallelism());
     assertNull(findDecision(busyViews, 100));
   }
 
   @Test
-  void establishedOrLargeViewThatKeepsUpIsNotDivided() {
-    assertNull(
+  void busyViewIsDividedWhateverItsSize() {
+    assertEquals(
+        8,
         findDecision(
-            List.of(new Sample(1, 2, true, 100, 100_000, 100, 0.4, 0.8, 50 << 20, 100 << 20)),
-            100));
-    assertNull(
-        findDecision(
-            List.of(new Sample(1, 2, true, 5000, 100_000, 100, 0.4, 0.8, 1000, 2000)), 100));
+                List.of(
+                    new Sample(
+                        1, 2, true, WORKER_BYTES, 100_000, 100, 0.4, 0.8, 50 << 20, 100 << 20)),
+                100)
+            .parallelism());
+  }
+
+  private static Decision findReduction(Sample sample, long durationMillis) {
+    ParallelismPolicy policy = new ParallelismPolicy(2);
+    assertNull(policy.decideReduction(List.of(sample), 0));
+    return policy.decideReduction(List.of(sample), durationMillis);
+  }
+
+  @Test
+  void tasksAreHalvedAfterTheLoadHasStayedLow() {
+    Sample idle = new Sample(1, 8, true, WORKER_BYTES, 100_000, 100, 0.01, 0.08, 1000, 8000);
+    assertNull(findReduction(idle, 60_000));
+    assertEquals(4, findReduction(idle, 120_000).parallelism());
+  }
+
+  @Test
+  void tasksAreKeptIfFixedMinimalLaggingBusyOrLarge() {
+    for (Sample sample :
+        List.of(
+            new Sample(1, 8, false, WORKER_BYTES, 100_000, 100, 0.01, 0.08, 1000, 8000),
+            new Sample(1, 2, true, WORKER_BYTES, 100_000, 100, 0.01, 0.02, 1000, 2000),
+            new Sample(1, 8, true, WORKER_BYTES, 100_000, 5000, 0.01, 0.08, 1000, 8000),
+            new Sample(1, 8, true, WORKER_BYTES, 100_000, 100, 0.05, 0.4, 1000, 8000),
+            new Sample(1, 8, true, WORKER_BYTES, 100_000, 100, 0.01, 0.08, 50 << 20, 400 << 20))) {
+      assertNull(findReduction(sample, 600_000), sample::toString);
+    }
   }
 
   @Test

@@ -84,9 +84,7 @@ final class CheckpointChain {
   boolean writeStep() {
     for (; nextTableIndex < tables.size(); nextTableIndex++) {
       TableCheckpoint table = tables.get(nextTableIndex);
-      boolean isResult =
-          table.table.spec.history == TableSpec.History.VERSIONS
-              || table.table.spec.isResultMetadata;
+      boolean isResult = table.table.spec.isPartOfResult();
       if (isResult != isResultChunk || output.getLength() >= TARGET_CHUNK_BYTES) {
         finishChunk();
         isResultChunk = isResult;
@@ -164,13 +162,25 @@ final class CheckpointChain {
   }
 
   void applySection(boolean isIndexed) {
-    int tableIndex = openChunk.readVarInt();
-    if (tableIndex < 0 || tableIndex >= tables.size()) {
+    sweepCellCount +=
+        tables
+            .get(readTableIndex(openChunk, tables.size()))
+            .applySection(openChunk, rows, words, isIndexed);
+  }
+
+  static int readTableIndex(ByteReader section, int tableCount) {
+    int tableIndex = section.readVarInt();
+    if (tableIndex < 0 || tableIndex >= tableCount) {
       throw new TermflowException(
           SqlState.DATA_CORRUPTED,
-          "checkpoint chunk names table " + tableIndex + ", but the plan has " + tables.size());
+          "checkpoint chunk names table " + tableIndex + ", but the plan has " + tableCount);
     }
-    sweepCellCount += tables.get(tableIndex).applySection(openChunk, rows, words, isIndexed);
+    return tableIndex;
+  }
+
+  static void writeChunkHeader(ByteWriter output, long sweepNumber) {
+    output.writeByte(DiskFormat.CHECKPOINT_CHUNK.getVersion());
+    output.writeVarLong(sweepNumber);
   }
 
   /** Resumes the sweep of the applied chunks, so that frequent restores cannot lengthen a chain. */
@@ -203,8 +213,7 @@ final class CheckpointChain {
       return;
     }
     ByteWriter header = new ByteWriter(16);
-    header.writeByte(DiskFormat.CHECKPOINT_CHUNK.getVersion());
-    header.writeVarLong(sweepNumber);
+    writeChunkHeader(header, sweepNumber);
     byte[] bytes = Arrays.copyOf(header.getBuffer(), header.getLength() + output.getLength());
     System.arraycopy(output.getBuffer(), 0, bytes, header.getLength(), output.getLength());
     chunks.add(new StateDelta.Chunk(isResultChunk, bytes));

@@ -44,6 +44,12 @@ public final class Partitioner {
     return tasks;
   }
 
+  /** Returns whether the hash ranges of two tasks, of different task counts, overlap. */
+  static boolean haveCommonKeys(int task, int taskCount, int otherTask, int otherCount) {
+    return task * otherCount < (otherTask + 1) * taskCount
+        && otherTask * taskCount < (task + 1) * otherCount;
+  }
+
   /** Stores the positions at which {@code tasks} equals {@code task}, and returns their number. */
   public static int selectRows(int[] tasks, int task, int[] positions) {
     int count = 0;

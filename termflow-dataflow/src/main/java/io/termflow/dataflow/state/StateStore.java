@@ -10,8 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** All tables of one task, with their checkpoints and restores. */
 public final class StateStore {
-  /** The row batches of another parallelism that are moved for each applied chunk. */
-  private static final int MOVE_STEPS_PER_CHUNK = 8;
 
   private final int taskIndex;
   private final int taskCount;
@@ -19,7 +17,6 @@ public final class StateStore {
   private final KeyBatch keys = new KeyBatch();
   private final List<StateTable> allTables = new ArrayList<>();
   private final CheckpointChain chain = new CheckpointChain();
-  private final ArrayDeque<ForeignChain> foreignChains = new ArrayDeque<>();
   private final int[] rows = new int[Batch.TARGET_ROW_COUNT];
   private final RollbackLog rollbackLog = new RollbackLog(chain);
 
@@ -27,7 +24,6 @@ public final class StateStore {
   private final ArrayDeque<StateTable> uncleanTables = new ArrayDeque<>();
 
   private int createdTableCount;
-  private boolean isRedistributing;
 
   /** Whether the loaded rows are indexed; further chunks then maintain the indexes. */
   private boolean isIndexed;
@@ -65,25 +61,19 @@ public final class StateStore {
   }
 
   /** See {@code TaskProgram.restoreChunk}. */
-  public void restoreChunk(int writerIndex, int writerCount, byte[] chunk) {
+  public void restoreChunk(byte[] chunk) {
     if (isIndexed) {
       Checks.checkState(!chain.hasOpenChunk(), "the previous chunk is not applied yet");
       chain.openChunk(chunk);
-      return;
-    }
-    if (writerCount == taskCount) {
+    } else {
       chain.applyChunk(chunk);
-      return;
     }
-    isRedistributing = true;
-    if (foreignChains.isEmpty() || foreignChains.getLast().writerIndex != writerIndex) {
-      foreignChains.add(
-          new ForeignChain(writerIndex, chain.tables, taskIndex, taskCount, pool.space));
-    }
-    foreignChains.getLast().chain.applyChunk(chunk);
-    for (int step = 0; step < MOVE_STEPS_PER_CHUNK && foreignChains.size() > 1; step++) {
-      moveForeignRows();
-    }
+  }
+
+  /** See {@code TaskProgram.createTranslator}. */
+  public ChunkTranslator createTranslator(int writerCount) {
+    List<TableSpec> specs = chain.tables.stream().map(table -> table.table.spec).toList();
+    return new ChunkTranslator(specs, taskIndex, taskCount, writerCount, pool.space);
   }
 
   /**
@@ -118,16 +108,10 @@ public final class StateStore {
 
   /** Does a part of preparing the tables for the first epoch; returns true when they are ready. */
   public boolean finishRestore() {
-    if (!foreignChains.isEmpty()) {
-      moveForeignRows();
+    if (!indexRows() || rollbackLog.runStep() || clearDerivedWords()) {
       return false;
     }
-    if (!isRedistributing) {
-      if (!indexRows() || rollbackLog.runStep() || clearDerivedWords()) {
-        return false;
-      }
-      chain.finishChunks();
-    }
+    chain.finishChunks();
     finishTables();
     return true;
   }
@@ -142,8 +126,6 @@ public final class StateStore {
     if (!rollbackLog.beginRollback(epoch)) {
       return false;
     }
-    // The savepoint is that of an epoch of the task's own chain.
-    isRedistributing = false;
     isIndexed = true;
     return true;
   }
@@ -254,11 +236,5 @@ public final class StateStore {
 
   private void finishTables() {
     allTables.forEach(StateTable::finishEpoch);
-  }
-
-  private void moveForeignRows() {
-    if (foreignChains.getFirst().moveRows(rows)) {
-      foreignChains.removeFirst().freePages();
-    }
   }
 }

@@ -12,17 +12,6 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("EnumOrdinal")
 final class TableCheckpoint {
-  /** The kinds of section; their order is part of the disk format. */
-  private enum SectionKind {
-    /** Row ids with all columns. */
-    ROWS,
-    /** Row ids with the mutable columns. */
-    UPDATES,
-    /** Row ids. */
-    DELETIONS
-  }
-
-  private static final List<SectionKind> SECTION_KINDS = List.of(SectionKind.values());
 
   final StateTable table;
 
@@ -33,7 +22,7 @@ final class TableCheckpoint {
   private final RowSet sweptRows = new RowSet();
 
   private final List<RowSet> pendingRows = List.of(new RowSet(), new RowSet(), new RowSet());
-  private int pendingKindIndex = SECTION_KINDS.size();
+  private int pendingKindIndex = SectionKind.ALL.size();
   private int nextRow;
   private long unsweptRowCount;
   private @Nullable RowOverwriter overwriter;
@@ -91,6 +80,10 @@ final class TableCheckpoint {
     for (RowSet candidates : List.of(updatedRows, table.liveRows)) {
       for (int index = 0; index < getWordCount() && unsweptRowCount > targetRowCount; index++) {
         long selected = candidates.getWord(index) & ~sweptRows.getWord(index);
+        if (unsweptRowCount - targetRowCount < Long.SIZE) {
+          // A whole word of wide rows would be a burst of megabytes.
+          selected = Long.expand((1L << (unsweptRowCount - targetRowCount)) - 1, selected);
+        }
         long updated = updatedRows.getWord(index);
         cellCount +=
             Long.bitCount(selected) * countCells(SectionKind.ROWS)
@@ -110,7 +103,7 @@ final class TableCheckpoint {
 
   /** Writes the next planned section; returns false if there is none. */
   boolean writeSection(int tableIndex, ByteWriter output, int[] rows, long[] words) {
-    for (; pendingKindIndex < SECTION_KINDS.size(); pendingKindIndex++, nextRow = 0) {
+    for (; pendingKindIndex < SectionKind.ALL.size(); pendingKindIndex++, nextRow = 0) {
       int count = pendingRows.get(pendingKindIndex).collectRows(nextRow, rows);
       if (count == 0) {
         pendingRows.get(pendingKindIndex).clear();
@@ -122,13 +115,9 @@ final class TableCheckpoint {
           index++) {
         writtenRows.add(rows[index]);
       }
-      output.writeVarLong(tableIndex);
-      output.writeByte(pendingKindIndex);
-      output.writeVarLong(count);
-      ColumnCodec.writeRowIds(output, rows, count, words);
-      for (int column = getFirstColumn(SECTION_KINDS.get(pendingKindIndex));
-          column < table.types.size();
-          column++) {
+      SectionKind kind = SectionKind.ALL.get(pendingKindIndex);
+      kind.writeHeader(output, tableIndex, rows, count, words);
+      for (int column = kind.getFirstColumn(table.spec); column < table.types.size(); column++) {
         ColumnCodec.writeColumn(output, table.gatherColumn(column, rows, count, words), count);
       }
       return true;
@@ -144,7 +133,7 @@ final class TableCheckpoint {
    *     maintains
    */
   long applySection(ByteReader input, int[] rows, long[] words, boolean isIndexed) {
-    SectionKind kind = SECTION_KINDS.get(input.readByte());
+    SectionKind kind = SectionKind.ALL.get(input.readByte());
     int count = input.readVarInt();
     ColumnCodec.readRowIds(input, rows, count, words);
     if (!isIndexed) {
@@ -153,7 +142,8 @@ final class TableCheckpoint {
       getOverwriter().deleteRows(rows, count);
     } else {
       getOverwriter()
-          .decodeRows(getFirstColumn(kind), kind == SectionKind.ROWS, input, rows, count, words);
+          .decodeRows(
+              kind.getFirstColumn(table.spec), kind == SectionKind.ROWS, input, rows, count, words);
     }
     updateRowSet(sweptRows, kind, rows, count);
     return count * countCells(kind);
@@ -205,7 +195,7 @@ final class TableCheckpoint {
 
   private void loadRows(SectionKind kind, ByteReader input, int[] rows, int count, long[] words) {
     table.reserveRowIds(rows[count - 1] + 1);
-    for (int column = getFirstColumn(kind); column < table.types.size(); column++) {
+    for (int column = kind.getFirstColumn(table.spec); column < table.types.size(); column++) {
       table.scatterColumn(column, rows, count, ColumnCodec.readColumn(input, count, words));
     }
     updateRowSet(table.liveRows, kind, rows, count);
@@ -226,16 +216,8 @@ final class TableCheckpoint {
     return Long.bitCount(word) * countCells(kind);
   }
 
-  private int getFirstColumn(SectionKind kind) {
-    return switch (kind) {
-      case ROWS -> 0;
-      case UPDATES -> table.spec.immutableCount;
-      case DELETIONS -> table.types.size();
-    };
-  }
-
   private long countCells(SectionKind kind) {
-    return 1L + table.types.size() - getFirstColumn(kind);
+    return 1L + table.types.size() - kind.getFirstColumn(table.spec);
   }
 
   private int getWordCount() {

@@ -91,14 +91,19 @@ public final class TableSpec {
     return this;
   }
 
+  /** Returns whether loading the result needs the table. */
+  boolean isPartOfResult() {
+    return history == History.VERSIONS || isResultMetadata;
+  }
+
   public TableSpec setHistory(History newHistory) {
     history = newHistory;
     return this;
   }
 
   /**
-   * Loads the table with the result, and gives every task all of its rows after a change of
-   * parallelism.
+   * Loads the table with the result, and after a change of parallelism gives a task's rows to every
+   * task that receives any of its state. Only the presence of a row counts, not its weight.
    */
   public TableSpec setResultMetadata() {
     isResultMetadata = true;

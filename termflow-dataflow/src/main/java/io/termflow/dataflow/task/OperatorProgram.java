@@ -7,6 +7,7 @@ import io.termflow.dataflow.failure.FailureTable;
 import io.termflow.dataflow.operator.OperatorContext;
 import io.termflow.dataflow.result.ResultStore;
 import io.termflow.dataflow.result.VersionedResultStore;
+import io.termflow.dataflow.state.ChunkTranslator;
 import io.termflow.dataflow.state.StateDelta;
 import io.termflow.dataflow.state.StateStore;
 import java.util.List;
@@ -65,10 +66,15 @@ final class OperatorProgram implements TaskProgram {
   }
 
   @Override
-  public void restoreChunk(int writerIndex, int writerCount, byte[] chunk) {
+  public void restoreChunk(byte[] chunk) {
     checkPhase(Phase.RESTORING, "restoreChunk");
-    state.restoreChunk(writerIndex, writerCount, chunk);
+    state.restoreChunk(chunk);
     state.enforceMemoryLimit();
+  }
+
+  @Override
+  public ChunkTranslator createTranslator(int writerCount) {
+    return state.createTranslator(writerCount);
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.termflow.dataflow.failure.FailureReport;
 import io.termflow.dataflow.paging.PageSpace;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.result.ResultStore;
+import io.termflow.dataflow.state.ChunkTranslator;
 import io.termflow.dataflow.state.StateDelta;
 import org.jspecify.annotations.Nullable;
 
@@ -52,18 +53,16 @@ public interface TaskProgram {
 
   int getExchangeCount();
 
-  /**
-   * Applies the next chunk of the chain that task {@code writerIndex} of {@code writerCount} wrote.
-   * If the parallelism changed, every writer's chain is applied, one after another; the program
-   * keeps the entries that it owns, and its next delta holds its whole state.
-   */
-  void restoreChunk(int writerIndex, int writerCount, byte[] chunk);
+  /** Applies the next chunk of the task's chain. */
+  void restoreChunk(byte[] chunk);
+
+  /** Returns the source of the task's chain, if {@code writerCount} other tasks wrote its state. */
+  ChunkTranslator createTranslator(int writerCount);
 
   /**
-   * Makes the chunks so far readable as {@code epoch}; called until it returns true. The
-   * parallelism must be unchanged. The chunks of later epochs may follow, at a cost that depends
-   * only on their size; after each, {@link #runStep} is called until it returns false. This keeps a
-   * standby current.
+   * Makes the chunks so far readable as {@code epoch}; called until it returns true. The chunks of
+   * later epochs may follow, at a cost that depends only on their size; after each, {@link
+   * #runStep} is called until it returns false. This keeps a standby current.
    */
   boolean publishRestoredEpoch(long epoch, long timeMicros);
 
@@ -71,7 +70,6 @@ public interface TaskProgram {
    * Between epochs, lets {@link #createSuccessor} return to the last one, and discards the
    * savepoints before {@code committedEpoch}. Epochs that change much of the state discard the
    * savepoints before them too. From the first call on, every changed row is copied once per epoch.
-   * It must not be called for an epoch that was restored from another parallelism.
    */
   void createSavepoint(long committedEpoch);
 

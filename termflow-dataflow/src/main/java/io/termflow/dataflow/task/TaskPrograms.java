@@ -42,7 +42,7 @@ public final class TaskPrograms implements TaskProgram.Factory {
     return new ResultStore.Loader() {
       @Override
       public void loadChunk(byte[] chunk) {
-        program.restoreChunk(0, 1, chunk);
+        program.restoreChunk(chunk);
       }
 
       @Override

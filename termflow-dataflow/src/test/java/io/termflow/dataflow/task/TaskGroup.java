@@ -8,6 +8,7 @@ import io.termflow.core.codec.RecordCodec;
 import io.termflow.dataflow.paging.PageSpace;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.result.ResultStore;
+import io.termflow.dataflow.state.ChunkTranslator;
 import io.termflow.dataflow.state.StateDelta;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -19,6 +20,9 @@ import java.util.stream.Stream;
 /** Runs all tasks of a plan on one thread, in a seeded random interleaving with backpressure. */
 final class TaskGroup {
   private static final int EXCHANGE_CAPACITY = 3;
+
+  private record PreparedTask(
+      TaskProgram program, ChunkTranslator translator, List<StateDelta.Chunk> chain) {}
 
   private final DataflowPlan plan;
   private final Random random;
@@ -33,6 +37,9 @@ final class TaskGroup {
    * By task, the programs that follow the deltas; empty unless {@link #recoverTasks} was called.
    */
   private final List<TaskProgram> standbys = new ArrayList<>();
+
+  /** The tasks of another parallelism, which follow the deltas. */
+  private final List<PreparedTask> preparedTasks = new ArrayList<>();
 
   private int[] barrierCounts = new int[0];
   private long epoch;
@@ -88,34 +95,70 @@ final class TaskGroup {
     return results;
   }
 
-  /** Replaces the tasks by restored ones; an epoch must run before the chains are used again. */
+  /** Replaces the tasks by restored ones. */
   void restoreTasks(int taskCount) {
-    programs.clear();
-    standbys.clear();
-    queues.clear();
+    List<List<StateDelta.Chunk>> writerChains = List.copyOf(chains);
+    clearTasks();
     for (int task = 0; task < taskCount; task++) {
-      TaskProgram program =
-          new TaskPrograms().createProgram(plan, task, taskCount, new Output(), spaceFactory.get());
-      for (int writer = 0; writer < chains.size(); writer++) {
-        if (writer == task || chains.size() != taskCount) {
-          for (StateDelta.Chunk chunk : chains.get(writer)) {
-            program.restoreChunk(writer, chains.size(), chunk.bytes());
-          }
-        }
-      }
-      for (boolean isRestored = false; !isRestored; ) {
-        isRestored = program.finishRestore(epoch, timeMicros);
-      }
-      programs.add(program);
-      queues.add(
-          Stream.generate(ArrayDeque<Batch>::new)
-              .limit(plan.sources().size() + program.getExchangeCount())
-              .toList());
+      TaskProgram program = createProgram(task, taskCount);
+      List<StateDelta.Chunk> chain =
+          writerChains.size() == taskCount
+              ? writerChains.get(task)
+              : program.createTranslator(writerChains.size()).translateChains(writerChains);
+      chain.forEach(chunk -> program.restoreChunk(chunk.bytes()));
+      addTask(program, chain);
     }
-    if (chains.size() != taskCount) {
-      chains.clear();
-      programs.forEach(_ -> chains.add(new ArrayList<>()));
+  }
+
+  /** Starts tasks that follow the deltas until {@link #promotePreparedTasks}. */
+  void prepareTasks(int taskCount) {
+    for (int task = 0; task < taskCount; task++) {
+      TaskProgram program = createProgram(task, taskCount);
+      ChunkTranslator translator = program.createTranslator(chains.size());
+      preparedTasks.add(new PreparedTask(program, translator, new ArrayList<>()));
     }
+    advancePreparedTasks(chains);
+  }
+
+  boolean hasPreparedTasks() {
+    return !preparedTasks.isEmpty();
+  }
+
+  void promotePreparedTasks() {
+    List<PreparedTask> promoted = List.copyOf(preparedTasks);
+    clearTasks();
+    promoted.forEach(
+        task ->
+            addTask(requireNonNull(task.program.createSuccessor(epoch, new Output())), task.chain));
+  }
+
+  private void advancePreparedTasks(List<List<StateDelta.Chunk>> writerChunks) {
+    for (PreparedTask task : preparedTasks) {
+      List<StateDelta.Chunk> chunks = task.translator.translateChains(writerChunks);
+      task.chain.addAll(chunks);
+      advanceStandby(task.program, chunks, () -> {});
+    }
+  }
+
+  private TaskProgram createProgram(int task, int taskCount) {
+    return new TaskPrograms()
+        .createProgram(plan, task, taskCount, new Output(), spaceFactory.get());
+  }
+
+  private void clearTasks() {
+    List.of(programs, standbys, queues, chains, preparedTasks).forEach(List::clear);
+  }
+
+  private void addTask(TaskProgram program, List<StateDelta.Chunk> chain) {
+    for (boolean isRestored = false; !isRestored; ) {
+      isRestored = program.finishRestore(epoch, timeMicros);
+    }
+    programs.add(program);
+    chains.add(new ArrayList<>(chain));
+    queues.add(
+        Stream.generate(ArrayDeque<Batch>::new)
+            .limit(plan.sources().size() + program.getExchangeCount())
+            .toList());
   }
 
   List<ResultStore> getStandbyResults() {
@@ -163,17 +206,16 @@ final class TaskGroup {
   }
 
   private TaskProgram createStandby(int task) {
-    TaskProgram standby =
-        new TaskPrograms()
-            .createProgram(plan, task, programs.size(), new Output(), spaceFactory.get());
-    advanceStandby(standby, task, chains.get(task), () -> {});
+    TaskProgram standby = createProgram(task, programs.size());
+    advanceStandby(standby, chains.get(task), () -> {});
+
     return standby;
   }
 
   private void advanceStandby(
-      TaskProgram standby, int task, List<StateDelta.Chunk> chunks, Runnable observer) {
+      TaskProgram standby, List<StateDelta.Chunk> chunks, Runnable observer) {
     for (StateDelta.Chunk chunk : chunks) {
-      standby.restoreChunk(task, programs.size(), chunk.bytes());
+      standby.restoreChunk(chunk.bytes());
       while (standby.runStep()) {
         observer.run();
       }
@@ -193,6 +235,7 @@ final class TaskGroup {
     timeMicros = newTimeMicros;
     runSteps(epoch, timeMicros, batches, Integer.MAX_VALUE, observer);
     deltaBytes = 0;
+    List<List<StateDelta.Chunk>> deltas = new ArrayList<>();
     for (int task = 0; task < programs.size(); task++) {
       StateDelta delta = programs.get(task).takeDelta();
       deltaBytes += delta.countBytes();
@@ -200,9 +243,11 @@ final class TaskGroup {
       chain.addAll(delta.chunks());
       chain.subList(0, chain.size() - (int) delta.chainLength()).clear();
       if (!standbys.isEmpty()) {
-        advanceStandby(standbys.get(task), task, delta.chunks(), observer);
+        advanceStandby(standbys.get(task), delta.chunks(), observer);
       }
+      deltas.add(delta.chunks());
     }
+    advancePreparedTasks(deltas);
   }
 
   /** Returns whether the epoch completed within {@code stepLimit} steps. */

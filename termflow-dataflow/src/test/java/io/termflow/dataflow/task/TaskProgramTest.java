@@ -254,7 +254,7 @@ class TaskProgramTest {
             .createProgram(
                 RandomPlans.createPlan(PAIRS, null, null), 0, 1, TaskPrograms.NO_EXCHANGES);
     TermflowException failure =
-        assertThrows(TermflowException.class, () -> program.restoreChunk(0, 1, new byte[] {99, 0}));
+        assertThrows(TermflowException.class, () -> program.restoreChunk(new byte[] {99, 0}));
     assertTrue(failure.getMessage().contains("format version 99"), failure.getMessage());
   }
 }

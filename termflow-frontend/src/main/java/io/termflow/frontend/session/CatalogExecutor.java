@@ -16,10 +16,13 @@ import io.termflow.frontend.system.SystemTables;
 import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.message.CatalogMessage.CatalogChange;
 import io.termflow.protocol.message.CatalogMessage.CatalogChanged;
+import io.termflow.protocol.message.CatalogMessage.ChangeParallelism;
 import io.termflow.protocol.message.CatalogMessage.CreateRelation;
 import io.termflow.protocol.message.CatalogMessage.DropRelations;
 import io.termflow.protocol.message.CatalogMessage.HoldChannels;
+import io.termflow.protocol.message.CatalogMessage.MoveState;
 import io.termflow.protocol.message.CatalogMessage.ReplacePlainView;
+import io.termflow.protocol.message.CatalogMessage.SetParallelism;
 import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.KafkaSource;
@@ -57,6 +60,22 @@ final class CatalogExecutor {
     checkAllowed(command);
     cluster.changeCatalog(change);
     return Result.fromTag(command);
+  }
+
+  /** Returns when the term with the new parallelism is recorded. */
+  Result changeParallelism(long viewId, int parallelism) {
+    String command = "ALTER MATERIALIZED VIEW";
+    checkAllowed(command);
+    MoveState state;
+    do {
+      state =
+          cluster
+              .callCoordinator(new ChangeParallelism(viewId, parallelism), execution.cancellation)
+              .state();
+    } while (state == MoveState.PENDING);
+    return state == MoveState.FINISHED
+        ? Result.fromTag(command)
+        : applyChange(command, new SetParallelism(viewId, parallelism));
   }
 
   Result createTable(BoundStatement.CreateTable create) {

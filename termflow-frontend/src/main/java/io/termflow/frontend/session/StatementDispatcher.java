@@ -2,7 +2,6 @@ package io.termflow.frontend.session;
 
 import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.message.CatalogMessage.ResetView;
-import io.termflow.protocol.message.CatalogMessage.SetParallelism;
 import io.termflow.protocol.message.CatalogMessage.SetRetention;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.binder.BoundStatement;
@@ -62,10 +61,7 @@ final class StatementDispatcher {
               .applyChange(
                   "ALTER TABLE", new SetRetention(alter.table().id(), alter.retentionMillis()));
       case BoundStatement.SetParallelism alter ->
-          new CatalogExecutor(execution)
-              .applyChange(
-                  "ALTER MATERIALIZED VIEW",
-                  new SetParallelism(alter.view().id(), alter.parallelism()));
+          new CatalogExecutor(execution).changeParallelism(alter.view().id(), alter.parallelism());
       case BoundStatement.SetErrorPolicy alter ->
           new CatalogExecutor(execution)
               .applyChange(

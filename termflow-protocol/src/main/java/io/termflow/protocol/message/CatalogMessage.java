@@ -123,6 +123,22 @@ public sealed interface CatalogMessage extends Message {
   @StoredName("ReplaceViews")
   record ReplaceViews(Map<Long, Long> replacementIds) implements CatalogChange {}
 
+  /**
+   * Moves a running view to {@code parallelism} tasks, or with 0 to an automatic number, while it
+   * keeps committing. It is repeated while the move is pending.
+   */
+  record ChangeParallelism(long viewId, int parallelism)
+      implements CatalogMessage, Request<ParallelismChange> {}
+
+  record ParallelismChange(MoveState state) implements CatalogMessage {}
+
+  enum MoveState {
+    PENDING,
+    FINISHED,
+    /** The view has no running term to move from; {@link SetParallelism} applies to it. */
+    NOT_RUNNING
+  }
+
   /** {@code target} is a node id or host id. */
   record GetMoveProgress(String target) implements CatalogMessage, Request<MoveProgress> {}
 

@@ -65,12 +65,29 @@ public sealed interface TaskMessage extends Message {
   /**
    * Makes a holder keep task {@code taskIndex} of a committed epoch applied in memory, as a
    * standby. Sent after each commit; a standby that receives none for a minute is dropped.
+   *
+   * @param isRescale whether the standby is the one that {@link PrepareRescale} has created
    */
-  record AdvanceStandby(long viewId, int taskIndex, CommittedEpoch epoch)
+  record AdvanceStandby(long viewId, int taskIndex, CommittedEpoch epoch, boolean isRescale)
       implements TaskMessage, Request<StandbyStatus> {}
 
-  /** {@code isAccepted} is false if the worker lacks the memory, and then has no such standby. */
-  record StandbyStatus(boolean isAccepted) implements TaskMessage {}
+  /**
+   * Creates a standby for a task of the next term, which has another parallelism. It writes the
+   * task's chain, from {@code firstSequence} on, and only a deployment of that task can use it. It
+   * is never sent twice.
+   */
+  record PrepareRescale(Deploy deployment, long firstSequence)
+      implements TaskMessage, Request<StandbyStatus> {}
+
+  /**
+   * @param isAccepted false if the worker has no such standby, usually for lack of memory
+   * @param loadedEpoch the last epoch that the standby has applied, or 0
+   * @param stepCount rises while it makes progress
+   */
+  record StandbyStatus(boolean isAccepted, long loadedEpoch, long stepCount)
+      implements TaskMessage {
+    public static final StandbyStatus REFUSED = new StandbyStatus(false, 0, 0);
+  }
 
   /**
    * Asks a new standby's worker to warm up the view's code for {@code taskCount} tasks.
@@ -79,7 +96,7 @@ public sealed interface TaskMessage extends Message {
    */
   record WarmUpView(Deploy input, int taskCount) implements TaskMessage {}
 
-  record DropStandby(long viewId, int taskIndex) implements TaskMessage {}
+  record DropStandby(long viewId, int taskIndex, boolean isRescale) implements TaskMessage {}
 
   /** Stops the view's tasks of terms below {@code term}; {@code Long.MAX_VALUE} after a drop. */
   record FenceView(long viewId, long term) implements TaskMessage {}

@@ -12,6 +12,17 @@ public record Checkpoint(List<ChunkRange> ranges, long stateBytes) {
   /** The number of failure domains that store each chunk, if that many are alive. */
   public static final int COPY_COUNT = 3;
 
+  /** A chain that was written before its term started has sequence numbers from here on. */
+  public static final long MIN_PREPARED_SEQUENCE = 1L << 62;
+
+  /**
+   * Returns the first sequence number of the chains that a move prepares from {@code epoch} on. If
+   * the move is abandoned, no other chain of that term has chunks of the same names.
+   */
+  public static long getPreparedSequence(long epoch) {
+    return MIN_PREPARED_SEQUENCE + (epoch << 30);
+  }
+
   /**
    * The chunks {@code [firstSequence, endSequence)} that the task wrote in {@code term}.
    *

@@ -127,7 +127,7 @@ final class MeasuredView {
   private TaskProgram restoreTask(int task, int taskCount, List<byte[]> chain, long epoch) {
     TaskProgram program =
         new TaskPrograms().createProgram(view.plan(), task, taskCount, new Output(task));
-    chain.forEach(chunk -> program.restoreChunk(task, taskCount, chunk));
+    chain.forEach(chunk -> program.restoreChunk(chunk));
     for (boolean isRestored = false; !isRestored; ) {
       isRestored = program.finishRestore(epoch, 0);
     }

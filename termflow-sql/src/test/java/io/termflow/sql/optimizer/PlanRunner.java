@@ -35,7 +35,6 @@ final class PlanRunner {
   private final Random random;
   private List<Task> tasks = List.of();
   private long epoch;
-  private boolean hasOwnChain;
   private boolean recordsFailingRows;
   private long timeMicros;
 
@@ -91,7 +90,7 @@ final class PlanRunner {
         return;
       }
       for (StateDelta.Chunk chunk : chunks) {
-        standby.restoreChunk(tasks.indexOf(this), tasks.size(), chunk.bytes());
+        standby.restoreChunk(chunk.bytes());
         for (boolean hasWork = true; hasWork; ) {
           hasWork = standby.runStep();
         }
@@ -143,20 +142,16 @@ final class PlanRunner {
   /** Replaces the tasks by {@code taskCount} new ones, restored from the checkpoints. */
   void restoreTasks(int taskCount) {
     List<Task> writers = tasks;
-    hasOwnChain &= writers.size() == taskCount;
     tasks = IntStream.range(0, taskCount).mapToObj(index -> new Task(index, taskCount)).toList();
     for (int index = 0; index < taskCount; index++) {
       Task task = tasks.get(index);
-      for (int writer = 0; writer < writers.size(); writer++) {
-        if (writers.size() != taskCount || writer == index) {
-          for (StateDelta.Chunk chunk : writers.get(writer).chain) {
-            task.program.restoreChunk(writer, writers.size(), chunk.bytes());
-          }
-        }
-      }
-      if (writers.size() == taskCount) {
-        task.chain.addAll(writers.get(index).chain);
-      }
+      task.chain.addAll(
+          writers.size() == taskCount
+              ? writers.get(index).chain
+              : task.program
+                  .createTranslator(writers.size())
+                  .translateChains(writers.stream().map(writer -> writer.chain).toList()));
+      task.chain.forEach(chunk -> task.program.restoreChunk(chunk.bytes()));
       boolean isRestored = false;
       while (!isRestored) {
         isRestored = task.program.finishRestore(epoch, timeMicros);
@@ -169,7 +164,7 @@ final class PlanRunner {
    * are first aborted at a random step.
    */
   void runEpoch(long newTimeMicros) {
-    if (hasOwnChain && random.nextBoolean()) {
+    if (epoch > 0 && random.nextBoolean()) {
       tasks.forEach(task -> task.program.createSavepoint(epoch));
       runSteps(newTimeMicros, random.nextInt(1 << random.nextInt(9)));
       for (int index = 0; index < tasks.size(); index++) {
@@ -179,7 +174,6 @@ final class PlanRunner {
     runSteps(newTimeMicros, Integer.MAX_VALUE);
     timeMicros = newTimeMicros;
     epoch++;
-    hasOwnChain = true;
     for (Task task : tasks) {
       StateDelta delta = task.program.takeDelta();
       task.chain.addAll(delta.chunks());

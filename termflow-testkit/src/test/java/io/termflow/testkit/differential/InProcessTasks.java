@@ -98,16 +98,13 @@ final class InProcessTasks {
     tasks = IntStream.range(0, taskCount).mapToObj(index -> new Task(index, taskCount)).toList();
     for (int index = 0; index < taskCount; index++) {
       Task task = tasks.get(index);
-      for (int writer = 0; writer < writers.size(); writer++) {
-        if (writers.size() != taskCount || writer == index) {
-          for (StateDelta.Chunk chunk : writers.get(writer).chain) {
-            task.program.restoreChunk(writer, writers.size(), chunk.bytes());
-          }
-        }
-      }
-      if (writers.size() == taskCount) {
-        task.chain.addAll(writers.get(index).chain);
-      }
+      task.chain.addAll(
+          writers.size() == taskCount
+              ? writers.get(index).chain
+              : task.program
+                  .createTranslator(writers.size())
+                  .translateChains(writers.stream().map(writer -> writer.chain).toList()));
+      task.chain.forEach(chunk -> task.program.restoreChunk(chunk.bytes()));
       for (boolean isRestored = false; !isRestored; ) {
         isRestored = task.program.finishRestore(epoch, timeMicros);
       }

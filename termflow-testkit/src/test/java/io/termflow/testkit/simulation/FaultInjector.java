@@ -1,6 +1,7 @@
 package io.termflow.testkit.simulation;
 
 import io.termflow.protocol.message.CatalogMessage.CatalogChange;
+import io.termflow.protocol.message.CatalogMessage.ChangeParallelism;
 import io.termflow.protocol.message.CatalogMessage.HoldChannels;
 import io.termflow.protocol.message.CatalogMessage.ResetView;
 import io.termflow.protocol.message.CatalogMessage.SetParallelism;
@@ -207,7 +208,16 @@ final class FaultInjector {
                 }
               });
       case RESET -> changeCatalog(new ResetView(viewId));
-      case RESCALE -> changeCatalog(new SetParallelism(viewId, 1 + random.nextInt(4)));
+      case RESCALE -> {
+        int parallelism = 1 + random.nextInt(4);
+        if (random.nextInt(3) == 0) {
+          changeCatalog(new SetParallelism(viewId, parallelism));
+        } else {
+          administrator.runOperation(
+              () -> administrator.callCoordinator(new ChangeParallelism(viewId, parallelism)),
+              _ -> {});
+        }
+      }
     }
   }
 

@@ -94,7 +94,8 @@ final class ChainRepair {
         holders
             .callHolder(
                 target,
-                new FetchChunks(writer, range.firstSequence(), range.endSequence(), Selection.NONE))
+                new FetchChunks(writer, range.firstSequence(), range.endSequence(), Selection.NONE),
+                true)
             .thenCompose(
                 present ->
                     present.nextSequence() > range.firstSequence()
@@ -120,7 +121,8 @@ final class ChainRepair {
                 holders
                     .callHolder(
                         target,
-                        new StoreChunks(writer, range.firstSequence(), fetched.response().chunks()))
+                        new StoreChunks(writer, range.firstSequence(), fetched.response().chunks()),
+                        true)
                     .thenApply(_ -> fetched.response().nextSequence()));
   }
 }

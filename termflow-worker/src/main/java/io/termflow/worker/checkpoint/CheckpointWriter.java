@@ -29,12 +29,14 @@ public final class CheckpointWriter {
   private final EventLoop loop;
   private final TaskId task;
   private final WorkerEndpoint self;
-  private final Consumer<TermflowException> onLocalFailure;
   private final HolderSet holders;
   private final ChunkChain chain;
   private final ChunkFetcher fetcher;
   private final ChainRepair repair;
   private final Queue<PendingDelta> pendingDeltas = new ArrayDeque<>();
+  private Consumer<TermflowException> onLocalFailure;
+  private List<WorkerEndpoint> checkpointWorkers;
+  private boolean hasWrittenChunks;
   private long nextSequence;
   private long pendingBytes;
 
@@ -44,10 +46,13 @@ public final class CheckpointWriter {
       Peers peers,
       Deploy deployment,
       List<Checkpoint.ChunkRange> continuedRanges,
+      long firstSequence,
       Consumer<TermflowException> onLocalFailure) {
     this.loop = loop;
     this.onLocalFailure = onLocalFailure;
     task = deployment.task();
+    nextSequence = firstSequence;
+    checkpointWorkers = deployment.checkpointWorkers();
     self = deployment.members().get(task.taskIndex());
     holders = new HolderSet(loop, peers, deployment.holders());
     chain = new ChunkChain(self.nodeId(), continuedRanges);
@@ -58,11 +63,22 @@ public final class CheckpointWriter {
             peers,
             () ->
                 CompletableFuture.completedFuture(
-                    Stream.concat(
-                            deployment.checkpointWorkers().stream(),
-                            holderSet.getCandidates().stream())
+                    Stream.concat(checkpointWorkers.stream(), holderSet.getCandidates().stream())
                         .toList()));
     repair = new ChainRepair(loop, task, chain, holders, self, fetcher);
+  }
+
+  public TaskId getTask() {
+    return task;
+  }
+
+  /** Passes the writer of a prepared chain to the task that continues it. */
+  public void startTerm(Deploy deployment, Consumer<TermflowException> failureHandler) {
+    onLocalFailure = failureHandler;
+    checkpointWorkers = deployment.checkpointWorkers();
+    // Holders delete the prepared sequence numbers unless the term's first commit uses them.
+    nextSequence = hasWrittenChunks ? nextSequence : 0;
+    updateHolders(deployment.holders());
   }
 
   /** Returns a fetcher that knows the holders of the restored and the current checkpoint. */
@@ -71,17 +87,30 @@ public final class CheckpointWriter {
   }
 
   public void writeDelta(StateDelta delta, long stateBytes, Consumer<Checkpoint> onDurable) {
+    startUpload(delta, stateBytes, false, onDurable);
+  }
+
+  /** Writes a part of the state at which the chain starts. */
+  void writeInitialChunks(StateDelta delta, Runnable onDurable) {
+    startUpload(delta, 0, true, _ -> onDurable.run());
+  }
+
+  private void startUpload(
+      StateDelta delta, long stateBytes, boolean isBulk, Consumer<Checkpoint> onDurable) {
     DeltaUpload upload =
         new DeltaUpload(
             loop,
             holders,
             self,
             new StoreChunks(task, nextSequence, delta.chunks()),
+            isBulk,
             this::reportDurableDeltas,
-            onLocalFailure);
+            error -> onLocalFailure.accept(error));
     pendingDeltas.add(new PendingDelta(upload, nextSequence, delta, stateBytes, onDurable));
     nextSequence += delta.chunks().size();
     pendingBytes += delta.countBytes();
+    hasWrittenChunks |= !delta.chunks().isEmpty();
+
     upload.start();
     reportDurableDeltas();
   }

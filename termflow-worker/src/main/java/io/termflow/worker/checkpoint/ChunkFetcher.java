@@ -141,7 +141,7 @@ public final class ChunkFetcher {
     }
     WorkerEndpoint worker = attempt.worker();
     loop.observe(
-        peers.getConnection(worker).call(request, FIRST_TIMEOUT_MILLIS << attempt.round()),
+        peers.getBulkConnection(worker).call(request, FIRST_TIMEOUT_MILLIS << attempt.round()),
         response -> {
           if (response.nextSequence() > request.firstSequence()) {
             result.complete(new Fetched(request.writer(), request.firstSequence(), response, true));

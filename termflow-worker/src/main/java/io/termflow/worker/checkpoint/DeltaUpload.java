@@ -29,6 +29,7 @@ final class DeltaUpload {
   private final HolderSet holders;
   private final WorkerEndpoint self;
   private final List<StoreChunks> requests = new ArrayList<>();
+  private final boolean isBulk;
   private final Runnable onStored;
   private final Consumer<TermflowException> onLocalFailure;
   private final Set<WorkerEndpoint> storedWorkers = new LinkedHashSet<>();
@@ -47,11 +48,13 @@ final class DeltaUpload {
       HolderSet holders,
       WorkerEndpoint self,
       StoreChunks delta,
+      boolean isBulk,
       Runnable onStored,
       Consumer<TermflowException> onLocalFailure) {
     this.loop = loop;
     this.holders = holders;
     this.self = self;
+    this.isBulk = isBulk;
     this.onStored = onStored;
     this.onLocalFailure = onLocalFailure;
     List<StateDelta.Chunk> chunks = delta.chunks();
@@ -213,7 +216,7 @@ final class DeltaUpload {
 
   private CompletableFuture<Message.Done> storeOn(WorkerEndpoint worker, int requestIndex) {
     CompletableFuture<Message.Done> response =
-        holders.callHolder(worker, requests.get(requestIndex));
+        holders.callHolder(worker, requests.get(requestIndex), isBulk);
     if (requestIndex + 1 == requests.size()) {
       return response;
     }

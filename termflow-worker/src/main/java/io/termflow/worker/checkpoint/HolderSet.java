@@ -92,9 +92,9 @@ final class HolderSet {
   }
 
   /** Sends a request to {@code worker}, and records the outcome. */
-  <R extends Message> CompletableFuture<R> callHolder(WorkerEndpoint worker, Request<R> request) {
-    return peers
-        .getConnection(worker)
+  <R extends Message> CompletableFuture<R> callHolder(
+      WorkerEndpoint worker, Request<R> request, boolean isBulk) {
+    return (isBulk ? peers.getBulkConnection(worker) : peers.getConnection(worker))
         .call(request, STORE_TIMEOUT_MILLIS)
         .whenComplete(
             (_, failure) -> {

@@ -14,11 +14,13 @@ import java.util.concurrent.CompletableFuture;
 public final class Peers {
   private final String ownNodeId;
   private final ConnectionPool connections;
+  private final ConnectionPool bulkConnections;
   private final Connection loopback;
 
   public Peers(EventLoop loop, String ownNodeId, Connection.Handler handler) {
     this.ownNodeId = ownNodeId;
     connections = new ConnectionPool(loop, handler);
+    bulkConnections = new ConnectionPool(loop, handler);
     loopback = new LoopbackConnection(loop, handler);
   }
 
@@ -31,9 +33,18 @@ public final class Peers {
   }
 
   public Connection getConnection(WorkerEndpoint worker) {
-    return worker.nodeId().equals(ownNodeId)
-        ? loopback
-        : connections.getConnection(worker.address());
+    return selectConnection(connections, worker);
+  }
+
+  /**
+   * Returns a connection for copying whole checkpoints, so that no epoch's data queues behind them.
+   */
+  public Connection getBulkConnection(WorkerEndpoint worker) {
+    return selectConnection(bulkConnections, worker);
+  }
+
+  private Connection selectConnection(ConnectionPool pool, WorkerEndpoint worker) {
+    return worker.nodeId().equals(ownNodeId) ? loopback : pool.getConnection(worker.address());
   }
 
   /** Never closes, so its calls need no timeout. One-way messages are handled within the send. */

@@ -5,6 +5,7 @@ import io.termflow.protocol.message.ChangeMessage.ChunkSpan;
 import io.termflow.protocol.message.ChangeMessage.GetNeededChunks;
 import io.termflow.protocol.message.ChangeMessage.ViewChunks;
 import io.termflow.protocol.message.TaskMessage.TaskId;
+import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
@@ -106,6 +107,10 @@ public final class ChunkCollector {
     // The current term can still commit the chunks that follow its committed ones.
     if (view == null || writer.term() < view.term()) {
       obsolete.add(new Span(first, Long.MAX_VALUE));
+    } else if (first < Checkpoint.MIN_PREPARED_SEQUENCE
+        && view.spans().stream().anyMatch(span -> span.term() == writer.term())) {
+      // The term has committed without the chain that an abandoned move prepared for it.
+      obsolete.add(new Span(Checkpoint.MIN_PREPARED_SEQUENCE, Long.MAX_VALUE));
     }
     return obsolete;
   }

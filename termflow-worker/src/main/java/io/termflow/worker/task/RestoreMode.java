@@ -24,8 +24,8 @@ sealed interface RestoreMode {
   /** A {@link WarmUpRun}: an empty state at {@code offsets}. It never commits. */
   record WarmUp(List<PartitionRange> offsets) implements RestoreMode {}
 
-  /** Reads the chains of all tasks of another parallelism, and keeps the rows that it owns. */
-  record Rescale(CommittedEpoch epoch) implements FromState {}
+  /** Translates the chains of another parallelism, or their last epochs if {@code isPrepared}. */
+  record Rescale(CommittedEpoch epoch, boolean isPrepared) implements FromState {}
 
   /** Loads its chain, or the rest of it after an interrupted load. */
   record LoadCheckpoint(CommittedEpoch epoch) implements FromOwnChain {}
@@ -46,7 +46,7 @@ sealed interface RestoreMode {
     }
     return restored.checkpoints().size() == deployment.members().size()
         ? new LoadCheckpoint(restored)
-        : new Rescale(restored);
+        : new Rescale(restored, false);
   }
 
   /** Returns the name in the log. */
@@ -55,7 +55,7 @@ sealed interface RestoreMode {
       case NewView _ -> "start";
       case Rebuild _ -> "rebuild";
       case WarmUp _ -> "warm-up";
-      case Rescale _ -> "rescale";
+      case Rescale rescale -> rescale.isPrepared() ? "prepared rescale" : "rescale";
       case LoadCheckpoint _ -> "checkpoint";
       case Standby _ -> "standby";
       case Rollback _ -> "rollback";

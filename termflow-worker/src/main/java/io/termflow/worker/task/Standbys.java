@@ -1,9 +1,16 @@
 package io.termflow.worker.task;
 
+import static java.util.Objects.requireNonNull;
+
 import io.termflow.core.budget.Reservation;
+import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.task.TaskPrograms;
 import io.termflow.protocol.message.CatalogMessage.GetViewPlan;
 import io.termflow.protocol.message.TaskMessage.AdvanceStandby;
+import io.termflow.protocol.message.TaskMessage.Deploy;
+import io.termflow.protocol.message.TaskMessage.DropStandby;
+import io.termflow.protocol.message.TaskMessage.PrepareRescale;
+import io.termflow.protocol.message.TaskMessage.StandbyStatus;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.runtime.MemoryShares;
 import io.termflow.worker.checkpoint.ChunkFetcher;
@@ -27,19 +34,22 @@ final class Standbys {
 
   private static final long COORDINATOR_TIMEOUT_MILLIS = 5000;
 
-  private record Key(long viewId, int taskIndex) {}
+  private record Key(long viewId, int taskIndex, boolean isRescale) {}
 
   private final class Standby implements Scheduler.Job {
     final Key key;
+    final int taskCount;
     final long startMillis = services.loop().getMonotonicMillis();
     final Reservation reservation = services.memory().getBudget().createReservation("standbys");
     CommittedEpoch latestEpoch;
     @Nullable TaskState state;
     long requestedEpoch;
+    long stepCount;
     long leaseEndMillis;
 
-    Standby(Key key, CommittedEpoch epoch) {
+    Standby(Key key, int taskCount, CommittedEpoch epoch) {
       this.key = key;
+      this.taskCount = taskCount;
       latestEpoch = epoch;
     }
 
@@ -48,7 +58,7 @@ final class Standbys {
       return state != null && state.hasLoadedEpoch()
           ? state.getMemoryBytes()
           : MemoryShares.getMinimumMemoryBytes(
-              latestEpoch.checkpoints().get(key.taskIndex).stateBytes());
+              latestEpoch.estimateTaskBytes(key.taskIndex, taskCount));
     }
 
     /** A waiting reader takes the standby out of the background. */
@@ -60,7 +70,9 @@ final class Standbys {
     @Override
     public boolean runStep() {
       try {
-        return state != null && advanceState(state);
+        boolean hasProgressed = state != null && advanceState(state);
+        stepCount += hasProgressed ? 1 : 0;
+        return hasProgressed;
       } catch (RuntimeException | OutOfMemoryError failure) {
         discardState(failure.toString());
         return false;
@@ -75,6 +87,15 @@ final class Standbys {
 
     void wakeJob() {
       services.scheduler().wakeJob(this);
+    }
+
+    StandbyStatus announceEpoch(CommittedEpoch epoch) {
+      if (epoch.epoch() > latestEpoch.epoch()) {
+        latestEpoch = epoch;
+      }
+      leaseEndMillis = services.loop().getMonotonicMillis() + LEASE_MILLIS;
+      wakeJob();
+      return new StandbyStatus(true, state == null ? 0 : state.getLoadedEpoch(), stepCount);
     }
 
     /** Callbacks and the scheduler may still refer to this object, but no longer to the state. */
@@ -121,13 +142,15 @@ final class Standbys {
       requestedEpoch = latestEpoch.epoch();
       current.beginLoad(
           latestEpoch,
-          ChunkFetcher.createForCheckpoint(
-              services.loop(),
-              services.peers(),
-              services.coordinator(),
-              key.viewId,
-              latestEpoch.checkpoints().get(key.taskIndex)),
-          _ -> wakeJob(),
+          checkpoint ->
+              ChunkFetcher.createForCheckpoint(
+                  services.loop(),
+                  services.peers(),
+                  services.coordinator(),
+                  key.viewId,
+                  checkpoint),
+          _ -> {},
+          this::wakeJob,
           failure -> discardState(failure.getMessage()));
       return true;
     }
@@ -142,41 +165,71 @@ final class Standbys {
     this.onSliceEnd = onSliceEnd;
   }
 
-  /** Returns false if there is no such standby, and a new one would exceed {@code freeBytes}. */
-  boolean advanceStandby(AdvanceStandby request, long freeBytes) {
-    Key key = new Key(request.viewId(), request.taskIndex());
+  /** Refuses a new standby that would exceed {@code freeBytes}. */
+  StandbyStatus advanceStandby(AdvanceStandby request, long freeBytes) {
+    Key key = new Key(request.viewId(), request.taskIndex(), request.isRescale());
+    int taskCount = request.epoch().checkpoints().size();
     Standby standby = standbys.get(key);
-    if (standby == null) {
-      standby = new Standby(key, request.epoch());
-      if (standby.countBytes() > freeBytes
-          || !standby.reservation.tryReserveBytes(standby.countBytes())) {
-        return false;
+    if (!key.isRescale && (standby == null || standby.taskCount != taskCount)) {
+      standby = admitStandby(new Standby(key, taskCount, request.epoch()), freeBytes);
+      if (standby != null) {
+        createState(standby);
       }
-      standbys.put(key, standby);
-      createState(standby);
     }
-    if (request.epoch().epoch() > standby.latestEpoch.epoch()) {
-      standby.latestEpoch = request.epoch();
+    return standby == null ? StandbyStatus.REFUSED : standby.announceEpoch(request.epoch());
+  }
+
+  StandbyStatus prepareRescale(PrepareRescale request, long freeBytes) {
+    Deploy deployment = request.deployment();
+    CommittedEpoch epoch = requireNonNull(deployment.restoredEpoch());
+    Key key = new Key(deployment.task().viewId(), deployment.task().taskIndex(), true);
+    Standby standby = admitStandby(new Standby(key, deployment.members().size(), epoch), freeBytes);
+    if (standby == null) {
+      return StandbyStatus.REFUSED;
     }
-    standby.leaseEndMillis = services.loop().getMonotonicMillis() + LEASE_MILLIS;
-    standby.wakeJob();
-    return true;
+    standby.state = createEmptyState(standby, deployment.plan());
+    standby.state.obtainWriter(
+        deployment, request.firstSequence(), failure -> standby.discardState(failure.getMessage()));
+    return standby.announceEpoch(epoch);
+  }
+
+  /** Replaces a standby with the same key; returns null if the memory is lacking. */
+  private @Nullable Standby admitStandby(Standby standby, long freeBytes) {
+    dropStandbys(other -> other.key.equals(standby.key), "the parallelism changes");
+    if (standby.countBytes() > freeBytes
+        || !standby.reservation.tryReserveBytes(standby.countBytes())) {
+      return null;
+    }
+    standbys.put(standby.key, standby);
+    return standby;
+  }
+
+  private TaskState createEmptyState(Standby standby, DataflowPlan plan) {
+    return new TaskState(
+        services,
+        standby.key.viewId,
+        plan,
+        standby.key.taskIndex,
+        standby.taskCount,
+        TaskPrograms.NO_EXCHANGES);
   }
 
   @Nullable TaskState findState(long viewId, int taskIndex) {
-    Standby standby = standbys.get(new Key(viewId, taskIndex));
+    Standby standby = standbys.get(new Key(viewId, taskIndex, false));
     return standby == null ? null : standby.state;
   }
 
-  /** Ends a standby, and returns its state if it has one. */
-  @Nullable TaskState removeStandby(long viewId, int taskIndex) {
-    Standby standby = standbys.get(new Key(viewId, taskIndex));
+  /** Ends the standby for {@code deployment}, and returns its state if it has one. */
+  @Nullable TaskState removeStandby(Deploy deployment) {
+    boolean isRescale = RestoreMode.selectForEmptyState(deployment) instanceof RestoreMode.Rescale;
+    Standby standby =
+        standbys.get(new Key(deployment.task().viewId(), deployment.task().taskIndex(), isRescale));
     return standby == null ? null : standby.release();
   }
 
-  void dropStandby(long viewId, int taskIndex) {
-    dropStandbys(
-        standby -> standby.key.equals(new Key(viewId, taskIndex)), "it is no longer assigned");
+  void dropStandby(DropStandby request) {
+    Key key = new Key(request.viewId(), request.taskIndex(), request.isRescale());
+    dropStandbys(standby -> standby.key.equals(key), "it is no longer assigned");
   }
 
   void dropView(long viewId) {
@@ -217,15 +270,7 @@ final class Standbys {
         services
             .coordinator()
             .call(new GetViewPlan(key.viewId), COORDINATOR_TIMEOUT_MILLIS)
-            .thenApply(
-                response ->
-                    new TaskState(
-                        services,
-                        key.viewId,
-                        response.plan(),
-                        key.taskIndex,
-                        standby.latestEpoch.checkpoints().size(),
-                        TaskPrograms.NO_EXCHANGES));
+            .thenApply(response -> createEmptyState(standby, response.plan()));
     services
         .loop()
         .observe(

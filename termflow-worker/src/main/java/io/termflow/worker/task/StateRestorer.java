@@ -2,22 +2,15 @@ package io.termflow.worker.task;
 
 import io.termflow.core.TermflowException;
 import io.termflow.dataflow.task.TaskProgram;
-import io.termflow.protocol.message.CheckpointMessage.Selection;
 import io.termflow.protocol.message.TaskMessage.Deploy;
-import io.termflow.protocol.model.Checkpoint;
-import io.termflow.protocol.model.CommittedEpoch;
-import io.termflow.worker.checkpoint.ChainReader;
 import io.termflow.worker.checkpoint.ChunkFetcher;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import java.util.function.Consumer;
 
 /** Takes a task's state to exactly the committed epoch of its deployment. */
 final class StateRestorer {
-  /** A restore has at most one of the first two phases, and then the other two in order. */
+  /** In order; a restore may skip the first. */
   enum Phase {
-    LOADING_OWN_CHAIN,
-    LOADING_ALL_CHAINS,
+    LOADING,
     /** Rolls back if the mode requires it, and rebuilds the indexes. */
     PREPARING_PROGRAM,
     FINISHED
@@ -27,10 +20,6 @@ final class StateRestorer {
   private final RestoreMode mode;
   private final TaskState state;
 
-  /** After a change of parallelism, the chains of all earlier tasks that have yet to be applied. */
-  private final Queue<ChainReader> foreignChains = new ArrayDeque<>();
-
-  private final int writerCount;
   private Phase phase;
 
   StateRestorer(
@@ -51,37 +40,19 @@ final class StateRestorer {
               RestoreMode.WarmUp _,
               RestoreMode.Rollback _ ->
               Phase.PREPARING_PROGRAM;
-          case RestoreMode.FromOwnChain load -> {
+          case RestoreMode.FromState load -> {
             state.beginLoad(
                 load.epoch(),
-                fetcher,
+                _ -> fetcher,
+                // A local copy lets a restore that is superseded continue without fetching again.
                 fetched -> {
-                  // A local copy lets a restore that is superseded continue without fetching again.
                   var _ = fetcher.storeLocalCopy(fetched);
-                  onReady.run();
                 },
+                onReady,
                 onUnavailable);
-            yield Phase.LOADING_OWN_CHAIN;
-          }
-          case RestoreMode.Rescale(CommittedEpoch epoch) -> {
-            // No later term can continue a state that has a part of other tasks' chains.
-            state.startTerm(deployment);
-            for (Checkpoint checkpoint : epoch.checkpoints()) {
-              foreignChains.add(
-                  new ChainReader(
-                      services.loop(),
-                      fetcher,
-                      deployment.task().viewId(),
-                      foreignChains.size(),
-                      checkpoint,
-                      Selection.ALL,
-                      _ -> onReady.run(),
-                      onUnavailable));
-            }
-            yield Phase.LOADING_ALL_CHAINS;
+            yield Phase.LOADING;
           }
         };
-    writerCount = foreignChains.size();
   }
 
   boolean isFinished() {
@@ -90,23 +61,17 @@ final class StateRestorer {
 
   /** Returns false while it waits for chunks. */
   boolean runStep() {
-    if (!isFinished() && !state.isLoading() && foreignChains.isEmpty()) {
+    if (!isFinished() && !state.isLoading()) {
       phase = Phase.PREPARING_PROGRAM;
     }
     return switch (phase) {
-      case LOADING_OWN_CHAIN -> state.runLoadStep();
-      case LOADING_ALL_CHAINS -> applyForeignChunk();
+      case LOADING -> state.runLoadStep();
       case PREPARING_PROGRAM -> {
         prepareProgram();
         yield true;
       }
       case FINISHED -> false;
     };
-  }
-
-  /** Frees the fetched chunks that no later term can use. */
-  void cancel() {
-    foreignChains.clear();
   }
 
   private void prepareProgram() {
@@ -116,21 +81,9 @@ final class StateRestorer {
         ? program.finishRestore(restore.epoch().epoch(), restore.epoch().timeMicros())
         : program.finishRestore(0, 0)) {
       phase = Phase.FINISHED;
-      if (mode instanceof RestoreMode.FromOwnChain restore) {
+      if (mode instanceof RestoreMode.FromState restore) {
         state.createSavepoint(restore.epoch().epoch());
       }
     }
-  }
-
-  private boolean applyForeignChunk() {
-    byte[] chunk = foreignChains.element().pollChunk();
-    if (chunk != null) {
-      state.getProgram().restoreChunk(writerCount - foreignChains.size(), writerCount, chunk);
-    } else if (foreignChains.element().isFinished()) {
-      foreignChains.remove();
-    } else {
-      return false;
-    }
-    return true;
   }
 }

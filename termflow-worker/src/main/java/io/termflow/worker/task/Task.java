@@ -90,13 +90,9 @@ final class Task implements Scheduler.Job {
         new ViewSourceReader(
             services, deployment, wake, error -> failTask(FailureKind.QUERY, error, null));
     checkpoints =
-        new CheckpointWriter(
-            services.loop(),
-            services.peers(),
+        state.obtainWriter(
             deployment,
-            mode instanceof RestoreMode.FromOwnChain restore
-                ? restore.epoch().checkpoints().get(deployment.task().taskIndex()).ranges()
-                : List.of(),
+            0,
             error ->
                 failTask(
                     error.getSqlState() == SqlState.DISK_FULL
@@ -307,7 +303,6 @@ final class Task implements Scheduler.Job {
     sources.close();
     viewSources.close();
     checkpoints.cancel();
-    restorer.cancel();
   }
 
   private boolean advanceTask() {

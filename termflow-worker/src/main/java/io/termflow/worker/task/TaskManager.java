@@ -16,6 +16,7 @@ import io.termflow.protocol.message.TaskMessage.Deploy;
 import io.termflow.protocol.message.TaskMessage.DropStandby;
 import io.termflow.protocol.message.TaskMessage.FailureKind;
 import io.termflow.protocol.message.TaskMessage.FenceView;
+import io.termflow.protocol.message.TaskMessage.PrepareRescale;
 import io.termflow.protocol.message.TaskMessage.RunningTask;
 import io.termflow.protocol.message.TaskMessage.StandbyStatus;
 import io.termflow.protocol.message.TaskMessage.TaskFailed;
@@ -80,7 +81,7 @@ public final class TaskManager {
       case Deploy deployment -> deployTask(deployment);
       case FenceView(long viewId, long term) -> fenceView(viewId, term);
       case WarmUpView request -> warmUpRuns.startWarmUp(request);
-      case DropStandby(long viewId, int taskIndex) -> standbys.dropStandby(viewId, taskIndex);
+      case DropStandby request -> standbys.dropStandby(request);
       case Barrier barrier -> withTask(barrier.task(), task -> task.handleBarrier(barrier));
       case UpdateHolders update ->
           withTask(update.task(), task -> task.updateHolders(update.holders()));
@@ -89,7 +90,11 @@ public final class TaskManager {
   }
 
   public StandbyStatus advanceStandby(AdvanceStandby request) {
-    return new StandbyStatus(standbys.advanceStandby(request, arbiter.getBytesForNewStandby()));
+    return standbys.advanceStandby(request, arbiter.getBytesForNewStandby());
+  }
+
+  public StandbyStatus prepareRescale(PrepareRescale request) {
+    return standbys.prepareRescale(request, arbiter.getBytesForNewStandby());
   }
 
   public List<RunningTask> describeTasks() {
@@ -187,7 +192,7 @@ public final class TaskManager {
               expectedBytes));
       return;
     }
-    TaskState standby = standbys.removeStandby(id.viewId(), id.taskIndex());
+    TaskState standby = standbys.removeStandby(deployment);
     Task task;
     try {
       task =

@@ -6,6 +6,7 @@ import io.termflow.core.TermflowException;
 import io.termflow.dataflow.paging.PageSpace;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.result.ResultStore;
+import io.termflow.dataflow.state.ChunkTranslator;
 import io.termflow.dataflow.task.TaskProgram;
 import io.termflow.protocol.message.CheckpointMessage.Selection;
 import io.termflow.protocol.message.ReadMessage.ReadResult;
@@ -15,11 +16,14 @@ import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.runtime.MemoryShares;
 import io.termflow.worker.checkpoint.ChainPosition;
 import io.termflow.worker.checkpoint.ChainReader;
+import io.termflow.worker.checkpoint.CheckpointWriter;
 import io.termflow.worker.checkpoint.ChunkFetcher;
+import io.termflow.worker.checkpoint.RescaledChain;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,11 +54,16 @@ final class TaskState {
   /** Set by {@link #takeOver}. */
   private @Nullable RestoreMode takeoverMode;
 
-  /** The committed epoch that is being loaded or was restored; null after another parallelism. */
+  /** The committed epoch that is being loaded or was restored. */
   private @Nullable CommittedEpoch target;
 
   private @Nullable ChainReader reader;
   private @Nullable ChainPosition position;
+
+  /** Takes the place of {@code reader} until the first term at a new parallelism starts. */
+  private @Nullable RescaledChain rescaledChain;
+
+  private boolean isTranslating;
 
   /** The epoch that the applied chunks end at, while it is being made readable. */
   private @Nullable CommittedEpoch publishedTarget;
@@ -113,6 +122,10 @@ final class TaskState {
     }
     currentProgram = null;
     reader = null;
+    if (rescaledChain != null) {
+      rescaledChain.cancel();
+      rescaledChain = null;
+    }
   }
 
   boolean hasTerm() {
@@ -120,7 +133,11 @@ final class TaskState {
   }
 
   boolean isLoading() {
-    return reader != null || publishedTarget != null;
+    return reader != null || isTranslating || publishedTarget != null;
+  }
+
+  long getLoadedEpoch() {
+    return lastCommittedEpoch;
   }
 
   /** Returns whether an epoch has become readable, so that further ones cost only their changes. */
@@ -132,31 +149,73 @@ final class TaskState {
     return !waiters.isEmpty();
   }
 
+  /**
+   * Returns the writer of the deployment's chain; a new one starts at {@code firstSequence}. After
+   * a change of parallelism the load writes to it too, so this precedes {@link #beginLoad}.
+   */
+  CheckpointWriter obtainWriter(
+      Deploy deployment, long firstSequence, Consumer<TermflowException> onFailure) {
+    if (rescaledChain != null) {
+      rescaledChain.getWriter().startTerm(deployment, onFailure);
+      return rescaledChain.getWriter();
+    }
+    RestoreMode mode = getRestoreMode(deployment);
+    List<Checkpoint.ChunkRange> continuedRanges =
+        mode instanceof RestoreMode.FromOwnChain restore
+            ? restore.epoch().checkpoints().get(taskIndex).ranges()
+            : List.of();
+    CheckpointWriter writer =
+        new CheckpointWriter(
+            services.loop(),
+            services.peers(),
+            deployment,
+            continuedRanges,
+            firstSequence,
+            onFailure);
+    if (mode instanceof RestoreMode.Rescale rescale) {
+      ChunkTranslator translator =
+          getProgram().createTranslator(rescale.epoch().checkpoints().size());
+      rescaledChain = new RescaledChain(services.loop(), translator, writer);
+      // Readers of the earlier epochs expect the rows of the earlier task with this index.
+      firstCommittedEpoch = Long.MAX_VALUE;
+    }
+    return writer;
+  }
+
   /** Returns whether {@link #beginLoad} can reach {@code epoch}. */
   boolean canLoad(CommittedEpoch epoch) {
-    return !hasTerm() && findMissingChunks(epoch) != null;
+    return !hasTerm()
+        && (rescaledChain != null
+            ? rescaledChain.canReachEpoch(epoch)
+            : findMissingChunks(epoch) != null);
   }
 
   /**
-   * Starts or redirects the load; {@link #runLoadStep} continues it. The arguments are those of
-   * {@link ChainReader}.
+   * Starts or redirects the load; {@link #runLoadStep} continues it. {@code onFetched} receives the
+   * chunks of the task's own chain, and {@code onReady} is called whenever the load can continue.
    */
   void beginLoad(
       CommittedEpoch epoch,
-      ChunkFetcher fetcher,
+      Function<Checkpoint, ChunkFetcher> fetchers,
       Consumer<ChunkFetcher.Fetched> onFetched,
+      Runnable onReady,
       Consumer<TermflowException> onFailure) {
+    target = epoch;
+    if (rescaledChain != null) {
+      rescaledChain.beginEpoch(epoch, fetchers, onReady, onFailure);
+      isTranslating = true;
+      return;
+    }
     reader =
         new ChainReader(
             services.loop(),
-            fetcher,
+            fetchers.apply(epoch.checkpoints().get(taskIndex)),
             viewId,
             taskIndex,
             requireNonNull(findMissingChunks(epoch)),
             Selection.ALL,
-            onFetched,
+            onFetched.andThen(_ -> onReady.run()),
             onFailure);
-    target = epoch;
   }
 
   /** Returns false while it waits for chunks, or if nothing is being loaded. */
@@ -176,12 +235,20 @@ final class TaskState {
       }
       return true;
     }
+    if (rescaledChain != null && isTranslating) {
+      if (!rescaledChain.hasReachedEpoch()) {
+        return rescaledChain.runStep(getProgram()::restoreChunk);
+      }
+      isTranslating = false;
+      publishedTarget = target;
+      return true;
+    }
     if (reader == null) {
       return false;
     }
     byte[] chunk = reader.pollChunk();
     if (chunk != null) {
-      getProgram().restoreChunk(taskIndex, taskCount, chunk);
+      getProgram().restoreChunk(chunk);
       position = reader.getPosition();
     } else if (reader.isFinished()) {
       reader = null;
@@ -196,8 +263,12 @@ final class TaskState {
   void startTerm(Deploy deployment) {
     CommittedEpoch restored = deployment.restoredEpoch();
     runningTerm = deployment.task().term();
-    if (target == null) {
+    if (target == null || rescaledChain != null) {
       firstCommittedEpoch = restored == null ? 1 : restored.epoch() + 1;
+    }
+    if (rescaledChain != null) {
+      rescaledChain.finishChain();
+      rescaledChain = null;
     }
   }
 
@@ -206,13 +277,16 @@ final class TaskState {
    * takes it to exactly the restored epoch. Otherwise it changes nothing, and returns false.
    */
   boolean takeOver(Deploy deployment, TaskProgram.ExchangeOutput output) {
-    if (!(RestoreMode.selectForEmptyState(deployment)
-            instanceof RestoreMode.LoadCheckpoint(CommittedEpoch restored))
+    if (!(RestoreMode.selectForEmptyState(deployment) instanceof RestoreMode.FromState mode)
         || space.hasFailed()
         || deployment.task().taskIndex() != taskIndex
-        || deployment.members().size() != taskCount) {
+        || deployment.members().size() != taskCount
+        || (rescaledChain == null
+            ? mode instanceof RestoreMode.Rescale
+            : !rescaledChain.getWriter().getTask().equals(deployment.task()))) {
       return false;
     }
+    CommittedEpoch restored = mode.epoch();
     // An aborted epoch can have the number of one that another term committed.
     boolean isAncestor =
         restored.term() == runningTerm || (target != null && target.epoch() == restored.epoch());
@@ -224,6 +298,10 @@ final class TaskState {
       return false;
     }
     currentProgram = successor;
+    if (rescaledChain != null) {
+      takeoverMode = new RestoreMode.Rescale(restored, hasLoadedEpoch());
+      return true;
+    }
     takeoverMode =
         hasTerm()
             ? new RestoreMode.Rollback(restored)

@@ -1,0 +1,166 @@
+package io.termflow.coordinator.view;
+
+import io.termflow.coordinator.state.Change;
+import io.termflow.coordinator.state.Member;
+import io.termflow.protocol.message.Request;
+import io.termflow.protocol.message.TaskMessage.AdvanceStandby;
+import io.termflow.protocol.message.TaskMessage.DropStandby;
+import io.termflow.protocol.message.TaskMessage.PrepareRescale;
+import io.termflow.protocol.message.TaskMessage.StandbyStatus;
+import io.termflow.protocol.model.Checkpoint;
+import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.runtime.Connection;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Prepares the next term of a running view: each task that changes its worker or its share of the
+ * keys first follows the commits as a standby. This is not replicated, and no result depends on it.
+ * A task that is not prepared when its term starts restores its state as after a failure.
+ */
+final class PlannedMove {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PlannedMove.class);
+  private static final long PROGRESS_TIMEOUT_MILLIS = 10_000;
+
+  /** A standby reports its epoch when the next is announced, and two can commit together. */
+  private static final int MAX_LAG_EPOCHS = TermController.MAX_OPEN_EPOCHS;
+
+  private final LeaderContext context;
+  private final TermDriver driver;
+  private final Change.PlaceView placement;
+  private final boolean isRescale;
+  private final List<Target> targets = new ArrayList<>();
+
+  /** The announced epochs whose chunks a target may still need. */
+  private final Deque<CommittedEpoch> retainedEpochs = new ArrayDeque<>();
+
+  private boolean isPrepared;
+
+  PlannedMove(LeaderContext context, TermDriver driver, Change.PlaceView placement) {
+    this.context = context;
+    this.driver = driver;
+    this.placement = placement;
+    List<Member> members = placement.members();
+    isRescale = members.size() != driver.getMembers().size();
+    for (int taskIndex = 0; taskIndex < members.size(); taskIndex++) {
+      if (isRescale || !members.get(taskIndex).equals(driver.getMembers().get(taskIndex))) {
+        targets.add(new Target(taskIndex, members.get(taskIndex)));
+      }
+    }
+  }
+
+  Change.PlaceView getPlacement() {
+    return placement;
+  }
+
+  boolean isPrepared() {
+    return isPrepared;
+  }
+
+  boolean areMembersAlive() {
+    return placement.members().stream().allMatch(context.state().getNodes()::isAlive);
+  }
+
+  List<CommittedEpoch> listRetainedEpochs() {
+    return List.copyOf(retainedEpochs);
+  }
+
+  /** The move becomes prepared only here, when ending the term discards the least work. */
+  void handleCommit(CommittedEpoch epoch) {
+    isPrepared = targets.stream().allMatch(target -> target.isReady);
+    boolean isFirst = retainedEpochs.isEmpty();
+    retainedEpochs.removeIf(
+        retained -> targets.stream().allMatch(target -> retained.epoch() < target.loadedEpoch));
+    retainedEpochs.add(epoch);
+    targets.forEach(target -> target.announceEpoch(epoch, isFirst));
+  }
+
+  /** Drops the standbys that no deployment has taken over. */
+  void dropStandbys() {
+    for (Target target : targets) {
+      context
+          .membership()
+          .sendMessage(
+              target.member, new DropStandby(placement.viewId(), target.taskIndex, isRescale));
+    }
+  }
+
+  private final class Target {
+    final int taskIndex;
+    final Member member;
+    long loadedEpoch;
+
+    /** Whether waiting longer would not shorten the task's restore. */
+    boolean isReady;
+
+    private long lagEpochs = Long.MAX_VALUE;
+    private long stepCount = -1;
+    private long progressMillis;
+
+    Target(int taskIndex, Member member) {
+      this.taskIndex = taskIndex;
+      this.member = member;
+    }
+
+    void announceEpoch(CommittedEpoch epoch, boolean isFirst) {
+      Connection session = context.membership().findConnection(member.nodeId());
+      if (session == null) {
+        skipPreparation("its worker has no session");
+        return;
+      }
+      if (isFirst && !driver.getMembers().contains(member)) {
+        StandbyAssignments.requestWarmUp(context, placement.viewId(), epoch, member);
+      }
+      // Each commit is handled by one leader, once, so no other move uses these sequence numbers.
+      Request<StandbyStatus> request =
+          isFirst && isRescale
+              ? new PrepareRescale(
+                  driver.createNextDeployment(taskIndex, placement.members(), epoch),
+                  Checkpoint.getPreparedSequence(epoch.epoch()))
+              : new AdvanceStandby(placement.viewId(), taskIndex, epoch, isRescale);
+      context
+          .loop()
+          .observe(
+              session.call(request, PROGRESS_TIMEOUT_MILLIS),
+              status -> handleStatus(epoch.epoch(), status),
+              failure -> skipPreparation(failure.getMessage()));
+    }
+
+    private void handleStatus(long announcedEpoch, StandbyStatus status) {
+      long nowMillis = context.clock().getMillis();
+      if (!status.isAccepted()) {
+        skipPreparation("its worker has refused or dropped the standby");
+      } else if (status.stepCount() != stepCount) {
+        stepCount = status.stepCount();
+        progressMillis = nowMillis;
+      } else if (nowMillis - progressMillis > PROGRESS_TIMEOUT_MILLIS) {
+        skipPreparation("its standby makes no progress");
+      }
+      if (status.loadedEpoch() > loadedEpoch) {
+        loadedEpoch = status.loadedEpoch();
+        long previousLagEpochs = lagEpochs;
+        lagEpochs = announcedEpoch - loadedEpoch;
+        isReady |= lagEpochs <= MAX_LAG_EPOCHS;
+        if (lagEpochs > previousLagEpochs) {
+          skipPreparation("its standby is slower than the commits");
+        }
+      }
+    }
+
+    private void skipPreparation(String cause) {
+      if (!isReady) {
+        isReady = true;
+        LOGGER.info(
+            "view {}: the move does not wait for task {} on {}: {}",
+            placement.viewId(),
+            taskIndex,
+            member.nodeId(),
+            cause);
+      }
+    }
+  }
+}

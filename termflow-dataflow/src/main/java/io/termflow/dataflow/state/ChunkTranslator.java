@@ -1,0 +1,151 @@
+package io.termflow.dataflow.state;
+
+import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.Vector;
+import io.termflow.core.codec.ByteReader;
+import io.termflow.core.codec.ByteWriter;
+import io.termflow.core.codec.DiskFormat;
+import io.termflow.dataflow.paging.PageSpace;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rewrites the chunks that the tasks of another parallelism wrote into a chain of one task. It
+ * keeps the rows that this task owns, and gives them new ids.
+ *
+ * <p>The chunks of each writer must come in order; those of different writers may interleave.
+ * Whenever all writers are at the end of one epoch, the output so far is a checkpoint of that
+ * epoch. It is a single sweep, in which every row is written in full before it is updated.
+ */
+public final class ChunkTranslator {
+  private final int taskIndex;
+  private final int taskCount;
+  private final int writerCount;
+  private final List<TableTranslator> tables = new ArrayList<>();
+  private final ByteWriter output = new ByteWriter(1024);
+
+  ChunkTranslator(
+      List<TableSpec> specs, int taskIndex, int taskCount, int writerCount, PageSpace space) {
+    this.taskIndex = taskIndex;
+    this.taskCount = taskCount;
+    this.writerCount = writerCount;
+    for (TableSpec spec : specs) {
+      boolean canKeysRepeat =
+          spec.partitionColumns == null
+              && (spec.isResultMetadata || taskIndex + taskCount < writerCount)
+              && spec.keyCount >= 0
+              && !spec.isKeyPartial
+              && spec.weightColumn >= 0;
+      tables.add(
+          canKeysRepeat
+              ? new MergingTranslator(spec, tables.size(), space, output)
+              : new RenumberingTranslator(spec, tables.size(), space, output));
+    }
+  }
+
+  public int getWriterCount() {
+    return writerCount;
+  }
+
+  /** Returns whether the writer may have rows that this task owns. */
+  public boolean needsWriter(int writerIndex) {
+    return Partitioner.haveCommonKeys(taskIndex, taskCount, writerIndex, writerCount)
+        || tables.stream()
+            .map(table -> table.spec)
+            .anyMatch(
+                spec ->
+                    spec.partitionColumns == null
+                        ? inheritsWriter(writerIndex) && !spec.isResultMetadata
+                        // Task 0 collects such a table, even if other tasks have added rows to it.
+                        : spec.partitionColumns.isEmpty() && taskIndex == 0);
+  }
+
+  /** Returns null if {@code chunk} changes no row of this task. */
+  public StateDelta.@Nullable Chunk translateChunk(int writerIndex, byte[] chunk) {
+    ByteReader input = DiskFormat.CHECKPOINT_CHUNK.openInput(chunk, "a checkpoint chunk");
+    var _ = input.readVarLong();
+    output.truncate(0);
+    CheckpointChain.writeChunkHeader(output, 0);
+    int headerLength = output.getLength();
+    boolean isResult = false;
+    while (input.getRemaining() > 0) {
+      TableTranslator table = tables.get(CheckpointChain.readTableIndex(input, tables.size()));
+      isResult |= table.spec.isPartOfResult();
+      translateSection(writerIndex, table, input);
+    }
+    return output.getLength() == headerLength
+        ? null
+        : new StateDelta.Chunk(isResult, output.toByteArray());
+  }
+
+  /** Translates the whole chains of all writers, which are in memory. */
+  public List<StateDelta.Chunk> translateChains(List<List<StateDelta.Chunk>> chains) {
+    return IntStream.range(0, writerCount)
+        .filter(this::needsWriter)
+        .boxed()
+        .flatMap(
+            writer ->
+                chains.get(writer).stream()
+                    .flatMap(chunk -> Stream.ofNullable(translateChunk(writer, chunk.bytes()))))
+        .toList();
+  }
+
+  /** Ends the translation. */
+  public void freePages() {
+    tables.forEach(TableTranslator::freePages);
+  }
+
+  private void translateSection(int writerIndex, TableTranslator table, ByteReader input) {
+    SectionKind kind = SectionKind.ALL.get(input.readByte());
+    int count = input.readVarInt();
+    int[] writerRows = new int[count];
+    ColumnCodec.readRowIds(input, writerRows, count, new long[count]);
+    List<Vector> columns = new ArrayList<>();
+    for (int column = kind.getFirstColumn(table.spec); column < table.spec.types.size(); column++) {
+      columns.add(ColumnCodec.readColumn(input, count, new long[count]));
+    }
+    Batch batch = new Batch(count, columns, null);
+    RowMapping mapping = table.getMapping(writerIndex);
+    IntPredicate isOwned =
+        switch (kind) {
+          case ROWS -> createOwnershipTest(writerIndex, table.spec, batch);
+          case UPDATES -> position -> mapping.containsRow(writerRows[position]);
+          case DELETIONS -> _ -> false;
+        };
+    IntList positions = new IntList();
+    IntList storedRows = new IntList();
+    IntList deletedRows = new IntList();
+    for (int position = 0; position < count; position++) {
+      if (isOwned.test(position)) {
+        positions.add(position);
+        storedRows.add(writerRows[position]);
+      } else if (mapping.containsRow(writerRows[position])) {
+        // This includes an id that the writer has reused for a row of another task.
+        deletedRows.add(writerRows[position]);
+      }
+    }
+    table.deleteRows(mapping, deletedRows);
+    if (!positions.isEmpty()) {
+      table.storeRows(
+          mapping, kind, storedRows, batch.gather(positions.getArray(), positions.size()));
+    }
+  }
+
+  private IntPredicate createOwnershipTest(int writerIndex, TableSpec spec, Batch rows) {
+    if (spec.partitionColumns == null) {
+      boolean isInherited = spec.isResultMetadata || inheritsWriter(writerIndex);
+      return _ -> isInherited;
+    }
+    int[] tasks = Partitioner.assignTasks(rows, spec.partitionColumns, taskCount);
+    return position -> tasks[position] == taskIndex;
+  }
+
+  /** Returns whether this task receives the writer's rows of tables without partition columns. */
+  private boolean inheritsWriter(int writerIndex) {
+    return writerIndex % taskCount == taskIndex;
+  }
+}
