@@ -43,12 +43,13 @@ public interface NodeEnvironment {
   }
 
   /**
-   * Returns the size of a task's state from which it has a standby, because loading it would take
-   * too long. A negative {@code termflow.standby.mib} turns standbys off, which saves a second copy
-   * of large states in memory; see journal/standby-and-rollback.md.
+   * Returns the size of a task's state from which it has a standby. By default every task has one.
+   * A {@code termflow.standby.mib} of 32 saves about a tenth of the workers' CPU time, but about
+   * doubles the staleness after a failure. A negative value turns standbys off, which also saves a
+   * second copy of large states in memory; see journal/prepared-replacements.md.
    */
   default long getStandbyThresholdBytes() {
-    long thresholdMib = Integer.getInteger("termflow.standby.mib", 32);
+    long thresholdMib = Integer.getInteger("termflow.standby.mib", 0);
     return thresholdMib < 0 ? Long.MAX_VALUE : thresholdMib << 20;
   }
 
