@@ -59,10 +59,10 @@ public final class JoinOperator implements Operator {
   public void addInput(int inputIndex, Batch batch) {
     if (inputIndex == 0) {
       left.addChanges(
-          join.kind().isLeftPreserved() ? batch : dropNullKeys(batch, join.left().keys()));
+          join.kind().isLeftPreserved() ? batch : dropNullKeys(join, batch, join.left().keys()));
     } else {
       right.addChanges(
-          join.kind().isRightPreserved() ? batch : dropNullKeys(batch, join.right().keys()));
+          join.kind().isRightPreserved() ? batch : dropNullKeys(join, batch, join.right().keys()));
     }
   }
 
@@ -169,7 +169,7 @@ public final class JoinOperator implements Operator {
   }
 
   /** Drops the rows that can match nothing, because a key that must be equal is NULL. */
-  private Batch dropNullKeys(Batch input, List<Integer> keys) {
+  public static Batch dropNullKeys(PlanNode.Join join, Batch input, List<Integer> keys) {
     Batch batch = input;
     for (int key = 0; key < keys.size(); key++) {
       if (!join.areNullsEqual().get(key)) {

@@ -58,6 +58,18 @@ public final class KeyedRows {
 
   /** With {@code countsMatches}, each row also has a checkpointed counter. */
   public KeyedRows(OperatorContext context, PlanNode.JoinInput input, boolean countsMatches) {
+    this(context, input, countsMatches, 0);
+  }
+
+  /**
+   * Each row has {@code extraWordCount} derived words for the caller's own index, which then
+   * replaces the chains.
+   */
+  public KeyedRows(
+      OperatorContext context,
+      PlanNode.JoinInput input,
+      boolean countsMatches,
+      int extraWordCount) {
     List<DataType> types = new ArrayList<>(input.node().getOutputTypes());
     columnCount = types.size();
     failures = context.failures().createSite(input.node());
@@ -71,21 +83,21 @@ public final class KeyedRows {
     matchCountColumn = countsMatches ? weightColumn + 1 : -1;
     touchWord = Math.max(weightColumn, matchCountColumn) + 1;
     types.addAll(Collections.nCopies(touchWord - columnCount, TableSpec.WORD));
+    TableSpec spec =
+        new TableSpec(types)
+            .setKeyCount(columnCount)
+
+            // No retraction looks up a row of an append-only input.
+            .setKeyPartial(input.isAppendOnly())
+            .setImmutableCount(weightColumn)
+            .setExpiryColumn(expiry == null ? -1 : columnCount)
+            .setWeightColumn(weightColumn)
+            .setPartitionColumns(input.partitionKeys())
+            .setDerivedWordCount(1 + extraWordCount);
     table =
         context
             .state()
-            .createTable(
-                new TableSpec(types)
-                    .setKeyCount(columnCount)
-
-                    // No retraction looks up a row of an append-only input.
-                    .setKeyPartial(input.isAppendOnly())
-                    .setImmutableCount(weightColumn)
-                    .setChainColumns(input.keys())
-                    .setExpiryColumn(expiry == null ? -1 : columnCount)
-                    .setWeightColumn(weightColumn)
-                    .setPartitionColumns(input.partitionKeys())
-                    .setDerivedWordCount(1));
+            .createTable(extraWordCount == 0 ? spec.setChainColumns(input.keys()) : spec);
     touchStates = new PagedLongArray(table.getSpace());
     table.setDerivedWordCleaner(this::clearTouchWords);
   }
@@ -135,6 +147,19 @@ public final class KeyedRows {
 
   public long getNewWeight(int row) {
     return getWeight(row) + getDelta(row);
+  }
+
+  public boolean isStored(int row) {
+    return row < table.getRowLimit() && table.isLive(row);
+  }
+
+  public int getFirstExtraWord() {
+    return touchWord + 1;
+  }
+
+  /** See {@link StateTable#scanRows}. */
+  public int scanRows(int startRow, int[] rows) {
+    return table.scanRows(startRow, rows);
   }
 
   public RowStore getStore() {

@@ -207,6 +207,9 @@ public sealed interface PlanNode {
    *
    * @param areNullsEqual for each key, whether NULL matches NULL
    * @param residual a further condition on the left columns followed by the right ones
+   * @param nearestColumn -1, or an output column that {@code residual} bounds as an {@link
+   *     Inequality}; each row of the other input is then paired only with its matches nearest to
+   *     the bound
    */
   @StoredName("Join")
   record Join(
@@ -214,8 +217,18 @@ public sealed interface PlanNode {
       JoinInput left,
       JoinInput right,
       List<Boolean> areNullsEqual,
-      @Nullable Expression residual)
+      @Nullable Expression residual,
+      @Added("-1") int nearestColumn)
       implements PlanNode {
+    public Join(
+        JoinKind kind,
+        JoinInput left,
+        JoinInput right,
+        List<Boolean> areNullsEqual,
+        @Nullable Expression residual) {
+      this(kind, left, right, areNullsEqual, residual, -1);
+    }
+
     @Override
     public List<DataType> getOutputTypes() {
       List<DataType> types = new ArrayList<>(left.node().getOutputTypes());
@@ -265,7 +278,8 @@ public sealed interface PlanNode {
       List<WindowCall> calls,
       boolean isRowPerGroup,
       @Nullable Expression expiry,
-      List<Integer> partitionKeys)
+      List<Integer> partitionKeys,
+      @Added boolean isInputAppendOnly)
       implements Unary {
     @Override
     public List<DataType> getOutputTypes() {

@@ -30,6 +30,8 @@ import io.termflow.dataflow.result.ResultTable;
 import io.termflow.dataflow.result.ResultWriter;
 import io.termflow.dataflow.result.VersionedResultStore;
 import io.termflow.dataflow.state.StateStore;
+import io.termflow.dataflow.window.NearestJoinOperator;
+import io.termflow.dataflow.window.PercentileOperator;
 import io.termflow.dataflow.window.WindowOperator;
 import java.util.ArrayList;
 import java.util.List;
@@ -198,8 +200,14 @@ final class ProgramBuilder {
           FirstRowOperator.canExecute(topN)
               ? new FirstRowOperator(context, topN)
               : new TopNOperator(context, topN, false);
-      case PlanNode.Join join -> new JoinOperator(context, join);
-      case PlanNode.Window window -> new WindowOperator(context, window);
+      case PlanNode.Join join ->
+          join.nearestColumn() >= 0
+              ? new NearestJoinOperator(context, join)
+              : new JoinOperator(context, join);
+      case PlanNode.Window window ->
+          PercentileOperator.canExecute(window)
+              ? new PercentileOperator(context, window)
+              : new WindowOperator(context, window);
       case PlanNode.TableFunction function -> new TableFunctionOperator(context, function);
       case PlanNode.Scan _, PlanNode.Exchange _ ->
           throw new IllegalArgumentException(

@@ -13,6 +13,11 @@ import java.time.ZoneOffset;
 
 /** Evaluates percentile_cont, percentile_disc and mode on rows sorted by their first argument. */
 final class OrderedSetAggregates {
+  /** The sorted rows of a group whose first argument is not NULL. */
+  interface SortedValues {
+    Value getValue(int column, long position);
+  }
+
   private OrderedSetAggregates() {}
 
   static Value evaluateCall(WindowCall call, SortedRows rows) {
@@ -30,7 +35,14 @@ final class OrderedSetAggregates {
     if (call.kind() == WindowCall.Kind.MODE) {
       return rows.getValue(column, findMode(rows, start, end));
     }
-    Value argument = rows.getValue(call.argumentColumns().getLast(), start);
+    int first = start;
+    return computePercentile(
+        call, end - start, (argument, position) -> rows.getValue(argument, first + (int) position));
+  }
+
+  static Value computePercentile(WindowCall call, long valueCount, SortedValues rows) {
+    int column = call.argumentColumns().getFirst();
+    Value argument = rows.getValue(call.argumentColumns().getLast(), 0);
     if (argument.isNull()) {
       return argument;
     }
@@ -42,16 +54,16 @@ final class OrderedSetAggregates {
     }
     if (call.kind() == WindowCall.Kind.PERCENTILE_DISC) {
       return rows.getValue(
-          column, start + Math.max(0, (int) Math.ceil(fraction * (end - start)) - 1));
+          column, Math.max(0, (long) Math.ceil(fraction * (double) valueCount) - 1));
     }
-    double offset = fraction * (end - start - 1);
-    int lowerOffset = (int) offset;
-    Value lower = rows.getValue(column, start + lowerOffset);
+    double offset = fraction * (double) (valueCount - 1);
+    double lowerOffset = Math.floor(offset);
+    Value lower = rows.getValue(column, (long) lowerOffset);
     return offset == lowerOffset
         ? lower
         : interpolateValues(
             lower,
-            rows.getValue(column, start + lowerOffset + 1),
+            rows.getValue(column, (long) lowerOffset + 1),
             offset - lowerOffset,
             call.type());
   }

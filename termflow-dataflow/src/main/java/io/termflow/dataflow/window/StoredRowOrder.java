@@ -33,20 +33,6 @@ final class StoredRowOrder {
     }
   }
 
-  /** Returns the first index from {@code start} on whose row is not before {@code row}. */
-  int findIndex(int[] sortedRows, int start, int row) {
-    int low = start;
-    for (int high = sortedRows.length; low < high; ) {
-      int middle = (low + high) >>> 1;
-      if (sortedRows[middle] != row && compareRows(sortedRows[middle], row) < 0) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
-  }
-
   int compareRows(int left, int right) {
     for (SortKey key : keys) {
       int comparison =

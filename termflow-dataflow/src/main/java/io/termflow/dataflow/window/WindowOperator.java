@@ -10,18 +10,16 @@ import io.termflow.dataflow.operator.Operator;
 import io.termflow.dataflow.operator.OperatorContext;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.state.IntList;
-import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Maintains window functions and ordered aggregates. It stores only its input: it evaluates the
  * calls on the old and on the new rows of each slice that {@link GroupSlicer} selects, and emits
- * the difference. Unless all frames are short, a slice is a whole group. Sorting and evaluation
- * proceed in bounded steps; the linear passes between them take one step per slice.
+ * the difference. Unless all frames are short, a slice is a whole group. Evaluation proceeds in
+ * bounded steps; the linear passes before it take one step per slice.
  */
 public final class WindowOperator implements Operator {
   private static final int MAX_SLICE_ROW_COUNT = 1 << 24;
@@ -32,35 +30,43 @@ public final class WindowOperator implements Operator {
   private final KeyedRows input;
   private final GroupSlicer slicer;
   private final FailureSite failures;
-  private final int[] rows = new int[Batch.TARGET_ROW_COUNT];
-  private final int[] firstRows = new int[Batch.TARGET_ROW_COUNT];
-
-  /** The changed rows of each group, by the first row of its chain. */
-  private final LinkedHashMap<Integer, IntList> changedGroups = new LinkedHashMap<>();
-
-  private final ArrayDeque<int[]> slices = new ArrayDeque<>();
-  private GroupSlicer.@Nullable PendingGroup pendingGroup;
+  private final OrderedRows index;
   private @Nullable GroupDifference pendingDifference;
   private boolean isFinishing;
-  private int touchedIndex;
 
   public WindowOperator(OperatorContext context, PlanNode.Window window) {
     this.context = context;
     this.window = window;
     failures = context.failures().createGroupSite(window);
     inputTypes = window.input().getOutputTypes();
-    input =
-        new KeyedRows(
-            context,
-            new PlanNode.JoinInput(
-                window.input(), window.groupKeys(), window.expiry(), window.partitionKeys()),
-            false);
-    slicer = new GroupSlicer(input, window);
+    index = createIndex(context, window, false);
+    input = index.rows;
+    slicer = new GroupSlicer(index, window);
+  }
+
+  static OrderedRows createIndex(
+      OperatorContext context, PlanNode.Window window, boolean hasTotals) {
+    return new OrderedRows(
+        context,
+        new PlanNode.JoinInput(
+            window.input(),
+            window.groupKeys(),
+            window.expiry(),
+            window.partitionKeys(),
+            window.isInputAppendOnly()),
+        Stream.concat(window.order().stream(), window.tieBreakers().stream()).toList(),
+        hasTotals);
+  }
+
+  @Override
+  public boolean finishRestore(long epoch, long timeMicros) {
+    return index.finishRestore();
   }
 
   @Override
   public void beginEpoch(long epoch, long timeMicros) {
     input.beginEpoch(timeMicros);
+    slicer.beginEpoch();
   }
 
   @Override
@@ -71,7 +77,6 @@ public final class WindowOperator implements Operator {
   @Override
   public void finishInputs() {
     isFinishing = !input.getTouchedRows().isEmpty();
-    touchedIndex = 0;
   }
 
   @Override
@@ -83,47 +88,25 @@ public final class WindowOperator implements Operator {
   public void runStep() {
     if (!isFinishing) {
       input.expireRows();
-    } else if (touchedIndex < input.getTouchedRows().size()) {
-      findChangedGroups();
+    } else if (index.hasUnlinkedChanges()) {
+      index.linkChangedRows(slicer.changedRows);
     } else if (pendingDifference != null) {
       emitChanges(pendingDifference);
     } else if (hasUnreadSlices()) {
       evaluateSlices();
     } else {
-      int count = input.takeTouchedRows(rows);
-      for (int index = 0; index < count; index++) {
-        input.applyDelta(rows[index]);
-      }
-      input.finishRows(rows, count);
+      index.finishChangedRows();
       isFinishing = !input.getTouchedRows().isEmpty();
-    }
-  }
-
-  private void findChangedGroups() {
-    IntList touchedRows = input.getTouchedRows();
-    int count = 0;
-    for (int end = Math.min(touchedRows.size(), touchedIndex + rows.length);
-        touchedIndex < end;
-        touchedIndex++) {
-      rows[count] = touchedRows.get(touchedIndex);
-      count += input.getDelta(rows[count]) != 0 ? 1 : 0;
-    }
-    input.findChains(input.gatherKeys(rows, count), firstRows);
-    for (int index = 0; index < count; index++) {
-      changedGroups.computeIfAbsent(firstRows[index], _ -> new IntList()).add(rows[index]);
     }
   }
 
   private void evaluateSlices() {
     IntList storedRows = new IntList();
     IntList sliceEnds = new IntList();
-    while (storedRows.size() < Batch.TARGET_ROW_COUNT
-        && hasUnreadSlices()
-        && (!slices.isEmpty() || sliceNextGroup())) {
-      for (int row : slices.removeFirst()) {
-        storedRows.add(row);
+    while (storedRows.size() < Batch.TARGET_ROW_COUNT && hasUnreadSlices()) {
+      if (slicer.appendNextSlice(storedRows)) {
+        sliceEnds.add(storedRows.size());
       }
-      sliceEnds.add(storedRows.size());
     }
     GroupDifference difference =
         new GroupDifference(
@@ -140,19 +123,7 @@ public final class WindowOperator implements Operator {
   }
 
   private boolean hasUnreadSlices() {
-    return !slices.isEmpty() || pendingGroup != null || !changedGroups.isEmpty();
-  }
-
-  /** Returns false if the group needs further steps. */
-  private boolean sliceNextGroup() {
-    if (pendingGroup == null) {
-      Map.Entry<Integer, IntList> group = changedGroups.pollFirstEntry();
-      pendingGroup = slicer.startGroup(group.getKey(), group.getValue());
-    }
-    if (slicer.runStep(pendingGroup, slices)) {
-      pendingGroup = null;
-    }
-    return pendingGroup == null;
+    return !slicer.changedRows.isEmpty();
   }
 
   private void emitChanges(GroupDifference difference) {

@@ -214,6 +214,9 @@ final class PlanExplainer {
             + formatColumns("left_keys", join.left().keys(), names)
             + formatColumns("right_keys", join.right().keys(), rightNames)
             + formatOption("condition", join.residual(), Lists.concatenate(names, rightNames))
+            + (join.nearestColumn() < 0
+                ? ""
+                : " nearest=" + Lists.concatenate(names, rightNames).get(join.nearestColumn()))
             + formatOption("left_expiry", join.left().expiry(), names)
             + formatOption("right_expiry", join.right().expiry(), rightNames);
       }

@@ -22,7 +22,10 @@ final class TopNPlanner {
     Map<Integer, Expression> definitions = source.addColumns(layout, usedIds, true);
     Dataflow input = source.materializeColumns(layout, new BitSet()).colocateRows(groupKeys);
     Expression expiry = input.expiry();
-    PlanNode node = input.node();
+    PlanNode node =
+        expiry == null && topN.offset() == 0 && topN.limit() == 1
+            ? NearestJoins.markJoin(input.node(), groupKeys, order)
+            : input.node();
     List<Integer> partitionKeys = input.partitionings().getFirst();
     boolean isAppendOnly = input.isAppendOnly();
     if (expiry != null && !isAppendOnly) {

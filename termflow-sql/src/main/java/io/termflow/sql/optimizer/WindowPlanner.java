@@ -69,14 +69,18 @@ final class WindowPlanner {
             calls,
             false,
             input.expiry(),
-            input.partitionings().getFirst()),
+            input.partitionings().getFirst(),
+            input.isAppendOnly()),
         definitions,
         null,
         false,
         input.partitionings());
   }
 
-  Dataflow planOrderedAggregate(Dataflow source, LogicalPlan.Aggregate aggregate) {
+  Dataflow planOrderedAggregate(Dataflow expiringSource, LogicalPlan.Aggregate aggregate) {
+    // Expiring the rows first leaves one sorted row per value, instead of one per value and second.
+    Dataflow source =
+        expiringSource.enforceBounds(null, Columns.collectIds(Plans.getExpressions(aggregate)));
     List<Integer> keyPositions =
         layout.addKeys(source, Assignment.getExpressions(aggregate.keys()));
     List<Integer> groupKeys = keyPositions.stream().distinct().toList();
@@ -120,7 +124,9 @@ final class WindowPlanner {
             calls,
             true,
             input.expiry(),
-            input.partitionings().getFirst()),
+            input.partitionings().getFirst(),
+            // Equal values must be merged into one row.
+            false),
         definitions,
         null,
         false,

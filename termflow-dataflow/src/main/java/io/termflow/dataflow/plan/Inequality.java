@@ -1,0 +1,28 @@
+package io.termflow.dataflow.plan;
+
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A join condition that bounds a column of one input by {@code boundColumn} of the other. */
+public record Inequality(int boundColumn, boolean isUpperBound, boolean isStrict) {
+  /**
+   * Returns null unless the residual condition is such a bound of the 64-bit output {@code column}.
+   */
+  public static @Nullable Inequality matchJoin(PlanNode.Join join, int column) {
+    int leftWidth = join.left().node().getOutputTypes().size();
+    if (join.residual() instanceof Expression.Call call
+        && Set.of("<", "<=", ">", ">=").contains(call.name())
+        && call.arguments().getFirst() instanceof Expression.Column first
+        && call.arguments().getLast() instanceof Expression.Column second
+        && first.type().isLong()
+        && (first.index() < leftWidth) != (second.index() < leftWidth)
+        && (first.index() == column || second.index() == column)) {
+      boolean isFirst = first.index() == column;
+      return new Inequality(
+          isFirst ? second.index() : first.index(),
+          call.name().startsWith("<") == isFirst,
+          !call.name().endsWith("="));
+    }
+    return null;
+  }
+}
