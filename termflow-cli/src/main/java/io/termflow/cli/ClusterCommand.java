@@ -126,6 +126,13 @@ final class ClusterCommand {
             "Turn a single coordinator and a single log server into groups of N, which is 3 or 5, and keep their data.")
     @Nullable Integer replicaCount;
 
+    @Option(
+        names = "--log-groups",
+        paramLabel = "N",
+        description =
+            "Add groups of 3 log servers until there are N. Tables created afterwards use them.")
+    @Nullable Integer logGroupCount;
+
     @Override
     public Integer call() throws IOException {
       ClusterLayout layout;
@@ -143,6 +150,9 @@ final class ClusterCommand {
                 frontendCount);
         layout =
             ClusterLayout.create(size, port == null ? DEFAULT_PORT : port, isFaultInjectionEnabled);
+      }
+      if (logGroupCount != null) {
+        layout = layout.withLogGroups(logGroupCount);
       }
       if (replicaCount != null) {
         layout = layout.withReplicas(replicaCount);

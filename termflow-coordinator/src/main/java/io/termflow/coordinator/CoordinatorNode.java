@@ -13,7 +13,6 @@ import io.termflow.protocol.client.NodeSession;
 import io.termflow.protocol.message.MembershipMessage.GetLeader;
 import io.termflow.protocol.message.MembershipMessage.Heartbeat;
 import io.termflow.protocol.message.MembershipMessage.LeaderStatus;
-import io.termflow.protocol.message.MembershipMessage.LogServers;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Request;
 import io.termflow.protocol.runtime.Address;
@@ -67,7 +66,7 @@ public final class CoordinatorNode {
             loop,
             () ->
                 CompletableFuture.completedFuture(
-                    new LogServers(state.getNodes().getLogServers())));
+                    state.getNodes().describeLog(state.getCatalog())));
   }
 
   /** Starts listening and joins the coordinators' group. Call it outside any event loop. */

@@ -41,7 +41,6 @@ import io.termflow.protocol.message.MembershipMessage.GetClusterStatus;
 import io.termflow.protocol.message.MembershipMessage.GetLogServers;
 import io.termflow.protocol.message.MembershipMessage.Heartbeat;
 import io.termflow.protocol.message.MembershipMessage.LogEntrySynced;
-import io.termflow.protocol.message.MembershipMessage.LogServers;
 import io.termflow.protocol.message.MembershipMessage.Register;
 import io.termflow.protocol.message.MembershipMessage.Registered;
 import io.termflow.protocol.message.Message;
@@ -209,7 +208,7 @@ final class Leader {
       case AdmitLogServer admission -> storageCheck.admitLogServer(admission);
       case GetViewPlan(long viewId) ->
           readState(() -> new ViewPlan(catalog.getView(viewId).plan()));
-      case GetLogServers _ -> readState(() -> new LogServers(state.getNodes().getLogServers()));
+      case GetLogServers _ -> readState(() -> state.getNodes().describeLog(state.getCatalog()));
       case CatalogMessage.GetMoveProgress(String target) ->
           readState(() -> drains.getProgress(target));
       case ChangeParallelism change ->

@@ -60,7 +60,7 @@ final class LogReplica implements ConsensusGroup.StateMachine {
   }
 
   private final NodeEnvironment environment;
-  private final GroupAssignment assignment;
+
   private final Witness witness;
   private final EventLoop loop;
   private final CoordinatorClient coordinator;
@@ -89,7 +89,7 @@ final class LogReplica implements ConsensusGroup.StateMachine {
       CoordinatorClient coordinator,
       LogLimits limits,
       Witness witness) {
-    assignment = GroupAssignment.create(environment.getConfig());
+    LogGroups.checkServerCount(environment.getConfig().logServers().size());
     this.witness = witness;
     this.environment = environment;
     this.loop = loop;
@@ -112,8 +112,9 @@ final class LogReplica implements ConsensusGroup.StateMachine {
 
   /** Starts recovery. {@code address} is this server's entry in the configured log servers. */
   void joinGroup(ConsensusGroup.Factory consensus, Address address) {
+    List<Address> servers = environment.getConfig().logServers();
     List<Address> members =
-        LogGroups.getMembers(environment.getConfig().logServers(), assignment.group());
+        LogGroups.getMembers(servers, LogGroups.getServerGroup(servers, address));
     if (members.size() <= 1) {
       group = new LocalJournal(environment, loop, this, limits.snapshotIntervalBytes());
       return;
@@ -151,10 +152,6 @@ final class LogReplica implements ConsensusGroup.StateMachine {
                     new LocalJournal(environment, loop, recorder, limits.snapshotIntervalBytes()));
     return seeded.thenCompose(
         _ -> stores.submitChange(() -> LocalJournal.deleteJournal(getDisk())));
-  }
-
-  GroupAssignment getAssignment() {
-    return assignment;
   }
 
   Disk getDisk() {

@@ -15,8 +15,6 @@ import io.termflow.protocol.message.LogMessage.GetLogOffsets;
 import io.termflow.protocol.message.LogMessage.GetLogPositions;
 import io.termflow.protocol.message.LogMessage.GetLogProgress;
 import io.termflow.protocol.message.LogMessage.GetSequences;
-import io.termflow.protocol.message.LogMessage.LogOffsets;
-import io.termflow.protocol.message.LogMessage.LogPositions;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
 import io.termflow.protocol.message.LogMessage.StoreBlock;
 import io.termflow.protocol.message.LogMessage.UploadPiece;
@@ -67,21 +65,9 @@ final class RequestHandler implements Connection.Handler {
         uploads.addPiece(connection, piece.uploadId(), piece.rows());
         yield CompletableFuture.completedFuture(Message.DONE);
       }
-      case GetLogOffsets offsets ->
-          replica
-              .callLeader(loop, leader -> leader.getOffsets(offsets))
-              .thenApply(replica.getAssignment()::selectOwnOffsets);
+      case GetLogOffsets offsets -> replica.callLeader(loop, leader -> leader.getOffsets(offsets));
       case GetLogPositions(GetLogOffsets tables) ->
-          replica
-              .callLeader(loop, leader -> leader.getPositions(tables))
-              .thenApply(
-                  positions ->
-                      new LogPositions(
-                          replica
-                              .getAssignment()
-                              .selectOwnOffsets(new LogOffsets(positions.ranges()))
-                              .ranges(),
-                          positions.producers()));
+          replica.callLeader(loop, leader -> leader.getPositions(tables));
       case GetDiskUsage _ -> loop.runBlocking(() -> DiskUsage.measureDisk(replica.getDisk()));
       case GetSequences(long tableId) ->
           replica.callLeader(loop, leader -> leader.getSequences(tableId));
@@ -107,9 +93,7 @@ final class RequestHandler implements Connection.Handler {
           SqlState.CANNOT_CONNECT_NOW,
           "the log server is catching up, or has no contact with a leader");
     }
-    for (PartitionRead read : reads) {
-      replica.getAssignment().checkPartition(read.tableId(), read.partition());
-    }
+
     try {
       return fetches.fetchPartitions(reads);
     } catch (ReadPlan.BeyondEndException _) {
@@ -136,9 +120,7 @@ final class RequestHandler implements Connection.Handler {
   }
 
   private CompletableFuture<WriteResult> submitStatement(Statement statement) {
-    replica
-        .getAssignment()
-        .checkPartition(statement.request().table().id(), statement.request().partition());
+
     return replica.callLeader(loop, leader -> leader.writeStatement(statement));
   }
 }

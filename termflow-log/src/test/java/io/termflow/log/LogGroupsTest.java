@@ -3,7 +3,6 @@ package io.termflow.log;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.termflow.core.SqlState;
 import io.termflow.core.batch.Value;
 import io.termflow.log.client.LogClient;
 import io.termflow.log.client.RemoteLogClient;
@@ -12,7 +11,11 @@ import io.termflow.protocol.message.LogMessage.PartitionData;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.message.LogMessage.WriteResult;
+import io.termflow.protocol.message.MembershipMessage.EarlierGroupCount;
+import io.termflow.protocol.message.MembershipMessage.LogServers;
+import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.simulation.SimulatedMachine;
 import java.util.ArrayList;
@@ -21,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -117,22 +121,38 @@ final class LogGroupsTest {
   }
 
   @Test
-  void clientWithAnOutdatedListCannotUseTheWrongGroup() {
-    var coordinator =
-        new FixedCoordinator(
-            log.servers.getFirst().getConfig().logServers().subList(0, 3), log.retention);
+  void clientThatPrecedesNewGroupsUsesThemOnlyForNewTables() {
+    List<Address> servers = log.servers.getFirst().getConfig().logServers();
+    var layout = new AtomicReference<>(new LogServers(servers.subList(0, 3), List.of(), 2));
     var client =
         new RemoteLogClient(
-            log.cluster.addMachine("outdated", NodeConfig.Role.FRONTEND, "outdated").startProcess(),
-            coordinator);
+            log.cluster.addMachine("early", NodeConfig.Role.FRONTEND, "early").startProcess(),
+            () -> CompletableFuture.completedFuture(layout.get()));
+    Relation.Table oldTable = SimulatedLog.createTable(2, PARTITION_COUNT, false, -1);
     var insert = SimulatedLog.createInsert(table, SimulatedLog.createRows(0, 1));
+    log.await(client.write(oldTable, insert, new WriteId("p", 1, new Continuation(0, 2))));
+
+    layout.set(new LogServers(servers, List.of(new EarlierGroupCount(2, 1)), table.id()));
+    log.await(client.write(table, insert, new WriteId("p", 1, new Continuation(0, 1))));
     assertEquals(
-        SqlState.CANNOT_CONNECT_NOW,
-        log.awaitError(client.write(table, insert, new WriteId("p", 1, new Continuation(0, 1)))));
+        SimulatedLog.createRows(0, 1), SimulatedLog.listRows(log.fetchPartition(table, 1)));
+    log.await(client.write(oldTable, insert, new WriteId("p", 2, new Continuation(1, 2))));
     assertEquals(
-        SqlState.CANNOT_CONNECT_NOW,
-        log.awaitError(client.fetch(List.of(SimulatedLog.createRead(table, 1, -1, -1)))));
-    assertEquals(SqlState.CANNOT_CONNECT_NOW, log.awaitError(client.getOffsets(List.of(table))));
+        List.of(2L, 1L),
+        log
+            .await(
+                client.fetch(
+                    List.of(
+                        SimulatedLog.createRead(oldTable, 2, -1, -1),
+                        SimulatedLog.createRead(table, 1, -1, -1))))
+            .stream()
+            .map(PartitionData::nextOffset)
+            .toList());
+    assertEquals(
+        List.of(0L, 0L, 2L, 0L, 0L, 0L, 0L, 1L, 0L, 0L, 0L, 0L),
+        log.await(client.getOffsets(List.of(oldTable, table))).stream()
+            .map(PartitionRange::endOffset)
+            .toList());
   }
 
   private CompletableFuture<WriteResult> writeRow(WriteId writeId) {

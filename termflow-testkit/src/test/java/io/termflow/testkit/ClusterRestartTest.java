@@ -49,7 +49,7 @@ final class ClusterRestartTest {
   }
 
   @Test
-  void singleServersBecomeGroupsThatOutliveThem() throws Exception {
+  void clusterGainsReplicasAndLogGroupsWithItsData() throws Exception {
     ClusterLayout layout =
         ClusterLayout.create(new ClusterSize(2, 2, 1, 1, 1), Ports.findFreeRange(1), false);
     LocalCluster cluster = LocalCluster.start(directory, layout);
@@ -82,6 +82,19 @@ final class ClusterRestartTest {
           client.queryRows(
               "SELECT amount FROM total UNION ALL SELECT sum(amount) FROM amounts",
               row -> row.getLong(1)));
+
+      cluster.killAll();
+      LocalCluster.start(directory, cluster.getLayout().withLogGroups(2));
+      client.execute("CREATE TABLE events (id integer NOT NULL) WITH (partitions = 2)");
+      client.execute(
+          "CREATE MATERIALIZED VIEW matched AS SELECT sum(amount) AS amount FROM events JOIN amounts USING (id)");
+      for (String producer : List.of("a", "b")) {
+        client.execute(
+            "SET termflow.write_id = '" + producer + ":1'; INSERT INTO events VALUES (1), (2)");
+      }
+      client.execute("FLUSH");
+      assertEquals(
+          List.of(8L), client.queryRows("SELECT amount FROM matched", row -> row.getLong(1)));
     }
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.termflow.cli.CommandException;
 import io.termflow.cli.node.NodeResources;
 import io.termflow.core.codec.DiskFormat;
+import io.termflow.protocol.model.LogGroups;
 import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.protocol.runtime.NodeConfig.Role;
@@ -163,18 +164,42 @@ public record ClusterLayout(
     CommandException.check(
         replicaCount == 3 || replicaCount == 5,
         "--replicas is " + replicaCount + "; it must be 3 or 5");
+    ClusterLayout layout = this;
+    for (Role role : List.of(Role.COORDINATOR, Role.LOG)) {
+      layout = getNodes(role).size() == 1 ? layout.withNodes(role, replicaCount) : layout;
+    }
+    return layout;
+  }
+
+  /** Adds log servers until there are {@code groupCount} groups. */
+  public ClusterLayout withLogGroups(int groupCount) {
+    List<Address> servers = getAddresses(Role.LOG);
+    CommandException.check(
+        LogGroups.hasGroupsOfThree(servers),
+        "--log-groups needs groups of 3, but the cluster has "
+            + servers.size()
+            + " log servers; start a single one with --replicas 3 first");
+    CommandException.check(
+        groupCount >= LogGroups.countGroups(servers) && groupCount <= 100,
+        "--log-groups is "
+            + groupCount
+            + "; it must be from "
+            + LogGroups.countGroups(servers)
+            + " to 100");
+    return withNodes(Role.LOG, 3 * groupCount);
+  }
+
+  private ClusterLayout withNodes(Role role, int nodeCount) {
     List<String> hostIds = nodes.stream().map(Node::hostId).distinct().toList();
     List<Node> extended = new ArrayList<>(nodes);
-    for (Role role : List.of(Role.COORDINATOR, Role.LOG)) {
-      for (int index = 1; getNodes(role).size() == 1 && index < replicaCount; index++) {
-        extended.add(
-            new Node(
-                createNodeId(role, index),
-                role,
-                hostIds.get(index % hostIds.size()),
-                findUnassignedPorts(extended),
-                getNodes(role).getFirst().resources()));
-      }
+    for (int index = getNodes(role).size(); index < nodeCount; index++) {
+      extended.add(
+          new Node(
+              createNodeId(role, index),
+              role,
+              hostIds.get(index % hostIds.size()),
+              findUnassignedPorts(extended),
+              getNodes(role).getFirst().resources()));
     }
     extended.sort(Comparator.comparingInt(node -> START_ORDER.indexOf(node.role())));
     return new ClusterLayout(

@@ -183,7 +183,7 @@ public final class ClusterState {
             case Change.AlterCatalog request -> alterCatalog(request, wallMicros);
             case Change.SetChannelHold hold -> setChannelHold(hold);
             case Change.RegisterNode registration -> {
-              nodes.registerNode(registration, index, !catalog.listTables().isEmpty());
+              nodes.registerNode(registration, index, catalog);
               yield true;
             }
             case Change.StartLeadership start -> {

@@ -4,6 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.core.codec.Added;
+import io.termflow.protocol.message.MembershipMessage.EarlierGroupCount;
+import io.termflow.protocol.message.MembershipMessage.LogServers;
 import io.termflow.protocol.message.MembershipMessage.NodeInfo;
 import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.CommittedEpoch;
@@ -11,20 +14,27 @@ import io.termflow.protocol.model.LogGroups;
 import io.termflow.protocol.model.WorkerEndpoint;
 import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.NodeConfig;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated nodes and their incarnations. A method that throws has changed nothing. */
 public final class NodeTable {
   record Image(
-      List<NodeRecord> nodes, List<Address> logServers, long logStorageId, long logEntryCount) {}
+      List<NodeRecord> nodes,
+      List<Address> logServers,
+      long logStorageId,
+      long logEntryCount,
+      @Added List<EarlierGroupCount> earlierGroupCounts) {}
 
   private final Map<String, NodeRecord> nodes = new LinkedHashMap<>();
   private List<Address> logServers = List.of();
+  private final List<EarlierGroupCount> earlierGroupCounts = new ArrayList<>();
   private long logStorageId;
   private long logEntryCount;
 
@@ -68,6 +78,10 @@ public final class NodeTable {
                 range.holders().stream().noneMatch(nodeId -> hasKeptStorage(nodeId, holderIndex)));
   }
 
+  public LogServers describeLog(RelationCatalog catalog) {
+    return new LogServers(logServers, List.copyOf(earlierGroupCounts), catalog.getLastRelationId());
+  }
+
   public List<Address> getLogServers() {
     return logServers;
   }
@@ -94,7 +108,7 @@ public final class NodeTable {
     }
   }
 
-  void registerNode(Change.RegisterNode change, long index, boolean hasTables) {
+  void registerNode(Change.RegisterNode change, long index, RelationCatalog catalog) {
     NodeInfo info = change.node();
     NodeRecord previous = nodes.get(info.nodeId());
     if (previous != null && previous.info().role() != info.role()) {
@@ -106,7 +120,7 @@ public final class NodeTable {
               + previous.info().role());
     }
     if (info.role() == NodeConfig.Role.LOG) {
-      registerLogServer(change, hasTables);
+      registerLogServer(change, catalog);
     }
     if (previous == null) {
       nodes.put(info.nodeId(), new NodeRecord(info, 1, true, false, index));
@@ -120,10 +134,24 @@ public final class NodeTable {
     }
   }
 
-  private void registerLogServer(Change.RegisterNode change, boolean hasTables) {
+  private void registerLogServer(Change.RegisterNode change, RelationCatalog catalog) {
+    boolean hasTables = !catalog.listTables().isEmpty();
     NodeInfo info = change.node();
     List<Address> addresses =
         change.logServers().isEmpty() ? List.of(info.address()) : change.logServers();
+    boolean haveGroupsOfThree =
+        LogGroups.hasGroupsOfThree(logServers) && LogGroups.hasGroupsOfThree(addresses);
+    if (haveGroupsOfThree
+        && addresses.size() < logServers.size()
+        && (hasTables || !earlierGroupCounts.isEmpty())) {
+      // A server need not know of the groups that were added after its own.
+      addresses =
+          Stream.concat(addresses.stream(), logServers.stream().skip(addresses.size())).toList();
+    }
+    boolean isAddingGroups =
+        haveGroupsOfThree
+            && addresses.size() > logServers.size()
+            && addresses.subList(0, logServers.size()).equals(logServers);
     boolean isReplicating =
         logServers.size() == 1
             && addresses.size() > 1
@@ -141,6 +169,7 @@ public final class NodeTable {
     }
     if (hasTables
         && !isReplicating
+        && !isAddingGroups
         && !logServers.isEmpty()
         && addresses.size() != logServers.size()) {
       throw new TermflowException(
@@ -174,6 +203,10 @@ public final class NodeTable {
               + ", has lost the acknowledged writes of all tables: "
               + info.dataDirectory()
               + " is not its original data directory; restore that directory, or drop every table and start the log server again");
+    }
+    if (isAddingGroups) {
+      earlierGroupCounts.add(
+          new EarlierGroupCount(catalog.getLastRelationId(), LogGroups.countGroups(logServers)));
     }
     logServers = addresses;
     logStorageId = info.storageId();
@@ -228,12 +261,18 @@ public final class NodeTable {
   }
 
   Image createImage() {
-    return new Image(List.copyOf(nodes.values()), logServers, logStorageId, logEntryCount);
+    return new Image(
+        List.copyOf(nodes.values()),
+        logServers,
+        logStorageId,
+        logEntryCount,
+        List.copyOf(earlierGroupCounts));
   }
 
   void loadImage(Image image) {
     image.nodes().forEach(node -> nodes.put(node.getNodeId(), node));
     logServers = image.logServers();
+    earlierGroupCounts.addAll(image.earlierGroupCounts());
     logStorageId = image.logStorageId();
     logEntryCount = image.logEntryCount();
   }

@@ -230,8 +230,8 @@ public final class ClusterGateway {
     return startLogCall(log -> log.write(table, mutation, writeId));
   }
 
-  public int getLogGroupCount() {
-    return callLog(LogClient::getGroupCount, new Cancellation());
+  public int getLogGroupCount(Relation.Table table) {
+    return callLog(log -> log.getGroupCount(table), new Cancellation());
   }
 
   public Map<String, Long> getSequences(Relation.Table table) {

@@ -111,7 +111,8 @@ public record KafkaError(
       ClusterGateway cluster, Relation.Table table, Cancellation cancellation) {
     List<KafkaError> errors =
         cluster
-            .getOffsets(List.of(createLogTable(table, cluster.getLogGroupCount())), cancellation)
+            .getOffsets(
+                List.of(createLogTable(table, cluster.getLogGroupCount(table))), cancellation)
             .stream()
             .skip(table.partitionCount())
             .flatMap(range -> readPartition(cluster, table, range, cancellation).stream())

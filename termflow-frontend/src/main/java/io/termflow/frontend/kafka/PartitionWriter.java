@@ -76,7 +76,7 @@ final class PartitionWriter {
     this.table = table;
     this.partition = partition;
     this.errorCount = errorCount;
-    groupCount = cluster.getLogGroupCount();
+    groupCount = cluster.getLogGroupCount(table);
     streamName = topicId + "/" + partition;
     readOffset = sequences.getOrDefault(ROW_PRODUCER_PREFIX + streamName, 0L);
     submittedOffset = readOffset;

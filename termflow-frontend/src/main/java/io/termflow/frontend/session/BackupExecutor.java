@@ -92,7 +92,7 @@ final class BackupExecutor {
           continue;
         }
         if (containsErrors(range)) {
-          sendPartition(KafkaError.createLogTable(table, cluster.getLogGroupCount()), range);
+          sendPartition(KafkaError.createLogTable(table, cluster.getLogGroupCount(table)), range);
         } else {
           tableRowCount +=
               table.primaryKey().isEmpty() ? sendPartition(table, range) : sendRange(table, range);
@@ -171,7 +171,7 @@ final class BackupExecutor {
                       table ->
                           table.kafka() == null
                               ? table
-                              : KafkaError.createLogTable(table, cluster.getLogGroupCount()))
+                              : KafkaError.createLogTable(table, cluster.getLogGroupCount(table)))
                   .toList(),
               execution.cancellation);
       Epochs epochs =

@@ -1,5 +1,6 @@
 package io.termflow.log.client;
 
+import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.protocol.message.LogMessage.EncodedPartitionData;
 import io.termflow.protocol.message.LogMessage.FetchedPartitions;
@@ -16,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -26,59 +26,63 @@ final class GroupRouter {
   private final Supplier<CompletableFuture<LogServers>> serverLookup;
   private final Map<Integer, ServerDirectory> directories = new HashMap<>();
 
-  /** 0 until the coordinator has answered. */
-  private int groupCount;
+  private LogServers layout = new LogServers(List.of(), List.of(), -1);
 
   GroupRouter(EventLoop loop, Supplier<CompletableFuture<LogServers>> serverLookup) {
     this.loop = loop;
     this.serverLookup = serverLookup;
   }
 
-  CompletableFuture<Integer> findGroupCount() {
-    if (groupCount > 0) {
-      return CompletableFuture.completedFuture(groupCount);
+  /** Returns a layout that was read after table {@code tableId} was created. */
+  CompletableFuture<LogServers> findLayout(long tableId) {
+    if (tableId <= layout.lastRelationId()) {
+      return CompletableFuture.completedFuture(layout);
     }
-    return new RetriedCall<Integer>(loop, getDirectory(0)) {
+    return new RetriedCall<LogServers>(loop, getDirectory(0)) {
       @Override
-      CompletableFuture<Integer> startAttempt() {
-        return servers.findAddresses().thenApply(_ -> groupCount);
+      CompletableFuture<LogServers> startAttempt() {
+        return lookUpLayout();
       }
     }.runAttempts();
   }
 
-  CompletableFuture<ServerDirectory> findGroup(long tableId, int partition) {
-    return findGroupCount()
-        .thenApply(count -> getDirectory(LogGroups.getPartitionGroup(tableId, partition, count)));
+  ServerDirectory getGroup(long tableId, int partition) {
+    return getDirectory(layout.getGroup(tableId, partition));
   }
 
   /** Fetches from all groups of {@code reads} at once, and returns the data in their order. */
   CompletableFuture<List<EncodedPartitionData>> fetchPartitions(List<PartitionRead> reads) {
-    return groupCount == 1
+    long lastTableId = 0;
+    for (PartitionRead read : reads) {
+      lastTableId = Math.max(lastTableId, read.tableId());
+    }
+    return lastTableId <= layout.lastRelationId() && layout.getGroupCount(lastTableId) == 1
         ? fetchFromGroup(0, reads)
-        : findGroupCount().thenCompose(count -> fetchFromGroups(reads, count));
+        : findLayout(lastTableId).thenCompose(_ -> fetchFromGroups(reads));
   }
 
-  /** Sends {@code request} to the leader of each group that {@code isSelected} accepts. */
-  <R extends Message> CompletableFuture<List<R>> queryLeaders(
-      Request<R> request, int count, IntPredicate isSelected) {
-    List<CompletableFuture<R>> calls =
-        IntStream.range(0, count)
-            .filter(isSelected)
-            .mapToObj(group -> queryLeader(group, request))
-            .toList();
-    return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> calls.stream().map(CompletableFuture::join).toList());
+  /** Sends {@code request} to the leaders of {@code groups}, and returns the responses by group. */
+  <R extends Message> CompletableFuture<Map<Integer, R>> queryLeaders(
+      Request<R> request, IntStream groups) {
+    Map<Integer, R> responses = new TreeMap<>();
+    return CompletableFuture.allOf(
+            groups
+                .distinct()
+                .mapToObj(
+                    group ->
+                        queryLeader(group, request)
+                            .thenAccept(response -> responses.put(group, response)))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> responses);
   }
 
-  private CompletableFuture<List<EncodedPartitionData>> fetchFromGroups(
-      List<PartitionRead> reads, int count) {
+  private CompletableFuture<List<EncodedPartitionData>> fetchFromGroups(List<PartitionRead> reads) {
     Map<Integer, List<Integer>> indexesByGroup = new TreeMap<>();
     for (int index = 0; index < reads.size(); index++) {
       PartitionRead read = reads.get(index);
       indexesByGroup
           .computeIfAbsent(
-              LogGroups.getPartitionGroup(read.tableId(), read.partition(), count),
-              _ -> new ArrayList<>())
+              layout.getGroup(read.tableId(), read.partition()), _ -> new ArrayList<>())
           .add(index);
     }
     var partitions = new EncodedPartitionData[reads.size()];
@@ -122,13 +126,30 @@ final class GroupRouter {
     }.runAttempts();
   }
 
-  /** Makes the next operation use the coordinator's current list of log servers. */
-  void refreshGroupCount() {
-    getDirectory(0).refreshAddresses();
+  private CompletableFuture<LogServers> lookUpLayout() {
+    return serverLookup
+        .get()
+        .thenApply(
+            servers -> {
+              if (servers.addresses().isEmpty()) {
+                throw new TermflowException(
+                    SqlState.CANNOT_CONNECT_NOW,
+                    "no log server has registered with the coordinator");
+              }
+              if (servers.lastRelationId() >= layout.lastRelationId()) {
+                layout = servers;
+              }
+              // A group that no longer exists has no table.
+              int groupCount = LogGroups.countGroups(layout.addresses());
+              directories.forEach(
+                  (group, directory) ->
+                      directory.setAddresses(
+                          LogGroups.getMembers(layout.addresses(), group % groupCount)));
+              return layout;
+            });
   }
 
   private ServerDirectory getDirectory(int group) {
-    return directories.computeIfAbsent(
-        group, _ -> new ServerDirectory(loop, serverLookup, group, count -> groupCount = count));
+    return directories.computeIfAbsent(group, _ -> new ServerDirectory(loop, this::lookUpLayout));
   }
 }

@@ -50,7 +50,7 @@ public interface LogClient {
   /**
    * Returns the number of log groups. All writes of one producer to a table must go to one group.
    */
-  default CompletableFuture<Integer> getGroupCount() {
+  default CompletableFuture<Integer> getGroupCount(Relation.Table table) {
     return CompletableFuture.completedFuture(1);
   }
 }

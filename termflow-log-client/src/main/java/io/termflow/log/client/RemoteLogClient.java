@@ -1,5 +1,7 @@
 package io.termflow.log.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
@@ -11,7 +13,6 @@ import io.termflow.protocol.message.LogMessage.GetLogOffsets;
 import io.termflow.protocol.message.LogMessage.GetLogPositions;
 import io.termflow.protocol.message.LogMessage.GetSequences;
 import io.termflow.protocol.message.LogMessage.InsertRows;
-import io.termflow.protocol.message.LogMessage.LogOffsets;
 import io.termflow.protocol.message.LogMessage.LogPositions;
 import io.termflow.protocol.message.LogMessage.Mutation;
 import io.termflow.protocol.message.LogMessage.MutationSequence;
@@ -30,12 +31,13 @@ import io.termflow.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -93,9 +95,10 @@ public final class RemoteLogClient implements LogClient {
     }
 
     return router
-        .findGroupCount()
+        .findLayout(table.id())
         .thenCompose(
-            groupCount -> {
+            layout -> {
+              int groupCount = layout.getGroupCount(table.id());
               int partition = selector.selectPartition(table, writeId, groupCount);
               return selector
                   .getWindow(table, partition, groupCount)
@@ -121,25 +124,15 @@ public final class RemoteLogClient implements LogClient {
       Mutation withoutRows,
       List<EncodedBatch> payload,
       @Nullable WriteId writeId) {
+    ServerDirectory servers = router.getGroup(table.id(), partition);
     if (writeId != null) {
-
-      return router
-          .findGroup(table.id(), partition)
-          .thenCompose(
-              servers ->
-                  new WriteCall(
-                          loop, servers, table, partition, writeId, false, withoutRows, payload)
-                      .runAttempts());
+      return new WriteCall(loop, servers, table, partition, writeId, false, withoutRows, payload)
+          .runAttempts();
     }
     WriteId generated = idleProducers.isEmpty() ? createProducer() : idleProducers.pop();
 
-    return router
-        .findGroup(table.id(), partition)
-        .thenCompose(
-            servers ->
-                new WriteCall(
-                        loop, servers, table, partition, generated, true, withoutRows, payload)
-                    .runAttempts())
+    return new WriteCall(loop, servers, table, partition, generated, true, withoutRows, payload)
+        .runAttempts()
         .whenComplete(
             (_, _) ->
                 idleProducers.push(new WriteId(generated.producer(), generated.sequence() + 1)));
@@ -161,24 +154,25 @@ public final class RemoteLogClient implements LogClient {
 
   @Override
   public CompletableFuture<List<PartitionRange>> getOffsets(List<Relation.Table> tables) {
-    return queryGroups(tables, createOffsetRequest(tables))
-        .thenApply(responses -> mergeOffsets(tables, responses));
+    return queryGroups(
+        tables,
+        createOffsetRequest(tables),
+        (layout, responses) ->
+            mergeOffsets(tables, layout, group -> requireNonNull(responses.get(group)).ranges()));
   }
 
   @Override
   public CompletableFuture<LogPositions> getPositions(List<Relation.Table> tables) {
-    return queryGroups(tables, new GetLogPositions(createOffsetRequest(tables)))
-        .thenApply(
-            responses ->
-                new LogPositions(
-                    mergeOffsets(
-                        tables,
-                        responses.stream()
-                            .map(response -> new LogOffsets(response.ranges()))
-                            .toList()),
-                    responses.stream()
-                        .flatMap(response -> response.producers().stream())
-                        .toList()));
+    return queryGroups(
+        tables,
+        new GetLogPositions(createOffsetRequest(tables)),
+        (layout, responses) ->
+            new LogPositions(
+                mergeOffsets(
+                    tables, layout, group -> requireNonNull(responses.get(group)).ranges()),
+                responses.values().stream()
+                    .flatMap(response -> response.producers().stream())
+                    .toList()));
   }
 
   private static GetLogOffsets createOffsetRequest(List<Relation.Table> tables) {
@@ -188,61 +182,44 @@ public final class RemoteLogClient implements LogClient {
   }
 
   /** Sends {@code request} to each group that stores a partition of {@code tables}. */
-  private <R extends Message> CompletableFuture<List<R>> queryGroups(
-      List<Relation.Table> tables, Request<R> request) {
+  private <R extends Message, T> CompletableFuture<T> queryGroups(
+      List<Relation.Table> tables,
+      Request<R> request,
+      BiFunction<LogServers, Map<Integer, R>, T> merger) {
     return router
-        .findGroupCount()
+        .findLayout(tables.stream().mapToLong(Relation.Table::id).max().orElse(0))
         .thenCompose(
-            count ->
-                router.queryLeaders(
-                    request,
-                    count,
-                    group -> tables.isEmpty() || hasPartition(tables, group, count)));
+            layout ->
+                router
+                    .queryLeaders(request, listGroups(tables, layout))
+                    .thenApply(responses -> merger.apply(layout, responses)));
   }
 
   @Override
-  public CompletableFuture<Integer> getGroupCount() {
-    return router.findGroupCount();
+  public CompletableFuture<Integer> getGroupCount(Relation.Table table) {
+    return router.findLayout(table.id()).thenApply(layout -> layout.getGroupCount(table.id()));
   }
 
-  private static boolean hasPartition(List<Relation.Table> tables, int group, int groupCount) {
-    return tables.stream()
-        .anyMatch(
-            table ->
-                IntStream.range(0, table.partitionCount())
-                    .anyMatch(
-                        partition ->
-                            LogGroups.getPartitionGroup(table.id(), partition, groupCount)
-                                == group));
+  /** Returns all groups if there is no table. */
+  private static IntStream listGroups(List<Relation.Table> tables, LogServers layout) {
+    return tables.isEmpty()
+        ? IntStream.range(0, LogGroups.countGroups(layout.addresses()))
+        : tables.stream()
+            .flatMapToInt(
+                table ->
+                    IntStream.range(0, table.partitionCount())
+                        .map(partition -> layout.getGroup(table.id(), partition)));
   }
 
-  private List<PartitionRange> mergeOffsets(
-      List<Relation.Table> tables, List<LogOffsets> responses) {
-    Map<Long, Map<Integer, PartitionRange>> rangesByTable = new HashMap<>();
-    responses.forEach(
-        response ->
-            response
-                .ranges()
-                .forEach(
-                    range ->
-                        rangesByTable
-                            .computeIfAbsent(range.relationId(), _ -> new HashMap<>())
-                            .put(range.partition(), range)));
+  /** Every group reports every partition, in order, and those of other groups as empty. */
+  private static List<PartitionRange> mergeOffsets(
+      List<Relation.Table> tables,
+      LogServers layout,
+      IntFunction<List<PartitionRange>> rangesByGroup) {
     List<PartitionRange> ranges = new ArrayList<>();
     for (Relation.Table table : tables) {
       for (int partition = 0; partition < table.partitionCount(); partition++) {
-        PartitionRange range = rangesByTable.getOrDefault(table.id(), Map.of()).get(partition);
-        if (range == null) {
-          router.refreshGroupCount();
-          throw new TermflowException(
-              SqlState.CANNOT_CONNECT_NOW,
-              "no log group reports partition "
-                  + partition
-                  + " of table \""
-                  + table.name()
-                  + "\"; the list of log servers has changed");
-        }
-        ranges.add(range);
+        ranges.add(rangesByGroup.apply(layout.getGroup(table.id(), partition)).get(ranges.size()));
       }
     }
     return ranges;
@@ -250,13 +227,13 @@ public final class RemoteLogClient implements LogClient {
 
   @Override
   public CompletableFuture<Map<String, Long>> getSequences(Relation.Table table) {
-    return router
-        .findGroupCount()
-        .thenCompose(count -> router.queryLeaders(new GetSequences(table.id()), count, _ -> true))
+    return getGroupCount(table)
+        .thenCompose(
+            count -> router.queryLeaders(new GetSequences(table.id()), IntStream.range(0, count)))
         .thenApply(
             responses -> {
               Map<String, Long> sequences = new LinkedHashMap<>();
-              responses.forEach(response -> sequences.putAll(response.sequences()));
+              responses.values().forEach(response -> sequences.putAll(response.sequences()));
               return sequences;
             });
   }

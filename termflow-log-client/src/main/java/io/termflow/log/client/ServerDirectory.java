@@ -4,9 +4,7 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.protocol.message.LogMessage.FetchPartitions;
 import io.termflow.protocol.message.LogMessage.GetLogProgress;
-import io.termflow.protocol.message.MembershipMessage.LogServers;
 import io.termflow.protocol.message.Message.Ping;
-import io.termflow.protocol.model.LogGroups;
 import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.ConnectionPool;
@@ -15,7 +13,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,11 +31,9 @@ final class ServerDirectory {
   private static final long MIN_IMPROVEMENT_MILLIS = 2;
 
   private final EventLoop loop;
-  private final Supplier<CompletableFuture<LogServers>> serverLookup;
+  private final Supplier<CompletableFuture<?>> serverLookup;
   private final ConnectionPool readConnections;
   private final ConnectionPool leaderConnections;
-  private final int group;
-  private final IntConsumer groupCountListener;
 
   /** 1 or -1, which divides the readers that leave a replica between its two neighbors. */
   private final int direction;
@@ -55,13 +50,8 @@ final class ServerDirectory {
   private long nextUrgentComparisonMillis = Long.MIN_VALUE;
   private long nextSuccessorCheckMillis = Long.MIN_VALUE;
 
-  ServerDirectory(
-      EventLoop loop,
-      Supplier<CompletableFuture<LogServers>> serverLookup,
-      int group,
-      IntConsumer groupCountListener) {
-    this.group = group;
-    this.groupCountListener = groupCountListener;
+  /** A successful {@code serverLookup} has called {@link #setAddresses}. */
+  ServerDirectory(EventLoop loop, Supplier<CompletableFuture<?>> serverLookup) {
     this.loop = loop;
     this.serverLookup = serverLookup;
     readConnections = new ConnectionPool(loop, Connection.Handler.NONE);
@@ -269,19 +259,13 @@ final class ServerDirectory {
 
   private CompletableFuture<?> lookUpAddresses() {
     nextRefreshMillis = loop.getMonotonicMillis() + REFRESH_INTERVAL_MILLIS;
-    return serverLookup
-        .get()
-        .thenAccept(
-            servers -> {
-              if (servers.addresses().isEmpty()) {
-                throw new TermflowException(
-                    SqlState.CANNOT_CONNECT_NOW,
-                    "no log server has registered with the coordinator");
-              }
-              int groupCount = LogGroups.countGroups(servers.addresses());
-              groupCountListener.accept(groupCount);
-              // A group that no longer exists has no partition that any server would accept.
-              addresses = LogGroups.getMembers(servers.addresses(), group % groupCount);
-            });
+    return serverLookup.get();
+  }
+
+  void setAddresses(List<Address> newAddresses) {
+    if (leader != null && leader.isDone() && !newAddresses.equals(addresses)) {
+      leader = null;
+    }
+    addresses = newAddresses;
   }
 }

@@ -1,6 +1,7 @@
 package io.termflow.protocol.message;
 
 import io.termflow.protocol.message.Message.Done;
+import io.termflow.protocol.model.LogGroups;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.ClusterClock;
@@ -117,8 +118,37 @@ public sealed interface MembershipMessage extends Message {
 
   record GetLogServers() implements MembershipMessage, Request<LogServers> {}
 
-  /** Empty until a log server has registered. */
-  record LogServers(List<Address> addresses) implements MembershipMessage {}
+  /**
+   * Where the tables are stored. A table keeps the groups that existed when it was created.
+   *
+   * @param addresses empty until a log server has registered
+   * @param earlierGroupCounts in ascending order
+   * @param lastRelationId later tables may use more groups than {@code addresses} has
+   */
+  record LogServers(
+      List<Address> addresses, List<EarlierGroupCount> earlierGroupCounts, long lastRelationId)
+      implements MembershipMessage {
+    /** Describes a log that never changes. */
+    public LogServers(List<Address> addresses) {
+      this(addresses, List.of(), Long.MAX_VALUE);
+    }
+
+    public int getGroupCount(long tableId) {
+      for (EarlierGroupCount earlier : earlierGroupCounts) {
+        if (tableId <= earlier.lastTableId()) {
+          return earlier.groupCount();
+        }
+      }
+      return LogGroups.countGroups(addresses);
+    }
+
+    public int getGroup(long tableId, int partition) {
+      return LogGroups.getPartitionGroup(tableId, partition, getGroupCount(tableId));
+    }
+  }
+
+  /** The log had {@code groupCount} groups until after table {@code lastTableId} was created. */
+  record EarlierGroupCount(long lastTableId, int groupCount) {}
 
   record GetClusterStatus() implements MembershipMessage, Request<ClusterStatus> {}
 

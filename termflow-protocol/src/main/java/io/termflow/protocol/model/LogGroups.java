@@ -32,6 +32,11 @@ public final class LogGroups {
     }
   }
 
+  /** Returns whether further groups can be appended to {@code servers}. */
+  public static boolean hasGroupsOfThree(List<Address> servers) {
+    return !servers.isEmpty() && servers.size() % REPLICA_COUNT == 0;
+  }
+
   public static int countGroups(List<Address> servers) {
     return servers.size() <= MAX_SINGLE_GROUP_SIZE ? 1 : servers.size() / REPLICA_COUNT;
   }
