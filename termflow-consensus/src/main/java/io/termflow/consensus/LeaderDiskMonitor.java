@@ -36,10 +36,14 @@ final class LeaderDiskMonitor {
       awaitedIndex = followerIndex;
       awaitedSinceMillis = nowMillis;
     } else if (nowMillis - awaitedSinceMillis >= MAX_LAG_MILLIS && !hasResigned()) {
-      resignationEndMillis = nowMillis + RESIGNATION_MILLIS;
+      startResignation();
       return true;
     }
     return false;
+  }
+
+  void startResignation() {
+    resignationEndMillis = clock.getAsLong() + RESIGNATION_MILLIS;
   }
 
   boolean hasResigned() {

@@ -6,6 +6,7 @@ import io.termflow.core.Checks;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.protocol.runtime.ConsensusGroup;
+import io.termflow.protocol.runtime.ConsensusGroup.StateMachine;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.protocol.runtime.NodeEnvironment;
@@ -61,6 +62,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
   private final RaftLogFiles logFiles;
   private final VoteGuard guard;
   private final LeaderDiskMonitor diskMonitor;
+  private final LeaderLinkMonitor linkMonitor;
   private final Consumer<Throwable> failureHandler;
   private final LeaderLease lease;
   private final CandidateSelector selector;
@@ -117,6 +119,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
     lease = new LeaderLease(layout.getMajority());
     selector = new CandidateSelector(layout.selfIndex(), layout.getMajority());
     this.failureHandler = failureHandler;
+    linkMonitor = new LeaderLinkMonitor(layout.getMemberCount() - 1);
     diskMonitor = new LeaderDiskMonitor(loop::getMonotonicMillis);
     transport = new PeerTransport(layout, logFiles, guard, diskMonitor);
     transport.setSeeding(seed != null);
@@ -316,6 +319,14 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
         selector.addPeerStatus(peerIndex, status, requestMillis);
       } else if (status.isLeaseGranted()) {
         lease.addGrant(peerIndex, term, requestMillis);
+        if (linkMonitor.addRenewal(term, peerIndex, requestMillis, loop.getMonotonicMillis())) {
+          LOGGER.warn(
+              "Raft member {} resigns in term {}: its requests to all followers are repeatedly delayed by {} ms or more",
+              layout.selfIndex(),
+              term,
+              LeaderLinkMonitor.SLOW_MILLIS);
+          diskMonitor.startResignation();
+        }
         if (hasWaitingReads) {
           loop.execute(this::completeWaitingReads);
         }

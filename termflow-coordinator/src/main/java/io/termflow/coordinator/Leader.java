@@ -50,6 +50,7 @@ import io.termflow.protocol.message.TaskMessage;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.protocol.runtime.FailoverSettings;
 import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.protocol.runtime.NodeEnvironment;
 import java.util.ArrayList;
@@ -105,7 +106,8 @@ final class Leader {
     catalogMemory = new CatalogMemory(state.getCatalog(), environment.getMemoryBudget());
     proposer = new Proposer(loop, group, term, leases);
     clock = new ActiveClock(loop.getMonotonicMillis());
-    membership = new Membership(loop, state, proposer, clock, term);
+    membership =
+        new Membership(loop, state, proposer, clock, term, FailoverSettings.readProperties());
     waiters = new OffsetWaiters(loop, state);
     changes = new ChangeRequests(loop, state, proposer);
     drains = new DrainRequests(loop, state, proposer, membership);

@@ -4,6 +4,7 @@ import io.termflow.core.codec.ByteReader;
 import io.termflow.core.codec.ByteWriter;
 import io.termflow.protocol.runtime.FramedConnection;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +79,10 @@ public final class SimulatedConnection extends FramedConnection {
 
   private void enqueueFrame(byte[] frame) {
     framesInFlight.add(frame);
+    for (String name : List.of(process.getName(), peerName)) {
+      nextDeliveryMicros =
+          Math.max(nextDeliveryMicros, cluster.getNetwork().reserveLink(name, frame.length));
+    }
     delayFrames(cluster.getNetwork().getTransferMicros(frame.length));
     scheduleDelivery(cluster.getNetwork().drawDelayMicros());
   }
@@ -97,6 +102,7 @@ public final class SimulatedConnection extends FramedConnection {
     }
     SimulatedNetwork network = cluster.getNetwork();
     if (network.isBlocked(process.getName(), peerName)
+        || network.drawLoss(process.getName(), peerName)
         || (peer == null && network.isBlocked(peerName, process.getName()))) {
       if (peer != null || isOpen()) {
         scheduleRetransmission();

@@ -63,6 +63,13 @@ public final class SimulatedMachine {
     }
   }
 
+  /** From now on, runs the process for only {@code runMillis} of every {@code periodMillis}. */
+  public void throttleProcessor(long runMillis, long periodMillis) {
+    setPaused(true);
+    cluster.scheduleMicros((periodMillis - runMillis) * 1000, () -> setPaused(false));
+    cluster.scheduleMicros(periodMillis * 1000, () -> throttleProcessor(runMillis, periodMillis));
+  }
+
   public SimulatedDisk getDisk() {
     return disk;
   }

@@ -1,6 +1,8 @@
 package io.termflow.simulation;
 
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 
 /** Delays and partitions between machines. As with TCP, a partition delays data until it heals. */
@@ -9,6 +11,9 @@ public final class SimulatedNetwork {
 
   private final SimulatedCluster cluster;
   private final Set<Link> blockedLinks = new HashSet<>();
+  private final Map<String, Double> lossProbabilities = new HashMap<>();
+  private final Map<String, Long> linkBytesPerSecond = new HashMap<>();
+  private final Map<String, Long> linkIdleMicros = new HashMap<>();
   private long maxDelayMicros = 1000;
   private long bytesPerMicrosecond = Long.MAX_VALUE;
 
@@ -23,6 +28,37 @@ public final class SimulatedNetwork {
   /** Limits the bandwidth of each connection. */
   public void setBytesPerMicrosecond(long byteCount) {
     bytesPerMicrosecond = byteCount;
+  }
+
+  /** Loses that share of the machine's transmissions, in both directions. */
+  public void setLossProbability(String name, double probability) {
+    lossProbabilities.put(name, probability);
+  }
+
+  boolean drawLoss(String source, String target) {
+    double probability =
+        Math.max(
+            lossProbabilities.getOrDefault(source, 0.0),
+            lossProbabilities.getOrDefault(target, 0.0));
+    return probability > 0 && cluster.getRandom().nextDouble() < probability;
+  }
+
+  /** Makes all frames from and to the machine share one queue; 0 removes the limit. */
+  public void setLinkBytesPerSecond(String name, long byteCount) {
+    linkBytesPerSecond.put(name, byteCount);
+  }
+
+  /** Returns when a frame has passed the machine's link, or 0 if that has no limit. */
+  long reserveLink(String name, int byteCount) {
+    long bytesPerSecond = linkBytesPerSecond.getOrDefault(name, 0L);
+    if (bytesPerSecond == 0) {
+      return 0;
+    }
+    long endMicros =
+        Math.max(cluster.getTimeMicros(), linkIdleMicros.getOrDefault(name, 0L))
+            + byteCount * 1_000_000L / bytesPerSecond;
+    linkIdleMicros.put(name, endMicros);
+    return endMicros;
   }
 
   long getTransferMicros(int byteCount) {

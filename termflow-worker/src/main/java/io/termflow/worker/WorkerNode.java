@@ -16,6 +16,7 @@ import io.termflow.protocol.message.CheckpointMessage.CopyChunks;
 import io.termflow.protocol.message.CheckpointMessage.FetchChunks;
 import io.termflow.protocol.message.CheckpointMessage.ListChunks;
 import io.termflow.protocol.message.CheckpointMessage.StoreChunks;
+import io.termflow.protocol.message.MembershipMessage.ProbePeers;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.ReadMessage.CloseCursor;
 import io.termflow.protocol.message.ReadMessage.GetRefusals;
@@ -44,6 +45,7 @@ import io.termflow.worker.checkpoint.ChunkCopier;
 import io.termflow.worker.read.ResultServer;
 import io.termflow.worker.runtime.DiskReporter;
 import io.termflow.worker.runtime.DiskSpillFile;
+import io.termflow.worker.runtime.PeerProbe;
 import io.termflow.worker.runtime.Peers;
 import io.termflow.worker.runtime.Scheduler;
 import io.termflow.worker.runtime.WorkerDisk;
@@ -155,6 +157,9 @@ public final class WorkerNode {
     public CompletableFuture<? extends Message> handleRequest(Request<?> request) {
       if (request instanceof AdvanceStandby advance) {
         return CompletableFuture.completedFuture(tasks.advanceStandby(advance));
+      }
+      if (request instanceof ProbePeers probe) {
+        return PeerProbe.probePeers(services.loop(), services.peers(), probe);
       }
       if (request instanceof ListChunks listing) {
         return CompletableFuture.completedFuture(store.listChunks(listing));

@@ -137,6 +137,11 @@ final class FailureDetector {
     return history == null || history.isLate(nowMillis);
   }
 
+  boolean isDelayExplained(String nodeId, long nowMillis) {
+    History history = requireNonNull(histories.get(nodeId));
+    return history.hasBeenBusy || nowMillis < history.warmUpEndMillis;
+  }
+
   /** Returns the nodes that need a ping. */
   List<String> listNodeIdsToPing(long nowMillis) {
     return histories.values().stream()

@@ -17,6 +17,7 @@ final class GracePeriod {
   private static final long GRACE_MILLIS = 3000;
   private static final long RESTART_GRACE_MILLIS = 15_000;
   private static final long MAX_GRACE_MILLIS = 90_000;
+  private static final long REGISTRATION_GAP_MILLIS = 100;
 
   private final ClusterState state;
   private final long leaderTerm;
@@ -28,6 +29,7 @@ final class GracePeriod {
   private long endMillis = GRACE_MILLIS;
   private boolean isActive = true;
   private boolean hasSurvivingWorker;
+  private long lastRegistrationMillis;
 
   GracePeriod(ClusterState state, long leaderTerm) {
     this.state = state;
@@ -43,6 +45,14 @@ final class GracePeriod {
     return isActive && (awaitedNodeIds.contains(nodeId) || !hasSurvivingWorker);
   }
 
+  /**
+   * Returns whether the whole cluster restarts, or workers are still arriving one after another.
+   */
+  boolean isRegistrationOngoing(long nowMillis) {
+    return isActive
+        && (!hasSurvivingWorker || nowMillis - lastRegistrationMillis < REGISTRATION_GAP_MILLIS);
+  }
+
   void stopAwaiting(NodeRecord node) {
     if (awaitedNodeIds.remove(node.getNodeId())
         && node.isWorker()
@@ -54,6 +64,7 @@ final class GracePeriod {
   /** Extends the period while workers keep their incarnations, or the whole cluster restarts. */
   void recordWorker(boolean isNewProcess, boolean isNewIncarnation, long nowMillis) {
     hasSurvivingWorker |= !isNewProcess;
+    lastRegistrationMillis = nowMillis;
     if (!hasSurvivingWorker || !isNewIncarnation) {
       endMillis = Math.min(MAX_GRACE_MILLIS, nowMillis + GRACE_MILLIS);
     }

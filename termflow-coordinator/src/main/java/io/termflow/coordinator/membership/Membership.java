@@ -21,6 +21,7 @@ import io.termflow.protocol.message.TaskMessage.RunningTask;
 import io.termflow.protocol.runtime.ClusterClock;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.protocol.runtime.FailoverSettings;
 import io.termflow.protocol.runtime.NodeConfig;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,6 +29,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -72,11 +74,18 @@ public final class Membership {
 
   private final LogStatusTracker logStatuses;
   private final GracePeriod gracePeriod;
+  private final DegradedWorkers degradedWorkers;
+  private final Map<String, CompletableFuture<Boolean>> awaitedRegistrations = new HashMap<>();
   private @Nullable Listener listener;
   private boolean isConfirmingFailures;
 
   public Membership(
-      EventLoop loop, ClusterState state, Proposer proposer, ActiveClock clock, long leaderTerm) {
+      EventLoop loop,
+      ClusterState state,
+      Proposer proposer,
+      ActiveClock clock,
+      long leaderTerm,
+      FailoverSettings settings) {
     this.loop = loop;
     this.state = state;
     this.proposer = proposer;
@@ -84,6 +93,28 @@ public final class Membership {
     this.leaderTerm = leaderTerm;
     logStatuses = new LogStatusTracker(state, proposer);
     gracePeriod = new GracePeriod(state, leaderTerm);
+    degradedWorkers = new DegradedWorkers(loop, state.getNodes(), this, clock, settings);
+  }
+
+  public DegradedWorkers getDegradedWorkers() {
+    return degradedWorkers;
+  }
+
+  /** A worker that has yet to register with this leader answers by registering. */
+  CompletableFuture<?> pingHeartbeatThread(String nodeId) {
+    Connection heartbeats = heartbeatConnections.get(nodeId);
+    Connection connection =
+        heartbeats != null && heartbeats.isOpen() ? heartbeats : findConnection(nodeId);
+    return connection == null
+        ? awaitedRegistrations.computeIfAbsent(nodeId, _ -> new CompletableFuture<>())
+        : connection.call(new Message.Ping(), PING_TIMEOUT_MILLIS);
+  }
+
+  /** Returns whether the node is starting, or is known to collect garbage. */
+  boolean isDelayExplained(String nodeId) {
+    return hasSession(nodeId)
+        ? detector.isDelayExplained(nodeId, clock.getMillis())
+        : gracePeriod.isRegistrationOngoing(clock.getMillis());
   }
 
   public void setListener(Listener newListener) {
@@ -110,7 +141,9 @@ public final class Membership {
 
   /** Returns whether a worker without a session is likely to register soon with this new leader. */
   public boolean isExpected(String nodeId) {
-    return !hasSession(nodeId) && gracePeriod.isExpected(nodeId);
+    return !hasSession(nodeId)
+        && gracePeriod.isExpected(nodeId)
+        && !degradedWorkers.isDegraded(nodeId);
   }
 
   public boolean isRecovering(String nodeId) {
@@ -118,7 +151,8 @@ public final class Membership {
   }
 
   public boolean isQuarantined(NodeRecord worker) {
-    return quarantine.isQuarantined(worker, clock.getMillis());
+    return quarantine.isQuarantined(worker, clock.getMillis())
+        || degradedWorkers.isDegraded(worker.getNodeId());
   }
 
   /** Counts a failure of the worker towards its quarantine. */
@@ -219,6 +253,11 @@ public final class Membership {
       recoveringNodeIds.add(node.getNodeId());
     }
     if (node.isWorker()) {
+      Optional.ofNullable(awaitedRegistrations.remove(node.getNodeId()))
+          .ifPresent(ping -> ping.complete(true));
+      if (isNewIncarnation) {
+        degradedWorkers.removeWorker(node.getNodeId());
+      }
       gracePeriod.recordWorker(isNewProcess, isNewIncarnation, clock.getMillis());
       requireNonNull(listener).handleWorkerRegistered(node, isNewIncarnation, request.tasks());
     }

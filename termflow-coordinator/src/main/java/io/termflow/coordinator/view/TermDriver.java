@@ -13,6 +13,7 @@ import io.termflow.coordinator.state.RowFailure;
 import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.dataflow.failure.FailureReport;
 import io.termflow.protocol.message.MembershipMessage.ResetStatus;
+import io.termflow.protocol.message.StatusMessage.OpenBarrier;
 import io.termflow.protocol.message.StatusMessage.ViewProgress;
 import io.termflow.protocol.message.TaskMessage;
 import io.termflow.protocol.message.TaskMessage.Barrier;
@@ -59,6 +60,8 @@ final class TermDriver {
   private boolean isStopped;
   private long urgentCommitEndMillis;
   private long commitMicros;
+  private long awaitedEpoch = -1;
+  private long awaitedSinceMillis;
   private FailureReport failures = FailureReport.EMPTY;
 
   TermDriver(
@@ -154,6 +157,20 @@ final class TermDriver {
       handleEvent(
           new TermEvent.ResetRequired("a checkpoint that epoch " + (epoch + 1) + " needs is lost"));
     }
+  }
+
+  /** Returns for how long the term has waited for the same barrier, or for its members' reports. */
+  long getBarrierAgeMillis() {
+    OpenBarrier barrier = controller.findOpenBarrier();
+    long epoch =
+        controller.getPhase() == TermController.Phase.ADOPTING
+            ? 0
+            : barrier == null || barrier.pendingTasks().isEmpty() ? -1 : barrier.epoch();
+    if (epoch != awaitedEpoch || epoch < 0) {
+      awaitedEpoch = epoch;
+      awaitedSinceMillis = context.clock().getMillis();
+    }
+    return context.clock().getMillis() - awaitedSinceMillis;
   }
 
   /** Sends new holder policies to the deployed tasks whose policies are outdated. */

@@ -95,6 +95,7 @@ public final class ViewRegistry implements Membership.Listener {
   private final TaskMover mover;
   private final CutPlanner cuts;
   private final IdleCheckpointRepair idleRepair;
+  private final ProgressMonitor progressMonitor;
   private @Nullable HolderSelector holderSelector;
   private boolean areHoldersOutdated;
   private boolean isPlacementScheduled;
@@ -107,6 +108,8 @@ public final class ViewRegistry implements Membership.Listener {
   public ViewRegistry(LeaderContext context, LogClient log, Consumer<Long> changeListener) {
     this.context = context;
     this.changeListener = changeListener;
+    progressMonitor =
+        new ProgressMonitor(context, supervisors.values(), this::getTypicalLatencyMillis);
     idleRepair = new IdleCheckpointRepair(context, services);
     mover = new TaskMover(context, supervisors, this::createPlacer);
     cuts = new CutPlanner(context, log, new PlannedViews());
@@ -356,6 +359,7 @@ public final class ViewRegistry implements Membership.Listener {
     for (int count = 0; count < MAX_HOLDER_UPDATES_PER_TICK && !holderUpdates.isEmpty(); count++) {
       holderUpdates.remove().run();
     }
+    progressMonitor.handleTick();
     if (nowMillis >= nextMaintenanceMillis) {
       nextMaintenanceMillis = nowMillis + MAINTENANCE_INTERVAL_MILLIS;
       // Quarantines and broken links expire without an event.
@@ -395,7 +399,9 @@ public final class ViewRegistry implements Membership.Listener {
       if (context.membership().hasSession(worker.getNodeId())) {
         placer.addWorker(
             worker,
-            context.isDeprioritized(worker) || context.membership().isLate(worker.getNodeId()),
+            context.isDeprioritized(worker)
+                || context.membership().isLate(worker.getNodeId())
+                || context.membership().getDegradedWorkers().isSlow(worker.getNodeId()),
             availableDiskBytes.getOrDefault(worker.getNodeId(), Long.MAX_VALUE));
       }
     }

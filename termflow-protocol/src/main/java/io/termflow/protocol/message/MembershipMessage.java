@@ -3,6 +3,7 @@ package io.termflow.protocol.message;
 import io.termflow.protocol.message.Message.Done;
 import io.termflow.protocol.model.LogGroups;
 import io.termflow.protocol.model.ViewState;
+import io.termflow.protocol.model.WorkerEndpoint;
 import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.ClusterClock;
 import io.termflow.protocol.runtime.NodeConfig.Role;
@@ -92,6 +93,12 @@ public sealed interface MembershipMessage extends Message {
       implements MembershipMessage, Request<ProcessReport> {}
 
   record ProcessReport(ProcessState state) implements MembershipMessage {}
+
+  /** From the leader, on a worker's session: makes the worker ping {@code peers}. */
+  record ProbePeers(List<WorkerEndpoint> peers, long timeoutMillis)
+      implements MembershipMessage, Request<SilentPeers> {}
+
+  record SilentPeers(List<String> nodeIds) implements MembershipMessage {}
 
   /**
    * An applied entry of a single coordinator's log; {@code leadershipId} is random. The coordinator

@@ -49,7 +49,7 @@ public record SchedulingSettings(int defaultParallelism, boolean isPacked, int f
             MAX_FIXED_EPOCH_MILLIS));
   }
 
-  private static int readInteger(String property, int defaultValue, int minimum, int maximum) {
+  static int readInteger(String property, int defaultValue, int minimum, int maximum) {
     String text = System.getProperty(property);
     if (text == null) {
       return defaultValue;

@@ -85,7 +85,11 @@ public final class ChunkFetcher {
                                   Comparator.comparing(
                                           (WorkerEndpoint worker) ->
                                               failedNodeIds.contains(worker.nodeId()))
-                                      .thenComparing(worker -> !holders.contains(worker.nodeId()));
+                                      .thenComparing(worker -> !holders.contains(worker.nodeId()))
+                                      // The first holder ran the task, and is the likeliest cause
+                                      // of a reset.
+                                      .thenComparing(
+                                          worker -> holders.indexOf(worker.nodeId()) == 0);
                               Queue<Attempt> attempts = new ArrayDeque<>();
                               workers.stream()
                                   .filter(worker -> !worker.nodeId().equals(peers.getOwnNodeId()))

@@ -1,0 +1,38 @@
+package io.termflow.consensus;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntBinaryOperator;
+import org.junit.jupiter.api.Test;
+
+final class LeaderLinkMonitorTest {
+  /** Returns the times of the resignations in 30 s of renewals with two followers. */
+  private static List<Long> listResignations(IntBinaryOperator roundTripByPeerAndRound) {
+    LeaderLinkMonitor monitor = new LeaderLinkMonitor(2);
+    List<Long> resignations = new ArrayList<>();
+    for (int round = 0; round < 300; round++) {
+      for (int peer = 0; peer < 2; peer++) {
+        long nowMillis = 100L * round;
+        if (monitor.addRenewal(
+            1, peer, nowMillis - roundTripByPeerAndRound.applyAsInt(peer, round), nowMillis)) {
+          resignations.add(nowMillis);
+        }
+      }
+    }
+    return resignations;
+  }
+
+  @Test
+  void leaderThatLosesPacketsResignsOnce() {
+    assertEquals(List.of(1400L), listResignations((_, round) -> round % 5 == 4 ? 205 : 1));
+  }
+
+  @Test
+  void slowFollowerDistantFollowersAndRarePausesCauseNoResignation() {
+    assertEquals(List.of(), listResignations((peer, round) -> peer == 0 && round > 0 ? 400 : 1));
+    assertEquals(List.of(), listResignations((_, _) -> 180));
+    assertEquals(List.of(), listResignations((_, round) -> round % 20 == 19 ? 300 : 1));
+  }
+}
