@@ -163,12 +163,13 @@ public final class NodeJvm {
           Math.clamp(
               memoryMib / 8 / workerCount,
               16,
-              isOversubscribed(workerCount, processorCount) ? 64 : 384);
+              64);
       options.addAll(
           List.of(
               "-XX:+UseSerialGC",
               // Without -Xmn, this makes the old generation larger than the memory budget.
-              "-XX:NewRatio=4",
+              "-XX:NewRatio=7",
+ "-XX:MarkSweepDeadRatio=0",
               // Promotion expands the heap when needed; expanding it in a full collection only
               // lengthens that pause.
               "-XX:MinHeapFreeRatio=0",
@@ -179,6 +180,10 @@ public final class NodeJvm {
               "-XX:AsyncDeflationInterval=10000",
               "-XX:ActiveProcessorCount=" + Math.ceilDiv(processorCount, workerCount)));
       options.addAll(getWorkerDensityOptions(workerCount, processorCount));
+      if (!isOversubscribed(workerCount, processorCount)) {
+        // Large survivor spaces keep the buffers of an epoch out of the old generation.
+        options.addAll(List.of("-XX:SurvivorRatio=2", "-XX:TargetSurvivorRatio=90", "-XX:TrimNativeHeapInterval=20000"));
+      }
     } else if (role == Role.LOG) {
       // Every cached block outlives a young collection, and copying them stopped all views for 200
       // ms.
@@ -199,7 +204,7 @@ public final class NodeJvm {
         options.addAll(REDUCED_INLINING_OPTIONS);
       }
     }
-    youngMib = Math.min(youngMib, maximumMib / 5);
+    youngMib = Math.min(youngMib, maximumMib / (role == Role.WORKER ? 8 : 5));
     options.addAll(
         List.of(
             "-Xmn" + youngMib + "m",
