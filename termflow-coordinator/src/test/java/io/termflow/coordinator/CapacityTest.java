@@ -109,4 +109,18 @@ class CapacityTest {
     cluster.simulation.runFor(300_000);
     assertEquals(2, cluster.getStatus().resets().size());
   }
+
+@Test
+  void returnedWorkerGetsOnlyViewsThatAFailureDisplaced() {
+    TestCluster cluster = new TestCluster(1, 1, 5, 5, 30);
+    Map<Long, Long> terms = cluster.getTerms();
+    Set<Long> hostedIds = cluster.findHostedViews("worker-0");
+    cluster.simulation.runFor(2000);
+    cluster.getMachine("worker-0").killProcess();
+    cluster.simulation.runFor(20_000);
+    cluster.startNode("worker-0");
+    cluster.simulation.runFor(120_000);
+    assertEquals(hostedIds, cluster.findResetViews(terms));
+    assertTrue(cluster.findHostedViews("worker-0").size() >= hostedIds.size() - 1);
+  }
 }

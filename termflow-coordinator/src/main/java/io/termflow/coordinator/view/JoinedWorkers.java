@@ -1,5 +1,9 @@
 package io.termflow.coordinator.view;
 
+import io.termflow.coordinator.state.ViewRecord;
+import io.termflow.coordinator.state.NodeTable;
+import java.util.HashMap;
+import java.util.Map;
 import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.Member;
 import io.termflow.coordinator.state.NodeRecord;
@@ -11,15 +15,23 @@ import org.jspecify.annotations.Nullable;
 /**
  * The workers that returned or joined while views were running, and have yet to get their share of
  * the tasks. Views move to them only once the cluster has had no fault for a while, so that a fault
- * resets nothing but its own views, and a worker that keeps failing attracts none.
+ * resets nothing but its own views, and a worker that keeps failing attracts none. A worker that
+ * returns gets only views that a failure or a drain has displaced; the others keep their term.
  */
 final class JoinedWorkers {
-  static final long STABLE_MILLIS = 30_000;
+  private static final long STABLE_MILLIS = 30_000;
+
+ /** A view can leave a failing worker this long before that is declared dead. */
+ private static final long DETECTION_MILLIS = 10_000;
+
+ private record Assignment(long viewId, Member member) {}
 
   private final LeaderContext context;
   private final Set<String> pendingIds = new TreeSet<>();
   private @Nullable Set<Member> liveNodes;
   private long lastFaultMillis;
+ private final Map<Assignment, Long> lastSeenMillis = new HashMap<>();
+ private final Set<Long> displacedViewIds = new HashSet<>();
 
   JoinedWorkers(LeaderContext context) {
     this.context = context;
@@ -33,7 +45,7 @@ final class JoinedWorkers {
     for (NodeRecord node : state.getNodes().getNodes()) {
       if (node.isAlive()) {
         currentNodes.add(node.toMember());
-        if (hasViews && node.isWorker() && hasJoined(node)) {
+        if (hasViews && node.isWorker() && liveNodes != null && !liveNodes.contains(node.toMember())) {
           pendingIds.add(node.getNodeId());
         }
       } else {
@@ -46,6 +58,7 @@ final class JoinedWorkers {
       lastFaultMillis = nowMillis;
     }
     liveNodes = currentNodes;
+ recordDisplacedViews(nowMillis);
     return isClusterStable() ? Set.copyOf(pendingIds) : Set.of();
   }
 
@@ -56,14 +69,23 @@ final class JoinedWorkers {
   /** The workers {@code nodeIds} have their share. */
   void removeWorkers(Set<String> nodeIds) {
     pendingIds.removeAll(nodeIds);
+ if (context.state().getNodes().listWorkers().stream().allMatch(worker -> nodeIds.contains(worker.getNodeId()))) { displacedViewIds.clear(); }
   }
 
-  /** A new leader takes a restarted worker without tasks for one that its predecessor had left. */
-  private boolean hasJoined(NodeRecord worker) {
-    return liveNodes != null
-        ? !liveNodes.contains(worker.toMember())
-        : worker.incarnation() > 1
-            && context.state().getViews().stream()
-                .noneMatch(view -> view.members().contains(worker.toMember()));
+  boolean canReceiveView(String nodeId, long viewId) {
+    return context.state().getNodes().getNode(nodeId).incarnation() == 1 || displacedViewIds.contains(viewId);
+  }
+
+  private void recordDisplacedViews(long nowMillis) {
+    NodeTable nodes = context.state().getNodes();
+    for (ViewRecord view : context.state().getViews()) {
+      view.members().forEach(member -> lastSeenMillis.put(new Assignment(view.viewId(), member), nowMillis));
+    }
+    lastSeenMillis.values().removeIf(seenMillis -> nowMillis - seenMillis > DETECTION_MILLIS);
+    for (Assignment assignment : lastSeenMillis.keySet()) {
+      if (!nodes.isAlive(assignment.member) || nodes.getNode(assignment.member.nodeId()).isDraining()) {
+        displacedViewIds.add(assignment.viewId);
+      }
+    }
   }
 }
