@@ -49,7 +49,9 @@ a rule on memory and disk together.
 
 **Moves to a worker that returns** start after 30 s without a change of any node. Moving at once would
 reset views that the failure did not touch, and a worker that keeps crashing would take a new set of
-views with it each time.
+views with it each time. The first version evened out task counts with any view. The audit on separate
+machines rejected it: views that no failure had touched lost their term. A returned worker now gets only
+displaced views.
 
 ## Results
 
@@ -62,3 +64,41 @@ One run each, with all nodes on 4 cores of a shared machine and workers of 400 M
 | 20 small views beside a large one | The large one kept running; the last small ones failed at `CREATE` |
 | An unbounded view on three workers with `--disk 1g` | Suspended at 928 MiB of state. The two sampled light views kept their term, and all four had a p99 of 0.57 s |
 | Two of six workers return after 20 s | 36 or 37 tasks on each of the six, 55 s later |
+| Two of six workers killed, with 1,135 MiB of state (78% of the limit), before the scheduler change below | No exit and no failed read. Light views: p99 1.41 s in the first 5 s, 0.76 s in the next 15 s |
+
+## Light views beside overloaded ones
+
+Two workers ran four light views and eight joins whose input far exceeded their speed, for 40 s.
+
+| Version | Staleness of the light views: p50, p99 |
+|---|---|
+| Without the overload | 0.14 s, 0.32 s |
+| Slices in turn | 0.74 s, 1.44 s |
+| The job with the lowest recent usage first | 0.28 s, 0.80 s |
+| The same, with deltas uploaded in parts and a smaller buffer pool | 0.28 s, 0.60 s |
+
+An epoch wakes its task several times, and each time it waited for a slice of every heavy view. What
+remained, against a target of 0.5 s, coincided with 148 full collections, those inspected of 60 to 120 ms:
+300 MB were live in an old generation of 320 MB.
+
+The rule that gave one task to a view with a filter `column = constant` is gone. It had saved 3% of the
+worker cores on the reference workload ([cores-at-full-load.md](cores-at-full-load.md)). Merging light
+views by their measured cost would regain that, but would reset most views of a healthy cluster.
+
+## Resident memory
+
+Three workers, 100 reference views, 400,000 events/s for 90 s, about 670 MiB of state; the target is
+about 1,170 MiB. One run each with its own seed, on a machine whose load varied.
+
+| Collector | Resident | Worker cores | Longest pause | Staleness p99 |
+|---|---|---|---|---|
+| Serial, young generation of 384 MiB (the release's) | 2,319 MiB | 0.87 | 677 ms | 0.34 s |
+| Serial, 32 MiB | 2,036 MiB | 0.91 | 120 ms | 0.33 s |
+| G1, 48 MiB, periodic collections | 1,617 MiB | 0.93 | 290 ms | 0.37 s |
+| **Serial, 64 MiB of which half are survivor spaces, native heap trimmed** | 1,437 MiB | 0.92 | 286 ms | 0.35 s |
+| The same on a later commit, with 778 MiB of state and a busier machine | 1,723 MiB | 1.16 | 381 ms | 0.43 s |
+
+A small young generation alone gained little: the old generation filled with garbage, 449 MB for 252 MB
+of live data. The target is missed because that garbage is collected only when it equals the live data;
+collecting sooner means more full pauses. Running two variants at once on the same 4 cores saturated
+them, and gave no usable figure.
