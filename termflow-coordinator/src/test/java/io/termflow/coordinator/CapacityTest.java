@@ -110,7 +110,7 @@ class CapacityTest {
     assertEquals(2, cluster.getStatus().resets().size());
   }
 
-@Test
+  @Test
   void returnedWorkerGetsOnlyViewsThatAFailureDisplaced() {
     TestCluster cluster = new TestCluster(1, 1, 5, 5, 30);
     Map<Long, Long> terms = cluster.getTerms();

@@ -88,12 +88,12 @@ final class AvailabilityCheck {
 
   /**
    * A term may end only if a member had a fault between the term's first observation and the next
- * term's. After that has happened to a view, it may also be moved to a worker that has returned;
- * {@link #checkCommitGaps} allows it no extra time for that.
+   * term's. After that has happened to a view, it may also be moved to a worker that has returned;
+   * {@link #checkCommitGaps} allows it no extra time for that.
    */
   private void checkTerms(List<Status> statuses) {
     Status previous = statuses.getFirst();
- boolean hadFailedMember = false;
+    boolean hadFailedMember = false;
     for (Status status : statuses) {
       if (status.state().equals("SUSPENDED")) {
         report.addViolation(Rule.P5_RESET_UNFINISHED, status.endMicros(), status.toString());
@@ -108,16 +108,24 @@ final class AvailabilityCheck {
         long startMicros =
             previous.state().equals("RUNNING") ? status.startMicros() : previous.startMicros();
         long nextTerm = previous.term() + 1;
-        List<String> causes = resets.stream().filter(reset -> reset.view().equals(status.view()) && reset.term() == nextTerm).map(Reset::cause).toList();
+        List<String> causes =
+            resets.stream()
+                .filter(reset -> reset.view().equals(status.view()) && reset.term() == nextTerm)
+                .map(Reset::cause)
+                .toList();
         List<String> names = listNames(previous);
         if (faults.hasFault(names, startMicros, endMicros)) {
-          hadFailedMember |= faults.hasFault(names.subList(1, names.size()), startMicros, endMicros);
+          hadFailedMember |=
+              faults.hasFault(names.subList(1, names.size()), startMicros, endMicros);
         } else if (hadFailedMember && causes.equals(List.of("rebalance"))) {
           report.addCount("moves of views that had a failed member", 1);
         } else if (!previous.members().isEmpty()) {
-          report.addViolation(Rule.P4_TERM_CHANGED, endMicros, "no member had a fault in " + previous + "; " + causes);
+          report.addViolation(
+              Rule.P4_TERM_CHANGED,
+              endMicros,
+              "no member had a fault in " + previous + "; " + causes);
         }
-}
+      }
       previous = status;
     }
   }

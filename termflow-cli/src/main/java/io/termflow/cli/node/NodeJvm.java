@@ -159,17 +159,13 @@ public final class NodeJvm {
     long youngMib;
     if (role == Role.WORKER) {
       // The young generations of all workers take at most an eighth of memory.
-      youngMib =
-          Math.clamp(
-              memoryMib / 8 / workerCount,
-              16,
-              64);
+      youngMib = Math.clamp(memoryMib / 8 / workerCount, 16, 64);
       options.addAll(
           List.of(
               "-XX:+UseSerialGC",
               // Without -Xmn, this makes the old generation larger than the memory budget.
               "-XX:NewRatio=7",
- "-XX:MarkSweepDeadRatio=0",
+              "-XX:MarkSweepDeadRatio=0",
               // Promotion expands the heap when needed; expanding it in a full collection only
               // lengthens that pause.
               "-XX:MinHeapFreeRatio=0",
@@ -182,7 +178,11 @@ public final class NodeJvm {
       options.addAll(getWorkerDensityOptions(workerCount, processorCount));
       if (!isOversubscribed(workerCount, processorCount)) {
         // Large survivor spaces keep the buffers of an epoch out of the old generation.
-        options.addAll(List.of("-XX:SurvivorRatio=2", "-XX:TargetSurvivorRatio=90", "-XX:TrimNativeHeapInterval=20000"));
+        options.addAll(
+            List.of(
+                "-XX:SurvivorRatio=2",
+                "-XX:TargetSurvivorRatio=90",
+                "-XX:TrimNativeHeapInterval=20000"));
       }
     } else if (role == Role.LOG) {
       // Every cached block outlives a young collection, and copying them stopped all views for 200

@@ -1,13 +1,13 @@
 package io.termflow.coordinator.view;
 
-import io.termflow.coordinator.state.ViewRecord;
-import io.termflow.coordinator.state.NodeTable;
-import java.util.HashMap;
-import java.util.Map;
 import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.Member;
 import io.termflow.coordinator.state.NodeRecord;
+import io.termflow.coordinator.state.NodeTable;
+import io.termflow.coordinator.state.ViewRecord;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -21,17 +21,17 @@ import org.jspecify.annotations.Nullable;
 final class JoinedWorkers {
   private static final long STABLE_MILLIS = 30_000;
 
- /** A view can leave a failing worker this long before that is declared dead. */
- private static final long DETECTION_MILLIS = 10_000;
+  /** A view can leave a failing worker this long before that is declared dead. */
+  private static final long DETECTION_MILLIS = 10_000;
 
- private record Assignment(long viewId, Member member) {}
+  private record Assignment(long viewId, Member member) {}
 
   private final LeaderContext context;
   private final Set<String> pendingIds = new TreeSet<>();
   private @Nullable Set<Member> liveNodes;
   private long lastFaultMillis;
- private final Map<Assignment, Long> lastSeenMillis = new HashMap<>();
- private final Set<Long> displacedViewIds = new HashSet<>();
+  private final Map<Assignment, Long> lastSeenMillis = new HashMap<>();
+  private final Set<Long> displacedViewIds = new HashSet<>();
 
   JoinedWorkers(LeaderContext context) {
     this.context = context;
@@ -45,7 +45,10 @@ final class JoinedWorkers {
     for (NodeRecord node : state.getNodes().getNodes()) {
       if (node.isAlive()) {
         currentNodes.add(node.toMember());
-        if (hasViews && node.isWorker() && liveNodes != null && !liveNodes.contains(node.toMember())) {
+        if (hasViews
+            && node.isWorker()
+            && liveNodes != null
+            && !liveNodes.contains(node.toMember())) {
           pendingIds.add(node.getNodeId());
         }
       } else {
@@ -58,7 +61,7 @@ final class JoinedWorkers {
       lastFaultMillis = nowMillis;
     }
     liveNodes = currentNodes;
- recordDisplacedViews(nowMillis);
+    recordDisplacedViews(nowMillis);
     return isClusterStable() ? Set.copyOf(pendingIds) : Set.of();
   }
 
@@ -69,21 +72,27 @@ final class JoinedWorkers {
   /** The workers {@code nodeIds} have their share. */
   void removeWorkers(Set<String> nodeIds) {
     pendingIds.removeAll(nodeIds);
- if (context.state().getNodes().listWorkers().stream().allMatch(worker -> nodeIds.contains(worker.getNodeId()))) { displacedViewIds.clear(); }
+    if (context.state().getNodes().listWorkers().stream()
+        .allMatch(worker -> nodeIds.contains(worker.getNodeId()))) {
+      displacedViewIds.clear();
+    }
   }
 
   boolean canReceiveView(String nodeId, long viewId) {
-    return context.state().getNodes().getNode(nodeId).incarnation() == 1 || displacedViewIds.contains(viewId);
+    return context.state().getNodes().getNode(nodeId).incarnation() == 1
+        || displacedViewIds.contains(viewId);
   }
 
   private void recordDisplacedViews(long nowMillis) {
     NodeTable nodes = context.state().getNodes();
     for (ViewRecord view : context.state().getViews()) {
-      view.members().forEach(member -> lastSeenMillis.put(new Assignment(view.viewId(), member), nowMillis));
+      view.members()
+          .forEach(member -> lastSeenMillis.put(new Assignment(view.viewId(), member), nowMillis));
     }
     lastSeenMillis.values().removeIf(seenMillis -> nowMillis - seenMillis > DETECTION_MILLIS);
     for (Assignment assignment : lastSeenMillis.keySet()) {
-      if (!nodes.isAlive(assignment.member) || nodes.getNode(assignment.member.nodeId()).isDraining()) {
+      if (!nodes.isAlive(assignment.member)
+          || nodes.getNode(assignment.member.nodeId()).isDraining()) {
         displacedViewIds.add(assignment.viewId);
       }
     }

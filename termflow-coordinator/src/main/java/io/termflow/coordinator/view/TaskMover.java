@@ -145,6 +145,7 @@ final class TaskMover {
             nodeId ->
                 (isRequested
                         || (joinedIds.contains(nodeId)
+                            && joinedWorkers.canReceiveView(nodeId, view.viewId())
                             && (lacksTasks || taskCounts.getOrDefault(nodeId, 0) < fairCount)))
                     && placer.canAdmitTask(nodeId, taskBytes));
       }
