@@ -204,6 +204,7 @@ public final class Proposer {
         group.appendEntry(leaderTerm, entry.toByteArray()),
         _ -> {
           entriesInFlight--;
+          appendReadyChanges();
           scheduleFlush();
         },
         _ -> {});
