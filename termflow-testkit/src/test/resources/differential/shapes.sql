@@ -24,6 +24,7 @@ SELECT * FROM (SELECT a.c0 FROM {a} [WHERE a.c0 IN (SELECT b.c0 FROM {b} WHERE b
 SELECT [sum(length(body))|count(*) FILTER (WHERE body LIKE '%7')|length(max(body))] FROM (SELECT concat(repeat('a', 40000), a.c0, n) AS body FROM (SELECT max(a.c0) AS c0 FROM {a} WHERE a.c0 = 1) a, generate_series(1, 2000) n) o
 
 -- Sliding aggregates
+SELECT count([*|DISTINCT s.c1]) FILTER (WHERE {s.now} [|AND {s.?}]), [sum|sum|max|count](CASE WHEN {s.now} THEN [1|{s.INTEGER}] [|ELSE 0] END) [|, count(*)] FROM {s} [|LEFT JOIN {k} ON k.c0 = s.c0] WHERE [{s.now}|true] [|GROUP BY s.c1|GROUP BY ROLLUP (s.c0)]
 SELECT [s.c1|s.c0 % 2|1], count(*), count({s.ANY}), sum([{s.INTEGER}|{s.FLOAT}::float8]), max({s.INTEGER}), min([s.c3|{s.FLOAT}|{s.DATE}|s.c0]), max(s.c3) FROM {s} WHERE {s.now} GROUP BY 1
 SELECT sum(sign(s.c0::numeric)::bigint * 9223372036854775807), max(s."Col 2"), count(*) FILTER (WHERE {s.?}), bool_and({s.BOOLEAN}) FROM {s} WHERE {s.now}
 SELECT s.c0 % 2, count(DISTINCT {s.INTEGER1}), [min({s.INTEGER1})|count(DISTINCT {s.INTEGER1}) FILTER (WHERE {s.?})|count(*), max(s.c3)] FROM {s} WHERE {s.now} GROUP BY 1

@@ -83,6 +83,9 @@ public final class Expressions {
   /** The square root of a numeric, rounded to the scale of that numeric. */
   public static final String SQRT_AT_SCALE = "sqrt_at_scale";
 
+  /** Arguments: the count, the sum, the sum of squares, and whether they cover the population. */
+  public static final String VARIANCE_OF_SUMS = "variance_of_sums";
+
   /** The first timestamp minus the second, as a bigint. */
   public static final String MICROSECONDS_BETWEEN = "microseconds_between";
 

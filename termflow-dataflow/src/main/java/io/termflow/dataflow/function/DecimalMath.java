@@ -4,6 +4,7 @@ import io.termflow.dataflow.value.Numerics;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import org.jspecify.annotations.Nullable;
 
 /** Numeric operations whose result scale PostgreSQL chooses to give 16 significant digits. */
 final class DecimalMath {
@@ -54,6 +55,19 @@ final class DecimalMath {
   static BigDecimal computeSquareRoot(BigDecimal value, int scale) {
     return new BigDecimal(value.movePointRight(2 * scale + 2).toBigInteger().sqrt(), scale + 1)
         .setScale(scale, RoundingMode.HALF_UP);
+  }
+
+  /** Returns null for too few values. As in PostgreSQL, a variance of zero has the scale 0. */
+  static @Nullable BigDecimal computeVariance(
+      long count, BigDecimal sum, BigDecimal squareSum, boolean isPopulation) {
+    long freedomCount = isPopulation ? count : count - 1;
+    if (freedomCount <= 0) {
+      return null;
+    }
+    BigDecimal moment = squareSum.multiply(BigDecimal.valueOf(count)).subtract(sum.multiply(sum));
+    return moment.signum() <= 0
+        ? BigDecimal.ZERO
+        : divide(moment, BigDecimal.valueOf(count).multiply(BigDecimal.valueOf(freedomCount)));
   }
 
   static BigDecimal computeExponential(BigDecimal exponent) {

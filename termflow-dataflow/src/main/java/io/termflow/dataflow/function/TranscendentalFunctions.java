@@ -5,6 +5,7 @@ import static io.termflow.core.type.TypeKind.NUMERIC;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.expression.Expressions;
 import java.math.BigDecimal;
 import java.util.function.DoubleUnaryOperator;
@@ -38,6 +39,16 @@ final class TranscendentalFunctions {
                     BigDecimal value = row.getDecimal(0);
                     return DecimalMath.computeSquareRoot(value, value.scale());
                   });
+      case Expressions.VARIANCE_OF_SUMS ->
+          functions
+              .define(NUMERIC, TypeKind.BIGINT, NUMERIC, NUMERIC, TypeKind.BOOLEAN)
+              .computeObject(
+                  row ->
+                      DecimalMath.computeVariance(
+                          row.getLong(0),
+                          row.getDecimal(1),
+                          row.getDecimal(2),
+                          row.getLong(3) != 0));
       case "exp" -> {
         defineUnary(
             functions,

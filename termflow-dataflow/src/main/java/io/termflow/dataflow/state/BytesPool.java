@@ -9,6 +9,7 @@ import io.termflow.dataflow.paging.PageSpace;
 import io.termflow.dataflow.paging.PagedLongArray;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,8 @@ public final class BytesPool {
 
   private static final int FREE = -1;
   private static final int WINDOW_SIZE = 128;
+  private static final int MAX_RECENT_DICTIONARY_COUNT = 16;
+  private static final int MAX_RECENT_DICTIONARY_BYTES = 256 << 10;
 
   /** The space of the pool's pages, and of those of the tables that use it. */
   final PageSpace space;
@@ -55,6 +58,12 @@ public final class BytesPool {
 
   private long liveBytes;
   private int maxLength;
+
+  /**
+   * The ids of the entries of some recently created dictionaries, which the next operator then need
+   * not hash. They are valid until {@link #collectGarbage}.
+   */
+  private final IdentityHashMap<BytesDictionary, int[]> recentEntryIds = new IdentityHashMap<>();
 
   /** Keeps the compiler from eliminating the loads of {@link #prefetchValues}. */
   @SuppressWarnings("unused")
@@ -116,7 +125,12 @@ public final class BytesPool {
   void findIds(BytesVector vector, int count, boolean shouldIntern, long[] ids) {
     BytesDictionary dictionary = vector.dictionary();
     int[] codes = vector.codes();
-    if (dictionary.entryCount() > 2 * count) {
+    int[] knownIds = recentEntryIds.get(dictionary);
+    if (knownIds != null) {
+      for (int row = 0; row < count; row++) {
+        ids[row] = knownIds[codes[row]];
+      }
+    } else if (dictionary.entryCount() > 2 * count) {
       int[] rowIds = findEntryIds(dictionary, codes, count, shouldIntern);
       for (int row = 0; row < count; row++) {
         ids[row] = rowIds[row];
@@ -184,8 +198,14 @@ public final class BytesPool {
           offsets[code],
           offsets[code + 1] - offsets[code]);
     }
-    return new BytesVector(
-        codes, new BytesDictionary(data, offsets, Math.max(1, entryCount)), nulls);
+    BytesDictionary dictionary = new BytesDictionary(data, offsets, Math.max(1, entryCount));
+    if (recentEntryIds.size() == MAX_RECENT_DICTIONARY_COUNT) {
+      recentEntryIds.clear();
+    }
+    if (entryCount > 0 && data.length <= MAX_RECENT_DICTIONARY_BYTES) {
+      recentEntryIds.put(dictionary, entryIds);
+    }
+    return new BytesVector(codes, dictionary, nulls);
   }
 
   void retainId(long id) {
@@ -202,6 +222,7 @@ public final class BytesPool {
 
   /** Frees or moves a bounded number of values; returns true if no such work is left. */
   boolean collectGarbage() {
+    recentEntryIds.clear();
     for (int step = 0; step < 4 * Batch.TARGET_ROW_COUNT && !unreferencedIds.isEmpty(); step++) {
       int id = unreferencedIds.removeLast();
       if (getReferenceCount(id) == 0) {

@@ -35,6 +35,7 @@ final class CallBinder {
           Expressions.IS_NULL,
           Expressions.IS_NOT_DISTINCT,
           Expressions.SQRT_AT_SCALE,
+          Expressions.VARIANCE_OF_SUMS,
           Expressions.CHECK_SINGLE_ROW);
 
   private static final Set<String> SYSTEM_SCHEMAS =

@@ -139,27 +139,21 @@ final class AggregateReducer {
 
   private Expression reduceVariance(String name, Expression argument) {
     Expression value = toExactValue(argument);
-    Expression count = toNumeric(addCount(argument));
-    Expression moment = addCoMoment(count, value, value);
-    Expression pairCount = getPairCount(count, name.endsWith("_pop"));
-    Expression variance = createQuotient(moment, pairCount);
     boolean isDeviation = name.startsWith("stddev");
-    if (argument.type().kind() == TypeKind.DOUBLE) {
+    boolean isFloat = argument.type().kind() == TypeKind.DOUBLE;
+    Expression variance =
+        context.createCall(
+            Expressions.VARIANCE_OF_SUMS,
+            addCount(argument),
+            toNumeric(addSum(value)),
+            addProducts(value, value),
+            name.endsWith("_pop") ? Expressions.TRUE : Expressions.FALSE);
+    if (isFloat) {
       variance = propagateNonFinite(variance, List.of(argument));
-      return isDeviation ? context.createCall("sqrt", variance) : variance;
     }
-    // As in PostgreSQL, zero has the scale 0, and a deviation has the scale of its variance.
-    Expression zero = toNumeric(Expressions.createBigint(0));
-    Expression isZero =
-        Expressions.joinConjuncts(
-            List.of(
-                context.createCall("=", moment, zero), context.createCall(">", pairCount, zero)));
-    return Expressions.createIf(
-        isZero,
-        Expressions.createCast(zero, DataType.NUMERIC),
-        Expressions.createCast(
-            isDeviation ? context.createCall(Expressions.SQRT_AT_SCALE, variance) : variance,
-            DataType.NUMERIC));
+    return isDeviation
+        ? context.createCall(isFloat ? "sqrt" : Expressions.SQRT_AT_SCALE, variance)
+        : variance;
   }
 
   private Expression reduceRegression(String name, Expression dependent, Expression independent) {
@@ -205,17 +199,21 @@ final class AggregateReducer {
 
   /** Returns n * sum(x * y) - sum(x) * sum(y), which numeric arithmetic computes exactly. */
   private Expression addCoMoment(Expression count, Expression x, Expression y) {
+    Expression products = addProducts(x, y);
+    return context.createCall(
+        "-",
+        createProduct(count, products),
+        createProduct(toNumeric(addSum(x)), toNumeric(addSum(y))));
+  }
+
+  private Expression addProducts(Expression x, Expression y) {
     // The square of an integer fits a bigint, which is far cheaper to add up than a wide numeric.
     UnaryOperator<Expression> widen =
         value ->
             value.type().kind() == TypeKind.INTEGER
                 ? Expressions.createCast(value, DataType.BIGINT)
                 : toNumeric(value);
-    Expression products = addSum(createProduct(widen.apply(x), widen.apply(y)));
-    return context.createCall(
-        "-",
-        createProduct(count, products),
-        createProduct(toNumeric(addSum(x)), toNumeric(addSum(y))));
+    return addSum(createProduct(widen.apply(x), widen.apply(y)));
   }
 
   private Expression getPairCount(Expression count, boolean isPopulation) {

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Aggregates the rows of one join input before the join, when each of them matches at most one row
- * of the other input. The join then stores a row per group instead of one per event, and a hot key
- * is reduced before it is exchanged.
+ * of the other input, or when they are events and it is a table. The join then stores a row per
+ * group instead of one per event, and a hot key is reduced before it is exchanged.
  */
 final class EagerAggregation {
   private final PlannerContext context;
@@ -62,11 +62,13 @@ final class EagerAggregation {
   private @Nullable LogicalPlan pushToInput(
       Aggregate aggregate, Expression predicate, Join join, boolean isLeft) {
     LogicalPlan other = isLeft ? join.right() : join.left();
+    LogicalPlan input = isLeft ? join.left() : join.right();
     if (join.kind().hasRightColumns()
+        && !(Streams.hasRowPerEvent(input) && Streams.readsOnlyKeyedTables(other))
         && !PlanProperties.hasAtMostOneMatch(other, join.condition())) {
       return null;
     }
-    LogicalPlan input = isLeft ? join.left() : join.right();
+
     // Packed rows cost less than sliding groups for each operand; see journal/small-state-rules.md.
     boolean canPackRows =
         join.kind() == JoinKind.INNER

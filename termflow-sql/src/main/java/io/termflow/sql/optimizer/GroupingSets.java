@@ -52,6 +52,7 @@ final class GroupingSets {
       List<LogicalPlan> inputs, List<Column> columns, PlannerContext context) {
     return inputs.getFirst() instanceof Project(Aggregate first, _)
             && Streams.hasRowPerEvent(first.input())
+            && Plans.getExpressions(first).stream().noneMatch(Expressions::containsNow)
             && first.functions().stream()
                 .allMatch(
                     function ->

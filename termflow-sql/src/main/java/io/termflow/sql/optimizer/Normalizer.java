@@ -61,8 +61,7 @@ final class Normalizer {
                   .removeApply(
                       apply,
                       plan instanceof Apply original ? original.right().getColumns() : List.of());
-          case Aggregate aggregate ->
-              new AggregateNormalizer(context).normalizeAggregate(aggregate);
+          case Aggregate aggregate -> new WindowedCalls(context, aggregate).normalizeAggregate();
           case Window window -> normalizeWindow(window);
           case DistinctOn distinct ->
               new TopN(distinct.input(), distinct.keys(), distinct.order(), 0, 1, null);

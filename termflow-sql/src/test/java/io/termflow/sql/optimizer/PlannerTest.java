@@ -48,10 +48,10 @@ class PlannerTest {
         "SELECT a, b FROM e JOIN (SELECT a, max(ts) AS ts FROM e GROUP BY a) m USING (a, ts)",
         "Join TopN Exchange Scan Aggregate Exchange Scan");
     assertOperators(
-        "SELECT DISTINCT ON (a) a, t.s FROM e JOIN t ON a = t.id ORDER BY a, e.ts DESC",
+        "SELECT DISTINCT ON (e.a) e.a, t.s FROM e JOIN t ON e.a = t.id ORDER BY e.a, e.ts DESC",
         "TopN Join TopN Exchange Scan Exchange Scan");
     assertOperators(
-        "SELECT a, b, t.s FROM e JOIN t ON a = t.id WHERE e." + window,
+        "SELECT e.a, e.b, t.s FROM e JOIN t ON e.a = t.id WHERE e." + window,
         "PackedJoin Exchange Scan Exchange Scan");
   }
 
