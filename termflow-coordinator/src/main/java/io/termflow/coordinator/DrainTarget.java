@@ -51,7 +51,7 @@ final class DrainTarget {
     List<String> suspendedViews = new ArrayList<>();
     for (ViewRecord view : state.getViews()) {
       int viewTaskCount = (int) view.getMemberIds().stream().filter(targetIds::contains).count();
-      int viewCheckpointCount = view.committed() == null ? 0 : countCheckpoints(view.committed());
+      int viewCheckpointCount = view.committed() == null ? 0 : countCheckpoints(view.committed(), true);
       taskCount += viewTaskCount;
       checkpointCount += viewCheckpointCount;
       if (viewTaskCount + viewCheckpointCount == 0) {
@@ -81,7 +81,7 @@ final class DrainTarget {
   private int countRetainedCheckpoints(Predicate<NodeRecord> hasHandedOver) {
     return state.getRetainedEpochs().listPins().stream()
             .filter(pin -> !state.getNodes().isLost(pin.epoch(), pin.holderIndex()))
-            .mapToInt(pin -> countCheckpoints(pin.epoch()))
+            .mapToInt(pin -> countCheckpoints(pin.epoch(), false))
             .sum()
         + (int)
             targetIds.stream()
@@ -91,12 +91,13 @@ final class DrainTarget {
                 .count();
   }
 
-  private int countCheckpoints(CommittedEpoch epoch) {
+  /** The owners of a superseded epoch never change, and its readers do not need them. */
+private int countCheckpoints(CommittedEpoch epoch, boolean isLatest) {
     return (int)
         IntStream.range(0, epoch.checkpoints().size())
             .filter(
                 task ->
-                    targetIds.contains(epoch.owners().get(task))
+                    (isLatest && targetIds.contains(epoch.owners().get(task)))
                         || epoch.checkpoints().get(task).ranges().stream()
                             .anyMatch(this::needsTarget))
             .count();

@@ -24,8 +24,8 @@ final class CommonCutTest {
   private final ScriptedCluster cluster = new ScriptedCluster(4);
   private final Map<String, History.View> views = new LinkedHashMap<>();
 
-  /** The coordinator resets a view that makes no progress, but must not reset any other. */
-  private final Set<String> stalledNames = new HashSet<>();
+  /** The views that a test stalls or moves; no other may be reset. */
+  private final Set<String> resetNames = new HashSet<>();
 
   @BeforeEach
   void createViews() {
@@ -43,7 +43,7 @@ final class CommonCutTest {
   void checkViewsAreFreshAndExact() {
     cluster.stopWrites();
     for (String name : views.keySet()) {
-      assertTrue(getStatus(name).term() == 1 || stalledNames.contains(name), name);
+      assertTrue(getStatus(name).term() == 1 || resetNames.contains(name), name);
       checkStalenessBelow(name, 600);
     }
     cluster.checkReads(views.values());
@@ -66,7 +66,7 @@ final class CommonCutTest {
   }
 
   private void setStalled(String name, boolean isStalled) {
-    stalledNames.add(name);
+    resetNames.add(name);
     cluster.callCoordinator(new HoldChannels(views.get(name).id(), isStalled ? Long.MAX_VALUE : 0));
   }
 
@@ -141,6 +141,21 @@ final class CommonCutTest {
   }
 
   @Test
+void drainFinishesWhileADependentPinsTheLastGoodEpochOfItsInput() {
+cluster.client.createView(Workload.RATIO_DIAMOND_SHAPE, 2, view -> views.put("diamond", view));
+cluster.runFor(3000);
+cluster.client.writeLabel(new WriteId("poison", 1), 50, Workload.POISON_VALUE, () -> {});
+cluster.runFor(2000);
+String workerId = getStatus("ratios").taskNodeIds().getFirst();
+views.keySet().stream().filter(name -> getStatus(name).taskNodeIds().contains(workerId)).forEach(resetNames::add);
+cluster.changeCatalog(new SetDraining(workerId, true));
+MoveProgress progress = null;
+for (int second = 0; second < 30; second++) { cluster.runFor(1000); progress = cluster.callCoordinator(new GetMoveProgress(workerId)); }
+assertEquals(0, progress.taskCount() + progress.checkpointCount(), progress.toString());
+cluster.client.writeLabel(new WriteId("poison", 2), 50, 1L, () -> {});
+}
+
+@Test
   void inputsRunWhileTheCoordinatorCannotReachTheLog() {
     cluster.simulation.getNetwork().blockLink("coordinator-0", "log-0");
     for (int sample = 0; sample < 100; sample++) {
