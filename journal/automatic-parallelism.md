@@ -28,7 +28,7 @@ which must not start resets.
 The size limit existed to keep restores short. A standby now does that, while a division loads the whole
 checkpoint on every new task: 1.5 to 2 s for 135 MiB under C1.
 
-## Not built
+## Later
 
-A division that prepares the new tasks while the old term still runs would make raises invisible to
-readers. Today a raise costs the view 1.5 to 4 s of staleness, once.
+A raise then cost the view 1.5 to 4 s of staleness. [prepared-replacements.md](prepared-replacements.md)
+removed that cost, and with it the last two rules.

@@ -133,7 +133,9 @@ The tasks start empty, and their first epoch has the next number and reads at le
 offsets, so the commit rules need no exception. All tasks of a term must agree on that. A leader
 therefore rebuilds only in a term that it started, and a loss is final.
 
-## What remains
+## What remained
+
+[prepared-replacements.md](prepared-replacements.md) continues from here.
 
 - The heaps of a top-N, and of `min` and `max` under retraction, are rebuilt at promotion and rollback.
 - A planned move and a change of parallelism load checkpoints.

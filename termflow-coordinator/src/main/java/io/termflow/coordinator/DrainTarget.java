@@ -51,7 +51,8 @@ final class DrainTarget {
     List<String> suspendedViews = new ArrayList<>();
     for (ViewRecord view : state.getViews()) {
       int viewTaskCount = (int) view.getMemberIds().stream().filter(targetIds::contains).count();
-      int viewCheckpointCount = view.committed() == null ? 0 : countCheckpoints(view.committed(), true);
+      int viewCheckpointCount =
+          view.committed() == null ? 0 : countCheckpoints(view.committed(), true);
       taskCount += viewTaskCount;
       checkpointCount += viewCheckpointCount;
       if (viewTaskCount + viewCheckpointCount == 0) {
@@ -92,7 +93,7 @@ final class DrainTarget {
   }
 
   /** The owners of a superseded epoch never change, and its readers do not need them. */
-private int countCheckpoints(CommittedEpoch epoch, boolean isLatest) {
+  private int countCheckpoints(CommittedEpoch epoch, boolean isLatest) {
     return (int)
         IntStream.range(0, epoch.checkpoints().size())
             .filter(

@@ -30,6 +30,11 @@ public final class IntList {
     return count;
   }
 
+  public void removeFirstValues(int count) {
+    size -= count;
+    System.arraycopy(values, count, values, 0, size);
+  }
+
   public int size() {
     return size;
   }

@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 /**
  * Sets the rows of an indexed table by id, for a standby or a rollback. The indexes and the undo
  * log are maintained, so earlier versions stay readable. Derived words are unspecified afterwards,
- * unless all were 0.
+ * unless all were 0 or an {@link OverwriteListener} maintains them.
  */
 final class RowOverwriter {
   private static final int[] FIRST_ROWS = IntStream.range(0, Batch.TARGET_ROW_COUNT).toArray();
@@ -39,7 +39,14 @@ final class RowOverwriter {
       selectedRows[liveCount] = rows[index];
       liveCount += table.isLive(rows[index]) ? 1 : 0;
     }
-    table.deleteRows(selectedRows, liveCount);
+    deleteSelectedRows(liveCount);
+  }
+
+  private void deleteSelectedRows(int count) {
+    if (count > 0) {
+      table.overwriteListeners.forEach(listener -> listener.handleDeletions(selectedRows, count));
+      table.deleteRows(selectedRows, count);
+    }
   }
 
   /**
@@ -74,7 +81,7 @@ final class RowOverwriter {
         selectedRows[replacedCount++] = rows[index];
       }
     }
-    table.deleteRows(selectedRows, replacedCount);
+    deleteSelectedRows(replacedCount);
     int insertedCount = 0;
     for (int index = 0; index < count; index++) {
       int row = rows[index];
@@ -112,6 +119,9 @@ final class RowOverwriter {
       if (!table.hasSameValue(row, column, source, sourceRow)) {
         table.markUpdated(row);
         table.copyValue(row, column, source, sourceRow, column);
+        for (int index = 0; index < table.overwriteListeners.size(); index++) {
+          table.overwriteListeners.get(index).handleUpdate(row);
+        }
       }
     }
     if (expiryIndex != null

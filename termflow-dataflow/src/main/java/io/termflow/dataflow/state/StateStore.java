@@ -23,6 +23,7 @@ public final class StateStore {
   /** The tables whose derived words have yet to be set to 0, from {@code restoreRow} on. */
   private final ArrayDeque<StateTable> uncleanTables = new ArrayDeque<>();
 
+  private final List<StateTable> derivedTables = new ArrayList<>();
   private int createdTableCount;
 
   /** Whether the loaded rows are indexed; further chunks then maintain the indexes. */
@@ -60,6 +61,14 @@ public final class StateStore {
     return table;
   }
 
+  /**
+   * Creates a table of a {@link DerivedIndex}: it is not checkpointed, but outlives its operator.
+   */
+  public StateTable createDerivedTable(TableSpec spec) {
+    derivedTables.add(createTransientTable(spec));
+    return derivedTables.getLast();
+  }
+
   /** See {@code TaskProgram.restoreChunk}. */
   public void restoreChunk(byte[] chunk) {
     if (isIndexed) {
@@ -93,7 +102,7 @@ public final class StateStore {
    * @param second the time of the restored epoch, up to which all rows have expired
    */
   public boolean finishVersion(long second) {
-    if (!indexRows() || !pool.collectGarbage()) {
+    if (!indexRows() || !updateDerivedIndexes() || !pool.collectGarbage()) {
       return false;
     }
     for (TableCheckpoint table : chain.tables) {
@@ -108,7 +117,7 @@ public final class StateStore {
 
   /** Does a part of preparing the tables for the first epoch; returns true when they are ready. */
   public boolean finishRestore() {
-    if (!indexRows() || rollbackLog.runStep() || clearDerivedWords()) {
+    if (!indexRows() || rollbackLog.runStep() || clearDerivedWords() || !updateDerivedIndexes()) {
       return false;
     }
     chain.finishChunks();
@@ -132,12 +141,14 @@ public final class StateStore {
 
   /**
    * Takes the tables from their operators: {@link #createTable} returns them again, in the same
-   * order, and {@link #finishRestore} sets their derived words to 0. Transient tables are dropped.
+   * order, and {@link #finishRestore} sets their derived words to 0, unless a {@link DerivedIndex}
+   * has them. Transient tables are dropped.
    *
    * @param hasDerivedWords whether the operators may have set a derived word
    */
   public void detachOperators(boolean hasDerivedWords) {
-    List<StateTable> keptTables = chain.tables.stream().map(table -> table.table).toList();
+    List<StateTable> keptTables = new ArrayList<>(derivedTables);
+    chain.tables.forEach(table -> keptTables.add(table.table));
     for (StateTable table : allTables) {
       if (!keptTables.contains(table)) {
         table.clear();
@@ -148,7 +159,8 @@ public final class StateStore {
     createdTableCount = 0;
     if (hasDerivedWords) {
       restoreRow = 0;
-      keptTables.stream()
+      chain.tables.stream()
+          .map(table -> table.table)
           .filter(table -> !table.runDerivedWordCleaner())
           .forEach(uncleanTables::add);
     }
@@ -211,6 +223,10 @@ public final class StateStore {
     }
     isIndexed = true;
     return !runChunkStep();
+  }
+
+  private boolean updateDerivedIndexes() {
+    return chain.tables.stream().allMatch(table -> table.table.updateDerivedIndex(rows));
   }
 
   /** Clears the derived words of some rows; returns false if none is left. */

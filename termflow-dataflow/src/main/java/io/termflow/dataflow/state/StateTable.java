@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Vector;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,7 @@ public final class StateTable extends RowStore {
   private static final int UNMERGED_ROWS_PER_SAMPLE = 16;
 
   final TableSpec spec;
+  final List<OverwriteListener> overwriteListeners = new ArrayList<>();
   final RowSet liveRows = new RowSet();
 
   /** The row ids that were inserted, updated or deleted in the current epoch. */
@@ -44,6 +47,7 @@ public final class StateTable extends RowStore {
   private @Nullable UndoLog undoLog;
   private boolean canRollBack;
   private @Nullable Runnable derivedWordCleaner;
+  private @Nullable DerivedIndex derivedIndex;
   private int rowCount;
   private int rowLimit;
   private int freeRowSearchStart;
@@ -114,6 +118,24 @@ public final class StateTable extends RowStore {
    */
   public void setDerivedWordCleaner(Runnable cleaner) {
     derivedWordCleaner = cleaner;
+  }
+
+  /**
+   * Makes {@code listener} responsible for the derived words, which a new operator then inherits.
+   */
+  public void addOverwriteListener(OverwriteListener listener) {
+    overwriteListeners.add(listener);
+  }
+
+  /** Returns the index that an earlier operator of this table created, or else a new one. */
+  public <T extends DerivedIndex> T obtainDerivedIndex(Class<T> type, Supplier<T> factory) {
+    DerivedIndex index = derivedIndex;
+    if (index == null) {
+      index = factory.get();
+      derivedIndex = index;
+      addOverwriteListener(index);
+    }
+    return type.cast(index);
   }
 
   /** Stores the lowest live ids from {@code startRow} on in {@code rows}; returns their number. */
@@ -395,12 +417,20 @@ public final class StateTable extends RowStore {
     return undoLog;
   }
 
-  /** Returns true if the derived words are now 0, and false if that takes a pass over the rows. */
+  /**
+   * Returns true if the derived words suit a new operator, and false if clearing them takes a pass
+   * over the rows.
+   */
   boolean runDerivedWordCleaner() {
     if (derivedWordCleaner != null) {
       derivedWordCleaner.run();
     }
-    return derivedWordCleaner != null || spec.derivedWordCount == 0;
+    if (derivedIndex != null) {
+      derivedIndex.abortEpoch();
+    }
+    return derivedWordCleaner != null
+        || !overwriteListeners.isEmpty()
+        || spec.derivedWordCount == 0;
   }
 
   @Nullable ExpiryIndex getExpiryIndex() {
@@ -434,6 +464,12 @@ public final class StateTable extends RowStore {
     }
     rowCount += count;
     linkRows(rows, count, true);
+    overwriteListeners.forEach(listener -> listener.handleInsertions(rows, count));
+  }
+
+  /** Does a part of updating the derived index; returns true when it is current. */
+  boolean updateDerivedIndex(int[] rows) {
+    return derivedIndex == null || derivedIndex.updateIndex(rows);
   }
 
   void finishEpoch() {

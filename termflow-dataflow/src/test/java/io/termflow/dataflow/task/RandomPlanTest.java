@@ -91,7 +91,6 @@ class RandomPlanTest {
     private final List<List<Value>> sourceRows = new ArrayList<>();
     private final TreeMap<Long, List<List<Value>>> expectedRows = new TreeMap<>();
     private long timeMicros;
-    private boolean hasOwnChain;
 
     Scenario(int seed, int maxChangeCount, int keyCount, Supplier<PageSpace> spaceFactory) {
       this(seed, maxChangeCount, keyCount, 1, spaceFactory);
@@ -122,9 +121,13 @@ class RandomPlanTest {
           checkSlices();
           if (random.nextInt(4) == 0) {
             int taskCount = random.nextBoolean() ? tasks.getTaskCount() : random.nextInt(1, 5);
-            hasOwnChain = taskCount == tasks.getTaskCount();
             tasks.restoreTasks(taskCount);
             expectedRows.headMap(tasks.getEpoch()).clear();
+          } else if (tasks.hasPreparedTasks() && random.nextInt(3) == 0) {
+            tasks.promotePreparedTasks();
+            expectedRows.headMap(tasks.getEpoch()).clear();
+          } else if (!tasks.hasPreparedTasks() && random.nextInt(3) == 0) {
+            tasks.prepareTasks(random.nextInt(1, 5));
           }
           expectedRows.headMap(tasks.getEpoch() - random.nextInt(3)).clear();
           tasks.getResults().forEach(result -> result.releaseEpochsBefore(expectedRows.firstKey()));
@@ -173,10 +176,9 @@ class RandomPlanTest {
       tasks.getResults().forEach(result -> result.releaseEpochsBefore(tasks.getEpoch()));
       List<List<Value>> oldRows = new ArrayList<>();
       List<Batch> changes = createChanges();
-      if (hasOwnChain && random.nextBoolean()) {
+      if (tasks.getEpoch() > 0 && random.nextBoolean()) {
         tasks.recoverTasks(changes);
       }
-      hasOwnChain = true;
       tasks.runEpoch(
           timeMicros,
           changes,

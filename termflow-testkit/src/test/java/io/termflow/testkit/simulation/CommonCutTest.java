@@ -3,7 +3,10 @@ package io.termflow.testkit.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.termflow.protocol.message.CatalogMessage.GetMoveProgress;
 import io.termflow.protocol.message.CatalogMessage.HoldChannels;
+import io.termflow.protocol.message.CatalogMessage.MoveProgress;
+import io.termflow.protocol.message.CatalogMessage.SetDraining;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.message.MembershipMessage.ViewStatus;
 import io.termflow.protocol.model.ViewState;
@@ -141,21 +144,26 @@ final class CommonCutTest {
   }
 
   @Test
-void drainFinishesWhileADependentPinsTheLastGoodEpochOfItsInput() {
-cluster.client.createView(Workload.RATIO_DIAMOND_SHAPE, 2, view -> views.put("diamond", view));
-cluster.runFor(3000);
-cluster.client.writeLabel(new WriteId("poison", 1), 50, Workload.POISON_VALUE, () -> {});
-cluster.runFor(2000);
-String workerId = getStatus("ratios").taskNodeIds().getFirst();
-views.keySet().stream().filter(name -> getStatus(name).taskNodeIds().contains(workerId)).forEach(resetNames::add);
-cluster.changeCatalog(new SetDraining(workerId, true));
-MoveProgress progress = null;
-for (int second = 0; second < 30; second++) { cluster.runFor(1000); progress = cluster.callCoordinator(new GetMoveProgress(workerId)); }
-assertEquals(0, progress.taskCount() + progress.checkpointCount(), progress.toString());
-cluster.client.writeLabel(new WriteId("poison", 2), 50, 1L, () -> {});
-}
+  void drainFinishesWhileADependentPinsTheLastGoodEpochOfItsInput() {
+    cluster.client.createView(Workload.RATIO_DIAMOND_SHAPE, 2, view -> views.put("diamond", view));
+    cluster.runFor(3000);
+    cluster.client.writeLabel(new WriteId("poison", 1), 50, Workload.POISON_VALUE, () -> {});
+    cluster.runFor(2000);
+    String workerId = getStatus("ratios").taskNodeIds().getFirst();
+    views.keySet().stream()
+        .filter(name -> getStatus(name).taskNodeIds().contains(workerId))
+        .forEach(resetNames::add);
+    cluster.changeCatalog(new SetDraining(workerId, true));
+    MoveProgress progress = null;
+    for (int second = 0; second < 30; second++) {
+      cluster.runFor(1000);
+      progress = cluster.callCoordinator(new GetMoveProgress(workerId));
+    }
+    assertEquals(0, progress.taskCount() + progress.checkpointCount(), progress.toString());
+    cluster.client.writeLabel(new WriteId("poison", 2), 50, 1L, () -> {});
+  }
 
-@Test
+  @Test
   void inputsRunWhileTheCoordinatorCannotReachTheLog() {
     cluster.simulation.getNetwork().blockLink("coordinator-0", "log-0");
     for (int sample = 0; sample < 100; sample++) {

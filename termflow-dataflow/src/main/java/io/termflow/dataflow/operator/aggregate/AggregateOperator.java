@@ -41,7 +41,7 @@ public final class AggregateOperator extends TableOperator {
     candidates = selection == null ? null : new CandidateSet(context, selection, layout, table);
     for (ExtremeAccumulator accumulator : layout.heapAccumulators) {
       heaps.add(
-          new ValueHeap(
+          ValueHeap.obtainHeap(
               context.state(), layout, accumulator, table, table.getTypes().size() + heaps.size()));
     }
   }
@@ -54,11 +54,6 @@ public final class AggregateOperator extends TableOperator {
   /** Creates the operator for the exchange below {@code node}; its output starts with the keys. */
   public static Operator createPreReduction(OperatorContext context, PlanNode.Aggregate node) {
     return new AggregatePreReduction(context, new AggregateLayout(node));
-  }
-
-  @Override
-  public boolean finishRestore(long epoch, long restoredTimeMicros) {
-    return heaps.stream().allMatch(ValueHeap::finishRestore);
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.termflow.core.batch.Vector;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.operator.ColumnLists;
 import io.termflow.dataflow.plan.SortKey;
+import io.termflow.dataflow.state.DerivedIndex;
 import io.termflow.dataflow.state.IntList;
 import io.termflow.dataflow.state.PairingHeap;
 import io.termflow.dataflow.state.RowComparator;
@@ -18,62 +19,88 @@ import java.util.List;
  * The argument values of a min or max under retraction: a table of (group keys, value, weight)
  * whose rows form one heap per group.
  */
-final class ValueHeap {
+final class ValueHeap extends DerivedIndex {
   private final ExtremeAccumulator accumulator;
   private final StateTable groups;
   private final StateTable values;
   private final PairingHeap heap;
   private final List<Integer> inputColumns;
   private final int valueColumn;
-  private final int weightColumn;
 
   /** The derived word of a group with its heap's root plus 1. */
   private final int rootWord;
 
   private final int[] rows = new int[Batch.TARGET_ROW_COUNT];
   private final int[] positions = new int[Batch.TARGET_ROW_COUNT];
-  private int nextRestoredRow;
 
-  ValueHeap(
+  private ValueHeap(
+      ExtremeAccumulator accumulator,
+      StateTable groups,
+      StateTable values,
+      int valueColumn,
+      int rootWord) {
+    this.accumulator = accumulator;
+    this.groups = groups;
+    this.values = values;
+    this.valueColumn = valueColumn;
+    this.rootWord = rootWord;
+    inputColumns = new ArrayList<>(ColumnLists.createRange(valueColumn));
+    inputColumns.add(accumulator.argument);
+    RowComparator comparator =
+        new RowComparator(
+            values.getTypes().subList(0, valueColumn + 1),
+            valueColumn,
+            List.of(new SortKey(valueColumn, accumulator.isMaximum(), false)));
+    heap = new PairingHeap(values, values.getTypes().size(), comparator);
+    groups.addOverwriteListener(this::dissolveHeaps);
+  }
+
+  /** Returns the heap that an earlier operator left in {@code state}, or else a new one. */
+  static ValueHeap obtainHeap(
       StateStore state,
       AggregateLayout layout,
       ExtremeAccumulator accumulator,
       StateTable groups,
       int rootWord) {
-    this.accumulator = accumulator;
-    this.groups = groups;
-    this.rootWord = rootWord;
-    valueColumn = layout.keyCount;
-    weightColumn = valueColumn + 1;
-    inputColumns = new ArrayList<>(ColumnLists.createRange(valueColumn));
-    inputColumns.add(accumulator.argument);
-    List<DataType> types = new ArrayList<>(layout.types.subList(0, valueColumn));
+    int weightColumn = layout.keyCount + 1;
+    List<DataType> types = new ArrayList<>(layout.types.subList(0, layout.keyCount));
     types.addAll(accumulator.getStateTypes());
-    RowComparator comparator =
-        new RowComparator(
-            types, valueColumn, List.of(new SortKey(valueColumn, accumulator.isMaximum(), false)));
     types.add(TableSpec.WORD);
-    values =
+    StateTable values =
         state.createTable(
             new TableSpec(types)
                 .setKeyCount(weightColumn)
                 .setWeightColumn(weightColumn)
                 .setDerivedWordCount(PairingHeap.WORD_COUNT)
                 .setPartitionColumns(layout.partitionColumns));
-    heap = new PairingHeap(values, weightColumn + 1, comparator);
+    return values.obtainDerivedIndex(
+        ValueHeap.class,
+        () -> new ValueHeap(accumulator, groups, values, layout.keyCount, rootWord));
   }
 
-  /** Links some restored values; returns true when all are linked. */
-  boolean finishRestore() {
-    int count = values.scanRows(nextRestoredRow, rows);
-    if (count > 0) {
-      nextRestoredRow = rows[count - 1] + 1;
-      groups.findRows(values.gatherRows(valueColumn, rows, count, null), positions);
-      for (int index = 0; index < count; index++) {
-        setRoot(positions[index], heap.insertRow(getRoot(positions[index]), rows[index]));
+  @Override
+  protected void linkRows(int[] valueRows, int count) {
+    groups.findRows(values.gatherRows(valueColumn, valueRows, count, null), positions);
+    for (int index = 0; index < count; index++) {
+      setRoot(positions[index], heap.insertRow(getRoot(positions[index]), valueRows[index]));
+    }
+  }
+
+  @Override
+  protected void unlinkRows(int[] valueRows, int count) {
+    groups.findRows(values.gatherRows(valueColumn, valueRows, count, null), positions);
+    for (int index = 0; index < count; index++) {
+      if (!isPending(valueRows[index])) {
+        setRoot(positions[index], heap.removeRow(getRoot(positions[index]), valueRows[index]));
       }
     }
-    return count == 0;
+  }
+
+  /** A group that is overwritten may return in another row, and keep some of its values. */
+  private void dissolveHeaps(int[] groupRows, int count) {
+    for (IntList valueRows = listValues(groupRows, count); !valueRows.isEmpty(); ) {
+      markPending(valueRows.removeLast());
+    }
   }
 
   void addRows(int[] groupRows, Batch batch) {
@@ -116,16 +143,21 @@ final class ValueHeap {
 
   /** Deletes the values of groups that expire. */
   void deleteGroups(int[] groupRows, int count) {
-    IntList deletedRows = new IntList();
-    for (int index = 0; index < count; index++) {
-      if (getRoot(groupRows[index]) >= 0) {
-        deletedRows.add(getRoot(groupRows[index]));
-      }
-    }
-    heap.expandRoots(deletedRows);
+    IntList deletedRows = listValues(groupRows, count);
     while (!deletedRows.isEmpty()) {
       values.deleteRows(rows, deletedRows.removeInto(rows));
     }
+  }
+
+  private IntList listValues(int[] groupRows, int count) {
+    IntList valueRows = new IntList();
+    for (int index = 0; index < count; index++) {
+      if (getRoot(groupRows[index]) >= 0) {
+        valueRows.add(getRoot(groupRows[index]));
+      }
+    }
+    heap.expandRoots(valueRows);
+    return valueRows;
   }
 
   private int getRoot(int group) {

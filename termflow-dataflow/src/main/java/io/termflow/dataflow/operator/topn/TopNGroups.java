@@ -3,12 +3,12 @@ package io.termflow.dataflow.operator.topn;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.state.IntList;
-import io.termflow.dataflow.state.StateStore;
 import io.termflow.dataflow.state.StateTable;
 import io.termflow.dataflow.state.TableSpec;
 import java.util.List;
+import java.util.function.Function;
 
-/** The groups of a {@link TopNOperator}, with their links to its rows, and which ones changed. */
+/** The groups of a {@link TopNOrder}, with their links to its rows, and which ones changed. */
 final class TopNGroups {
   static final int HEAP_ROOT = 0;
   static final int LIST_HEAD = 1;
@@ -26,10 +26,10 @@ final class TopNGroups {
   private final IntList emptyGroups = new IntList();
   private final int firstWord;
 
-  TopNGroups(StateStore state, List<DataType> keyTypes) {
+  TopNGroups(Function<TableSpec, StateTable> tableFactory, List<DataType> keyTypes) {
     firstWord = keyTypes.size();
     table =
-        state.createTransientTable(
+        tableFactory.apply(
             new TableSpec(keyTypes).setKeyCount(firstWord).setDerivedWordCount(IS_CHANGED + 1));
   }
 
