@@ -176,7 +176,11 @@ final class KafkaInputTest {
             expected.size() + "|" + expected.values().stream().mapToLong(speed -> speed).sum());
       }
     }
-    sql.execute("DROP TABLE upserts CASCADE");
+    sql.execute("ALTER TABLE upserts RENAME TO saved");
+    restoreSavedTable("upserts");
+    produceValues("upserts", "{\"id\":-1,\"speed\":0}");
+    sql.waitForResult("SELECT count FROM speeds", String.valueOf(expected.size() + 1));
+    sql.execute("DROP TABLE saved CASCADE");
   }
 
   @Test

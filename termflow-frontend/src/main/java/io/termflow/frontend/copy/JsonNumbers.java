@@ -3,6 +3,7 @@ package io.termflow.frontend.copy;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.type.DataType;
+import io.termflow.core.type.TypeKind;
 import io.termflow.protocol.model.KafkaSource;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -19,12 +20,16 @@ final class JsonNumbers {
 
   private JsonNumbers() {}
 
-  static boolean needsConversion(DataType type, byte[] data, int start, int end) {
-    return switch (type.kind()) {
-      case DATE, TIMESTAMP, TIMESTAMPTZ -> true;
-      case SMALLINT, INTEGER, BIGINT -> hasFractionOrExponent(data, start, end);
-      default -> false;
-    };
+  static boolean isTemporal(DataType type) {
+    return type.kind() == TypeKind.DATE
+        || type.kind() == TypeKind.TIMESTAMP
+        || type.kind() == TypeKind.TIMESTAMPTZ;
+  }
+
+  static boolean isInteger(DataType type) {
+    return type.kind() == TypeKind.BIGINT
+        || type.kind() == TypeKind.INTEGER
+        || type.kind() == TypeKind.SMALLINT;
   }
 
   /** Returns the value in the text format of {@code type}. */
@@ -49,14 +54,5 @@ final class JsonNumbers {
       }
       default -> number.stripTrailingZeros().toPlainString();
     };
-  }
-
-  private static boolean hasFractionOrExponent(byte[] data, int start, int end) {
-    for (int position = start + 1; position < end - 1; position++) {
-      if (data[position] == '.' || data[position] > '9') {
-        return true;
-      }
-    }
-    return false;
   }
 }

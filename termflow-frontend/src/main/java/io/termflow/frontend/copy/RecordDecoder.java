@@ -24,6 +24,10 @@ public final class RecordDecoder {
   private final RecordSplitter splitter;
   private final ValueFormat[] valueFormats;
   private final DataType[] types;
+
+  /** An integer column converts from its batch's first number such as 80.0 on. */
+  private final boolean[] convertsNumbers;
+
   private final boolean[] isNotNull;
   private final VectorBuilder[] builders;
 
@@ -40,6 +44,7 @@ public final class RecordDecoder {
             : CsvRecordSplitter.create((byte) source.delimiter(), columns.size());
     valueFormats = new ValueFormat[columns.size()];
     types = table.getColumnTypes().toArray(DataType[]::new);
+    convertsNumbers = new boolean[columns.size()];
     isNotNull = new boolean[columns.size()];
     builders = new VectorBuilder[columns.size()];
     for (int column = 0; column < columns.size(); column++) {
@@ -54,6 +59,9 @@ public final class RecordDecoder {
         builders,
         column -> VectorBuilder.create(table.columns().get(column).type(), expectedRowCount));
     rejectedRows.clear();
+    for (int column = 0; column < types.length; column++) {
+      convertsNumbers[column] = JsonNumbers.isTemporal(types[column]);
+    }
   }
 
   /**
@@ -99,13 +107,21 @@ public final class RecordDecoder {
 
   private void appendField(int column, int start, int end) {
     byte[] data = splitter.fieldData;
-    if (splitter.isNumber[column] && JsonNumbers.needsConversion(types[column], data, start, end)) {
+    if (convertsNumbers[column] && splitter.isNumber[column]) {
       byte[] text =
           Utf8.encode(
               JsonNumbers.convertNumber(types[column], Utf8.decode(data, start, end), source));
       valueFormats[column].parseText(text, 0, text.length, builders[column]);
-    } else {
+      return;
+    }
+    try {
       valueFormats[column].parseText(data, start, end, builders[column]);
+    } catch (TermflowException failure) {
+      if (!splitter.isNumber[column] || !JsonNumbers.isInteger(types[column])) {
+        throw failure;
+      }
+      convertsNumbers[column] = true;
+      appendField(column, start, end);
     }
   }
 

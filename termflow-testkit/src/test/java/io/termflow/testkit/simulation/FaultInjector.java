@@ -24,6 +24,8 @@ import java.util.random.RandomGenerator;
 
 /** Random faults. Each is undone after a while, and none destroys the last copy of anything. */
 final class FaultInjector {
+  static final long MAX_SKEW_MICROS = 3_000_000;
+
   private enum Fault {
     KILL,
     POWER_LOSS,
@@ -170,7 +172,12 @@ final class FaultInjector {
           scheduleRepair("free disk " + name, () -> disk.setCapacityBytes(1L << 40));
         }
       }
-      case CLOCK_SKEW -> machine.setClockOffsetMicros(random.nextLong(-3_000_000, 3_000_000));
+      case CLOCK_SKEW -> {
+        long offsetMicros = random.nextLong(-MAX_SKEW_MICROS, MAX_SKEW_MICROS);
+        // The clocks of one host step by up to a day.
+        machine.setClockOffsetMicros(
+            offsetMicros * (machine.getConfig().hostId().equals("host-0") ? 28_800 : 1));
+      }
       case HELD_CHANNELS -> {
         long maxTerm = 1L + random.nextInt(4);
         administrator.runOperation(

@@ -18,6 +18,7 @@ import io.termflow.protocol.message.MembershipMessage.ViewStatus;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.runtime.NodeConfig.Role;
+import io.termflow.protocol.runtime.SteadyClock;
 import io.termflow.simulation.SimulatedCluster;
 import io.termflow.simulation.SimulatedMachine;
 import io.termflow.simulation.SimulatedProcess;
@@ -306,6 +307,13 @@ final class Simulation {
   }
 
   private boolean hasRecovered(History.View view, ViewEpoch before, ViewEpoch current) {
+    assertTrue(
+        current.committed() == null
+            || current.committed().timeMicros()
+                <= cluster.getWallMicros()
+                    + FaultInjector.MAX_SKEW_MICROS
+                    + SteadyClock.TOLERANCE_MICROS,
+        "one host's clock moved the time of view " + view.id());
     if (current.errorState() == SqlState.DISK_FULL) {
       // The disks have space again, so it must resume by itself.
       return false;
