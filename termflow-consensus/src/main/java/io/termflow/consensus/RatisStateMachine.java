@@ -33,6 +33,7 @@ import org.slf4j.LoggerFactory;
 final class RatisStateMachine extends BaseStateMachine {
   private static final Logger LOGGER = LoggerFactory.getLogger(RatisStateMachine.class);
   private static final int MAX_QUEUED_BYTES = 32 << 20;
+  private static final long BACKLOG_CHECK_MILLIS = 10;
 
   /** Counted per entry, so that small entries also lead to a snapshot. */
   private static final int ENTRY_OVERHEAD_BYTES = 2048;
@@ -71,6 +72,7 @@ final class RatisStateMachine extends BaseStateMachine {
   // Confined to the loop.
   private final Queue<Runnable> orderedActions = new ArrayDeque<>();
   private boolean isRestoring;
+  private boolean isBacklogCheckScheduled;
   private boolean isTakingSnapshot;
   private long bytesSinceSnapshot;
   private long snapshotBytes;
@@ -315,11 +317,27 @@ final class RatisStateMachine extends BaseStateMachine {
   private void runOrderedActions() {
     try {
       while (!isRestoring && !orderedActions.isEmpty()) {
+        if (target.isBacklogFull()) {
+          scheduleBacklogCheck();
+          return;
+        }
         orderedActions.remove().run();
       }
     } catch (RuntimeException failure) {
       isRestoring = true;
       listener.handleFailure(failure);
+    }
+  }
+
+  private void scheduleBacklogCheck() {
+    if (!isBacklogCheckScheduled) {
+      isBacklogCheckScheduled = true;
+      loop.schedule(
+          BACKLOG_CHECK_MILLIS,
+          () -> {
+            isBacklogCheckScheduled = false;
+            runOrderedActions();
+          });
     }
   }
 }

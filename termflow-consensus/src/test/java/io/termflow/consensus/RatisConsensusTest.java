@@ -137,6 +137,20 @@ class RatisConsensusTest {
     }
   }
 
+  @Test
+  void withholdsEntriesFromAFollowerWithAFullBacklog() throws Exception {
+    try (TestGroup group = startGroupOfThree()) {
+      Replica follower = group.getReplica((group.appendValues(1, 4).index + 1) % 3);
+      group.waitUntilConverged();
+      int valueCount = follower.values.size();
+      follower.isBacklogFull = true;
+      group.appendValues(20, 4);
+      assertEquals(valueCount, follower.values.size());
+      follower.isBacklogFull = false;
+      group.waitUntilConverged();
+    }
+  }
+
   private TestGroup startGroupOfThree() throws Exception {
     TestGroup group = new TestGroup(directory, 3);
     group.startAll();

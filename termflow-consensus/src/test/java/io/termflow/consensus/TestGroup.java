@@ -44,6 +44,7 @@ final class TestGroup implements AutoCloseable {
     volatile ConsensusGroup group;
     volatile long leaderTerm;
     volatile boolean hasRestoredSnapshot;
+    volatile boolean isBacklogFull;
 
     Replica(int index, NodeConfig config) {
       this.index = index;
@@ -65,6 +66,11 @@ final class TestGroup implements AutoCloseable {
     @Override
     public void applyEntry(long logIndex, byte[] entry) {
       values.add(ByteBuffer.wrap(entry).getInt());
+    }
+
+    @Override
+    public boolean isBacklogFull() {
+      return isBacklogFull;
     }
 
     @Override

@@ -43,6 +43,11 @@ import org.jspecify.annotations.Nullable;
 final class LogReplica implements ConsensusGroup.StateMachine {
   private static final long PROGRESS_TIMEOUT_MILLIS = 2_000;
 
+  /** Bounds the entries that wait behind one whose rows are being copied. */
+  private static final long MAX_BACKLOG_BYTES = 16 << 20;
+
+  private static final long COMMAND_OVERHEAD_BYTES = 512;
+
   /** A leader's network also carries every write to the followers, and fetches delay those. */
   private static final long LEADER_READ_PENALTY_MILLIS = 8;
 
@@ -75,6 +80,7 @@ final class LogReplica implements ConsensusGroup.StateMachine {
   /** An entry waits for its blocks. A leader has all of its own, so its entries never do. */
   private final OrderedSteps steps;
 
+  private long backlogBytes;
   private BlockReplicator replicator;
   private List<Address> peers = List.of();
   private LogState.StoreRecovery recovery = this::verifyStore;
@@ -244,10 +250,18 @@ final class LogReplica implements ConsensusGroup.StateMachine {
         steps.addAction(() -> state.applyCommand(command, entry.timeMicros()));
       }
     }
-    steps.addAction(this::finishEntry);
+    long entryBytes = bytes.length + COMMAND_OVERHEAD_BYTES * entry.commands().size();
+    backlogBytes += entryBytes;
+    steps.addAction(() -> finishEntry(entryBytes));
   }
 
-  private void finishEntry() {
+  @Override
+  public boolean isBacklogFull() {
+    return backlogBytes > MAX_BACKLOG_BYTES;
+  }
+
+  private void finishEntry(long entryBytes) {
+    backlogBytes -= entryBytes;
     state.finishEntry();
     entryCount = state.getEntryCount();
     lease.handleEntryApplied();

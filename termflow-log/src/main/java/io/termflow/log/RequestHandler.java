@@ -4,6 +4,7 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.log.leader.LogLeader;
 import io.termflow.log.leader.Statement;
+import io.termflow.log.scan.FetchScheduler;
 import io.termflow.log.scan.FetchService;
 import io.termflow.log.state.ReadPlan;
 import io.termflow.log.storage.SegmentStore;
@@ -40,12 +41,14 @@ final class RequestHandler implements Connection.Handler {
   private final LogReplica replica;
   private final FetchService fetches;
   private final UploadBuffer uploads;
+  private final FetchScheduler scheduler;
 
   RequestHandler(EventLoop loop, LogReplica replica, FetchService fetches, UploadBuffer uploads) {
     this.loop = loop;
     this.replica = replica;
     this.fetches = fetches;
     this.uploads = uploads;
+    scheduler = new FetchScheduler(loop);
   }
 
   @Override
@@ -53,7 +56,12 @@ final class RequestHandler implements Connection.Handler {
       Connection connection, Request<?> request) {
     return switch (request) {
       case FetchPartitions fetch ->
-          fetchPartitions(fetch.reads(), loop.getMonotonicMillis() + MAX_OFFSET_WAIT_MILLIS)
+          scheduler
+              .scheduleFetch()
+              .thenCompose(
+                  _ ->
+                      fetchPartitions(
+                          fetch.reads(), loop.getMonotonicMillis() + MAX_OFFSET_WAIT_MILLIS))
               .thenApply(
                   fetched -> {
                     fetches.getMemory().trackResponse(connection);

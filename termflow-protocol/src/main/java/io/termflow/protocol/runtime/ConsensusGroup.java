@@ -15,6 +15,11 @@ public interface ConsensusGroup {
     /** Applies a committed entry. After a restart, the entries since the snapshot are repeated. */
     void applyEntry(long index, byte[] entry);
 
+    /** While this is true, further entries stay in the log instead of being applied. */
+    default boolean isBacklogFull() {
+      return false;
+    }
+
     /** Captures the state after the last applied entry; the log before it is then discarded. */
     CompletableFuture<byte[]> takeSnapshot();
 
