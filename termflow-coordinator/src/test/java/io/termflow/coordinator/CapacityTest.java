@@ -3,7 +3,13 @@ package io.termflow.coordinator;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.termflow.core.SqlState;
+import io.termflow.protocol.message.CatalogMessage.CreateRelation;
 import io.termflow.protocol.message.MembershipMessage.ViewStatus;
+import io.termflow.protocol.message.TaskMessage.AvailableDisk;
+import io.termflow.protocol.message.TaskMessage.FailureKind;
+import io.termflow.protocol.message.TaskMessage.TaskFailed;
+import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.runtime.MemoryShares;
 import java.util.Collections;
@@ -122,5 +128,51 @@ class CapacityTest {
     cluster.simulation.runFor(120_000);
     assertEquals(hostedIds, cluster.findResetViews(terms));
     assertTrue(cluster.findHostedViews("worker-0").size() >= hostedIds.size() - 1);
+  }
+
+  @Test
+  void epochOverTheStateLimitDoesNotCommitUntilTheStateShrinks() {
+    TestCluster cluster = new TestCluster(1, 1, 3, 3, 1);
+    Relation.View definition = (Relation.View) TestRelations.createView("limited", 1, 2).relation();
+    long viewId = cluster.changeCatalog(new CreateRelation(definition.withStateLimit(8 << 20), 2));
+    cluster.waitUntilRunning();
+    cluster.script.stateBytes = 10 << 20;
+    cluster.simulation.runFor(100_000);
+    ViewStatus view = cluster.getView(viewId);
+    assertEquals(
+        List.of(ViewState.SUSPENDED, 3L, 1000L),
+        List.of(view.state(), view.term(), view.stateBytes()));
+    assertEquals("the view's state of 10MB exceeds its state_limit of 8MB", view.lastError());
+    cluster.script.stateBytes = 8 << 20;
+    cluster.simulation.runFor(120_000);
+    assertEquals(ViewState.RUNNING, cluster.getView(viewId).state());
+    assertEquals(1, cluster.getView(cluster.viewIds.getFirst()).term());
+  }
+
+  @Test
+  void viewLeavesAFullDiskEvenIfItThenHasFewerTasks() {
+    TestCluster cluster = new TestCluster(1, 1, 2, 2, 1);
+    cluster.script.findFailure =
+        deploy ->
+            deploy.members().get(deploy.task().taskIndex()).nodeId().equals("worker-0")
+                ? new TaskFailed(
+                    deploy.task(), FailureKind.CAPACITY, SqlState.DISK_FULL, "disk is full", null)
+                : null;
+    cluster.simulation.runFor(5000);
+    assertEquals(List.of("worker-1"), cluster.getView(cluster.viewIds.getFirst()).taskNodeIds());
+  }
+
+  @Test
+  void newViewWaitsWhileTheLossOfAHostCouldNotBeAbsorbed() {
+    TestCluster cluster = new TestCluster(1, 1, 2, 2, 1);
+    cluster.script.stateBytes = 1000 << 20;
+    cluster.workers.values().forEach(worker -> worker.session.send(new AvailableDisk(100 << 20)));
+    cluster.simulation.runFor(1000);
+    long viewId = cluster.createView(2);
+    cluster.simulation.runFor(5000);
+    assertEquals(ViewState.SUSPENDED, cluster.getView(viewId).state());
+    cluster.workers.values().forEach(worker -> worker.session.send(new AvailableDisk(1 << 30)));
+    cluster.simulation.runFor(3000);
+    assertEquals(ViewState.RUNNING, cluster.getView(viewId).state());
   }
 }

@@ -12,6 +12,7 @@ import io.termflow.cli.cluster.ClusterLayout;
 import io.termflow.cli.cluster.ClusterSize;
 import io.termflow.cli.cluster.LocalCluster;
 import io.termflow.cli.cluster.Ports;
+import io.termflow.cli.cluster.Waiting;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -19,6 +20,7 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -57,6 +59,29 @@ final class SchemaChangeTest {
   void dropTables() {
     client.execute("DROP TABLE IF EXISTS events, keyed, renamed CASCADE");
     client.close();
+  }
+
+  @Test
+  void stateLimitSuspendsAViewUntilItIsRaised() throws SQLException {
+    execute(
+        """
+        CREATE TABLE events (id int, body text);
+        CREATE MATERIALIZED VIEW copied WITH (state_limit = '2MB') AS TABLE events;
+        ALTER MATERIALIZED VIEW copied RENAME TO limited;
+        INSERT INTO events SELECT i, md5(i::text) FROM generate_series(1, 100000) i;
+        FLUSH""");
+    assertFails(
+        "53200", "CREATE MATERIALIZED VIEW other WITH (state_limit = '2MB') AS TABLE events");
+    assertFails("22023", "ALTER MATERIALIZED VIEW limited SET (state_limit = 'much')");
+    assertEquals(List.of("0"), QueryLines.queryLines(client, "SELECT count(*) FROM limited", "|"));
+    execute("ALTER MATERIALIZED VIEW limited SET (state_limit = '1GB')");
+    assertTrue(
+        Waiting.waitUntil(
+            Duration.ofMinutes(2),
+            Duration.ofMillis(100),
+            () ->
+                QueryLines.queryLines(client, "SELECT count(*) FROM limited", "|")
+                    .equals(List.of("100000"))));
   }
 
   @Test

@@ -134,7 +134,8 @@ public final class RelationCatalog {
           case Relation.Table table -> table.withSchema(change.name(), change.columns());
           case Relation.PlainView view -> view.withSchema(change.name(), change.columns());
           case Relation.View view ->
-              view.withSchema(change.name(), change.columns(), change.indexes());
+              view.withSchema(change.name(), change.columns(), change.indexes())
+                  .withStateLimit(change.stateLimitBytes());
         });
     return droppedIds;
   }

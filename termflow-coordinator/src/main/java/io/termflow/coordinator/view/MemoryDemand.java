@@ -29,6 +29,10 @@ final class MemoryDemand {
   private long requiredBytes;
 
   private final Set<String> fullDiskWorkerIds = new HashSet<>();
+
+  /** The state limit that the view exceeded in its last failure, or 0. */
+  private long exceededLimitBytes;
+
   private int failedTaskIndex;
   private int failedTaskCount;
   private int failureCount;
@@ -41,17 +45,35 @@ final class MemoryDemand {
     if (failure.sqlState() == SqlState.DISK_FULL) {
       fullDiskWorkerIds.add(view.members().get(failure.task().taskIndex()).nodeId());
     }
-    failureCount = nowMillis - failureMillis < FAILURE_WINDOW_MILLIS ? failureCount + 1 : 1;
-    failureMillis = nowMillis;
+    countFailure(nowMillis);
+    exceededLimitBytes = 0;
     failedTaskIndex = failure.task().taskIndex();
     failedTaskCount = view.members().size();
     requiredBytes =
         MemoryShares.getMaximumStateBytes((long) (GROWTH_FACTOR * failure.requiredBytes()));
   }
 
+  void recordExceededLimit(long limitBytes, long nowMillis) {
+    countFailure(nowMillis);
+    exceededLimitBytes = limitBytes;
+    requiredBytes = 0;
+  }
+
+  /** Returns whether the view has recently exceeded the state limit that it still has. */
+  boolean hasExceededLimit(long limitBytes, long nowMillis) {
+    return limitBytes != 0 && limitBytes == exceededLimitBytes && isFailureRecent(nowMillis);
+  }
+
+  private void countFailure(long nowMillis) {
+    failureCount = nowMillis - failureMillis < FAILURE_WINDOW_MILLIS ? failureCount + 1 : 1;
+    failureMillis = nowMillis;
+  }
+
   /** Returns whether placements keep failing, although the tasks seemed to fit. */
   boolean isBackingOff(long nowMillis) {
-    return failureCount >= MAX_FAILURE_COUNT && isFailureRecent(nowMillis);
+    return exceededLimitBytes == 0
+        && failureCount >= MAX_FAILURE_COUNT
+        && isFailureRecent(nowMillis);
   }
 
   Set<String> getExcludedIds(long nowMillis) {

@@ -11,6 +11,8 @@ import io.termflow.coordinator.state.NodeTable;
 import io.termflow.coordinator.state.RelationCatalog;
 import io.termflow.coordinator.state.RowFailure;
 import io.termflow.coordinator.state.ViewRecord;
+import io.termflow.core.SqlState;
+import io.termflow.core.budget.ByteSizes;
 import io.termflow.dataflow.failure.FailureReport;
 import io.termflow.protocol.message.MembershipMessage.ResetStatus;
 import io.termflow.protocol.message.StatusMessage.OpenBarrier;
@@ -18,10 +20,13 @@ import io.termflow.protocol.message.StatusMessage.ViewProgress;
 import io.termflow.protocol.message.TaskMessage;
 import io.termflow.protocol.message.TaskMessage.Barrier;
 import io.termflow.protocol.message.TaskMessage.Deploy;
+import io.termflow.protocol.message.TaskMessage.FailureKind;
 import io.termflow.protocol.message.TaskMessage.HolderPolicy;
 import io.termflow.protocol.message.TaskMessage.RunningTask;
+import io.termflow.protocol.message.TaskMessage.TaskFailed;
 import io.termflow.protocol.message.TaskMessage.TaskId;
 import io.termflow.protocol.message.TaskMessage.UpdateHolders;
+import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.WorkerEndpoint;
@@ -202,6 +207,9 @@ final class TermDriver {
       case TermAction.DeployTask(int taskIndex) -> deployTask(taskIndex);
       case TermAction.EndTerm end -> endHandler.accept(end);
       case TermAction.ProposePin(Change.PinEpochs pin) -> proposePin(pin);
+      case TermAction.ProposeCommit proposal
+          when findLimitFailure(proposal) instanceof TaskFailed failure ->
+          handleEvent(new TermEvent.TaskStopped(failure));
       case TermAction.ProposeCommit proposal ->
           context
               .proposer()
@@ -241,6 +249,21 @@ final class TermDriver {
                         "the inputs of epoch " + pin.epoch() + " cannot be pinned"));
               }
             });
+  }
+
+  private @Nullable TaskFailed findLimitFailure(TermAction.ProposeCommit proposal) {
+    long limitBytes = context.state().getCatalog().getView(initialView.viewId()).stateLimitBytes();
+    long stateBytes =
+        proposal.commit().checkpoints().stream().mapToLong(Checkpoint::stateBytes).sum();
+    return limitBytes == 0 || stateBytes <= limitBytes
+        ? null
+        : new TaskFailed(
+            getTaskId(0),
+            FailureKind.STATE_LIMIT,
+            SqlState.OUT_OF_MEMORY,
+            "the view's state of %s exceeds its state_limit of %s"
+                .formatted(ByteSizes.formatSize(stateBytes), ByteSizes.formatSize(limitBytes)),
+            null);
   }
 
   private void logResetEnd(TermAction.ProposeCommit proposal, long proposalMicros) {

@@ -342,6 +342,10 @@ final class ViewSupervisor {
                               + " is lost, and rebuilding it from the log failed: "
                           : "")
                       + failure.error()));
+      case STATE_LIMIT -> {
+        demand.recordExceededLimit(getStateLimitBytes(), context.clock().getMillis());
+        suspendView(view, failure.sqlState(), failure.error());
+      }
       case CAPACITY -> handleCapacityFailure(view, reporterId, failure);
       case CHECKPOINT_UNAVAILABLE -> {
         isCheckpointInDoubt = true;
@@ -408,7 +412,9 @@ final class ViewSupervisor {
     CheckpointLocations.Loss loss = CheckpointLocations.findLoss(context.state().getNodes(), view);
     if (view.isWaitingForCapacity()) {
       nextCapacityCheckMillis = context.clock().getMillis() + CAPACITY_CHECK_INTERVAL_MILLIS;
-      if (!demand.isBackingOff(context.clock().getMillis())) {
+      if ((committed != null || placer.findIrreplaceableDomain() == null)
+          && !demand.isBackingOff(context.clock().getMillis())
+          && !demand.hasExceededLimit(getStateLimitBytes(), context.clock().getMillis())) {
         resetCause = "capacity is available";
         resetError = null;
         proposePlacement(view, placer);
@@ -578,6 +584,10 @@ final class ViewSupervisor {
       }
     }
     unfencedMembers = List.of();
+  }
+
+  private long getStateLimitBytes() {
+    return context.state().getCatalog().getView(viewId).stateLimitBytes();
   }
 
   String getName() {

@@ -40,7 +40,8 @@ public sealed interface BackupRecord {
       @Added long id,
       @Added List<InputBinding> inputBindings,
       @Added List<Relation.Index> indexes,
-      @Added boolean skipsFailingRows)
+      @Added boolean skipsFailingRows,
+      @Added long stateLimitBytes)
       implements BackupRecord {}
 
   @StoredName("SavedRole")

@@ -155,7 +155,8 @@ final class BackupExecutor {
                 relation.id(),
                 view.inputBindings(),
                 relation instanceof Relation.View indexed ? indexed.indexes() : List.of(),
-                relation instanceof Relation.View materialized && materialized.skipsFailingRows()));
+                relation instanceof Relation.View materialized && materialized.skipsFailingRows(),
+                relation instanceof Relation.View limited ? limited.stateLimitBytes() : 0));
       }
     }
   }

@@ -157,7 +157,8 @@ final class CatalogExecutor {
                 relation.name(),
                 columns,
                 relation instanceof Relation.View view ? view.indexes() : List.of(),
-                alter.droppedViews().stream().map(Relation::id).toList()));
+                alter.droppedViews().stream().map(Relation::id).toList(),
+                relation instanceof Relation.View view ? view.stateLimitBytes() : 0));
     alter.notices().forEach(session.client::sendNotice);
     return result;
   }

@@ -244,6 +244,7 @@ final class RestoreExecutor {
       view =
           materialized
               .withSchema(view.name(), view.columns(), saved.indexes())
+              .withStateLimit(saved.stateLimitBytes())
               .withErrorPolicy(saved.skipsFailingRows());
     }
     if (!view.columns().equals(saved.columns())) {

@@ -126,6 +126,9 @@ final class ViewReplacement {
     Relation relation =
         definition instanceof Relation.View view
             ? view.withSchema(name, view.columns(), mapIndexes((Relation.View) replaced, view))
+                .withStateLimit(
+                    (view.stateLimitBytes() > 0 ? view : (Relation.View) replaced)
+                        .stateLimitBytes())
             : ((Relation.PlainView) definition).withSchema(name, definition.columns());
     long id =
         cluster

@@ -71,7 +71,7 @@ final class BackupFormatTest {
                 1, Batch.fromRows(List.of(DataType.TEXT), List.of(List.of(Value.of("GAP"))))),
             new BackupRecord.SavedProducers(List.of(new ProducerPosition(1, "loader", 7, 2))),
             new BackupRecord.SavedView(
-                "notes", columns, "TABLE events", "Z", true, 0, List.of(), List.of(), false),
+                "notes", columns, "TABLE events", "Z", true, 0, List.of(), List.of(), false, 0),
             new BackupRecord.SavedRole(
                 new SqlRole(
                     1,

@@ -104,7 +104,8 @@ public sealed interface CatalogMessage extends Message {
       String name,
       List<Relation.ColumnDefinition> columns,
       List<Relation.Index> indexes,
-      List<Long> droppedViewIds)
+      List<Long> droppedViewIds,
+      @Added long stateLimitBytes)
       implements CatalogChange {}
 
   /**

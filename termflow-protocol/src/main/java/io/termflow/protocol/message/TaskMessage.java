@@ -150,6 +150,8 @@ public sealed interface TaskMessage extends Message {
     CHECKPOINT_UNAVAILABLE,
     /** The task does not fit its worker's memory or disk. */
     CAPACITY,
+    /** From the coordinator itself: all tasks together exceed the view's own limit. */
+    STATE_LIMIT,
     /** A failure of this worker, such as a disk error: reset, preferably elsewhere. */
     WORKER
   }

@@ -178,6 +178,7 @@ public sealed interface Relation {
    * @param dependencyIds the relations that {@code query} names, also through plain views. A
    *     restore needs them even if {@code plan} does not scan them.
    * @param skipsFailingRows whether readers receive epochs with failing rows, without those rows
+   * @param stateLimitBytes no epoch with more state commits; 0 for no limit
    */
   @StoredName("View")
   record View(
@@ -190,14 +191,15 @@ public sealed interface Relation {
       @Added List<InputBinding> inputBindings,
       @Added List<Index> indexes,
       @Added @Nullable Predecessor predecessor,
-      @Added boolean skipsFailingRows)
+      @Added boolean skipsFailingRows,
+      @Added long stateLimitBytes)
       implements Relation {
     public static final int MAX_PARALLELISM = 1024;
 
     /** A materialized view that depends only on the sources of {@code plan}. */
     public View(
         long id, String name, List<ColumnDefinition> columns, String query, DataflowPlan plan) {
-      this(id, name, columns, query, plan, List.of(), List.of(), List.of(), null, false);
+      this(id, name, columns, query, plan, List.of(), List.of(), List.of(), null, false, 0);
     }
 
     /** Returns whether {@code plan} scans the relation itself, and not only through other views. */
@@ -216,7 +218,8 @@ public sealed interface Relation {
           inputBindings,
           indexes,
           predecessor,
-          skipsFailingRows);
+          skipsFailingRows,
+          stateLimitBytes);
     }
 
     public View withSchema(
@@ -231,7 +234,8 @@ public sealed interface Relation {
           inputBindings,
           newIndexes,
           predecessor,
-          skipsFailingRows);
+          skipsFailingRows,
+          stateLimitBytes);
     }
 
     public View withPlan(DataflowPlan newPlan) {
@@ -245,7 +249,8 @@ public sealed interface Relation {
           inputBindings,
           indexes,
           predecessor,
-          skipsFailingRows);
+          skipsFailingRows,
+          stateLimitBytes);
     }
 
     public View withInputBindings(List<InputBinding> bindings) {
@@ -259,7 +264,8 @@ public sealed interface Relation {
           bindings,
           indexes,
           predecessor,
-          skipsFailingRows);
+          skipsFailingRows,
+          stateLimitBytes);
     }
 
     public View withErrorPolicy(boolean shouldSkip) {
@@ -273,7 +279,23 @@ public sealed interface Relation {
           inputBindings,
           indexes,
           predecessor,
-          shouldSkip);
+          shouldSkip,
+          stateLimitBytes);
+    }
+
+    public View withStateLimit(long byteCount) {
+      return new View(
+          id,
+          name,
+          columns,
+          query,
+          plan,
+          dependencyIds,
+          inputBindings,
+          indexes,
+          predecessor,
+          skipsFailingRows,
+          byteCount);
     }
 
     public View withPredecessor(Predecessor replaced) {
@@ -287,7 +309,8 @@ public sealed interface Relation {
           inputBindings,
           indexes,
           replaced,
-          skipsFailingRows);
+          skipsFailingRows,
+          stateLimitBytes);
     }
 
     /** Returns what clients see added to each epoch number, which therefore never decreases. */

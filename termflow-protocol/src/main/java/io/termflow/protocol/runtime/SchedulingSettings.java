@@ -10,8 +10,7 @@ import io.termflow.core.TermflowException;
  *
  * @param defaultParallelism the initial task count of a view without the {@code parallelism}
  *     option. More tasks even out the load, but cost more messages, and a failure resets more
- *     views. Raise it for a few heavy views on many workers. A light view gets half of it on
- *     workers that already have several tasks
+ *     views. Raise it for a few heavy views on many workers
  * @param isPacked whether the tasks of a view prefer one host to different hosts. A host's failure
  *     then resets fewer views, and exchanges stay off the network. It is off because such a view
  *     loses all of its tasks at once, and its load stays on one host. Turn it on if whole hosts

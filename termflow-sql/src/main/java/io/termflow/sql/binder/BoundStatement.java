@@ -50,6 +50,7 @@ public sealed interface BoundStatement {
       Query query,
       String queryText,
       int parallelism,
+      long stateLimitBytes,
       boolean skipsFailingRows,
       boolean isIfNotExists,
       List<Long> dependencyIds,
@@ -68,7 +69,8 @@ public sealed interface BoundStatement {
           List.of(),
           List.of(),
           null,
-          skipsFailingRows);
+          skipsFailingRows,
+          stateLimitBytes);
     }
 
     public List<Relation.ColumnDefinition> getColumns() {

@@ -99,6 +99,7 @@ final class DefinitionBinder {
     Options options = createOptions(create.options());
     int parallelism = options.takeCount("parallelism", Relation.View.MAX_PARALLELISM, 0);
     boolean skipsFailingRows = parseErrorPolicy(options.takeText("on_error"));
+    long stateLimitBytes = options.takeSize("state_limit");
     boolean allowsRemovedRows = options.takeBoolean("allow_removed_rows");
     if (create.isReplace() && create.isIfNotExists()) {
       throw createSyntaxError("OR REPLACE cannot be combined with IF NOT EXISTS");
@@ -111,6 +112,7 @@ final class DefinitionBinder {
         query,
         create.queryText(),
         parallelism,
+        stateLimitBytes,
         skipsFailingRows,
         create.isIfNotExists(),
         context.getDependencyIds(),
@@ -191,6 +193,18 @@ final class DefinitionBinder {
       }
       return new BoundStatement.SetErrorPolicy(
           view, !alter.isReset() && parseErrorPolicy(options.takeText("on_error")));
+    }
+    if (relation instanceof Relation.View view
+        && alter.options().stream().anyMatch(option -> option.name().equals("state_limit"))) {
+      if (alter.options().size() > 1) {
+        throw TermflowException.createUnsupported(
+            "changing state_limit together with another option");
+      }
+      return new BoundStatement.AlterSchema(
+          "ALTER MATERIALIZED VIEW",
+          view.withStateLimit(alter.isReset() ? 0 : options.takeSize("state_limit")),
+          List.of(),
+          List.of());
     }
     if (alter.isReset()) {
       options.takeList(alter.isView() ? "parallelism" : "retention");

@@ -4,6 +4,7 @@ import static io.termflow.sql.binder.Errors.createError;
 import static io.termflow.sql.binder.Errors.quoteName;
 
 import io.termflow.core.SqlState;
+import io.termflow.core.budget.ByteSizes;
 import io.termflow.sql.ast.StatementNode;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -57,6 +58,12 @@ final class Options {
               + maximum);
     }
     return count;
+  }
+
+  /** Returns a size of at least 1 MB in bytes, or 0 if the option is absent. */
+  long takeSize(String name) {
+    String text = takeText(name);
+    return text == null ? 0 : ByteSizes.parseSize(name, text, 1 << 20);
   }
 
   /** Returns false if the option is absent, and true if it has no value. */
