@@ -36,7 +36,8 @@ public final class PeerProbe {
     PeerProbe probe = new PeerProbe(loop, request.timeoutMillis());
     request.peers().forEach(peer -> probe.silentIds.add(peer.nodeId()));
     request.peers().forEach(peer -> probe.pingPeer(peer, peers.getConnection(peer)));
-    loop.schedule(request.timeoutMillis(), probe::reportSilentPeers);
+    // The last retry starts at the timeout.
+    loop.schedule(request.timeoutMillis() + RETRY_MILLIS / 2, probe::reportSilentPeers);
     return probe.result;
   }
 
