@@ -76,9 +76,10 @@ cache. Each run had one kill, and a standby took over. All checked answers were 
 |---|---|---|---|---|---|
 | `ledger`, uniform postings, 20,000/s | 4 of 160 MiB | 2.1 GiB, 3.3 times all heaps | 0.90 s | 1.7 s | 2.40 s |
 | The same, 16,000/s, with the smaller pool (see below) | 4 of 160 MiB | 2.1 GiB | 1.43 s | 1.4 s | 2.16 s |
+| The same, repeated on a later commit | 4 of 160 MiB | 2.1 GiB | 0.85 s | 1.3 s | 1.93 s |
 | `ledger --active-percent 5`, one task, 18,000/s | 3 of 256 MiB | 2.5 GiB, 10 times its heap | 1.15 s | 1.0 s | 1.72 s |
 | The same with index summaries of half the size | 3 of 256 MiB | 2.7 GiB | 2.37 s | 0.9 s | 1.85 s |
-| Join of 6 million orders with their scans, idle | 4 of 192 MiB | 1.8 to 2.1 GiB | | 1.9 s | |
+| Join of 6 million orders with their scans, idle | 4 of 192 MiB | 1.8 to 2.1 GiB | | 1.9, 1.8 s | |
 
 The target for ten times the memory, 0.75 s after a kill and a p99 of 0.5 s, is missed. In that run a
 posting costs 24 µs, several misses. Bitmaps, directories and index summaries take most of the pool's
