@@ -28,6 +28,10 @@ id, count) per change, and a client asks again when it meets a table that is new
 assignment therefore never changes, and the servers' own check of it, which needed the total count on
 every server, is gone. Adding a group restarts nothing.
 
+One run under continuous writes went from 4 to 11 processes on 4 cores of a heavily shared machine, and
+then killed the two original servers. Both views counted every acknowledged row. The longest write took
+10.8 s during the log server's restart, and 3.8 s while the three JVMs of the new group started.
+
 ## Not built
 
 Existing tables do not use a new group. That needs either partitions added to a table, which every

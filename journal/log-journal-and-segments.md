@@ -17,6 +17,8 @@ These were compared on paper; only the third was built.
    written twice (64 MB/s becomes 128 MB/s at 2 million rows/s). The journal implements
    `ConsensusGroup`, so Raft replaces it and nothing else changes.
 
+Large statements have since moved to [row files](rows-beside-raft.md), which are written once.
+
 ## Consequences of option 3
 
 - A snapshot is offsets and write ids, plus a sync of the last segments. A restart reads at most the

@@ -33,6 +33,9 @@ that is rebuilt from the log. A hash index needs a hash that agrees with SQL equ
 `numeric` and `char`. Pages of consecutive keys need only the comparison that existed. The lowest key of
 each page stays in the heap, which is about 1% of the rows' size.
 
+**Fetch responses** that wait in sockets are measured before each fetch. Above a limit, responses shrink
+to one block per partition. Delaying them would let one slow reader hold all others.
+
 **Catalog.** A coordinator leader admits a relation only if 32 times the encoded size of all
 definitions fits its budget. The factor is an estimate, not a measurement.
 
@@ -40,8 +43,13 @@ definitions fits its budget. The factor is an estimate, not a measurement.
 
 The four inputs now give `53200`; two successes and four `53200`; `54000` and `53200`; and 600 rows.
 
+A table of 4.2 million rows, 1.4 GB as objects, on a log server with a 512 MiB heap (4 cores of a shared
+machine, one run): 35 s to load, 7 ms per `UPDATE` of a random key, 6.6 s for 50,000 random upserts, and
+13 s for the first write after a kill.
+
 ## Left open
 
 - A base of a table with a primary key is part of one statement, so a table that is too large for
   that is never compacted.
-- Fetch responses that wait in a socket are bounded per connection, not by the budget.
+- The first write after a failover rebuilds the pages from the log, so it takes time in proportion to
+  the table.

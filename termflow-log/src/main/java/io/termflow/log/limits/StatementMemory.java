@@ -7,8 +7,8 @@ import io.termflow.core.budget.Reservation;
 
 /** What one write statement has reserved from the log server's budget. It is thread-safe. */
 public final class StatementMemory implements AutoCloseable {
-  /** The leader holds the input, the journaled pieces and the blocks that they are decoded to. */
-  private static final int ROW_COPY_COUNT = 3;
+  /** The leader holds the rows, and their encoding or their copies in the followers' sockets. */
+  private static final int ROW_COPY_COUNT = 2;
 
   private final Reservation reservation;
   private final long limitBytes;
