@@ -30,6 +30,7 @@ SELECT sum(sign(s.c0::numeric)::bigint * 9223372036854775807), max(s."Col 2"), c
 SELECT s.c0 % 2, count(DISTINCT {s.INTEGER1}), [min({s.INTEGER1})|count(DISTINCT {s.INTEGER1}) FILTER (WHERE {s.?})|count(*), max(s.c3)] FROM {s} WHERE {s.now} GROUP BY 1
 
 -- Existence
+SELECT s.c1, [count(DISTINCT t.c0)|max([t.c0|t.c3|t."Col 2" % 2])|count(DISTINCT s.c0), count(*)] FROM (SELECT * FROM {s} WHERE {s.now}) s [||LEFT|FULL] JOIN (SELECT * FROM {t} WHERE {t.now}) t ON s.c0 = t.c0 [||AND s."Col 2" <> t."Col 2"|AND s.c3 < t.c3] GROUP BY 1
 SELECT a.c0, a.c1 FROM {a} WHERE [|NOT|a.c0 = 1 OR] EXISTS (SELECT FROM {s} WHERE [{s.now}|{s.now}|true] [AND s.c0 = a.c0|AND {s.EQUAL} = {a.EQUAL}|] [|AND s.c3 [<|>=] a.c3|AND a."Col 2" [<=|>|<>] {s.INTEGER}])
 SELECT a.c0, {a.INTEGER} [|NOT] IN (SELECT {s.INTEGER} FROM {s} WHERE {s.now}) FROM {a}
 SELECT a.c0, a.c1, s.c1 FROM {a} LEFT JOIN {s} ON s.c0 = a.c0 AND [{s.now}|{s.?}|{a.?}] WHERE [s.c0|{s.ANY}] IS NULL

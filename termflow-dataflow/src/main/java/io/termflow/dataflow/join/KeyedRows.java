@@ -1,5 +1,6 @@
 package io.termflow.dataflow.join;
 
+import java.util.Arrays;
 import io.termflow.core.Checks;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.LongVector;
@@ -41,6 +42,7 @@ public final class KeyedRows {
   private final @Nullable CompiledExpression expiry;
   private final int weightColumn;
   private final int matchCountColumn;
+private final boolean mergesDuplicates;
 
   /** The derived word with the row's index among the touched rows plus 1, or 0. */
   private final int touchWord;
@@ -79,7 +81,8 @@ public final class KeyedRows {
             ? null
             : ExpressionCompiler.compile(input.expiry(), ZoneId.of(context.timeZone()));
 
-    weightColumn = columnCount + (expiry == null ? 0 : 1);
+    mergesDuplicates = input.ignoresDuplicates() && extraWordCount == 0;
+weightColumn = columnCount + (expiry == null ? 0 : 1);
     matchCountColumn = countsMatches ? weightColumn + 1 : -1;
     touchWord = Math.max(weightColumn, matchCountColumn) + 1;
     types.addAll(Collections.nCopies(touchWord - columnCount, TableSpec.WORD));
@@ -89,7 +92,7 @@ public final class KeyedRows {
 
             // No retraction looks up a row of an append-only input.
             .setKeyPartial(input.isAppendOnly())
-            .setImmutableCount(weightColumn)
+            .setImmutableCount(mergesDuplicates ? columnCount : weightColumn)
             .setExpiryColumn(expiry == null ? -1 : columnCount)
             .setWeightColumn(weightColumn)
             .setPartitionColumns(input.partitionKeys())
@@ -127,7 +130,8 @@ public final class KeyedRows {
             ? input
             : failures.applyToValidRows(
                 input, rows -> appendExpiry(rows, (LongVector) times.evaluate(rows, timeMicros)));
-    // Each unmerged copy of a row would be paired with all of its matches again.
+    if (mergesDuplicates) { batch = mergeDuplicates(batch); }
+// Each unmerged copy of a row would be paired with all of its matches again.
     table.storeRows(batch, rowIds, /* maxDuplicateCount= */ 0);
     for (int index = 0; index < batch.rowCount(); index++) {
       int state = touchRow(rowIds[index]);
@@ -306,4 +310,18 @@ public final class KeyedRows {
     columns.add(new LongVector(seconds, null));
     return new Batch(count, columns, current.weights());
   }
+
+/** Drops the rows that repeat the newest stored row of their key, and postpones its expiry. */
+private Batch mergeDuplicates(Batch batch) {
+table.findChains(batch.selectColumns(Arrays.stream(keys).boxed().toList()), rowIds);
+long[] seconds = ((LongVector) batch.getColumn(columnCount)).values();
+int count = 0;
+for (int position = 0; position < batch.rowCount(); position++) {
+int row = rowIds[position];
+boolean isDuplicate = row >= 0 && table.getWord(row, columnCount) > OperatorContext.getEpochSecond(timeMicros);
+for (int column = 0; isDuplicate && column < columnCount - 1; column++) { isDuplicate = table.hasValue(row, column, batch.getColumn(column), position); }
+if (!isDuplicate) { rowIds[count++] = position; } else if (seconds[position] > table.getWord(row, columnCount)) { table.markUpdated(row); table.setWord(row, columnCount, seconds[position]); }
+}
+return count == batch.rowCount() ? batch : batch.gather(rowIds, count);
+}
 }

@@ -246,13 +246,19 @@ public sealed interface PlanNode {
     }
   }
 
-  /** One input of a {@link Join}; {@code partitionKeys} are among its {@code keys}. */
+  /**
+ * One input of a {@link Join}; {@code partitionKeys} are among its {@code keys}.
+ *
+ * @param ignoresDuplicates whether a row may just postpone the expiry of an otherwise equal one; only for an append-only input whose last column is its expiry
+ */
   record JoinInput(
       PlanNode node,
       List<Integer> keys,
       @Nullable Expression expiry,
-      List<Integer> partitionKeys,
-      boolean isAppendOnly) {
+      List<Integer> partitionKeys, boolean isAppendOnly, @Added boolean ignoresDuplicates) {
+public JoinInput(PlanNode node, List<Integer> keys, @Nullable Expression expiry, List<Integer> partitionKeys, boolean isAppendOnly) { this(node, keys, expiry, partitionKeys, isAppendOnly, false); }
+
+
     public JoinInput(
         PlanNode node,
         List<Integer> keys,

@@ -1,5 +1,6 @@
 package io.termflow.sql.optimizer;
 
+import java.util.Set;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.AggregateCall;
@@ -156,7 +157,12 @@ final class AggregatePlanner {
             : TemporalBounds.roundUpToSecond(source.expiry());
     int expiryColumn = rowExpiry == null ? -1 : layout.addColumn(rowExpiry);
     Dataflow input = source.materializeColumns(layout, new BitSet());
-    if (!input.isAppendOnly()) {
+    if (functions.stream().allMatch(function -> Set.of("min", "max").contains(function.name()))) {
+BitSet usedColumns = new BitSet();
+usedColumns.set(0, layout.getExpressions().size());
+input = input.withNode(IgnoredDuplicates.markJoins(input.node(), usedColumns));
+}
+if (!input.isAppendOnly()) {
       input = input.withNode(AdditiveJoins.markJoin(input.node(), groupKeys, calls));
     }
     List<Integer> partitionKeys =
