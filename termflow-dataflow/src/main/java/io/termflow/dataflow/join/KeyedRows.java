@@ -1,6 +1,5 @@
 package io.termflow.dataflow.join;
 
-import java.util.Arrays;
 import io.termflow.core.Checks;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.LongVector;
@@ -19,6 +18,7 @@ import io.termflow.dataflow.state.StateTable;
 import io.termflow.dataflow.state.TableSpec;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +42,7 @@ public final class KeyedRows {
   private final @Nullable CompiledExpression expiry;
   private final int weightColumn;
   private final int matchCountColumn;
-private final boolean mergesDuplicates;
+  private final boolean mergesDuplicates;
 
   /** The derived word with the row's index among the touched rows plus 1, or 0. */
   private final int touchWord;
@@ -82,7 +82,7 @@ private final boolean mergesDuplicates;
             : ExpressionCompiler.compile(input.expiry(), ZoneId.of(context.timeZone()));
 
     mergesDuplicates = input.ignoresDuplicates() && extraWordCount == 0;
-weightColumn = columnCount + (expiry == null ? 0 : 1);
+    weightColumn = columnCount + (expiry == null ? 0 : 1);
     matchCountColumn = countsMatches ? weightColumn + 1 : -1;
     touchWord = Math.max(weightColumn, matchCountColumn) + 1;
     types.addAll(Collections.nCopies(touchWord - columnCount, TableSpec.WORD));
@@ -130,8 +130,10 @@ weightColumn = columnCount + (expiry == null ? 0 : 1);
             ? input
             : failures.applyToValidRows(
                 input, rows -> appendExpiry(rows, (LongVector) times.evaluate(rows, timeMicros)));
-    if (mergesDuplicates) { batch = mergeDuplicates(batch); }
-// Each unmerged copy of a row would be paired with all of its matches again.
+    if (mergesDuplicates) {
+      batch = mergeDuplicates(batch);
+    }
+    // Each unmerged copy of a row would be paired with all of its matches again.
     table.storeRows(batch, rowIds, /* maxDuplicateCount= */ 0);
     for (int index = 0; index < batch.rowCount(); index++) {
       int state = touchRow(rowIds[index]);
@@ -311,17 +313,25 @@ weightColumn = columnCount + (expiry == null ? 0 : 1);
     return new Batch(count, columns, current.weights());
   }
 
-/** Drops the rows that repeat the newest stored row of their key, and postpones its expiry. */
-private Batch mergeDuplicates(Batch batch) {
-table.findChains(batch.selectColumns(Arrays.stream(keys).boxed().toList()), rowIds);
-long[] seconds = ((LongVector) batch.getColumn(columnCount)).values();
-int count = 0;
-for (int position = 0; position < batch.rowCount(); position++) {
-int row = rowIds[position];
-boolean isDuplicate = row >= 0 && table.getWord(row, columnCount) > OperatorContext.getEpochSecond(timeMicros);
-for (int column = 0; isDuplicate && column < columnCount - 1; column++) { isDuplicate = table.hasValue(row, column, batch.getColumn(column), position); }
-if (!isDuplicate) { rowIds[count++] = position; } else if (seconds[position] > table.getWord(row, columnCount)) { table.markUpdated(row); table.setWord(row, columnCount, seconds[position]); }
-}
-return count == batch.rowCount() ? batch : batch.gather(rowIds, count);
-}
+  /** Drops the rows that repeat the newest stored row of their key, and postpones its expiry. */
+  private Batch mergeDuplicates(Batch batch) {
+    table.findChains(batch.selectColumns(Arrays.stream(keys).boxed().toList()), rowIds);
+    long[] seconds = ((LongVector) batch.getColumn(columnCount)).values();
+    int count = 0;
+    for (int position = 0; position < batch.rowCount(); position++) {
+      int row = rowIds[position];
+      boolean isDuplicate =
+          row >= 0 && table.getWord(row, columnCount) > OperatorContext.getEpochSecond(timeMicros);
+      for (int column = 0; isDuplicate && column < columnCount - 1; column++) {
+        isDuplicate = table.hasValue(row, column, batch.getColumn(column), position);
+      }
+      if (!isDuplicate) {
+        rowIds[count++] = position;
+      } else if (seconds[position] > table.getWord(row, columnCount)) {
+        table.markUpdated(row);
+        table.setWord(row, columnCount, seconds[position]);
+      }
+    }
+    return count == batch.rowCount() ? batch : batch.gather(rowIds, count);
+  }
 }

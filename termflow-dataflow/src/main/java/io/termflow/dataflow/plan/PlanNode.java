@@ -247,17 +247,26 @@ public sealed interface PlanNode {
   }
 
   /**
- * One input of a {@link Join}; {@code partitionKeys} are among its {@code keys}.
- *
- * @param ignoresDuplicates whether a row may just postpone the expiry of an otherwise equal one; only for an append-only input whose last column is its expiry
- */
+   * One input of a {@link Join}; {@code partitionKeys} are among its {@code keys}.
+   *
+   * @param ignoresDuplicates whether a row may just postpone the expiry of an otherwise equal one;
+   *     only for an append-only input whose last column is its expiry
+   */
   record JoinInput(
       PlanNode node,
       List<Integer> keys,
       @Nullable Expression expiry,
-      List<Integer> partitionKeys, boolean isAppendOnly, @Added boolean ignoresDuplicates) {
-public JoinInput(PlanNode node, List<Integer> keys, @Nullable Expression expiry, List<Integer> partitionKeys, boolean isAppendOnly) { this(node, keys, expiry, partitionKeys, isAppendOnly, false); }
-
+      List<Integer> partitionKeys,
+      boolean isAppendOnly,
+      @Added boolean ignoresDuplicates) {
+    public JoinInput(
+        PlanNode node,
+        List<Integer> keys,
+        @Nullable Expression expiry,
+        List<Integer> partitionKeys,
+        boolean isAppendOnly) {
+      this(node, keys, expiry, partitionKeys, isAppendOnly, false);
+    }
 
     public JoinInput(
         PlanNode node,
@@ -368,7 +377,8 @@ public JoinInput(PlanNode node, List<Integer> keys, @Nullable Expression expiry,
    * sum, min and max have LONG types.
    *
    * @param expiryColumn the timestamptz column with the expiry of a row, in whole seconds
-   * @param monotonicCalls the indexes of those min and max calls whose best row expires last
+   * @param monotonicCalls the indexes of those min and max calls whose best row expires last, and
+   *     so with its group; none without group keys, because that group never expires
    */
   @StoredName("SlidingAggregate")
   record SlidingAggregate(

@@ -241,7 +241,7 @@ final class RandomPlans {
             .orElse(null);
     List<AggregateCall> distinctCalls = calls.stream().distinct().toList();
     int monotonicCall =
-        isSliding
+        isSliding && !keys.isEmpty()
             ? distinctCalls.indexOf(
                 new AggregateCall(AggregateCall.Kind.MAX, rowExpiry.index(), rowExpiry.type()))
             : -1;

@@ -1,6 +1,5 @@
 package io.termflow.sql.optimizer;
 
-import io.termflow.sql.logical.LogicalPlan.Scan;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.type.DataType;
@@ -16,6 +15,7 @@ import io.termflow.sql.logical.LogicalPlan;
 import io.termflow.sql.logical.LogicalPlan.Aggregate;
 import io.termflow.sql.logical.LogicalPlan.Join;
 import io.termflow.sql.logical.LogicalPlan.Project;
+import io.termflow.sql.logical.LogicalPlan.Scan;
 import io.termflow.sql.logical.OrderKey;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -63,10 +63,12 @@ final class AggregateNormalizer {
     List<AggregateFunction> plain =
         Objects.requireNonNullElse(branches.remove(Branch.PLAIN), List.of());
     // The plain functions share the first DISTINCT branch, so the usual query reads its input once,
-// unless they would then keep panes, or update a join, for each distinct value.
-    
+    // unless they would then keep panes, or update a join, for each distinct value.
+
     Branch first =
-        !plain.isEmpty() && (Streams.hasSlidingWindow(aggregate) || distinguishesJoinedEvents(aggregate.input()))
+        !plain.isEmpty()
+                && (Streams.hasSlidingWindow(aggregate)
+                    || distinguishesJoinedEvents(aggregate.input()))
             ? Branch.PLAIN
             : branches.keySet().stream()
                 .filter(Branch::isMergeable)
@@ -107,16 +109,25 @@ final class AggregateNormalizer {
   }
 
   /** Returns whether DISTINCT reads the one stream of a join, by columns that are no join keys. */
-private boolean distinguishesJoinedEvents(LogicalPlan input) {
-List<Scan> scans = new ArrayList<>();
-Plans.visitNodes(input, node -> { if (node instanceof Scan scan && !scan.isKeyedTable()) { scans.add(scan); } });
-if (scans.size() != 1 || Streams.isStream(input) || !Streams.hasRowPerEvent(input)) { return false; }
-BitSet ids = Columns.getOutputIds(scans.getFirst());
-ids.andNot(Plans.collectReferences(input));
-return branches.keySet().stream().anyMatch(branch -> Columns.collectIds(branch.distinctArguments()).intersects(ids));
-}
+  private boolean distinguishesJoinedEvents(LogicalPlan input) {
+    List<Scan> scans = new ArrayList<>();
+    Plans.visitNodes(
+        input,
+        node -> {
+          if (node instanceof Scan scan && !scan.isKeyedTable()) {
+            scans.add(scan);
+          }
+        });
+    if (scans.size() != 1 || Streams.isStream(input) || !Streams.hasRowPerEvent(input)) {
+      return false;
+    }
+    BitSet ids = Columns.getOutputIds(scans.getFirst());
+    ids.andNot(Plans.collectReferences(input));
+    return branches.keySet().stream()
+        .anyMatch(branch -> Columns.collectIds(branch.distinctArguments()).intersects(ids));
+  }
 
-/** Returns whether another call counts the same distinct values without the filter. */
+  /** Returns whether another call counts the same distinct values without the filter. */
   private static boolean isFilteredDistinctCount(AggregateFunction function, Aggregate aggregate) {
     return function.filter() != null
         && isDistinctCount(function)

@@ -1,6 +1,5 @@
 package io.termflow.sql.optimizer;
 
-import java.util.Set;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.AggregateCall;
@@ -16,6 +15,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
@@ -158,11 +158,11 @@ final class AggregatePlanner {
     int expiryColumn = rowExpiry == null ? -1 : layout.addColumn(rowExpiry);
     Dataflow input = source.materializeColumns(layout, new BitSet());
     if (functions.stream().allMatch(function -> Set.of("min", "max").contains(function.name()))) {
-BitSet usedColumns = new BitSet();
-usedColumns.set(0, layout.getExpressions().size());
-input = input.withNode(IgnoredDuplicates.markJoins(input.node(), usedColumns));
-}
-if (!input.isAppendOnly()) {
+      BitSet usedColumns = new BitSet();
+      usedColumns.set(0, layout.getExpressions().size());
+      input = input.withNode(IgnoredDuplicates.markJoins(input.node(), usedColumns));
+    }
+    if (!input.isAppendOnly()) {
       input = input.withNode(AdditiveJoins.markJoin(input.node(), groupKeys, calls));
     }
     List<Integer> partitionKeys =
@@ -185,7 +185,7 @@ if (!input.isAppendOnly()) {
                 groupKeys,
                 calls,
                 expiryColumn,
-                findMonotonicCalls(calls, layout, rowExpiry),
+                keys.isEmpty() ? List.of() : findMonotonicCalls(calls, layout, rowExpiry),
                 input.partitionings().getFirst())
             : new PlanNode.Aggregate(
                 input.node(),

@@ -31,6 +31,17 @@ class ViewMaintenanceTest {
                     }));
   }
 
+  @Test
+  void latestTimeIsNullInAnEmptyWindow() {
+    for (int seed = 0; seed < 4; seed++) {
+      ViewChecker.checkView(
+          SmallWorkload.createDatabase(),
+          "SELECT max(ts) FROM e WHERE ts > now() - INTERVAL '5 seconds'",
+          SmallWorkload::changeRows,
+          seed);
+    }
+  }
+
   /** With this seed, a rescaled task that has no changes must replace another task's first row. */
   @Test
   void topCandidatesAreCompletedAfterRescaling() {
