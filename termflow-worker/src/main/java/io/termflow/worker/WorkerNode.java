@@ -1,5 +1,6 @@
 package io.termflow.worker;
 
+import io.termflow.protocol.message.StatusMessage;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.dataflow.task.TaskProgram;
@@ -206,7 +207,8 @@ public final class WorkerNode {
         case ReadNextPage(long cursorId) -> results.readNextPage(connection, cursorId);
         case GetTaskActivity query ->
             CompletableFuture.completedFuture(tasks.describeActivity(query.task()));
-        case GetDiskUsage _ -> store.measureDisk();
+        case StatusMessage.ProfileTask query -> CompletableFuture.completedFuture(tasks.profileTask(query.task()));
+case GetDiskUsage _ -> store.measureDisk();
         case GetRefusals _ -> CompletableFuture.completedFuture(gate.getRefusals());
         default -> Connection.Handler.super.handleRequest(connection, request);
       };

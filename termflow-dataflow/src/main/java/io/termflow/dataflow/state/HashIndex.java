@@ -377,4 +377,6 @@ final class HashIndex {
     }
     slots[slot & (slots.length - 1)] = entry;
   }
+
+long getPageBytes() { return pages.getByteCount(); }
 }

@@ -505,4 +505,6 @@ public sealed class RowStore permits StateTable {
   private long getCellId(int row, int column) {
     return (long) row * stride + column;
   }
+
+final long getPageBytes() { return storage.getByteCount(); }
 }

@@ -1,5 +1,7 @@
 package io.termflow.dataflow.state;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.termflow.core.Checks;
 import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.paging.PageSpace;
@@ -25,6 +27,7 @@ public final class StateStore {
 
   private final List<StateTable> derivedTables = new ArrayList<>();
   private int createdTableCount;
+  private final List<StateTable> recentTables = new ArrayList<>();
 
   /** Whether the loaded rows are indexed; further chunks then maintain the indexes. */
   private boolean isIndexed;
@@ -51,7 +54,10 @@ public final class StateStore {
     if (createdTableCount == chain.tables.size()) {
       chain.tables.add(new TableCheckpoint(createTransientTable(spec)));
     }
-    return chain.tables.get(createdTableCount++).table;
+    StateTable table = chain.tables.get(createdTableCount++).table; recentTables.add(table); return table; }
+
+/** Returns the checkpointed tables that operators have obtained since the last call. */
+public List<StateTable> takeCreatedTables() { List<StateTable> tables = List.copyOf(recentTables); recentTables.clear(); return tables;
   }
 
   /** Creates a table that is not checkpointed, and therefore empty after a restore. */

@@ -11,7 +11,7 @@ final class OperatorDriver {
   final BatchQueue output;
   private final List<BatchQueue> inputs;
   private boolean areInputsFinished;
-  private int nextInputIndex;
+  private int nextInputIndex; long busyNanos;
 
   OperatorDriver(Operator operator, List<BatchQueue> inputs, BatchQueue output) {
     this.operator = operator;
@@ -30,7 +30,7 @@ final class OperatorDriver {
       return false;
     }
     if (operator.hasPendingWork()) {
-      operator.runStep();
+      long startNanos = System.nanoTime(); operator.runStep(); busyNanos += System.nanoTime() - startNanos;
     } else if (!areInputsFinished && !feedInput()) {
       return false;
     }
@@ -46,14 +46,14 @@ final class OperatorDriver {
       nextInputIndex = (inputIndex + 1) % inputs.size();
       BatchQueue input = inputs.get(inputIndex);
       if (!input.batches.isEmpty()) {
-        feedBatch(inputIndex, input);
+        long startNanos = System.nanoTime(); feedBatch(inputIndex, input); busyNanos += System.nanoTime() - startNanos;
         return true;
       }
       areAllFinished &= input.isFinished;
     }
     if (areAllFinished) {
       areInputsFinished = true;
-      operator.finishInputs();
+      long startNanos = System.nanoTime(); operator.finishInputs(); busyNanos += System.nanoTime() - startNanos;
     }
     return areAllFinished;
   }

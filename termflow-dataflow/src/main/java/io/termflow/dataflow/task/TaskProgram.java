@@ -1,5 +1,6 @@
 package io.termflow.dataflow.task;
 
+import java.util.List;
 import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.failure.FailureReport;
 import io.termflow.dataflow.paging.PageSpace;
@@ -119,6 +120,9 @@ public interface TaskProgram {
 
   /** Returns this task's share of the failing rows of the last completed epoch. */
   FailureReport getFailureReport();
+
+/** Returns the statistics of the nodes of the plan, in pre-order. */
+List<NodeStatistics> collectStatistics();
 
   /** Returns the size of state and result, in memory or spilled. */
   long getStateBytes();

@@ -1,5 +1,6 @@
 package io.termflow.protocol.message;
 
+import io.termflow.dataflow.task.NodeStatistics;
 import io.termflow.dataflow.failure.RowDescriber;
 import io.termflow.protocol.runtime.Disk;
 import java.util.List;
@@ -43,7 +44,13 @@ public sealed interface StatusMessage extends Message {
   /** To a worker. */
   record GetTaskActivity(TaskMessage.TaskId task) implements StatusMessage, Request<TaskActivity> {}
 
-  enum TaskPhase {
+  /** To a worker. */
+record ProfileTask(TaskMessage.TaskId task) implements StatusMessage, Request<TaskProfile> {}
+
+/** {@code nodes} is in the plan's pre-order, and empty if the worker does not run the task. */
+record TaskProfile(long monotonicMillis, long stateBytes, List<NodeStatistics> nodes) implements StatusMessage {}
+
+enum TaskPhase {
     ABSENT,
     STOPPED,
     RESTORING,

@@ -121,9 +121,7 @@ public final class Binder {
                   .map(ExpressionBinder.createForConstants(context, "CALL arguments")::bindTyped)
                   .toList());
       case StatementNode.Explain explain -> bindExplain(explain);
-      case StatementNode.ExplainView explain -> {
-        checkExplainOptions(explain.options());
-        yield new BoundStatement.ExplainView(new DefinitionBinder(context).getView(explain.name()));
+      case StatementNode.ExplainView explain -> { boolean isAnalyzed = parseExplainOptions(explain.options()); yield new BoundStatement.ExplainView(new DefinitionBinder(context).getView(explain.name()), isAnalyzed);
       }
       case UtilityStatement utility -> new BoundStatement.Utility(utility);
       case StatementNode.Unsupported(String message) ->
@@ -152,7 +150,7 @@ public final class Binder {
   }
 
   private BoundStatement bindExplain(StatementNode.Explain explain) {
-    checkExplainOptions(explain.options());
+    if (parseExplainOptions(explain.options())) { throw TermflowException.createUnsupported("EXPLAIN ANALYZE of anything but a running MATERIALIZED VIEW"); }
     return switch (explain.statement()) {
       case StatementNode.Query query -> new BoundStatement.Explain(bindQuery(query.query()), false);
       case StatementNode.CreateView create ->
@@ -164,18 +162,17 @@ public final class Binder {
     };
   }
 
-  private static void checkExplainOptions(List<StatementNode.Option> given) {
+  /** Returns whether ANALYZE is set. */
+private static boolean parseExplainOptions(List<StatementNode.Option> given) {
     Options options = new Options(given, SqlState.SYNTAX_ERROR);
     String format = options.takeText("format");
-    if (options.takeBoolean("analyze")) {
-      throw TermflowException.createUnsupported("EXPLAIN ANALYZE");
-    }
+    boolean isAnalyzed = options.takeBoolean("analyze");
     if (format != null && !format.equals("text")) {
       throw TermflowException.createUnsupported("EXPLAIN format " + format);
     }
     for (String ignored : List.of("verbose", "costs", "settings", "buffers", "timing", "summary")) {
       options.takeBoolean(ignored);
     }
-    options.checkAllTaken();
+    options.checkAllTaken(); return isAnalyzed;
   }
 }

@@ -157,7 +157,7 @@ public sealed interface BoundStatement {
   record Explain(Query query, boolean isView) implements BoundStatement {}
 
   /** EXPLAIN MATERIALIZED VIEW v. */
-  record ExplainView(Relation.View view) implements BoundStatement {}
+  record ExplainView(Relation.View view, boolean isAnalyzed) implements BoundStatement {}
 
   record Utility(UtilityStatement statement) implements BoundStatement {}
 }

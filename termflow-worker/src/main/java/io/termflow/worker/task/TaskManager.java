@@ -1,5 +1,6 @@
 package io.termflow.worker.task;
 
+import io.termflow.protocol.message.StatusMessage;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.SqlState;
@@ -106,7 +107,10 @@ public final class TaskManager {
     return task == null ? new TaskActivity(TaskPhase.ABSENT, null) : task.describeActivity();
   }
 
-  public void resendReports() {
+  public StatusMessage.TaskProfile profileTask(TaskId id) { Task task = findTask(id);
+return task == null || task.isStopped() ? new StatusMessage.TaskProfile(0, 0, List.of()) : new StatusMessage.TaskProfile(services.loop().getMonotonicMillis(), task.getState().getProgram().getStateBytes(), task.getState().getProgram().collectStatistics()); }
+
+public void resendReports() {
     tasks.values().forEach(entry -> entry.task().resendReports());
     removedTaskFailures.values().forEach(services.coordinatorOutput());
   }
