@@ -313,13 +313,21 @@ final class DependentViewTest {
     return QueryLines.queryLines(client, sql, ",");
   }
 
-@Test
-void explainAnalyzeReportsTheStateOfEachOperator() throws Exception {
- client.execute("CREATE TABLE visits (page integer)");
- client.execute("INSERT INTO visits SELECT n % 70 FROM generate_series(1, 500) n");
- client.execute("CREATE MATERIALIZED VIEW page_counts WITH (parallelism = 2) AS SELECT page, count(*) FROM visits GROUP BY page");
- List<String> lines = queryLines("EXPLAIN ANALYZE MATERIALIZED VIEW page_counts");
- assertTrue(lines.stream().anyMatch(line -> line.matches(" *Aggregate .*unbounded state.* state=70 rows, .* growth=0 rows/s.*")), lines::toString);
- assertTrue(lines.stream().anyMatch(line -> line.startsWith("Total of 2 tasks")), lines::toString);
-}
+  @Test
+  void explainAnalyzeReportsTheStateOfEachOperator() throws Exception {
+    client.execute("CREATE TABLE visits (page integer)");
+    client.execute("INSERT INTO visits SELECT n % 70 FROM generate_series(1, 500) n");
+    client.execute(
+        "CREATE MATERIALIZED VIEW page_counts WITH (parallelism = 2) AS SELECT page, count(*) FROM visits GROUP BY page");
+    List<String> lines = queryLines("EXPLAIN ANALYZE MATERIALIZED VIEW page_counts");
+    assertTrue(
+        lines.stream()
+            .anyMatch(
+                line ->
+                    line.matches(
+                        " *Aggregate .*unbounded state.* state=70 rows, .* growth=0 rows/s.*")),
+        lines::toString);
+    assertTrue(
+        lines.stream().anyMatch(line -> line.startsWith("Total of 2 tasks")), lines::toString);
+  }
 }

@@ -1,6 +1,5 @@
 package io.termflow.worker;
 
-import io.termflow.protocol.message.StatusMessage;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.dataflow.task.TaskProgram;
@@ -26,6 +25,7 @@ import io.termflow.protocol.message.ReadMessage.ReadNextPage;
 import io.termflow.protocol.message.ReadMessage.ReadResult;
 import io.termflow.protocol.message.ReadMessage.ReadResultOrWhole;
 import io.termflow.protocol.message.Request;
+import io.termflow.protocol.message.StatusMessage;
 import io.termflow.protocol.message.StatusMessage.GetDiskUsage;
 import io.termflow.protocol.message.StatusMessage.GetTaskActivity;
 import io.termflow.protocol.message.TaskMessage;
@@ -207,8 +207,9 @@ public final class WorkerNode {
         case ReadNextPage(long cursorId) -> results.readNextPage(connection, cursorId);
         case GetTaskActivity query ->
             CompletableFuture.completedFuture(tasks.describeActivity(query.task()));
-        case StatusMessage.ProfileTask query -> CompletableFuture.completedFuture(tasks.profileTask(query.task()));
-case GetDiskUsage _ -> store.measureDisk();
+        case StatusMessage.ProfileTask query ->
+            CompletableFuture.completedFuture(tasks.profileTask(query.task()));
+        case GetDiskUsage _ -> store.measureDisk();
         case GetRefusals _ -> CompletableFuture.completedFuture(gate.getRefusals());
         default -> Connection.Handler.super.handleRequest(connection, request);
       };

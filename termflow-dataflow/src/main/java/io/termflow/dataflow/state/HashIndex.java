@@ -378,5 +378,7 @@ final class HashIndex {
     slots[slot & (slots.length - 1)] = entry;
   }
 
-long getPageBytes() { return pages.getByteCount(); }
+  long getPageBytes() {
+    return pages.getByteCount();
+  }
 }

@@ -506,5 +506,7 @@ public sealed class RowStore permits StateTable {
     return (long) row * stride + column;
   }
 
-final long getPageBytes() { return storage.getByteCount(); }
+  final long getPageBytes() {
+    return storage.getByteCount();
+  }
 }

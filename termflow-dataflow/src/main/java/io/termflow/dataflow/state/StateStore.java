@@ -1,7 +1,5 @@
 package io.termflow.dataflow.state;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.termflow.core.Checks;
 import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.paging.PageSpace;
@@ -54,10 +52,16 @@ public final class StateStore {
     if (createdTableCount == chain.tables.size()) {
       chain.tables.add(new TableCheckpoint(createTransientTable(spec)));
     }
-    StateTable table = chain.tables.get(createdTableCount++).table; recentTables.add(table); return table; }
+    StateTable table = chain.tables.get(createdTableCount++).table;
+    recentTables.add(table);
+    return table;
+  }
 
-/** Returns the checkpointed tables that operators have obtained since the last call. */
-public List<StateTable> takeCreatedTables() { List<StateTable> tables = List.copyOf(recentTables); recentTables.clear(); return tables;
+  /** Returns the checkpointed tables that operators have obtained since the last call. */
+  public List<StateTable> takeCreatedTables() {
+    List<StateTable> tables = List.copyOf(recentTables);
+    recentTables.clear();
+    return tables;
   }
 
   /** Creates a table that is not checkpointed, and therefore empty after a restore. */

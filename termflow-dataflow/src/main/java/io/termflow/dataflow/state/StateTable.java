@@ -636,6 +636,13 @@ public final class StateTable extends RowStore {
     }
   }
 
-/** Returns the size of the rows and their hash indexes, without text values and earlier images. */
-public long getTableBytes() { return getPageBytes() + getUnpagedBytes() + (keyIndex == null ? 0 : keyIndex.hashIndex.getPageBytes()) + (chainIndex == null ? 0 : chainIndex.heads.hashIndex.getPageBytes()); }
+  /**
+   * Returns the size of the rows and their hash indexes, without text values and earlier images.
+   */
+  public long getTableBytes() {
+    return getPageBytes()
+        + getUnpagedBytes()
+        + (keyIndex == null ? 0 : keyIndex.hashIndex.getPageBytes())
+        + (chainIndex == null ? 0 : chainIndex.heads.hashIndex.getPageBytes());
+  }
 }

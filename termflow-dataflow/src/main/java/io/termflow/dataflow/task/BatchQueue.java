@@ -12,7 +12,8 @@ final class BatchQueue {
   /** Whether the producer has added the last batch of the epoch. */
   boolean isFinished;
 
-  long takenRowCount; private int nextRow;
+  long takenRowCount;
+  private int nextRow;
   private int maxRowCount = Batch.TARGET_ROW_COUNT;
 
   /** Requires a batch. */
@@ -27,11 +28,13 @@ final class BatchQueue {
       nextRow = 0;
       maxRowCount = Batch.TARGET_ROW_COUNT;
     }
-    takenRowCount += slice.rowCount(); return slice;
+    takenRowCount += slice.rowCount();
+    return slice;
   }
 
   /** Puts back the {@code batch} that was last taken, to be taken again in smaller slices. */
-  void requeueInSlices(Batch batch) { takenRowCount -= batch.rowCount();
+  void requeueInSlices(Batch batch) {
+    takenRowCount -= batch.rowCount();
     if (nextRow == 0) {
       batches.addFirst(batch);
     } else {

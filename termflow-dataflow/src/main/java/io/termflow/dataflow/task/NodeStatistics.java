@@ -5,4 +5,5 @@ package io.termflow.dataflow.task;
  *
  * @param stateBytes without the text values, which all nodes share
  */
-public record NodeStatistics(long outputRowCount, long busyNanos, long stateRowCount, long stateBytes) {}
+public record NodeStatistics(
+    long outputRowCount, long busyNanos, long stateRowCount, long stateBytes) {}

@@ -11,7 +11,8 @@ final class OperatorDriver {
   final BatchQueue output;
   private final List<BatchQueue> inputs;
   private boolean areInputsFinished;
-  private int nextInputIndex; long busyNanos;
+  private int nextInputIndex;
+  long busyNanos;
 
   OperatorDriver(Operator operator, List<BatchQueue> inputs, BatchQueue output) {
     this.operator = operator;
@@ -30,7 +31,9 @@ final class OperatorDriver {
       return false;
     }
     if (operator.hasPendingWork()) {
-      long startNanos = System.nanoTime(); operator.runStep(); busyNanos += System.nanoTime() - startNanos;
+      long startNanos = System.nanoTime();
+      operator.runStep();
+      busyNanos += System.nanoTime() - startNanos;
     } else if (!areInputsFinished && !feedInput()) {
       return false;
     }
@@ -46,14 +49,18 @@ final class OperatorDriver {
       nextInputIndex = (inputIndex + 1) % inputs.size();
       BatchQueue input = inputs.get(inputIndex);
       if (!input.batches.isEmpty()) {
-        long startNanos = System.nanoTime(); feedBatch(inputIndex, input); busyNanos += System.nanoTime() - startNanos;
+        long startNanos = System.nanoTime();
+        feedBatch(inputIndex, input);
+        busyNanos += System.nanoTime() - startNanos;
         return true;
       }
       areAllFinished &= input.isFinished;
     }
     if (areAllFinished) {
       areInputsFinished = true;
-      long startNanos = System.nanoTime(); operator.finishInputs(); busyNanos += System.nanoTime() - startNanos;
+      long startNanos = System.nanoTime();
+      operator.finishInputs();
+      busyNanos += System.nanoTime() - startNanos;
     }
     return areAllFinished;
   }

@@ -31,7 +31,8 @@ final class OperatorProgram implements TaskProgram {
     REPLACED
   }
 
-  private final StateStore state; private final PlanProfile profile;
+  private final StateStore state;
+  private final PlanProfile profile;
   private final FailureTable failures;
   private final List<BatchQueue> inputs;
   private final int sourceCount;
@@ -44,7 +45,8 @@ final class OperatorProgram implements TaskProgram {
   private long currentEpoch;
 
   OperatorProgram(
-      StateStore state, PlanProfile profile,
+      StateStore state,
+      PlanProfile profile,
       FailureTable failures,
       List<BatchQueue> inputs,
       int sourceCount,
@@ -52,7 +54,8 @@ final class OperatorProgram implements TaskProgram {
       VersionedResultStore result,
       Function<ExchangeOutput, TaskProgram> successorFactory) {
     this.successorFactory = successorFactory;
-    this.state = state; this.profile = profile;
+    this.state = state;
+    this.profile = profile;
     this.failures = failures;
     this.inputs = inputs;
     this.sourceCount = sourceCount;
@@ -229,9 +232,12 @@ final class OperatorProgram implements TaskProgram {
     return failures.getReport();
   }
 
-  @Override public List<NodeStatistics> collectStatistics() { return profile.collectStatistics(); }
+  @Override
+  public List<NodeStatistics> collectStatistics() {
+    return profile.collectStatistics();
+  }
 
-@Override
+  @Override
   public long getStateBytes() {
     return state.getStateBytes();
   }

@@ -1,25 +1,35 @@
 package io.termflow.dataflow.task;
 
-import java.util.ArrayList;
 import io.termflow.dataflow.failure.FailureSites;
-import java.util.List;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.state.StateStore;
 import io.termflow.dataflow.state.StateTable;
+import java.util.ArrayList;
+import java.util.List;
+
 /** Attributes the operators and tables of a task to the nodes of its plan. */
 final class PlanProfile {
-  private record Part(PlanNode node, BatchQueue output, List<OperatorDriver> drivers, List<StateTable> tables) {}
+  private record Part(
+      PlanNode node, BatchQueue output, List<OperatorDriver> drivers, List<StateTable> tables) {}
 
   private final PlanNode root;
   private final StateStore state;
   private final List<Part> parts = new ArrayList<>();
   private int assignedDriverCount;
 
-  PlanProfile(PlanNode root, StateStore state) { this.root = root; this.state = state; }
+  PlanProfile(PlanNode root, StateStore state) {
+    this.root = root;
+    this.state = state;
+  }
 
   /** Assigns to {@code node} the {@code drivers} and tables that were added since the last call. */
   void assignOperators(PlanNode node, BatchQueue output, List<OperatorDriver> drivers) {
-    parts.add(new Part(node, output, List.copyOf(drivers.subList(assignedDriverCount, drivers.size())), state.takeCreatedTables()));
+    parts.add(
+        new Part(
+            node,
+            output,
+            List.copyOf(drivers.subList(assignedDriverCount, drivers.size())),
+            state.takeCreatedTables()));
     assignedDriverCount = drivers.size();
   }
 
@@ -35,7 +45,10 @@ final class PlanProfile {
     List<StateTable> tables = own.stream().flatMap(part -> part.tables.stream()).toList();
     return new NodeStatistics(
         own.stream().mapToLong(part -> part.output.takenRowCount).sum(),
-        own.stream().flatMap(part -> part.drivers.stream()).mapToLong(driver -> driver.busyNanos).sum(),
+        own.stream()
+            .flatMap(part -> part.drivers.stream())
+            .mapToLong(driver -> driver.busyNanos)
+            .sum(),
         tables.stream().mapToLong(StateTable::getRowCount).sum(),
         tables.stream().mapToLong(StateTable::getTableBytes).sum());
   }

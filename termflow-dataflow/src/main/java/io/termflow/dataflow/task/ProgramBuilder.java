@@ -47,7 +47,8 @@ final class ProgramBuilder {
   private final int taskCount;
   private final TaskProgram.ExchangeOutput exchangeOutput;
   private final StateStore state;
-  private final FailureSites failures; private final PlanProfile profile;
+  private final FailureSites failures;
+  private final PlanProfile profile;
   private final List<BatchQueue> inputs = new ArrayList<>();
   private final List<OperatorDriver> drivers = new ArrayList<>();
 
@@ -70,7 +71,8 @@ final class ProgramBuilder {
     this.taskIndex = taskIndex;
     this.taskCount = taskCount;
     this.exchangeOutput = exchangeOutput;
-    this.state = state; profile = new PlanProfile(plan.root(), state);
+    this.state = state;
+    profile = new PlanProfile(plan.root(), state);
     failures = new FailureSites(plan.root(), plan.timeZone(), new FailureTable(state));
     plan.sources().forEach(_ -> inputs.add(new BatchQueue()));
   }
@@ -80,10 +82,12 @@ final class ProgramBuilder {
   }
 
   private OperatorProgram createProgram(VersionedResultStore result) {
-    profile.assignOperators(plan.root(), new BatchQueue(), drivers); failures.getTable().createTables();
+    profile.assignOperators(plan.root(), new BatchQueue(), drivers);
+    failures.getTable().createTables();
     drivers.add(new OperatorDriver(failures.getTable(), List.of(), new BatchQueue()));
     return new OperatorProgram(
-        state, profile,
+        state,
+        profile,
         failures.getTable(),
         inputs,
         plan.sources().size(),
@@ -134,9 +138,13 @@ final class ProgramBuilder {
     return writer.getResultTable();
   }
 
-  private BatchQueue buildNode(PlanNode node, @Nullable List<Expression> resultColumns) { BatchQueue output = buildOperators(node, resultColumns); profile.assignOperators(node, output, drivers); return output; }
+  private BatchQueue buildNode(PlanNode node, @Nullable List<Expression> resultColumns) {
+    BatchQueue output = buildOperators(node, resultColumns);
+    profile.assignOperators(node, output, drivers);
+    return output;
+  }
 
-private BatchQueue buildOperators(PlanNode node, @Nullable List<Expression> resultColumns) {
+  private BatchQueue buildOperators(PlanNode node, @Nullable List<Expression> resultColumns) {
     if (node instanceof PlanNode.Scan scan) {
       return inputs.get(scan.sourceIndex());
     }

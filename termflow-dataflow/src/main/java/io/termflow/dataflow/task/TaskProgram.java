@@ -1,6 +1,5 @@
 package io.termflow.dataflow.task;
 
-import java.util.List;
 import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.failure.FailureReport;
 import io.termflow.dataflow.paging.PageSpace;
@@ -8,6 +7,7 @@ import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.result.ResultStore;
 import io.termflow.dataflow.state.ChunkTranslator;
 import io.termflow.dataflow.state.StateDelta;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -121,8 +121,8 @@ public interface TaskProgram {
   /** Returns this task's share of the failing rows of the last completed epoch. */
   FailureReport getFailureReport();
 
-/** Returns the statistics of the nodes of the plan, in pre-order. */
-List<NodeStatistics> collectStatistics();
+  /** Returns the statistics of the nodes of the plan, in pre-order. */
+  List<NodeStatistics> collectStatistics();
 
   /** Returns the size of state and result, in memory or spilled. */
   long getStateBytes();

@@ -234,9 +234,13 @@ final class CatalogExecutor {
     return createExplainResult(Planner.explainPlan(plan.plan(), this::getRelation).stream());
   }
 
-  Result analyzeView(Relation.View view) { return createExplainResult(new ViewAnalysis(execution, view).annotateLines(Planner.explainPlan(view.plan(), this::getRelation))); }
+  Result analyzeView(Relation.View view) {
+    return createExplainResult(
+        new ViewAnalysis(execution, view)
+            .annotateLines(Planner.explainPlan(view.plan(), this::getRelation)));
+  }
 
-Result explainView(DataflowPlan plan) {
+  Result explainView(DataflowPlan plan) {
     return createExplainResult(
         Stream.concat(
             Planner.explainPlan(plan, this::getRelation).stream(),

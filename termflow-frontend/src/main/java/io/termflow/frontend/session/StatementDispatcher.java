@@ -73,7 +73,9 @@ final class StatementDispatcher {
       case BoundStatement.CallProcedure call -> new CatalogExecutor(execution).callProcedure(call);
       case BoundStatement.Explain explain -> new CatalogExecutor(execution).explainQuery(explain);
       case BoundStatement.ExplainView explain ->
-          explain.isAnalyzed() ? new CatalogExecutor(execution).analyzeView(explain.view()) : new CatalogExecutor(execution).explainView(explain.view().plan());
+          explain.isAnalyzed()
+              ? new CatalogExecutor(execution).analyzeView(explain.view())
+              : new CatalogExecutor(execution).explainView(explain.view().plan());
       case BoundStatement.Utility utility ->
           new UtilityExecutor(execution.session).executeStatement(utility.statement());
       case BoundStatement.Skipped skipped -> {

@@ -1,7 +1,7 @@
 package io.termflow.protocol.message;
 
-import io.termflow.dataflow.task.NodeStatistics;
 import io.termflow.dataflow.failure.RowDescriber;
+import io.termflow.dataflow.task.NodeStatistics;
 import io.termflow.protocol.runtime.Disk;
 import java.util.List;
 import java.util.Map;
@@ -45,12 +45,13 @@ public sealed interface StatusMessage extends Message {
   record GetTaskActivity(TaskMessage.TaskId task) implements StatusMessage, Request<TaskActivity> {}
 
   /** To a worker. */
-record ProfileTask(TaskMessage.TaskId task) implements StatusMessage, Request<TaskProfile> {}
+  record ProfileTask(TaskMessage.TaskId task) implements StatusMessage, Request<TaskProfile> {}
 
-/** {@code nodes} is in the plan's pre-order, and empty if the worker does not run the task. */
-record TaskProfile(long monotonicMillis, long stateBytes, List<NodeStatistics> nodes) implements StatusMessage {}
+  /** {@code nodes} is in the plan's pre-order, and empty if the worker does not run the task. */
+  record TaskProfile(long monotonicMillis, long stateBytes, List<NodeStatistics> nodes)
+      implements StatusMessage {}
 
-enum TaskPhase {
+  enum TaskPhase {
     ABSENT,
     STOPPED,
     RESTORING,

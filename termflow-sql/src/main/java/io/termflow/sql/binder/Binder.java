@@ -121,7 +121,10 @@ public final class Binder {
                   .map(ExpressionBinder.createForConstants(context, "CALL arguments")::bindTyped)
                   .toList());
       case StatementNode.Explain explain -> bindExplain(explain);
-      case StatementNode.ExplainView explain -> { boolean isAnalyzed = parseExplainOptions(explain.options()); yield new BoundStatement.ExplainView(new DefinitionBinder(context).getView(explain.name()), isAnalyzed);
+      case StatementNode.ExplainView explain -> {
+        boolean isAnalyzed = parseExplainOptions(explain.options());
+        yield new BoundStatement.ExplainView(
+            new DefinitionBinder(context).getView(explain.name()), isAnalyzed);
       }
       case UtilityStatement utility -> new BoundStatement.Utility(utility);
       case StatementNode.Unsupported(String message) ->
@@ -150,7 +153,10 @@ public final class Binder {
   }
 
   private BoundStatement bindExplain(StatementNode.Explain explain) {
-    if (parseExplainOptions(explain.options())) { throw TermflowException.createUnsupported("EXPLAIN ANALYZE of anything but a running MATERIALIZED VIEW"); }
+    if (parseExplainOptions(explain.options())) {
+      throw TermflowException.createUnsupported(
+          "EXPLAIN ANALYZE of anything but a running MATERIALIZED VIEW");
+    }
     return switch (explain.statement()) {
       case StatementNode.Query query -> new BoundStatement.Explain(bindQuery(query.query()), false);
       case StatementNode.CreateView create ->
@@ -163,7 +169,7 @@ public final class Binder {
   }
 
   /** Returns whether ANALYZE is set. */
-private static boolean parseExplainOptions(List<StatementNode.Option> given) {
+  private static boolean parseExplainOptions(List<StatementNode.Option> given) {
     Options options = new Options(given, SqlState.SYNTAX_ERROR);
     String format = options.takeText("format");
     boolean isAnalyzed = options.takeBoolean("analyze");
@@ -173,6 +179,7 @@ private static boolean parseExplainOptions(List<StatementNode.Option> given) {
     for (String ignored : List.of("verbose", "costs", "settings", "buffers", "timing", "summary")) {
       options.takeBoolean(ignored);
     }
-    options.checkAllTaken(); return isAnalyzed;
+    options.checkAllTaken();
+    return isAnalyzed;
   }
 }

@@ -3,6 +3,7 @@ package io.termflow.sql.optimizer;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Column;
+import io.termflow.dataflow.plan.Inequality;
 import io.termflow.dataflow.plan.JoinKind;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.sql.logical.LogicalPlan.Join;
@@ -18,12 +19,17 @@ final class PackedJoins {
   /**
    * Returns {@code flow}, which plans {@code logical}, or its replacement. {@code groupKeyIds} are
    * the columns that an aggregate above groups by, whose values are therefore expected to repeat.
+   * With {@code isBelowTopOne}, an inequality join is left to {@link NearestJoins}.
    */
-  static Dataflow packEvents(Dataflow flow, Join logical, BitSet groupKeyIds) {
+  static Dataflow packEvents(
+      Dataflow flow, Join logical, BitSet groupKeyIds, boolean isBelowTopOne) {
     boolean isStreamLeft = Streams.readsOnlyKeyedTables(logical.right());
     if (!(flow.node() instanceof PlanNode.Join join)
         || join.kind() != JoinKind.INNER
         || join.areNullsEqual().contains(true)
+        || (isBelowTopOne
+            && IntStream.range(0, join.getOutputTypes().size())
+                .anyMatch(column -> Inequality.matchJoin(join, column) != null))
         || !(isStreamLeft || Streams.readsOnlyKeyedTables(logical.left()))) {
       return flow;
     }

@@ -39,6 +39,7 @@ final class PhysicalPlanner {
   private final PlannerContext context;
   private final boolean isOneOff;
   private final ScanPlanner scans;
+  private boolean isBelowTopOne;
 
   /** The columns that a join above uses as keys; an aggregate distributes its rows by them. */
   private final BitSet joinKeyIds = new BitSet();
@@ -140,13 +141,12 @@ final class PhysicalPlanner {
           case Filter filter -> planFilter(filter, usedIds);
           case Project project -> planProject(project, usedIds);
           case Union union -> planUnion(union, usedIds);
-          case Join join -> PackedJoins.packEvents(planJoin(join, usedIds), join, groupKeyIds);
+          case Join join ->
+              PackedJoins.packEvents(planJoin(join, usedIds), join, groupKeyIds, isBelowTopOne);
           case Aggregate aggregate -> planAggregate(aggregate, usedIds);
           case TopN topN ->
               TopNPlanner.planTopN(
-                  TopNPruning.pruneGroups(planInput(topN.input(), topN, usedIds), topN),
-                  topN,
-                  usedIds);
+                  TopNPruning.pruneGroups(planTopNInput(topN, usedIds), topN), topN, usedIds);
           case Window window -> planWindow(window, usedIds);
           case TableFunction function -> planTableFunction(function, usedIds);
           case Apply _, Sort _, DistinctOn _, SetOperation _ ->
@@ -160,6 +160,14 @@ final class PhysicalPlanner {
 
   private Dataflow planInput(LogicalPlan input, LogicalPlan parent, BitSet usedIds) {
     return planNode(input, Columns.addIds(usedIds, Plans.getExpressions(parent)));
+  }
+
+  private Dataflow planTopNInput(TopN topN, BitSet usedIds) {
+    boolean wasBelowTopOne = isBelowTopOne;
+    isBelowTopOne = topN.offset() == 0 && topN.limit() == 1;
+    Dataflow input = planInput(topN.input(), topN, usedIds);
+    isBelowTopOne = wasBelowTopOne;
+    return input;
   }
 
   private Dataflow planJoin(Join join, BitSet usedIds) {

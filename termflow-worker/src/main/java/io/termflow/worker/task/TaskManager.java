@@ -1,6 +1,5 @@
 package io.termflow.worker.task;
 
-import io.termflow.protocol.message.StatusMessage;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.SqlState;
@@ -8,6 +7,7 @@ import io.termflow.core.TermflowException;
 import io.termflow.dataflow.result.ResultStore;
 import io.termflow.dataflow.task.TaskProgram;
 import io.termflow.protocol.message.ReadMessage.ReadResult;
+import io.termflow.protocol.message.StatusMessage;
 import io.termflow.protocol.message.StatusMessage.TaskActivity;
 import io.termflow.protocol.message.StatusMessage.TaskPhase;
 import io.termflow.protocol.message.TaskMessage;
@@ -107,10 +107,17 @@ public final class TaskManager {
     return task == null ? new TaskActivity(TaskPhase.ABSENT, null) : task.describeActivity();
   }
 
-  public StatusMessage.TaskProfile profileTask(TaskId id) { Task task = findTask(id);
-return task == null || task.isStopped() ? new StatusMessage.TaskProfile(0, 0, List.of()) : new StatusMessage.TaskProfile(services.loop().getMonotonicMillis(), task.getState().getProgram().getStateBytes(), task.getState().getProgram().collectStatistics()); }
+  public StatusMessage.TaskProfile profileTask(TaskId id) {
+    Task task = findTask(id);
+    return task == null || task.isStopped()
+        ? new StatusMessage.TaskProfile(0, 0, List.of())
+        : new StatusMessage.TaskProfile(
+            services.loop().getMonotonicMillis(),
+            task.getState().getProgram().getStateBytes(),
+            task.getState().getProgram().collectStatistics());
+  }
 
-public void resendReports() {
+  public void resendReports() {
     tasks.values().forEach(entry -> entry.task().resendReports());
     removedTaskFailures.values().forEach(services.coordinatorOutput());
   }
