@@ -68,7 +68,7 @@ final class ExtremePanes extends PaneLists {
           getRank(current) > rank
               ? cursorIndex + 1
               : findFirstDominated(cursorChunk, cursorIndex, rank);
-      isFirst = startIndex == chunks.getStart(cursorChunk) && truncateEarlierChunks(group, rank);
+      isFirst = startIndex == chunks.getStart(cursorChunk) && truncateEarlierChunks(rank);
     }
     replacement[0] = second;
     replacement[1] = PaneChunks.encodeSigned(value);
@@ -80,16 +80,16 @@ final class ExtremePanes extends PaneLists {
   }
 
   /** Removes the dominated panes before the cursor's chunk; returns true if those were all. */
-  private boolean truncateEarlierChunks(int group, long rank) {
-    for (int chunk = getPreviousChunk(cursorChunk);
+  private boolean truncateEarlierChunks(long rank) {
+    for (int chunk = links.getPreviousChunk(cursorChunk);
         chunk >= 0;
-        chunk = getPreviousChunk(cursorChunk)) {
+        chunk = links.getPreviousChunk(cursorChunk)) {
       int end = findFirstDominated(chunk, chunks.getEnd(chunk), rank);
       if (end > chunks.getStart(chunk)) {
         chunks.retainPanes(chunk, chunks.getStart(chunk), end, chunks.getFirstSecond(chunk));
         return false;
       }
-      deleteChunk(group, chunk);
+      deleteChunk(chunk);
     }
     return true;
   }

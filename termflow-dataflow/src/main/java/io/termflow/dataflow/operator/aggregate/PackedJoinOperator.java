@@ -76,11 +76,6 @@ public final class PackedJoinOperator implements Operator {
   }
 
   @Override
-  public boolean finishRestore(long epoch, long restoredTimeMicros) {
-    return panes.finishRestore(rows, scratchRows);
-  }
-
-  @Override
   public void beginEpoch(long epoch, long epochTimeMicros) {
     timeMicros = epochTimeMicros;
     table.beginEpoch(timeMicros);
@@ -163,7 +158,7 @@ public final class PackedJoinOperator implements Operator {
   private void joinStoredRows() {
     IntList probes = new IntList();
     while (pairIndex < pairCount && probes.size() <= rows.length - PaneChunks.MAX_PANE_COUNT) {
-      joinedChunk = panes.getNextChunk(walker.pairRows[pairIndex], joinedChunk);
+      joinedChunk = panes.links.getNextChunk(walker.pairRows[pairIndex], joinedChunk);
       if (joinedChunk < 0) {
         pairIndex++;
         continue;

@@ -11,11 +11,12 @@ import java.util.List;
 
 /**
  * A list of panes for each group, in the order of their expiry. A list is a chain of {@link
- * PaneChunks}, which is searched from its end. The links are derived, and rebuilt by a restore.
+ * PaneChunks}, which is searched from its end.
  */
 abstract class PaneLists {
   final StateTable groups;
   final PaneChunks chunks;
+  final ChunkLinks links;
 
   /** The second and the fields of the pane at the cursor. */
   final long[] current;
@@ -33,32 +34,27 @@ abstract class PaneLists {
   private final StateTable table;
   private final int keyCount;
 
-  /** The derived word of a group with its first and last chunk. */
-  private final int endsWord;
-
-  /** The derived word of a chunk with its previous and next chunk; its group follows. */
-  private final int linksWord;
-
   private final long[][] panes;
   private final int[] insertedRow = new int[1];
-  private int nextRestoredRow;
 
   PaneLists(
       StateStore state, AggregateLayout layout, StateTable groups, int endsWord, int fieldCount) {
     this.groups = groups;
-    this.endsWord = endsWord;
     keyCount = layout.keyCount;
     List<DataType> types = new ArrayList<>(layout.types.subList(0, keyCount));
     types.addAll(Collections.nCopies(PaneChunks.countWords(fieldCount), TableSpec.WORD));
-    linksWord = types.size();
     table =
         state.createTable(
             new TableSpec(types)
                 .setImmutableCount(keyCount)
                 .setExpiryColumn(keyCount)
                 .setPartitionColumns(layout.partitionColumns)
-                .setDerivedWordCount(2));
+                .setDerivedWordCount(ChunkLinks.WORD_COUNT));
     chunks = new PaneChunks(table, keyCount, fieldCount);
+    links =
+        table.obtainDerivedIndex(
+            ChunkLinks.class,
+            () -> new ChunkLinks(groups, endsWord, table, chunks, keyCount, isOrdered()));
     current = new long[fieldCount + 1];
     replacement = new long[fieldCount + 1];
     panes = new long[PaneChunks.MAX_PANE_COUNT + 1][fieldCount + 1];
@@ -75,24 +71,6 @@ abstract class PaneLists {
     return true;
   }
 
-  /** Links some restored chunks; returns true when all are linked. The arrays are scratch space. */
-  final boolean finishRestore(int[] rows, int[] groupRows) {
-    int count = table.scanRows(nextRestoredRow, rows);
-    if (count > 0) {
-      nextRestoredRow = rows[count - 1] + 1;
-      groups.findRows(table.gatherRows(keyCount, rows, count, null), groupRows);
-      for (int index = 0; index < count; index++) {
-        linkChunk(
-            groupRows[index],
-            findChunk(
-                groupRows[index],
-                isOrdered() ? chunks.getFirstSecond(rows[index]) : StateTable.NEVER),
-            rows[index]);
-      }
-    }
-    return count == 0;
-  }
-
   final boolean hasExpiredPanes(long second) {
     return table.hasExpiredRows(second);
   }
@@ -101,7 +79,7 @@ abstract class PaneLists {
   final void expirePanes(long second, int[] rows, int[] groupRows) {
     int count = table.pollExpiredRows(second, rows);
     for (int index = 0; index < count; index++) {
-      groupRows[index] = (int) table.getWord(rows[index], linksWord + 1);
+      groupRows[index] = links.getGroup(rows[index]);
     }
     groups.markUpdated(groupRows, count);
     for (int index = 0; index < count; index++) {
@@ -111,7 +89,7 @@ abstract class PaneLists {
         int end = chunks.getEnd(chunk);
         chunks.readPane(chunk, start, current);
         if (start + 1 == end) {
-          deleteChunk(groupRows[index], chunk);
+          deleteChunk(chunk);
         } else {
           chunks.readPane(chunk, start + 1, replacement);
           chunks.retainPanes(chunk, start + 1, end, replacement[0]);
@@ -128,7 +106,7 @@ abstract class PaneLists {
   final void prefetchChunks(int[] groupRows, int count, int[] rows) {
     int chunkCount = 0;
     for (int index = 0; index < count; index++) {
-      rows[chunkCount] = getLink(groups, groupRows[index], endsWord, true);
+      rows[chunkCount] = links.getLastChunk(groupRows[index]);
       chunkCount += rows[chunkCount] < 0 ? 0 : 1;
     }
     table.prefetchRows(rows, chunkCount);
@@ -138,7 +116,7 @@ abstract class PaneLists {
    * Moves the cursor to the last pane of {@code group} that expires at {@code second} or before.
    */
   final boolean seekPane(int group, long second) {
-    cursorChunk = findChunk(group, second);
+    cursorChunk = links.findChunk(group, second);
     if (cursorChunk < 0) {
       return false;
     }
@@ -155,7 +133,7 @@ abstract class PaneLists {
       chunks.readPane(cursorChunk, cursorIndex + 1, pane);
       return true;
     }
-    int next = getNextChunk(group, cursorChunk);
+    int next = links.getNextChunk(group, cursorChunk);
     if (next >= 0) {
       chunks.readPane(next, chunks.getStart(next), pane);
     }
@@ -187,9 +165,9 @@ abstract class PaneLists {
    * the panes that arrive in order, and its first chunk the late ones.
    */
   final void appendPane(int group) {
-    int last = getLink(groups, group, endsWord, true);
+    int last = links.getLastChunk(group);
     boolean isLate = last >= 0 && !followsPanes(last);
-    int chunk = isLate ? getNextChunk(group, -1) : last;
+    int chunk = isLate ? links.getNextChunk(group, -1) : last;
     if (chunk >= 0 && (!isLate || followsPanes(chunk))) {
       int end = chunks.getEnd(chunk);
       if (chunks.tryWritePane(chunk, end, replacement, end + 1)
@@ -220,12 +198,8 @@ abstract class PaneLists {
     storePanes(group, insertChunk(group, previous, replacement[0]), 0, 1, 0);
   }
 
-  final int getPreviousChunk(int chunk) {
-    return getLink(table, chunk, linksWord, false);
-  }
-
-  final void deleteChunk(int group, int chunk) {
-    connectChunks(group, getPreviousChunk(chunk), getNextChunk(group, chunk));
+  final void deleteChunk(int chunk) {
+    links.unlinkChunk(chunk);
     insertedRow[0] = chunk;
     table.deleteRows(insertedRow, 1);
   }
@@ -251,52 +225,7 @@ abstract class PaneLists {
       table.copyValue(chunk, column, groups, group, column);
     }
     table.setExpiry(chunk, second);
-    linkChunk(group, previous, chunk);
+    links.linkChunk(group, previous, chunk);
     return chunk;
-  }
-
-  private int findChunk(int group, long second) {
-    int chunk = getLink(groups, group, endsWord, true);
-    while (chunk >= 0 && chunks.getFirstSecond(chunk) > second) {
-      chunk = getPreviousChunk(chunk);
-    }
-    return chunk;
-  }
-
-  private void linkChunk(int group, int previous, int chunk) {
-    table.setWord(chunk, linksWord + 1, group);
-    connectChunks(group, chunk, getNextChunk(group, previous));
-    connectChunks(group, previous, chunk);
-  }
-
-  /** Makes two chunks adjacent; -1 stands for an end of the list. */
-  private void connectChunks(int group, int previous, int next) {
-    if (previous < 0) {
-      setLink(groups, group, endsWord, false, next);
-    } else {
-      setLink(table, previous, linksWord, true, next);
-    }
-    if (next < 0) {
-      setLink(groups, group, endsWord, true, previous);
-    } else {
-      setLink(table, next, linksWord, false, previous);
-    }
-  }
-
-  /** Returns the first chunk for -1, and -1 for the last. */
-  final int getNextChunk(int group, int chunk) {
-    return chunk < 0
-        ? getLink(groups, group, endsWord, false)
-        : getLink(table, chunk, linksWord, true);
-  }
-
-  private static int getLink(StateTable store, int row, int word, boolean isLater) {
-    return (int) (store.getWord(row, word) >>> (isLater ? Integer.SIZE : 0)) - 1;
-  }
-
-  private static void setLink(StateTable store, int row, int word, boolean isLater, int chunk) {
-    int shift = isLater ? Integer.SIZE : 0;
-    store.setWord(
-        row, word, (store.getWord(row, word) & ~(0xFFFF_FFFFL << shift)) | ((chunk + 1L) << shift));
   }
 }

@@ -100,11 +100,6 @@ public final class SlidingAggregateOperator extends TableOperator {
   }
 
   @Override
-  public boolean finishRestore(long epoch, long restoredTimeMicros) {
-    return paneLists.stream().allMatch(lists -> lists.finishRestore(rows, scratchRows));
-  }
-
-  @Override
   public void beginEpoch(long epoch, long epochTimeMicros) {
     super.beginEpoch(epoch, epochTimeMicros);
     if (layout.keyCount == 0
