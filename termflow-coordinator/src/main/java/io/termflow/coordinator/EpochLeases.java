@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNull;
 import io.termflow.coordinator.state.Change;
 import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.Proposer;
+import io.termflow.coordinator.state.ViewInputs;
 import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.protocol.message.CatalogMessage.EpochLease;
 import io.termflow.protocol.message.CatalogMessage.Epochs;
 import io.termflow.protocol.message.CatalogMessage.RenewEpochLease;
+import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -52,6 +54,7 @@ final class EpochLeases implements Proposer.Listener {
   /** Earlier leaders confirmed their leadership for each renewal before this one took over. */
   private final long earlierLeasesEndMillis;
 
+  private final Set<Long> suspendedIds = new HashSet<>();
   private int pendingCatalogChangeCount;
   private boolean isResponseScheduled;
   private boolean isStopped;
@@ -125,8 +128,12 @@ final class EpochLeases implements Proposer.Listener {
     Long viewId = findViewId(change);
     if (viewId != null) {
       pendingCounts.computeIfPresent(viewId, (_, count) -> count == 1 ? null : count - 1);
+      boolean hasSuspensionChanged = updateSuspension(viewId);
       for (Lease lease : leases) {
-        if (lease.watchedIds.contains(viewId)) {
+        if (hasSuspensionChanged) {
+          // The grants of dependent views carry the error, for their readers' warnings.
+          lease.changedIds.addAll(lease.watchedIds);
+        } else if (lease.watchedIds.contains(viewId)) {
           lease.changedIds.add(viewId);
         }
       }
@@ -148,6 +155,14 @@ final class EpochLeases implements Proposer.Listener {
             List.copyOf(leases).forEach(Lease::respondIfChanged);
           });
     }
+  }
+
+  /** Returns whether the view was suspended or resumed since the last call. */
+  private boolean updateSuspension(long viewId) {
+    ViewRecord view = state.findView(viewId);
+    return view != null && ViewInputs.getReportedState(state, view) == ViewState.SUSPENDED
+        ? suspendedIds.add(viewId)
+        : suspendedIds.remove(viewId);
   }
 
   /** Returns the view whose grant {@code change} invalidates, or null. */
