@@ -88,8 +88,7 @@ public final class HolderSelector {
               ? -2
               : Rendezvous.computeRank(key, nodeId)
                   + (memberIds.contains(nodeId) ? 1 : preferredIds.contains(nodeId) ? -1 : 0);
-      RankedWorker ranked =
-          new RankedWorker(worker, deprioritizedIds.contains(nodeId) ? rank + 1e6 : rank);
+      RankedWorker ranked = new RankedWorker(worker, rank + getPenalty(worker));
       bestByDomain.merge(
           getDomain(worker),
           ranked,
@@ -116,14 +115,18 @@ public final class HolderSelector {
     return domains.size() >= Checkpoint.COPY_COUNT
         ? null
         : liveWorkers.values().stream()
-            .filter(
-                worker ->
-                    !deprioritizedIds.contains(worker.getNodeId())
-                        && !domains.contains(getDomain(worker)))
+            .filter(worker -> !worker.isDraining() && !domains.contains(getDomain(worker)))
             .min(
                 Comparator.comparingDouble(
-                    worker -> Rendezvous.computeRank(key, worker.getNodeId())))
+                    worker -> Rendezvous.computeRank(key, worker.getNodeId()) + getPenalty(worker)))
             .orElse(null);
+  }
+
+  /**
+   * A drain waits for copies on every other failure domain, so a quarantined worker comes first.
+   */
+  private double getPenalty(NodeRecord worker) {
+    return worker.isDraining() ? 2e6 : deprioritizedIds.contains(worker.getNodeId()) ? 1e6 : 0;
   }
 
   private record RankedWorker(NodeRecord worker, double rank) {}

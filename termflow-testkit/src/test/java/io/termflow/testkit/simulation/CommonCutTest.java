@@ -3,9 +3,7 @@ package io.termflow.testkit.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.termflow.protocol.message.CatalogMessage.GetMoveProgress;
 import io.termflow.protocol.message.CatalogMessage.HoldChannels;
-import io.termflow.protocol.message.CatalogMessage.MoveProgress;
 import io.termflow.protocol.message.CatalogMessage.SetDraining;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.message.MembershipMessage.ViewStatus;
@@ -154,12 +152,7 @@ final class CommonCutTest {
         .filter(name -> getStatus(name).taskNodeIds().contains(workerId))
         .forEach(resetNames::add);
     cluster.changeCatalog(new SetDraining(workerId, true));
-    MoveProgress progress = null;
-    for (int second = 0; second < 30; second++) {
-      cluster.runFor(1000);
-      progress = cluster.callCoordinator(new GetMoveProgress(workerId));
-    }
-    assertEquals(0, progress.taskCount() + progress.checkpointCount(), progress.toString());
+    cluster.checkDrainFinishes(workerId, 30);
     cluster.client.writeLabel(new WriteId("poison", 2), 50, 1L, () -> {});
   }
 

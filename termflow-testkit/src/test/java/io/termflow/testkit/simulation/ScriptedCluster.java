@@ -1,9 +1,13 @@
 package io.termflow.testkit.simulation;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
 import io.termflow.coordinator.CoordinatorNode;
 import io.termflow.log.LogNode;
 import io.termflow.protocol.message.CatalogMessage.CatalogChange;
 import io.termflow.protocol.message.CatalogMessage.CreateRelation;
+import io.termflow.protocol.message.CatalogMessage.GetMoveProgress;
+import io.termflow.protocol.message.CatalogMessage.MoveProgress;
 import io.termflow.protocol.message.MembershipMessage.GetClusterStatus;
 import io.termflow.protocol.message.MembershipMessage.ViewStatus;
 import io.termflow.protocol.message.Message;
@@ -83,6 +87,15 @@ final class ScriptedCluster {
     writer.stop();
     simulation.runUntil(writer::isIdle, TIMEOUT_MILLIS);
     runFor(3000);
+  }
+
+  void checkDrainFinishes(String workerId, int timeoutSeconds) {
+    MoveProgress progress = null;
+    for (int second = 0; second < timeoutSeconds; second++) {
+      runFor(1000);
+      progress = callCoordinator(new GetMoveProgress(workerId));
+    }
+    assertEquals(0, progress.taskCount() + progress.checkpointCount(), progress.toString());
   }
 
   void restartCoordinator() {
