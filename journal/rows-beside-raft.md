@@ -41,6 +41,22 @@ We expected CPU time to fall, and it did not. At this rate it is mostly the comp
 each Raft entry and sync. The frontend spends four times as much on parsing as on encoding and sending;
 a quarter of its samples are in the dictionaries of text columns. That was not changed.
 
+Separate 8-core virtual machines with TLS, on a tunnelled network: three log servers, one frontend and one
+client with 96 connections. These are other machines than those of the first paragraph. Each rate ran for
+6 s, in this order of runs. The machines differed widely, and the leader could not be chosen.
+
+| Design | Leader, and what it sent to both followers in a plain TCP test | Highest rate | p99 at 1 million rows/s |
+|---|---|---|---|
+| Row files | B, 69 MB/s | 1.07 million rows/s, 70 MB/s | 187, 200, 857 ms |
+| Entries carry rows | C, 163 MB/s | 1.19 million, 78 MB/s | 5,574, 2,267 ms |
+| Row files | A, 370 MB/s | 2.01 million, 131 MB/s | 59, 240 ms |
+| Entries carry rows | A, 370 MB/s | 1.40 million, 91 MB/s | 4,269, 946 ms |
+
+Only the last two rows compare the designs: 44% more. 131 MB/s is 71% of what that leader's links allow,
+but with a p99 of 1 s, so the target of 70% within 100 ms is missed. The runs with row files also had the
+time slices below, which do nothing without readers. The leader sends every byte twice and is now the
+limit. Forwarding from one follower to the next would halve that, and was not tried.
+
 With four writers, the leader was killed, frozen, killed and wiped, and killed again. The longest write
 took 0.67, 0.63, 0.48 and 0.63 s, and the table and a view held exactly the acknowledged rows.
 
@@ -52,6 +68,15 @@ writes alone would isolate them fully, but needs a second address per server.
 
 `LogLoadBenchmark` at 600,000 rows/s on the shared machine could not show a gain: the write p99 was 143,
 92 and 92 ms without slices, and 151, 87 and 40 ms with them.
+
+On 4 cores of a separate machine, overloaded with 2 million rows/s and 580 readers, in alternating runs:
+
+| p99 | Without slices | With slices |
+|---|---|---|
+| Writes | 18.0, 22.2, 14.7 s | 7.7, 4.4, 0.13 s |
+| Fetches | 0.62, 0.61, 0.36 s | 1.59, 1.27, 0.87 s |
+
+Fetches pay for it, partly because more rows arrive. Staleness is the sum of both, so the slices stay.
 
 ## What went wrong
 
