@@ -28,6 +28,9 @@ Only the last was built. The others fail on a case that is now in `ClockFaultTes
   leader is no slower.
 - With an even number of hosts the median is an interval. The time stays where it is inside that
   interval, so neither of two hosts can move it alone.
+- The last live host of several cannot move an agreed time. The first version let it vote alone once its
+  clock had been steady for 5 minutes. With two hosts, 10 s without the correct one then moved the time
+  by a day.
 - A host votes through its longest steady process. A coordinator that restarts during an error is
   then overruled by the workers on its own machine.
 - While the machine's clock is within 0.5 s of the estimate, it is used unchanged. A healthy cluster

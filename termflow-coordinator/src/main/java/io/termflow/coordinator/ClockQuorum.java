@@ -120,11 +120,14 @@ final class ClockQuorum {
         }
       }
     }
-    // The first host to return after an outage decides alone only if the others stay away.
+    // One of several hosts never moves an agreed time. After an outage, it decides alone only if
+    // the others stay away.
     boolean isAwaitingSecondHost =
         votes.size() == 1
             && knownHostIds.size() > 1
-            && !(hasWorker && countSteadyVotes(votes, SteadyClock.CONFIRMATION_MILLIS) == 1);
+            && (isAgreed
+                || !hasWorker
+                || countSteadyVotes(votes, SteadyClock.CONFIRMATION_MILLIS) == 0);
     if (2 * reportCount > liveCount
         && 2 * votes.size() > liveHostIds.size()
         && !isAwaitingSecondHost) {

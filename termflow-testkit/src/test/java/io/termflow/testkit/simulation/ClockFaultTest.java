@@ -87,6 +87,22 @@ class ClockFaultTest {
     assertTimeIsCorrectAfter(15_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void wrongClockIsIgnoredWhileTheOtherHostsAreDown(int hostCount) {
+    startCluster(5, 1, hostCount);
+    client.stop();
+    listMachines(0).forEach(machine -> machine.setClockOffsetMicros(DAY_MICROS));
+    assertTimeIsCorrectAfter(SteadyClock.CONFIRMATION_MILLIS + 10_000);
+    for (int hostIndex = 1; hostIndex < hostCount; hostIndex++) {
+      listMachines(hostIndex).forEach(SimulatedMachine::killProcess);
+    }
+    cluster.runFor(10_000);
+    machines.forEach(this::startNode);
+    assertTimeIsCorrectAfter(15_000);
+    assertEquals(0, countRemovedRows());
+  }
+
   @Test
   void clockThatIsCorrectedSoonAfterStartIsIgnored() {
     startCluster(4, 1, 1);
