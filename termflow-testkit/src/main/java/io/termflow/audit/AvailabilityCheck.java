@@ -88,12 +88,12 @@ final class AvailabilityCheck {
 
   /**
    * A term may end only if a member had a fault between the term's first observation and the next
-   * term's. After that has happened to a view, it may also be moved to a worker that has returned;
+   * term's. Each such member also allows one later move of the view to a worker that has returned;
    * {@link #checkCommitGaps} allows it no extra time for that.
    */
   private void checkTerms(List<Status> statuses) {
     Status previous = statuses.getFirst();
-    boolean hadFailedMember = false;
+    int allowedMoveCount = 0;
     for (Status status : statuses) {
       if (status.state().equals("SUSPENDED")) {
         report.addViolation(Rule.P5_RESET_UNFINISHED, status.endMicros(), status.toString());
@@ -115,9 +115,13 @@ final class AvailabilityCheck {
                 .toList();
         List<String> names = listNames(previous);
         if (faults.hasFault(names, startMicros, endMicros)) {
-          hadFailedMember |=
-              faults.hasFault(names.subList(1, names.size()), startMicros, endMicros);
-        } else if (hadFailedMember && causes.equals(List.of("rebalance"))) {
+          for (String member : names.subList(1, names.size())) {
+            allowedMoveCount += faults.hasFault(List.of(member), startMicros, endMicros) ? 1 : 0;
+          }
+        } else if (allowedMoveCount > 0
+            && status.term() == nextTerm
+            && causes.equals(List.of("rebalance"))) {
+          allowedMoveCount--;
           report.addCount("moves of views that had a failed member", 1);
         } else if (!previous.members().isEmpty()) {
           report.addViolation(
