@@ -11,6 +11,8 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A running cluster, reached through pgJDBC. Its clock is the real one. */
@@ -61,9 +63,23 @@ final class ClusterDatabase implements TestedDatabase {
   public Subject createView(String sql, int taskCount, Random random) {
     String name = "view" + viewNames.size();
     viewNames.add(name);
+    // A query can repeat a column name, but a view cannot.
+    String columns =
+        Answer.runQuery(connection, "SELECT * FROM (" + sql + ") q LIMIT 0")
+                instanceof Answer.Table table
+            ? IntStream.range(0, table.typeOids().size())
+                .mapToObj(index -> "o" + index)
+                .collect(Collectors.joining(", ", " (", ")"))
+            : "";
     try {
       executeStatement(
-          "CREATE MATERIALIZED VIEW " + name + " WITH (parallelism = " + taskCount + ") AS " + sql);
+          "CREATE MATERIALIZED VIEW "
+              + name
+              + columns
+              + " WITH (parallelism = "
+              + taskCount
+              + ") AS "
+              + sql);
     } catch (SQLException failure) {
       return new FailedView(Answer.Failure.fromException(failure));
     }

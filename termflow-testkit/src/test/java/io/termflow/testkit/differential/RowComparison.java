@@ -91,8 +91,10 @@ final class RowComparison {
     if (typeOid == TypeKind.CHAR.getOid()) {
       return text.stripTrailing();
     }
-    if (typeOid == TypeKind.NUMERIC.getOid()
-        || (typeOid == TypeKind.JSONB.getOid() && text.matches("-?[0-9.]+"))) {
+    if (typeOid == TypeKind.JSONB.getOid()) {
+      return text.replaceAll("(?<=\\d)\\.0+(?=[,\\]}]|$)", "");
+    }
+    if (typeOid == TypeKind.NUMERIC.getOid()) {
       return new BigDecimal(text).stripTrailingZeros().toString();
     }
     if (typeOid == TypeKind.DOUBLE.getOid() || typeOid == TypeKind.REAL.getOid()) {
