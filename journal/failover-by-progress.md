@@ -16,19 +16,19 @@ partitions and shows which end is the isolated one.
 ## Figures
 
 Worst staleness of any view in seconds, in `DegradedMachineTest`: simulated time, 12 workers on 6 hosts,
-12 small views, the range over 3 seeds. The two columns differ only in this rule and in the order of
-holders that is described below.
+12 small views, the range over 3 seeds. The second column is from a later commit, in which every task also
+has a standby.
 
 | Fault of one host | Detector alone | With the rule |
 |---|---|---|
-| Silent loss | 1.2 to 1.3 | 1.2 to 1.4 |
-| Silent loss together with the coordinator leader | 4.5 to 4.6 | 2.3 to 2.4 |
+| Silent loss | 1.2 to 1.3 | 1.2 |
+| Silent loss together with the coordinator leader | 4.5 to 4.6 | 2.2 to 2.4 |
 | Link of 2 kB/s | 1.2 to 5.2 | 1.2 to 1.4 |
-| 20% packet loss | A view lacked writes 3 s after the last one | 1.5 to 1.7 |
-| Partition from one host | 9.8 to 9.9 | 2.3 |
-| Partition from all workers | A view had not recovered after 23 s | 2.3 |
+| 20% packet loss | A view lacked writes 3 s after the last one | 1.2 to 1.5 |
+| Partition from one host | 9.8 to 9.9 | 2.4 |
+| Partition from all workers | A view had not recovered after 23 s | 2.4 |
 
-The partition rows predate a last probe that adds 0.1 s. A host whose disk operations take up to 3 s
+A host whose disk operations take up to 3 s
 costs 0.5 s in both columns, because a task's own copy is bypassed like any other.
 
 Simulated work takes no time, so starvation was measured with real processes: 6 workers and 12 views on
@@ -51,14 +51,15 @@ Simulated work takes no time, so starvation was measured with real processes: 6 
 - A replacement asked the previous owner for chunks first, and waited 1 s for a worker that is degraded
   but not dead. Asking it last took the worst partition run from 3.2 to 2.3 s.
 - Waiting 200 ms before counting a worker that has not registered with a new leader cost 0.25 s.
+- A new term still named the degraded worker as a holder, and waited 0.15 s to bypass it.
 - The proposer, which now lets other views' changes pass one that waits for a lease revocation, at first
   left a ready change queued while two entries were in flight. One simulator seed in 240 showed it.
 
 ## Not done
 
-- A plain silent loss is no faster, and two seeds were 0.1 to 0.2 s slower. The old detector therefore
+- A plain silent loss is no faster. The old detector therefore
   remains, and process inspection, where available, still excuses a long collection.
-- The loss of the leader's machine adds up: an election, 0.1 s for registrations, 0.65 s of suspicion, and
-  0.15 s to bypass a dead holder. Starting the suspicion during the election would overlap the two largest.
+- The loss of the leader's machine adds up: an election, 0.1 s for registrations and 0.65 s of suspicion.
+  Starting the suspicion during the election would overlap the two largest.
 - The resignation of a Raft leader with slow links has only a unit test.
 - None of this was measured on separate machines.

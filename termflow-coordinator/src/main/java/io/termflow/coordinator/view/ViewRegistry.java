@@ -379,6 +379,8 @@ public final class ViewRegistry implements Membership.Listener {
     List<ViewSupervisor> waitingViews =
         supervisors.values().stream().filter(ViewSupervisor::needsPlacement).toList();
     if (!waitingViews.isEmpty()) {
+      // The worker that a view leaves may have just been degraded, and must hold no new copies.
+      invalidateHolders();
       Placer placer = createPlacer();
       waitingViews.forEach(supervisor -> supervisor.placeView(placer));
     }
