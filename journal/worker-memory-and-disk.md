@@ -66,6 +66,11 @@ One run each, with all nodes on 4 cores of a shared machine and workers of 400 M
 | Two of six workers return after 20 s | 36 or 37 tasks on each of the six, 55 s later |
 | Two of six workers killed, with 1,135 MiB of state (78% of the limit), before the scheduler change below | No exit and no failed read. Light views: p99 1.41 s in the first 5 s, 0.76 s in the next 15 s |
 
+The first case failed again once state could spill and every task had a standby: standbys and result
+loads were admitted at a 64th of their size, and all six workers exited. Standbys under 32 MiB now exist
+only while nothing spills, except for one per worker, and a load reserves for its chunks. The two changes were tested together; all
+120 views then kept running.
+
 ## Light views beside overloaded ones
 
 Two workers ran four light views and eight joins whose input far exceeded their speed, for 40 s.

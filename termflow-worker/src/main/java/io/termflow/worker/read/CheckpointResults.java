@@ -11,7 +11,6 @@ import io.termflow.protocol.message.CatalogMessage.GetViewPlan;
 import io.termflow.protocol.message.CatalogMessage.ViewPlan;
 import io.termflow.protocol.message.CheckpointMessage.Selection;
 import io.termflow.protocol.message.ReadMessage.ReadResult;
-import io.termflow.protocol.runtime.MemoryShares;
 import io.termflow.worker.checkpoint.ChainReader;
 import io.termflow.worker.checkpoint.ChunkFetcher;
 import io.termflow.worker.runtime.Scheduler;
@@ -161,7 +160,7 @@ final class CheckpointResults implements Budget.Reclaimer {
       entry = new Entry(read);
       entry.growReservation(
           Math.min(
-              MemoryShares.getMinimumMemoryBytes(read.checkpoint().stateBytes()),
+              read.checkpoint().stateBytes(),
               Math.min(MAX_INITIAL_BYTES, memoryLimit.getAsLong())));
       entries.put(key, entry);
       services

@@ -23,6 +23,7 @@ public final class WorkerMemory {
   private final Budget budget;
   private final long memoryBytes;
   private final BufferPool bufferPool;
+  private final long bufferPoolBytes;
   private final Queue<Waiter> waiters = new ArrayDeque<>();
   private long lastGrantMillis;
   private boolean isPolling;
@@ -31,13 +32,18 @@ public final class WorkerMemory {
     this.loop = loop;
     budget = environment.getMemoryBudget();
     memoryBytes = environment.getMemoryBytes();
+    bufferPoolBytes = environment.getBufferPoolBytes();
     bufferPool =
-        new BufferPool(
-            spillFile, environment.getBufferPoolBytes(), budget.createReservation("state pages"));
+        new BufferPool(spillFile, bufferPoolBytes, budget.createReservation("state pages"));
   }
 
   public BufferPool getBufferPool() {
     return bufferPool;
+  }
+
+  /** Returns the used share of the buffer pool with {@code addedBytes} more; it spills near 1. */
+  public double getPoolUtilization(long addedBytes) {
+    return (double) (bufferPool.getUsedBytes() + addedBytes) / bufferPoolBytes;
   }
 
   public Budget getBudget() {

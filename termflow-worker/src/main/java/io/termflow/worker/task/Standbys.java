@@ -16,6 +16,7 @@ import io.termflow.protocol.runtime.MemoryShares;
 import io.termflow.worker.checkpoint.ChunkFetcher;
 import io.termflow.worker.runtime.Scheduler;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,16 @@ final class Standbys {
   private static final long LEASE_MILLIS = 60_000;
 
   private static final long COORDINATOR_TIMEOUT_MILLIS = 5000;
+
+  /** A smaller state is restored quickly, so its standby is not worth spilling anything. */
+  private static final long MIN_SPILLING_BYTES = 32 << 20;
+
+  private static final double MAX_POOL_UTILIZATION = 0.9;
+
+  /**
+   * Below the limit at which small standbys are dropped, so that they are not loaded repeatedly.
+   */
+  private static final double MAX_POOL_UTILIZATION_AT_ADMISSION = 0.75;
 
   private record Key(long viewId, int taskIndex, boolean isRescale) {}
 
@@ -57,8 +68,11 @@ final class Standbys {
     long countBytes() {
       return state != null && state.hasLoadedEpoch()
           ? state.getMemoryBytes()
-          : MemoryShares.getMinimumMemoryBytes(
-              latestEpoch.estimateTaskBytes(key.taskIndex, taskCount));
+          : MemoryShares.getMinimumMemoryBytes(getCommittedBytes());
+    }
+
+    long getCommittedBytes() {
+      return latestEpoch.estimateTaskBytes(key.taskIndex, taskCount);
     }
 
     /** A waiting reader takes the standby out of the background. */
@@ -196,7 +210,18 @@ final class Standbys {
   /** Replaces a standby with the same key; returns null if the memory is lacking. */
   private @Nullable Standby admitStandby(Standby standby, long freeBytes) {
     dropStandbys(other -> other.key.equals(standby.key), "the parallelism changes");
-    if (standby.countBytes() > freeBytes
+    long loadingBytes =
+        standbys.values().stream()
+            .filter(other -> other.state == null || !other.state.hasLoadedEpoch())
+            .mapToLong(Standby::getCommittedBytes)
+            .sum();
+    boolean causesNeedlessSpill =
+        !standbys.isEmpty()
+            && standby.getCommittedBytes() < MIN_SPILLING_BYTES
+            && services.memory().getPoolUtilization(loadingBytes + standby.getCommittedBytes())
+                > MAX_POOL_UTILIZATION_AT_ADMISSION;
+    if (causesNeedlessSpill
+        || standby.countBytes() > freeBytes
         || !standby.reservation.tryReserveBytes(standby.countBytes())) {
       return null;
     }
@@ -254,6 +279,23 @@ final class Standbys {
   void limitBytes(long limitBytes) {
     while (!standbys.isEmpty() && countBytes() > limitBytes) {
       standbys.lastEntry().getValue().discardState("the worker needs the memory");
+    }
+  }
+
+  /**
+   * Drops the newest small standbys while the buffer pool is about to spill. One may stay, so that
+   * a planned move to a full worker can be prepared.
+   */
+  void preventSpilling() {
+    if (standbys.size() <= 1 || services.memory().getPoolUtilization(0) <= MAX_POOL_UTILIZATION) {
+      return;
+    }
+    for (Standby standby : List.copyOf(standbys.sequencedValues().reversed())) {
+      if (standbys.size() > 1
+          && standby.getCommittedBytes() < MIN_SPILLING_BYTES
+          && services.memory().getPoolUtilization(0) > MAX_POOL_UTILIZATION) {
+        standby.discardState("the worker needs the memory");
+      }
     }
   }
 

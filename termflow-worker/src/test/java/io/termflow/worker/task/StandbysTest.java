@@ -12,6 +12,7 @@ import io.termflow.protocol.message.TaskMessage.AdvanceStandby;
 import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.CommittedEpoch;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class StandbysTest {
@@ -57,6 +58,23 @@ class StandbysTest {
             new CommittedEpoch(1, 1, 0, List.of(), List.of(missing), List.of("worker-1")),
             Long.MAX_VALUE));
     checkStandbyIsReleased();
+  }
+
+  @Test
+  void smallStandbysAreAdmittedOnlyWhileNothingWouldSpill() {
+    Checkpoint checkpoint = new Checkpoint(List.of(), 20 << 20);
+    CommittedEpoch epoch =
+        new CommittedEpoch(1, 1, 0, List.of(), List.of(checkpoint), List.of("worker-1"));
+    long acceptedCount =
+        LongStream.range(0, 100)
+            .filter(
+                viewId ->
+                    standbys
+                        .advanceStandby(new AdvanceStandby(viewId, 0, epoch, false), Long.MAX_VALUE)
+                        .isAccepted())
+            .count();
+    // Three quarters of a buffer pool of 624 MiB.
+    assertEquals(23, acceptedCount);
   }
 
   private boolean announceEpoch(CommittedEpoch epoch, long freeBytes) {
