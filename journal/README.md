@@ -11,13 +11,18 @@ attempts. Its figures are those of the code at that time. [docs/](../docs) descr
 - [The coordinator: one loop, one log, one controller per term](coordinator-terms-and-commits.md)
 - [Checkpoints as chains of chunks](checkpoint-chains.md)
 - [Standbys, rollback and the parts of a recovery](standby-and-rollback.md)
+- [Prepared replacements and planned moves](prepared-replacements.md)
+- [Checkpoint loss and drains](checkpoint-loss-and-drains.md)
 - [View changes come from undo logs and checkpoints](view-changes-from-undo-logs-and-checkpoints.md)
+- [Common cuts for views on views](common-cuts.md)
 
 ## Failure detection and placement
 
 - [Failure detection, placement and planned moves](failure-detection-and-placement.md)
 - [Telling a stopped process from a starved one](process-inspection.md)
 - [False suspicions, and what the large checks found](false-suspicions-and-final-checks.md)
+- [Connections that detect their own death](connection-liveness.md)
+- [Failover by lack of progress](failover-by-progress.md)
 - [Narrow or wide placement](narrow-and-wide-placement.md)
 - [Automatic parallelism](automatic-parallelism.md)
 
@@ -28,11 +33,13 @@ attempts. Its figures are those of the code at that time. [docs/](../docs) descr
 - [When a restarted member counts as alive](member-readiness.md)
 - [One coordinator leader for 1,000 workers and 3,000 views](coordinator-scale.md)
 - [A fixed epoch interval, or one per view](epoch-interval.md)
+- [The cluster's time](cluster-time.md)
 - [One encoding for messages, plans and stored records](message-encoding.md)
 
 ## The log
 
 - [One state machine for a single and a replicated log](log-journal-and-segments.md)
+- [Rows beside Raft](rows-beside-raft.md)
 - [The log's fetch path](log-fetch-path.md)
 - [Removing rows under readers that have only an offset](log-compaction-and-retention.md)
 - [Log groups, and the first runs on separate machines](log-groups.md)
@@ -43,18 +50,23 @@ attempts. Its figures are those of the code at that time. [docs/](../docs) descr
 - [The SQL parser and binder](sql-parser-and-binder.md)
 - [Our own optimizer instead of Calcite](own-optimizer-instead-of-calcite.md)
 - [Matching PostgreSQL's values](matching-postgresql-values.md)
+- [Equal values, optimization fences and large batches](equal-values-and-fences.md)
 - [Plain views are expanded by the binder](plain-views.md)
 - [Expiring rows by group, by pane or by row](expiry-by-group-pane-or-row.md)
 - [Plans that move fewer rows between operators](pruning-and-additive-plans.md)
+- [Plans that keep only what later input needs](small-state-rules.md)
 - [Prefilters at the source](prefilters-at-the-source.md)
 
 ## Operators and state
 
 - [State tables and deltas by row id](state-tables-and-row-id-deltas.md)
+- [State larger than memory](state-larger-than-memory.md)
 - [A direct-addressed cache in front of the hash indexes](direct-key-cache.md)
 - [Checkpoint compression](checkpoint-compression.md)
 - [The join applies retractions first](join-applies-retractions-first.md)
 - [Window functions recompute slices](window-functions-recompute-slices.md)
+- [An ordered index for windows, percentiles and the latest row before](ordered-index.md)
+- [Retractable errors](retractable-errors.md)
 - [Expressions as shared vector kernels](expression-kernels.md)
 - [Generated loops or shared kernels](generated-loops-or-shared-kernels.md)
 - [The cost per row of the freight operators](cost-per-row.md)
@@ -67,6 +79,7 @@ attempts. Its figures are those of the code at that time. [docs/](../docs) descr
 - [COPY by column, and pipelined INSERTs](copy-and-pipelined-inserts.md)
 - [Writes inside transaction blocks](writes-inside-transaction-blocks.md)
 - [DDL, UPDATE and DELETE in a driver's transaction](statements-in-driver-transactions.md)
+- [Changing definitions on a running cluster](schema-changes.md)
 - [Kafka positions are producer sequences of the log](kafka-exactly-once.md)
 - [Parsing Kafka records](kafka-record-parsing.md)
 
@@ -74,9 +87,12 @@ attempts. Its figures are those of the code at that time. [docs/](../docs) descr
 
 - [The local cluster launcher](local-cluster-launcher.md)
 - [The cost of 400 JVMs on one machine](worker-jit-and-wake-ups.md)
+- [Memory and disk budgets of a worker](worker-memory-and-disk.md)
+- [Memory of frontends, log servers and coordinators](memory-of-frontends-and-log-servers.md)
 - [Credentials and roles](credentials-and-roles.md)
 - [Monitoring is computed on request](monitoring-on-demand.md)
 - [Logical backups](logical-backups.md)
+- [Growing a cluster without a restore](growing-without-a-restore.md)
 
 ## Benchmarks
 

@@ -118,7 +118,8 @@ refusals.
 ## The release audit
 
 All runs below used commit 8137fac, on virtual machines whose processors varied. **P1, P2, P3, P5 and
-P6 held in every run. The 2 s of P4 were exceeded three times, by up to 0.74 s, and that is not fixed.**
+P6 held in every run. The 2 s of P4 were exceeded three times, by up to 0.74 s.** The release did not fix
+that; [later runs](#after-the-first-release) have the fix.
 
 | Check | Result |
 |---|---|
@@ -159,13 +160,31 @@ In the two hours before that commit, 15 runs of `check_contract.py` and 123,000 
 audit replaced the disks of all workers at once, and every view was rebuilt correctly. `mvn verify` failed
 once, on an unformatted file.
 
+## After the first release
+
+Two runs used 12 machines of 2 cores: 3 coordinators, 3 log servers, and 6 with two workers each. The
+frontends ran with the clients. Both runs had mutual TLS, `--copies 3 --rate 20000`, and
+[connections that close when the peer's machine is silent](connection-liveness.md).
+
+| Run | Commit | Faults | Writes; epochs | Longest gap without a failed member; with one | Result |
+|---|---|---|---|---|---|
+| 6, 400 s | 24e5995 | 14 in a fixed order, including a second fault after a partition, as above, and a clock step of one day | 57,183; 24,944 | 1,062 ms; 14,134 ms | **Failed**: 10 of `P4_TERM_CHANGED` |
+| 7, 640 s | b2078bd | 24 at random, including 20% packet loss | 90,996; 39,514 | 1,628 ms; 9,008 ms | **Failed**: 31 of `P4_TERM_CHANGED` |
+
+No other rule was violated, and the pause of 3 s did not recur. Every violation that the checker listed was
+an automatic rebalance after a worker had returned. Some moved views that no failure had touched.
+
+Both the engine and the rule then changed. Since commits 506d87ae and fa7b6aac, a returned worker gets
+[only displaced views](worker-memory-and-disk.md#decisions). The audit now allows a view one rebalance per
+failed member, which `AvailabilityCheckTest` checks.
+
 ## Open
 
-- The three P4 gaps above. Each needs a second fault within 15 s of the end of a partition.
-- After a 14 s partition between one workers' machine and three others, a view with a member there stalled
-  for up to 27 s. A reset can choose another pair that cannot communicate, and one did so although the
-  partition healed before its timeout.
-- After the loss of every copy, a read that had chosen the lost epoch can wait about 30 s for its `40001`.
+- Runs 6 and 7 precede that restriction, [planned moves](prepared-replacements.md) and
+  [failover by progress](failover-by-progress.md). No run above covers those.
+- A view with a failed member stalled for up to 14 s in these two runs, and for up to 27 s after a partition
+  between workers in the release audit. Failover by progress shortens the stall of such a partition to 2.4 s,
+  but that is a simulated figure.
 - During elections, `NodeTls` sometimes warned of a failed handshake in the first audit. No effect was seen.
 - Most faults on separate machines came one at a time. Single nodes, groups of five, full disks after run
   2, and Kafka input were not audited there.

@@ -33,5 +33,6 @@ Raft's transport needed no change: a failed probe, whose timeout is 1 s, already
 
 `StallDetectorTest` drops all packets in a network namespace: the sender closes, the waiting side is reset by
 its next keepalive probe after the partition, and the session continues. The simulator now backs off and
-closes by the same rule. [audit.md](audit.md) has the runs on separate machines. This change was not measured
+closes by the same rule. When [the audit](audit.md#after-the-first-release) repeated that sequence of faults on separate
+machines, the longest gap of a view without a failed member was 1.06 s. This change was not measured
 there by itself, and neither was its cost on 400 workers.

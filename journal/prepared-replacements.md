@@ -1,6 +1,6 @@
 # Prepared replacements and planned moves
 
-All runs are single runs on 4 cores of a machine that builds also used, at load averages of 25 to 45.
+All runs are single runs on 4 cores of a shared machine, at load averages of 25 to 45.
 
 ## Problem
 

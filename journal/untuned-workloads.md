@@ -55,7 +55,7 @@ The reference views showed nothing about other people's SQL, and one percentile 
 that lag. `workloads/untuned` and `workloads/holdout` each have 68 shapes: 58 for five regions each, and 10 over all
 rows. One model wrote both, without reading the planner or the operators. It had read the user manual, the list of
 planned optimizations and `workloads/examples`, and both sets share a schema, so they resemble each other more than
-two customers' views would. Those who changed the planner did not open or run `holdout`.
+two customers' views would. `holdout` was neither read nor run for the changes to the planner.
 
 | Decision | Alternative | Reason |
 |---|---|---|
