@@ -56,7 +56,7 @@ final class Templates {
       """
       TEXT string_agg({D}{TEXT}::text, ',' ORDER BY {S}::text DESC){F} ; string_agg(DISTINCT {TEXT}::varchar(40), ',' ORDER BY {S}::varchar(40)){F} ; string_agg({TEXT}, '' ORDER BY {T}, {S}){F}
       INTEGER count(DISTINCT ({T}, {INTEGER})){F}
-      JSONB jsonb_agg({D}{INTEGER} ORDER BY {S} DESC){F} ; jsonb_agg(DISTINCT {DATE}){F} ; jsonb_object_agg(coalesce({TEXT}::text, ''), length({S}::text)){F}
+      JSONB jsonb_agg({D}{INTEGER} ORDER BY {S} DESC){F} ; jsonb_agg(DISTINCT {DATE}){F} ; jsonb_object_agg(coalesce({TEXT}::text, ''), length(coalesce({S}::text, ''))){F}
       FLOAT percentile_cont(0.25) WITHIN GROUP (ORDER BY {FLOAT}){F} ; percentile_cont(0.5) WITHIN GROUP (ORDER BY {INTEGER} DESC){F}
       T percentile_disc(0.5) WITHIN GROUP (ORDER BY {T}){F} ; mode() WITHIN GROUP (ORDER BY {T}){F}
       """;
