@@ -29,8 +29,11 @@ a leader.
 | Inode and birth time of a constant file | Intact | Detected | Missed, so it was not built |
 | Inode and birth time of the marker itself, replaced at each start and in each second with new entries (chosen) | Intact | Detected | Detected |
 
+That alone missed `cp -a` of a copy with the latest marker, which lacks at most the last second's entries.
+The marker therefore also identifies a symbolic link, which `cp` recreates and `chown` keeps.
+
 Two cases remain unsafe, each only while the one other member with the latest entries is unreachable:
-a restored block-level image, and a copy from a member's last second that is written over its files.
+a restored block-level image, and such a copy written in place by a tool that keeps the link, as `rsync` does.
 
 Peer ids are indexes in the member list, so a machine is replaced by changing its address.
 

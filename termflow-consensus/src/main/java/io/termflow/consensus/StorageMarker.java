@@ -7,6 +7,7 @@ import io.termflow.protocol.runtime.Disk;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.regex.Matcher;
@@ -19,14 +20,16 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The marker holds its own inode number and birth time, which a change of owner or mode
  * preserves and a copy does not. A running member keeps replacing it, so an older marker that is
- * copied over the current one does not match either. A restored image of the whole block device is
- * indistinguishable from the original.
+ * copied over the current one does not match either. It also identifies a symbolic link, which cp
+ * recreates even where it overwrites regular files in place. A restored image of the whole block
+ * device is indistinguishable from the original.
  */
 final class StorageMarker {
   private static final Pattern VERSION_PATTERN = Pattern.compile("format (\\d{1,9})");
   private static final String RAFT_DIRECTORY = "raft";
   private static final String IDENTITY_PATH = "raft-identity";
   private static final String RECOVERED_PATH = "raft-recovered";
+  private static final String LINK_PATH = "raft-link";
   private static final String TEMPORARY_PATH = RECOVERED_PATH + ".tmp";
   private static final FileTime UNIX_EPOCH = FileTime.fromMillis(0);
   private static final Logger LOGGER = LoggerFactory.getLogger(StorageMarker.class);
@@ -96,7 +99,7 @@ final class StorageMarker {
     if (disk.exists(RECOVERED_PATH)) {
       String stored = readText(RECOVERED_PATH);
       if (Files.isDirectory(getGroupDirectory())
-          && (stored.equals(computeFingerprint(RECOVERED_PATH))
+          && ((hasLink() && stored.equals(computeFingerprint(RECOVERED_PATH)))
               || stored.equals(computeChangeTimeFingerprint()))) {
         return true;
       }
@@ -114,6 +117,10 @@ final class StorageMarker {
   synchronized void markRecovered() throws IOException {
     if (isClosed) {
       return;
+    }
+    if (!hasLink()) {
+      Files.deleteIfExists(dataDirectory.resolve(LINK_PATH));
+      Files.createSymbolicLink(dataDirectory.resolve(LINK_PATH), Path.of(IDENTITY_PATH));
     }
     disk.deleteFile(TEMPORARY_PATH);
     try (Disk.File file = disk.openFile(TEMPORARY_PATH)) {
@@ -140,12 +147,19 @@ final class StorageMarker {
     return getRaftDirectory().resolve(layout.groupId().toString());
   }
 
+  private boolean hasLink() {
+    return Files.isSymbolicLink(dataDirectory.resolve(LINK_PATH));
+  }
+
   private String computeFingerprint(String markerPath) throws IOException {
     Path markerFile = dataDirectory.resolve(markerPath);
-    return "marker %s %s, group %s %s"
+    Path link = dataDirectory.resolve(LINK_PATH);
+    return "marker %s %s, link %s %s, group %s %s"
         .formatted(
             Files.getAttribute(markerFile, "unix:ino"),
             Files.getAttribute(markerFile, "creationTime"),
+            Files.getAttribute(link, "unix:ino", LinkOption.NOFOLLOW_LINKS),
+            Files.getAttribute(link, "creationTime", LinkOption.NOFOLLOW_LINKS),
             Files.getAttribute(getGroupDirectory(), "unix:ino"),
             Files.getAttribute(getGroupDirectory(), "creationTime"));
   }

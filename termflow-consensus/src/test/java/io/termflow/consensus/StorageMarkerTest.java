@@ -57,6 +57,14 @@ class StorageMarkerTest {
     assertFalse(openMarker(directory).verifyStorage());
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"cp -a copy/. node", "cp -r copy/. node", "tar -cC copy . | tar -xC node"})
+  void copyOfTheLatestMarkerIsNotIntact(String restoreCommand) throws Exception {
+    runShell("cp -a node copy && " + restoreCommand);
+    assertFalse(openMarker(directory).verifyStorage());
+  }
+
   @Test
   void markerOfTheFirstReleaseIsAccepted() throws IOException {
     StorageMarker marker = openMarker(directory);
