@@ -77,3 +77,18 @@ wake-ups and compilation dominate, was not measured.
 After a kill, the new standbys were loaded within 1.1 s. One of 113 to 227 MiB takes 1 to 4 s, and a
 second failure in that time waits for the rest of the load. A second standby would close that gap for
 a third copy in memory, and was not built.
+
+## The default, at the full load
+
+Standbys for every task were chosen from 30 views on 10 workers, and a young generation of 64 MiB from a
+similarly small run. With both, commit `9d3a6adc` ran alternately with `1c89524` on 32 vCPUs: 300 views,
+16 workers, 2 million events/s, 75 s with a warm-up of 45 s and two kills.
+
+| Commit | Cores | Worker cores | Worst staleness after a kill |
+|---|---|---|---|
+| `1c89524` | 12.1, 12.7, 10.8 | 7.2, 7.5, 6.3 | 1.3, 2.3, 1.7 s |
+| `9d3a6adc` | 17.1, 16.6, 15.4 | 10.8, 10.9, 10.2 | 16.0, 6.7, 1.4 s |
+
+Both defaults therefore went back to those of the release, 32 MiB and 384 MiB. An attempt to separate their
+shares ran beside the test suite, at a load average of 49 to 65, and is no measurement: with the small young
+generation alone a kill cost 23 s, and with neither change 4 s.

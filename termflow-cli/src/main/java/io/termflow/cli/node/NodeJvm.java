@@ -159,7 +159,11 @@ public final class NodeJvm {
     long youngMib;
     if (role == Role.WORKER) {
       // The young generations of all workers take at most an eighth of memory.
-      youngMib = Math.clamp(memoryMib / 8 / workerCount, 16, 64);
+      youngMib =
+          Math.clamp(
+              memoryMib / 8 / workerCount,
+              16,
+              isOversubscribed(workerCount, processorCount) ? 64 : 384);
       options.addAll(
           List.of(
               "-XX:+UseSerialGC",

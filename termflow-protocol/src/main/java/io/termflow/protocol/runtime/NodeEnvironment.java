@@ -43,13 +43,14 @@ public interface NodeEnvironment {
   }
 
   /**
-   * Returns the size of a task's state from which it has a standby. By default every task has one.
-   * A {@code termflow.standby.mib} of 32 saves about a tenth of the workers' CPU time, but about
-   * doubles the staleness after a failure. A negative value turns standbys off, which also saves a
-   * second copy of large states in memory; see journal/prepared-replacements.md.
+   * Returns the size of a task's state from which it has a standby. A {@code termflow.standby.mib}
+   * of 0 gives every task one. With 30 views that halved the staleness after a failure for a tenth
+   * more CPU time, so set it on workers with few tasks and spare cores; with 300 views on 16
+   * workers it showed no gain. A negative value turns standbys off, which saves a second copy of
+   * large states in memory; see journal/prepared-replacements.md.
    */
   default long getStandbyThresholdBytes() {
-    long thresholdMib = Integer.getInteger("termflow.standby.mib", 0);
+    long thresholdMib = Integer.getInteger("termflow.standby.mib", 32);
     return thresholdMib < 0 ? Long.MAX_VALUE : thresholdMib << 20;
   }
 
