@@ -57,7 +57,7 @@ public final class AuditCommand {
     @Option(
         names = "--skip-changes",
         description =
-            "Omits the subscriber and the view on a view, which do not survive the loss of every checkpoint copy.")
+            "Omits the subscriber and the view on a view. A subscription does not survive the loss of every checkpoint copy.")
     boolean skipsChanges;
 
     Workload.Options toOptions() throws IOException {
