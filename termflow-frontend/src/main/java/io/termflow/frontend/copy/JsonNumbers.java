@@ -42,6 +42,9 @@ final class JsonNumbers {
       case DATE ->
           source.isDebezium() ? LocalDate.ofEpochDay(number.longValueExact()).toString() : text;
       case TIMESTAMP, TIMESTAMPTZ -> {
+        if (source.timestampUnitNanos() == 0) {
+          yield text;
+        }
         BigDecimal micros = number.multiply(BigDecimal.valueOf(source.timestampUnitNanos(), 3));
         if (micros.abs().compareTo(MAX_MICROS) >= 0) {
           throw new TermflowException(

@@ -54,7 +54,7 @@ final class BackupFormatTest {
             false,
             null,
             List.of(),
-            1_000_000,
+            0,
             null);
     var frames = new ByteArrayOutputStream();
     for (BackupRecord record :

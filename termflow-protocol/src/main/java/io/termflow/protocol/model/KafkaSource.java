@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  *     count
  * @param timeZone for timestamps without an offset
  * @param startOffsets by Kafka partition, where reading starts; 0 for the partitions after these
- * @param timestampUnitNanos the unit of a number in a timestamp column
+ * @param timestampUnitNanos the unit of a number in a timestamp column; with 0, in a table that the
+ *     first release stored, its digits are a date
  */
 public record KafkaSource(
     String topic,
@@ -27,7 +28,7 @@ public record KafkaSource(
     @Added boolean isDebezium,
     @Added @Nullable String schemaRegistryUrl,
     @Added List<Long> startOffsets,
-    @Added("1000000") long timestampUnitNanos,
+    @Added long timestampUnitNanos,
     @Added @Nullable Start start) {
   public KafkaSource withStartOffsets(List<Long> offsets) {
     return new KafkaSource(
