@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * Moves a predicate on now() out of the calls of an aggregate, where it would need a join of every
@@ -72,7 +73,7 @@ final class WindowedCalls {
             Expressions.splitConjuncts(
                 Objects.requireNonNullElse(call.filter(), Expressions.TRUE)));
     List<Expression> arguments = call.arguments();
-    boolean isZeroWithoutRows = call.name().equals("count");
+    boolean isZeroWithoutRows = Set.of("count", "regr_count").contains(call.name());
     if (arguments.size() == 1
         && call.order().isEmpty()
         && !AggregateSignatures.JSON_AGGREGATES.contains(call.name())

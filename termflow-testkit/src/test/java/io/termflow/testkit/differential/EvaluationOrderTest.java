@@ -30,6 +30,7 @@ final class EvaluationOrderTest {
       SELECT (SELECT 100 / min(a) FROM t WHERE t.k = u.k) FROM u
       SELECT (SELECT max(label::integer) FROM t WHERE t.k = u.k) FROM u
       SELECT (SELECT 100 / a FROM t WHERE t.k = u.k ORDER BY 1 LIMIT 1) FROM u
+      SELECT k, regr_count(k, k) FILTER (WHERE created_at > now()), regr_avgx(k, k) FILTER (WHERE created_at > now()), count(*) FILTER (WHERE created_at > now()) FROM events GROUP BY k
       """;
 
   @Test
@@ -42,12 +43,15 @@ final class EvaluationOrderTest {
       for (String definition :
           List.of(
               "CREATE TABLE t (k integer, a integer, b integer, label text)",
-              "CREATE TABLE u (k integer)")) {
+              "CREATE TABLE u (k integer)",
+              "CREATE TABLE events (k integer, created_at timestamptz)")) {
         reference.executeStatement(definition);
         database.createTable(definition);
       }
       reference.executeStatement(
           "INSERT INTO t VALUES (1, 1, 9, '1'), (1, 2, 8, '2'), (1, 4, 6, '3'), (2, 0, 10, 'x'); INSERT INTO u VALUES (1), (3)");
+      reference.executeStatement(
+          "INSERT INTO events VALUES (1, '1960-01-01Z'), (2, '2100-01-01Z')");
       database.applyChanges(List.of(), reference);
       List<String> differences = new ArrayList<>();
       for (String sql : QUERIES.lines().toList()) {
