@@ -12,7 +12,7 @@ import java.util.List;
 /** Sums the floating-point values of an append-only input in one double. */
 final class FloatSum extends Accumulator {
   /** The state of a sum that has overflowed: a NaN that no computation yields. */
-  private static final long OVERFLOW_BITS = 0x7FF8_0000_0000_0BADL;
+  static final long OVERFLOW_BITS = 0x7FF8_0000_0000_0BADL;
 
   private final DataType resultType;
 

@@ -10,6 +10,12 @@ import io.termflow.dataflow.state.StateTable;
  * subtracts that sum exactly, so the result does not drift.
  */
 final class FloatSumPanes extends PaneLists {
+  /**
+   * A partial sum that has overflowed counts as this multiple of the largest double, so the sum of
+   * its group is out of range until the pane expires.
+   */
+  private static final long OVERFLOW_WEIGHT = 1L << 62;
+
   private final Accumulator input;
   private final int stateColumn;
 
@@ -60,6 +66,11 @@ final class FloatSumPanes extends PaneLists {
     long[] page = groups.getPage(group);
     int offset = groups.getOffset(group) + stateColumn;
     page[offset] += weight;
-    ExactFloatSum.addValue(page, offset + 1, bits, weight);
+    if (bits == FloatSum.OVERFLOW_BITS) {
+      ExactFloatSum.addValue(
+          page, offset + 1, Double.doubleToLongBits(Double.MAX_VALUE), weight * OVERFLOW_WEIGHT);
+    } else {
+      ExactFloatSum.addValue(page, offset + 1, bits, weight);
+    }
   }
 }
