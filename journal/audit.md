@@ -178,10 +178,14 @@ Both the engine and the rule then changed. Since commits 506d87ae and fa7b6aac, 
 [only displaced views](worker-memory-and-disk.md#decisions). The audit now allows a view one rebalance per
 failed member, which `AvailabilityCheckTest` checks.
 
+**Run 8**, 1,290 s on the same layout, commit e48f2241: 43 random faults over 1,186 s. They were 14 power losses of
+one machine (6 with its disk) and one of all, a replaced machine, 17 partitions, 6 slow disks and 4 clock steps. There was no
+violation in 183,721 writes and 79,559 epochs. The longest gap was 1,043 ms without a failed member, and 5,318 ms with one.
+
 ## Open
 
 - Runs 6 and 7 precede that restriction, [planned moves](prepared-replacements.md) and
-  [failover by progress](failover-by-progress.md). No run above covers those.
+  [failover by progress](failover-by-progress.md). Run 8 covers them, but barely hit the coordinator leader.
 - A view with a failed member stalled for up to 14 s in these two runs, and for up to 27 s after a partition
   between workers in the release audit. Failover by progress shortens the stall of such a partition to 2.4 s,
   but that is a simulated figure.
