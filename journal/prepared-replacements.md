@@ -92,3 +92,7 @@ similarly small run. With both, commit `9d3a6adc` ran alternately with `1c89524`
 Both defaults therefore went back to those of the release, 32 MiB and 384 MiB. An attempt to separate their
 shares ran beside the test suite, at a load average of 49 to 65, and is no measurement: with the small young
 generation alone a kill cost 23 s, and with neither change 4 s.
+
+With the old defaults, `48b3cf43` still took 9.0 and 7.4 worker cores against 7.5 and 6.9, and a kill cost 6.9 and
+2.0 s against 3.1 and 1.3 s, on a noisy host. Untested suspects: two tasks for views that had one, the larger
+deltas of packed panes, and a scheduler that runs a recovering task last because it is the busiest.
