@@ -6,6 +6,7 @@ import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.runtime.ClusterClock;
 import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.protocol.runtime.NodeConfig.Role;
 import io.termflow.protocol.runtime.SteadyClock;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -103,16 +104,18 @@ final class ClockQuorum {
     Set<String> liveHostIds = new HashSet<>();
     int liveCount = 0;
     int reportCount = 0;
-    boolean hasWorker = false;
+    Set<String> expectedHostIds = new HashSet<>();
     for (NodeRecord node : state.getNodes().getNodes()) {
       knownHostIds.add(node.getHostId());
+      if (node.isAlive() || !(node.isDraining() || node.info().role() == Role.FRONTEND)) {
+        expectedHostIds.add(node.getHostId());
+      }
       if (node.isAlive()) {
         liveHostIds.add(node.getHostId());
         liveCount++;
         Sample sample = samples.get(node.getNodeId());
         if (sample != null) {
           reportCount++;
-          hasWorker |= node.isWorker();
           votes.merge(
               node.getHostId(),
               sample,
@@ -120,17 +123,17 @@ final class ClockQuorum {
         }
       }
     }
-    // One of several hosts never moves an agreed time. After an outage, it decides alone only if
-    // the others stay away.
+    // One of several hosts never moves the time. It decides alone only if the others have left the
+    // cluster: they stay away after an outage, and had only frontends and drained workers.
     boolean isAwaitingSecondHost =
         votes.size() == 1
             && knownHostIds.size() > 1
             && (isAgreed
-                || !hasWorker
+                || expectedHostIds.size() > 1
                 || countSteadyVotes(votes, SteadyClock.CONFIRMATION_MILLIS) == 0);
-    if (2 * reportCount > liveCount
-        && 2 * votes.size() > liveHostIds.size()
-        && !isAwaitingSecondHost) {
+    if (isAwaitingSecondHost) {
+      logDeviations(votes, clock.getMicros() - nowMillis * 1000);
+    } else if (2 * reportCount > liveCount && 2 * votes.size() > liveHostIds.size()) {
       applyVotes(votes, liveHostIds.size(), nowMillis);
     }
   }

@@ -11,6 +11,7 @@ import io.termflow.protocol.client.LeaderClient;
 import io.termflow.protocol.message.CatalogMessage.CreateRelation;
 import io.termflow.protocol.message.CatalogMessage.Epochs;
 import io.termflow.protocol.message.CatalogMessage.GetEpochs;
+import io.termflow.protocol.message.CatalogMessage.SetDraining;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.runtime.NodeConfig.Role;
@@ -101,6 +102,28 @@ class ClockFaultTest {
     machines.forEach(this::startNode);
     assertTimeIsCorrectAfter(15_000);
     assertEquals(0, countRemovedRows());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void wrongClockOfTheOnlyLiveHostIsIgnoredAcrossCoordinatorRestart(int hostCount) {
+    startCluster(6, 1, hostCount);
+    stopClusterForOneHour();
+    listMachines(0).forEach(machine -> machine.setClockOffsetMicros(DAY_MICROS));
+    listMachines(0).forEach(this::startNode);
+    cluster.runFor(2 * SteadyClock.CONFIRMATION_MILLIS);
+    machines.forEach(this::startNode);
+    assertTimeIsCorrectAfter(15_000);
+  }
+
+  @Test
+  void lastHostSetsTheTimeOnceTheOtherIsDrained() {
+    startCluster(7, 1, 2);
+    stopClusterForOneHour();
+    listMachines(0).forEach(this::startNode);
+    cluster.runFor(60_000);
+    cluster.await(client.changeCatalog(new SetDraining("host-1", true)), TIMEOUT_MILLIS);
+    assertTimeIsCorrectAfter(SteadyClock.CONFIRMATION_MILLIS);
   }
 
   @Test
