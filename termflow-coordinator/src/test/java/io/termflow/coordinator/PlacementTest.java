@@ -4,10 +4,12 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.core.SqlState;
+import io.termflow.protocol.message.CatalogMessage.GetMoveProgress;
 import io.termflow.protocol.message.CatalogMessage.Rebalance;
 import io.termflow.protocol.message.CatalogMessage.SetDraining;
 import io.termflow.protocol.message.MembershipMessage.NodeState;
 import io.termflow.protocol.message.MembershipMessage.ResetStatus;
+import io.termflow.protocol.message.MembershipMessage.SilentPeers;
 import io.termflow.protocol.message.MembershipMessage.ViewStatus;
 import io.termflow.protocol.message.TaskMessage.FailureKind;
 import io.termflow.protocol.message.TaskMessage.TaskFailed;
@@ -17,6 +19,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class PlacementTest {
@@ -145,6 +149,53 @@ class PlacementTest {
     cluster.addWorker("host-9");
     cluster.simulation.runFor(5000);
     assertEquals(terms, cluster.getTerms());
+  }
+
+  @Test
+  void rebalanceWaitsForAWorkerThatIsBrieflyLate() {
+    // One of the offsets makes the worker late during the check that follows the request.
+    for (int offsetMillis = 0; offsetMillis < 1000; offsetMillis += 100) {
+      TestCluster cluster = new TestCluster(1, 1, 2, 2, 9);
+      String addedId = cluster.addWorker("host-2");
+      cluster.simulation.runFor(1000 + offsetMillis);
+      cluster.getMachine(addedId).setPaused(true);
+      cluster.simulation.runFor(700);
+      cluster.changeCatalog(new Rebalance());
+      cluster.simulation.runFor(500);
+      cluster.getMachine(addedId).setPaused(false);
+      cluster.waitUntil(() -> !cluster.call(new GetMoveProgress("")).isRebalancing());
+      assertEquals(6, cluster.findHostedViews(addedId).size(), "offset " + offsetMillis);
+    }
+  }
+
+  @Test
+  void probeOfAWorkersPreviousProcessBreaksNoLink() {
+    TestCluster cluster = new TestCluster(1, 1, 2, 2, 9);
+    String addedId = cluster.addWorker("host-2");
+    cluster.simulation.runFor(1000);
+    CompletableFuture<SilentPeers> response = new CompletableFuture<>();
+    AtomicBoolean isProbed = new AtomicBoolean();
+    cluster.script.probePeers =
+        request -> {
+          boolean isOldProcess =
+              request.peers().stream()
+                  .anyMatch(peer -> peer.nodeId().equals(addedId) && peer.incarnation() == 1);
+          isProbed.compareAndSet(false, isOldProcess);
+          return isOldProcess
+              ? response
+              : CompletableFuture.completedFuture(new SilentPeers(List.of()));
+        };
+    cluster.script.isStalled = _ -> true;
+    cluster.simulation.runUntil(isProbed::get, TestCluster.TIMEOUT_MILLIS);
+    cluster.getMachine(addedId).killProcess();
+    cluster.startNode(addedId);
+    cluster.resumeTasks();
+    cluster.simulation.runFor(1500);
+    response.complete(new SilentPeers(List.of(addedId)));
+
+    cluster.changeCatalog(new Rebalance());
+    cluster.waitUntil(() -> !cluster.call(new GetMoveProgress("")).isRebalancing());
+    assertEquals(6, cluster.findHostedViews(addedId).size());
   }
 
   @Test

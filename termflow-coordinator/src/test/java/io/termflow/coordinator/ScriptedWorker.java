@@ -11,7 +11,6 @@ import io.termflow.protocol.message.CheckpointMessage.CopyChunks;
 import io.termflow.protocol.message.CheckpointMessage.ListChunks;
 import io.termflow.protocol.message.CheckpointMessage.StoredChunks;
 import io.termflow.protocol.message.MembershipMessage.ProbePeers;
-import io.termflow.protocol.message.MembershipMessage.SilentPeers;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Request;
 import io.termflow.protocol.message.TaskMessage;
@@ -108,8 +107,8 @@ final class ScriptedWorker implements NodeSession.Listener {
           request instanceof TaskMessage.AdvanceStandby advance ? advance.epoch().epoch() : 0;
       return CompletableFuture.completedFuture(new TaskMessage.StandbyStatus(true, epoch, epoch));
     }
-    if (request instanceof ProbePeers) {
-      return CompletableFuture.completedFuture(new SilentPeers(List.of()));
+    if (request instanceof ProbePeers probe) {
+      return script.probePeers.apply(probe);
     }
     if (request instanceof ListChunks(Long viewId)) {
       return CompletableFuture.completedFuture(

@@ -3,6 +3,8 @@ package io.termflow.coordinator;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.termflow.protocol.message.MembershipMessage.ProbePeers;
+import io.termflow.protocol.message.MembershipMessage.SilentPeers;
 import io.termflow.protocol.message.TaskMessage.Barrier;
 import io.termflow.protocol.message.TaskMessage.Deploy;
 import io.termflow.protocol.message.TaskMessage.TaskFailed;
@@ -11,8 +13,10 @@ import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.WorkerEndpoint;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -35,6 +39,9 @@ class WorkerScript {
 
   /** Selects the tasks that acknowledge nothing. */
   Predicate<TaskId> isStalled = _ -> false;
+
+  Function<ProbePeers, CompletableFuture<SilentPeers>> probePeers =
+      _ -> CompletableFuture.completedFuture(new SilentPeers(List.of()));
 
   /** Returns the failure that a task reports at its next barrier, or null. */
   Function<Deploy, TaskFailed> findFailure = _ -> null;

@@ -31,6 +31,12 @@ public record LeaderContext(
         .noneMatch(membership::isExpected);
   }
 
+  /** Returns whether the worker answers late at the moment, so that it should get no new task. */
+  boolean isSuspected(NodeRecord worker) {
+    return membership.isLate(worker.getNodeId())
+        || membership.getDegradedWorkers().isSlow(worker.getNodeId());
+  }
+
   /** Returns whether the worker should get neither tasks nor checkpoint copies. */
   boolean isDeprioritized(NodeRecord worker) {
     return worker.isDraining() || membership.isQuarantined(worker);

@@ -8,8 +8,8 @@ import io.termflow.protocol.model.WorkerEndpoint;
 import io.termflow.protocol.runtime.Connection;
 import java.util.Collection;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -21,7 +21,10 @@ final class LinkCheck {
 
   private final LeaderContext context;
   private final long timeoutMillis;
-  private final Set<String> responsiveIds = new TreeSet<>();
+
+  /** A result says nothing about a later session, whose process can have another address. */
+  private final Map<String, Connection> responsiveSessions = new TreeMap<>();
+
   private final CompletableFuture<List<String>> result = new CompletableFuture<>();
 
   private LinkCheck(LeaderContext context, long timeoutMillis) {
@@ -37,8 +40,10 @@ final class LinkCheck {
       return CompletableFuture.completedFuture(List.of());
     }
     LinkCheck check = new LinkCheck(context, timeoutMillis);
-    check.responsiveIds.addAll(peerIds);
-    check.responsiveIds.add(sourceId);
+    peerIds.forEach(
+        peerId ->
+            check.responsiveSessions.computeIfAbsent(peerId, context.membership()::findConnection));
+    check.responsiveSessions.put(sourceId, session);
     List<WorkerEndpoint> peers =
         peerIds.stream()
             .filter(nodeId -> !nodeId.equals(sourceId))
@@ -52,22 +57,26 @@ final class LinkCheck {
                 check.result.complete(
                     silent.nodeIds().stream()
                         .filter(
-                            peerId -> check.responsiveIds.containsAll(List.of(sourceId, peerId)))
+                            peerId -> check.isResponsive(sourceId) && check.isResponsive(peerId))
                         .toList()),
             _ -> check.result.complete(List.of()));
     context.loop().schedule(timeoutMillis / PING_COUNT, check::pingMainLoops);
     return check.result;
   }
 
+  private boolean isResponsive(String nodeId) {
+    Connection session = responsiveSessions.get(nodeId);
+    return session != null && session.isOpen();
+  }
+
   private void pingMainLoops() {
     if (result.isDone()) {
       return;
     }
-    responsiveIds.removeIf(nodeId -> !context.membership().hasSession(nodeId));
-    for (String nodeId : List.copyOf(responsiveIds)) {
+    for (String nodeId : List.copyOf(responsiveSessions.keySet())) {
       // A call's own timeout could close the session.
       CompletableFuture<?> ping =
-          requireNonNull(context.membership().findConnection(nodeId))
+          requireNonNull(responsiveSessions.get(nodeId))
               .call(new Message.Ping(), PING_COUNT * timeoutMillis);
       context
           .loop()
@@ -75,7 +84,7 @@ final class LinkCheck {
               2 * timeoutMillis / PING_COUNT,
               () -> {
                 if (!ping.isDone() || ping.isCompletedExceptionally()) {
-                  responsiveIds.remove(nodeId);
+                  responsiveSessions.remove(nodeId);
                 }
               });
     }

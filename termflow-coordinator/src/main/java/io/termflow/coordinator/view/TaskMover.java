@@ -40,6 +40,9 @@ final class TaskMover {
   /** Moving each view at most once makes a rebalance finish. */
   private final Set<Long> rebalancedViewIds = new HashSet<>();
 
+  /** When a rebalance stops waiting for {@link #isPlacementSettled}. */
+  private long rebalanceDeadlineMillis = MOVE_TIMEOUT_MILLIS;
+
   TaskMover(
       LeaderContext context,
       Map<Long, ViewSupervisor> supervisors,
@@ -72,8 +75,17 @@ final class TaskMover {
       drainWorkers(runningViews);
     }
     Set<String> joinedIds = joinedWorkers.pollTargetIds();
-    if (context.state().isRebalancing() || !joinedIds.isEmpty()) {
-      rebalanceViews(runningViews, joinedIds);
+    boolean isRebalancing = context.state().isRebalancing() || !joinedIds.isEmpty();
+    if (!isRebalancing) {
+      rebalancedViewIds.clear();
+    }
+    if (!isRebalancing || isPlacementSettled()) {
+      rebalanceDeadlineMillis = nowMillis + MOVE_TIMEOUT_MILLIS;
+    }
+    if (isRebalancing) {
+      if (isPlacementSettled() || nowMillis >= rebalanceDeadlineMillis) {
+        rebalanceViews(runningViews, joinedIds);
+      }
     } else if (joinedWorkers.isClusterStable()
         && moveStartMillis.isEmpty()
         && overloadRelief.chooseMove(runningViews, placerFactory.get(), nowMillis)
@@ -85,6 +97,28 @@ final class TaskMover {
           move.supervisor().getView().parallelism());
     }
     adjustParallelism(runningViews, nowMillis);
+  }
+
+  /** Returns false while the task counts omit a suspected worker, or a view is in a failover. */
+  private boolean isPlacementSettled() {
+    return context.state().getNodes().listWorkers().stream()
+            .noneMatch(
+                worker ->
+                    worker.isAlive()
+                        && !context.isDeprioritized(worker)
+                        && context.isSuspected(worker))
+        && !isAnyViewRecovering();
+  }
+
+  /** A view that fails forever must not keep the others from moving. */
+  private boolean isAnyViewRecovering() {
+    return supervisors.values().stream()
+        .anyMatch(
+            supervisor ->
+                !supervisor.isRunning()
+                    && supervisor.getView().state() != ViewState.SUSPENDED
+                    && supervisor.getIdleMillis() < MOVE_TIMEOUT_MILLIS
+                    && !moveStartMillis.containsKey(supervisor.getView().viewId()));
   }
 
   private boolean canMove(ViewSupervisor supervisor) {
@@ -203,15 +237,7 @@ final class TaskMover {
                         nowMillis,
                         wallMicros))
             .toList();
-    // A view that fails forever must not keep the others from growing.
-    boolean isRecovering =
-        supervisors.values().stream()
-            .anyMatch(
-                supervisor ->
-                    !supervisor.isRunning()
-                        && supervisor.getView().state() != ViewState.SUSPENDED
-                        && supervisor.getIdleMillis() < MOVE_TIMEOUT_MILLIS
-                        && !moveStartMillis.containsKey(supervisor.getView().viewId()));
+    boolean isRecovering = isAnyViewRecovering();
     ParallelismPolicy.Decision decision =
         parallelismPolicy.decideRaise(
             samples, isRecovering, placerFactory.get().getTaskCounts().size(), nowMillis);

@@ -401,9 +401,7 @@ public final class ViewRegistry implements Membership.Listener {
       if (context.membership().hasSession(worker.getNodeId())) {
         placer.addWorker(
             worker,
-            context.isDeprioritized(worker)
-                || context.membership().isLate(worker.getNodeId())
-                || context.membership().getDegradedWorkers().isSlow(worker.getNodeId()),
+            context.isDeprioritized(worker) || context.isSuspected(worker),
             availableDiskBytes.getOrDefault(worker.getNodeId(), Long.MAX_VALUE));
       }
     }
