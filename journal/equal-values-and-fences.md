@@ -14,3 +14,24 @@ state. Only conditions that can fail stop, including those on a column whose def
 **Large batches.** The size of a result is not known before it is computed, so a batch that exceeds the limit is
 repeated in slices. With a limit of 64 MiB, the failed attempts and finished slices of one step added up to a
 statement's 512 MiB. The limit is now that of one value, and each slice releases its reservation.
+
+## Plans that the first release stored
+
+A view keeps its plan, so the corrections did not reach stored views. Data written by the release shows three
+defects in results: a count of 1 instead of 2 from a shared subquery, 1.0 for 1.00 from `INTERSECT`, and a zero
+variance with 20 decimal digits. `EXCEPT` without `ALL` was right in that test. A missing fence only causes a visible
+error, the `string_agg` defect prevented the view's creation, and batches are split at run time.
+
+| Detection | Verdict |
+|---|---|
+| Plan again and compare | Alone, it also selects every view that a newer optimization changes |
+| Recognize the defects in the physical plan | A domain is an ordinary aggregate and join there |
+| Plan again, and let each corrected rule record that it applied | Chosen, with a planner version in the plan |
+
+The subquery rule records the defect only if an expression can distinguish representations, so the common
+`b.price > a.price * 2` is not selected. The test is on the query, not on its data.
+
+The repair is the existing replacement, run by a frontend because the coordinator has no planner. Without the
+input, no repair is exact: the old state has already merged the values. Refusing reads would lock away the only
+trace of the removed rows, for a defect that most data never triggers, so those views run on and warn every
+reader. The dashboard and `view_has_error` come from the coordinator and do not show that warning.

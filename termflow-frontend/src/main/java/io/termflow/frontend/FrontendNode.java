@@ -7,6 +7,7 @@ import io.termflow.frontend.kafka.KafkaService;
 import io.termflow.frontend.monitoring.MonitoringServer;
 import io.termflow.frontend.security.ClientSecurity;
 import io.termflow.frontend.session.Services;
+import io.termflow.frontend.session.ViewRepair;
 import io.termflow.frontend.wire.SqlServer;
 import io.termflow.log.client.RemoteLogClient;
 import io.termflow.protocol.client.NodeSession;
@@ -71,6 +72,7 @@ public final class FrontendNode {
               SqlServer.start(socketAddress, services);
               isServing.set(true);
               kafka.start();
+              ViewRepair.startThread(services);
               LOGGER.info("accepting SQL clients on {}", sqlAddress);
             }
           }

@@ -1,5 +1,6 @@
 package io.termflow.dataflow.plan;
 
+import io.termflow.core.codec.Added;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param partitionKeys result columns by which rows are distributed over tasks: empty if task 0 has
  *     all rows, null if any task may have any row
  * @param isAppendOnly true only if no row of the result is ever retracted
+ * @param plannerVersion the {@link #PLANNER_VERSION} of the code that created the plan
  */
 public record DataflowPlan(
     List<Source> sources,
@@ -18,7 +20,21 @@ public record DataflowPlan(
     @Nullable List<Integer> uniqueKey,
     @Nullable List<Integer> partitionKeys,
     String timeZone,
-    boolean isAppendOnly) {
+    boolean isAppendOnly,
+    @Added int plannerVersion) {
+  /** Increases with each correction of a planner defect that remains in stored plans. */
+  public static final int PLANNER_VERSION = 1;
+
+  public DataflowPlan(
+      List<Source> sources,
+      PlanNode root,
+      @Nullable List<Integer> uniqueKey,
+      @Nullable List<Integer> partitionKeys,
+      String timeZone,
+      boolean isAppendOnly) {
+    this(sources, root, uniqueKey, partitionKeys, timeZone, isAppendOnly, PLANNER_VERSION);
+  }
+
   public DataflowPlan(
       List<Source> sources,
       PlanNode root,

@@ -106,7 +106,12 @@ final class CatalogExecutor {
     DataflowPlan plan = planView(create.query());
     Relation.View view = create.createRelation(plan);
     if (create.replaced() != null) {
-      new ViewReplacement(execution, create.allowsRemovedRows())
+      new ViewReplacement(
+              session.services,
+              execution.plan.catalog(),
+              execution.cancellation,
+              session.client::sendNotice,
+              create.allowsRemovedRows())
           .replaceView(create.replaced(), view, create.parallelism());
       return Result.fromTag(CREATE_VIEW);
     }

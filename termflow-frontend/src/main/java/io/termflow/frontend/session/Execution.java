@@ -195,6 +195,18 @@ final class Execution {
     }
   }
 
+  /** Sends a warning if a defect of a stored plan can affect the rows of {@code view}. */
+  void warnOfPlanDefects(Relation.View view) {
+    String warning = findPlanWarning(view.id());
+    if (warning != null) {
+      session.client.sendWarning(SqlState.WARNING, warning);
+    }
+  }
+
+  @Nullable String findPlanWarning(long viewId) {
+    return session.services.defectiveViews().findWarning(plan.catalog(), viewId);
+  }
+
   /** Replaces the parameters and now() by their values. */
   Expression substituteValues(Expression expression) {
     return Expressions.substituteNow(

@@ -104,7 +104,7 @@ final class QueryExecutor {
   private ResultRows computeResult() {
     execution.awaitFirstCommits();
     execution.awaitPredecessors();
-    warnOfSuspendedViews();
+    sendViewWarnings();
     long deadlineMillis = cluster.getMonotonicMillis() + STATEMENT_RETRY_MILLIS;
     while (true) {
       try {
@@ -171,9 +171,10 @@ final class QueryExecutor {
   }
 
   /** This also pins views whose scan the planner removed. */
-  private void warnOfSuspendedViews() {
+  private void sendViewWarnings() {
     for (Relation.View view : execution.views.views()) {
       ViewEpoch epoch = execution.getEpoch(view);
+      execution.warnOfPlanDefects(view);
       if (epoch.state() == ViewState.SUSPENDED) {
         session.client.sendWarning(
             SqlState.WARNING,
@@ -279,7 +280,8 @@ final class QueryExecutor {
               cluster,
               execution.cancellation,
               execution.plan.catalog(),
-              session.getSettings().getAllValues());
+              session.getSettings().getAllValues(),
+              execution::findPlanWarning);
     }
     return systemSnapshot;
   }

@@ -19,7 +19,8 @@ public record Services(
     ResultCache resultCache,
     MemoryPool memoryPool,
     TaskProgram.Factory programs,
-    AccessControl accessControl) {
+    AccessControl accessControl,
+    DefectiveViews defectiveViews) {
   private static final long MAX_CACHE_BYTES = 256 << 20;
 
   /** Creates the services of a frontend without credentials. */
@@ -40,6 +41,7 @@ public record Services(
         new ResultCache(cacheBytes, cluster::getMonotonicMillis),
         new MemoryPool(budget),
         new TaskPrograms(),
-        new AccessControl(catalogCache, security));
+        new AccessControl(catalogCache, security),
+        new DefectiveViews());
   }
 }

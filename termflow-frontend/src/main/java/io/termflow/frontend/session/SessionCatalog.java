@@ -47,6 +47,12 @@ final class SessionCatalog implements Catalog {
     return new SessionCatalog(catalog, settings, /* isRestoring= */ true);
   }
 
+  /** Returns a catalog for binding stored views outside a session. */
+  static SessionCatalog createForStoredViews(CatalogVersion catalog) {
+    return createForRestore(
+        catalog, Settings.fromStartup(SqlRole.INITIAL, Map.of("database", DATABASE_NAME)));
+  }
+
   Map<Long, Expression> getEpochArguments() {
     return epochArguments;
   }

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.frontend.cluster.Cancellation;
+import io.termflow.frontend.cluster.CatalogCache;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.cluster.ClusterGateway;
 import io.termflow.frontend.cluster.ViewWaiter;
@@ -19,6 +21,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * Runs CREATE OR REPLACE MATERIALIZED VIEW. The new definition, and a copy of every dependent view,
@@ -28,7 +31,9 @@ import java.util.Map;
 final class ViewReplacement {
   private static final long MAX_FINAL_WAIT_MILLIS = 250;
 
-  private final Execution execution;
+  private final CatalogCache catalogCache;
+  private final Cancellation cancellation;
+  private final Consumer<String> noticeSink;
   private final ClusterGateway cluster;
   private final CatalogVersion oldCatalog;
   private final boolean allowsRemovedRows;
@@ -36,11 +41,18 @@ final class ViewReplacement {
   /** By the id of the view that each replaces. */
   private final Map<Long, Relation> replacements = new LinkedHashMap<>();
 
-  ViewReplacement(Execution execution, boolean allowsRemovedRows) {
-    this.execution = execution;
+  ViewReplacement(
+      Services services,
+      CatalogVersion oldCatalog,
+      Cancellation cancellation,
+      Consumer<String> noticeSink,
+      boolean allowsRemovedRows) {
+    this.oldCatalog = oldCatalog;
+    this.cancellation = cancellation;
+    this.noticeSink = noticeSink;
     this.allowsRemovedRows = allowsRemovedRows;
-    cluster = execution.cluster;
-    oldCatalog = execution.plan.catalog();
+    cluster = services.cluster();
+    catalogCache = services.catalogCache();
   }
 
   void replaceView(Relation.View replaced, Relation.View definition, int parallelism) {
@@ -56,7 +68,12 @@ final class ViewReplacement {
                 + "\"");
       }
     }
-    checkRemovedRows(replaced, cluster.getOffsets(listStreams(definition), execution.cancellation));
+    checkRemovedRows(replaced, cluster.getOffsets(listStreams(definition), cancellation));
+    for (Relation dependent : oldViews.subList(1, oldViews.size())) {
+      if (dependent instanceof Relation.View view) {
+        checkRemovedRows(view, cluster.getOffsets(listStreams(view), cancellation));
+      }
+    }
     dropAbandonedReplacements(cluster, oldViews);
     try {
       createReplacement(replaced, definition, parallelism);
@@ -121,7 +138,7 @@ final class ViewReplacement {
   }
 
   private void createReplacement(Relation replaced, Relation definition, int parallelism) {
-    execution.cancellation.throwIfCanceled();
+    cancellation.throwIfCanceled();
     String name = replaced.name() + Relation.REPLACEMENT_SUFFIX;
     Relation relation =
         definition instanceof Relation.View view
@@ -149,8 +166,7 @@ final class ViewReplacement {
               .map(position -> mapPosition(replaced, position, definition))
               .toList();
       if (positions.contains(-1)) {
-        execution.session.client.sendNotice(
-            "index \"" + index.name() + "\" is dropped with its column");
+        noticeSink.accept("index \"" + index.name() + "\" is dropped with its column");
       } else {
         indexes.add(new Relation.Index(index.name(), positions));
       }
@@ -166,8 +182,7 @@ final class ViewReplacement {
    * Binds the view's query to the replacements of its inputs, whose columns are matched by name.
    */
   private Relation bindDependent(Relation view) {
-    SessionCatalog names =
-        SessionCatalog.createForRestore(getCatalog(), execution.session.getSettings());
+    SessionCatalog names = SessionCatalog.createForStoredViews(getCatalog());
     Map<Long, InputBinding> bindings = new LinkedHashMap<>();
     view.inputBindings().forEach(binding -> bindings.put(binding.relationId(), binding));
     for (long inputId : view.listDependencyIds()) {
@@ -215,12 +230,12 @@ final class ViewReplacement {
     long waitMillis = Long.MAX_VALUE;
     for (boolean isConverging = true; isConverging; ) {
       long startMillis = cluster.getMonotonicMillis();
-      ViewWaiter.awaitViews(cluster, getCatalog(), ids, execution.cancellation);
+      ViewWaiter.awaitViews(cluster, getCatalog(), ids, cancellation);
       long elapsedMillis = cluster.getMonotonicMillis() - startMillis;
       isConverging = elapsedMillis > MAX_FINAL_WAIT_MILLIS && elapsedMillis < waitMillis;
       waitMillis = elapsedMillis;
     }
-    Epochs epochs = cluster.getEpochs(ids, execution.cancellation);
+    Epochs epochs = cluster.getEpochs(ids, cancellation);
     replacements.forEach(
         (replacedId, replacement) -> {
           Relation replaced = oldCatalog.getRelation(replacedId);
@@ -242,7 +257,7 @@ final class ViewReplacement {
   private void checkRemovedRows(Relation replaced, List<PartitionRange> newRanges) {
     ViewEpoch epoch =
         EpochClient.findView(
-            cluster.getEpochs(List.of(replaced.id()), execution.cancellation), replaced.id());
+            cluster.getEpochs(List.of(replaced.id()), cancellation), replaced.id());
     if (allowsRemovedRows || epoch == null || epoch.committed() == null) {
       return;
     }
@@ -267,6 +282,6 @@ final class ViewReplacement {
   }
 
   private CatalogVersion getCatalog() {
-    return execution.session.services.catalogCache().getCurrent(execution.cancellation);
+    return catalogCache.getCurrent(cancellation);
   }
 }

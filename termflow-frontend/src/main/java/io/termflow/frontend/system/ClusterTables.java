@@ -46,7 +46,7 @@ final class ClusterTables {
                                   view.committedEpoch(),
                                   view.stalenessMillis(),
                                   view.stateBytes(),
-                                  view.lastError()))),
+                                  snapshot.findLastError(view)))),
           define(
               SCHEMA,
               "tasks",

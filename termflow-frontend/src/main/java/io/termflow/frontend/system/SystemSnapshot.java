@@ -8,6 +8,7 @@ import io.termflow.frontend.kafka.KafkaService;
 import io.termflow.protocol.message.MembershipMessage.ClusterStatus;
 import io.termflow.protocol.message.MembershipMessage.GetClusterStatus;
 import io.termflow.protocol.message.MembershipMessage.NodeInfo;
+import io.termflow.protocol.message.MembershipMessage.ViewStatus;
 import io.termflow.protocol.message.ReadMessage.RefusalCount;
 import io.termflow.protocol.message.StatusMessage.ClusterProgress;
 import io.termflow.protocol.message.StatusMessage.GetClusterProgress;
@@ -18,6 +19,7 @@ import io.termflow.protocol.model.SqlRole;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** What the system tables of one statement are computed from. */
@@ -26,13 +28,16 @@ public final class SystemSnapshot {
   private final Cancellation cancellation;
   private final CatalogVersion catalog;
   private final Map<String, String> settings;
+  private final LongFunction<@Nullable String> planWarnings;
   private @Nullable ClusterStatus status;
 
   public SystemSnapshot(
       ClusterGateway cluster,
       Cancellation cancellation,
       CatalogVersion catalog,
-      Map<String, String> settings) {
+      Map<String, String> settings,
+      LongFunction<@Nullable String> planWarnings) {
+    this.planWarnings = planWarnings;
     this.cluster = cluster;
     this.cancellation = cancellation;
     this.catalog = catalog;
@@ -56,6 +61,11 @@ public final class SystemSnapshot {
       status = cluster.callCoordinator(new GetClusterStatus(), cancellation);
     }
     return status;
+  }
+
+  /** Returns the error of the view, or else the warning of a defect in its plan. */
+  @Nullable String findLastError(ViewStatus view) {
+    return view.lastError() != null ? view.lastError() : planWarnings.apply(view.viewId());
   }
 
   ClusterProgress getProgress() {

@@ -4,8 +4,8 @@ import io.termflow.core.TermflowException;
 import io.termflow.protocol.model.InputBinding;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.ast.QualifiedName;
-import io.termflow.sql.ast.QueryNode;
 import io.termflow.sql.ast.StatementNode;
+import io.termflow.sql.optimizer.PlanDefect;
 import io.termflow.sql.optimizer.Planner;
 import io.termflow.sql.parser.SqlParser;
 import java.time.ZoneId;
@@ -48,24 +48,25 @@ public record ViewDefinition(
 
   /** Returns the view with id 0, the stored column names, and the types that its query has now. */
   public Relation createRelation(Catalog catalog) {
-    QueryNode node = parseQuery().query();
-    List<String> names = columns.stream().map(Relation.ColumnDefinition::name).toList();
+
     if (!isMaterialized) {
       BoundStatement bound =
           bindStatement(
-              new StatementNode.CreatePlainView(QualifiedName.of(name), false, names, node, query),
+              new StatementNode.CreatePlainView(
+                  QualifiedName.of(name), false, listColumnNames(), parseQuery().query(), query),
               catalog);
       return ((BoundStatement.CreatePlainView) bound).view().withInputBindings(inputBindings);
     }
-    var create =
-        (BoundStatement.CreateView)
-            bindStatement(
-                new StatementNode.CreateView(
-                    QualifiedName.of(name), false, false, names, List.of(), node, query),
-                catalog);
+    BoundStatement.CreateView create = bindMaterializedView(catalog);
     return create
         .createRelation(Planner.planView(create.query().plan(), timeZone))
         .withInputBindings(inputBindings);
+  }
+
+  /** Returns the defects of an older planner that can affect the rows of {@code view}. */
+  public static List<PlanDefect> findPlanDefects(Relation.View view, Catalog catalog) {
+    return Planner.findDefects(
+        fromView(view).bindMaterializedView(catalog).query().plan(), view.plan());
   }
 
   /** Returns whether the query of {@code view} fails, or means something else, without a column. */
@@ -92,6 +93,24 @@ public record ViewDefinition(
     } catch (TermflowException _) {
       return true;
     }
+  }
+
+  private BoundStatement.CreateView bindMaterializedView(Catalog catalog) {
+    return (BoundStatement.CreateView)
+        bindStatement(
+            new StatementNode.CreateView(
+                QualifiedName.of(name),
+                false,
+                false,
+                listColumnNames(),
+                List.of(),
+                parseQuery().query(),
+                query),
+            catalog);
+  }
+
+  private List<String> listColumnNames() {
+    return columns.stream().map(Relation.ColumnDefinition::name).toList();
   }
 
   private StatementNode.Query parseQuery() {

@@ -141,6 +141,9 @@ final class AggregateReducer {
     Expression value = toExactValue(argument);
     boolean isDeviation = name.startsWith("stddev");
     boolean isFloat = argument.type().kind() == TypeKind.DOUBLE;
+    if (!isFloat) {
+      context.avoidedDefects().add(PlanDefect.VARIANCE_SCALE);
+    }
     Expression variance =
         context.createCall(
             Expressions.VARIANCE_OF_SUMS,

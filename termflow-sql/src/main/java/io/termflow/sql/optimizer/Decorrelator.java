@@ -156,6 +156,11 @@ final class Decorrelator {
   private LogicalPlan createMarkJoin(
       LogicalPlan left, LogicalPlan right, Expression condition, Column mark) {
     boolean isUnconditional = condition.equals(Expressions.TRUE);
+    if (right instanceof Aggregate distinct
+        && distinct.functions().isEmpty()
+        && !new Representations(distinct.getColumns()).hasIdenticalResults(condition)) {
+      context.avoidedDefects().add(PlanDefect.SHARED_SUBQUERY_RESULT);
+    }
     return switch (right) {
       case Project project ->
           createMarkJoin(

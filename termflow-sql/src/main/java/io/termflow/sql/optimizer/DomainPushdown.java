@@ -53,6 +53,14 @@ final class DomainPushdown {
             .toList();
     outerIds = Columns.collectIds(outerColumns);
     requiresExactDomain = hasPartialFunction(subquery);
+    Representations representations = new Representations(outerColumns);
+    Plans.visitNodes(
+        subquery,
+        node -> {
+          if (!Plans.getExpressions(node).stream().allMatch(representations::hasIdenticalResults)) {
+            context.avoidedDefects().add(PlanDefect.SHARED_SUBQUERY_RESULT);
+          }
+        });
   }
 
   /** Filters are exempt, because SQL leaves the order of conditions open. */

@@ -223,6 +223,9 @@ final class Normalizer {
       if (ValueOrder.isCanonical(value.type())) {
         keys.add(new Assignment(result, value));
       } else {
+        if (operation.isAll() || operation.kind() == SetOperation.Kind.INTERSECT) {
+          context.avoidedDefects().add(PlanDefect.SET_OPERATION_REPRESENTATION);
+        }
         // The result has a representation from the left input.
         keys.add(context.createAssignment(value));
         functions.add(

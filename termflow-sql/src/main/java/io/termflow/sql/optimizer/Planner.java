@@ -15,7 +15,26 @@ public final class Planner {
   /** Plans a materialized view, or refuses one that cannot be maintained with SQLSTATE 0A000. */
   public static DataflowPlan planView(LogicalPlan query, String timeZone) {
     LogicalPlan root = OrderInheritance.rewritePlan(query);
-    PlannerContext context = PlannerContext.create(root, timeZone);
+    return planView(root, PlannerContext.create(root, timeZone));
+  }
+
+  /**
+   * Returns the defects that can affect the rows of {@code stored}, which is a plan of {@code
+   * query}.
+   */
+  public static List<PlanDefect> findDefects(LogicalPlan query, DataflowPlan stored) {
+    LogicalPlan root = OrderInheritance.rewritePlan(query);
+    PlannerContext context = PlannerContext.create(root, stored.timeZone());
+    DataflowPlan current = planView(root, context);
+    if (current.root().equals(stored.root()) && current.sources().equals(stored.sources())) {
+      return List.of();
+    }
+    return context.avoidedDefects().stream()
+        .filter(defect -> defect.isPresentIn(stored.plannerVersion()))
+        .toList();
+  }
+
+  private static DataflowPlan planView(LogicalPlan root, PlannerContext context) {
     List<Column> columns = root.getColumns();
     LogicalPlan plan = new ClockJoins(context).rewritePlan(optimizePlan(root, context));
     return new PhysicalPlanner(context, false).planView(plan, columns);

@@ -14,13 +14,27 @@ import io.termflow.sql.logical.Assignment;
 import io.termflow.sql.logical.ColumnAllocator;
 import io.termflow.sql.logical.LogicalPlan;
 import java.time.ZoneId;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 
-/** What the rewrites of one query share. */
-record PlannerContext(ColumnAllocator allocator, ZoneId zone, FunctionResolver resolver) {
+/**
+ * What the rewrites of one query share.
+ *
+ * @param avoidedDefects receives each defect whose correction this query needs
+ */
+record PlannerContext(
+    ColumnAllocator allocator,
+    ZoneId zone,
+    FunctionResolver resolver,
+    Set<PlanDefect> avoidedDefects) {
   static PlannerContext create(LogicalPlan root, String timeZone) {
     ZoneId zone = ZoneId.of(timeZone);
-    return new PlannerContext(Plans.createAllocator(root), zone, new FunctionResolver(zone));
+    return new PlannerContext(
+        Plans.createAllocator(root),
+        zone,
+        new FunctionResolver(zone),
+        EnumSet.noneOf(PlanDefect.class));
   }
 
   Column createColumn(DataType type) {

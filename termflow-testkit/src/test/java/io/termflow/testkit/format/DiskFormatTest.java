@@ -6,13 +6,17 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.termflow.benchmark.client.SqlClient;
 import io.termflow.cli.backup.RestoreCommand;
 import io.termflow.cli.cluster.ClusterLayout;
+import io.termflow.cli.cluster.ClusterSize;
 import io.termflow.cli.cluster.LocalCluster;
 import io.termflow.cli.cluster.Ports;
 import io.termflow.core.codec.DiskFormat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -40,14 +44,8 @@ final class DiskFormatTest {
   void storedClusterHasItsContentAndTakesWrites(Path releaseDirectory, String name)
       throws Exception {
     Fixture fixture = new Fixture(releaseDirectory);
-    fixture.extractArchive(directory);
-    String clusterId = LocalCluster.open(directory.resolve(name)).getLayout().clusterId();
-    ClusterLayout free = ClusterLayout.create(Fixture.getSize(name), Ports.findFreeRange(1), false);
-    LocalCluster cluster =
-        LocalCluster.start(
-            directory.resolve(name),
-            new ClusterLayout(clusterId, free.sqlPort(), false, free.nodes(), null));
-    try (var client = new SqlClient(free.getSqlAddresses(), 0)) {
+    LocalCluster cluster = startStoredCluster(fixture.getArchive(), name, Fixture.getSize(name));
+    try (var client = new SqlClient(cluster.getLayout().getSqlAddresses(), 0)) {
       TruncatedInput truncatedInput = new TruncatedInput(client, fixture.listViews());
       truncatedInput.checkStoredContent();
       checkContentAndWrite(fixture, client);
@@ -59,6 +57,65 @@ final class DiskFormatTest {
         checkContentAndWrite(fixture, client);
         assertEquals(List.of(), Fixture.listSuspendedViews(client));
       }
+    } finally {
+      cluster.killAll();
+    }
+  }
+
+  @Test
+  void defectivePlansAreReplacedOrReported() throws Exception {
+    LocalCluster cluster =
+        startStoredCluster(
+            Fixture.DIRECTORY.resolve("1c89524/plan-defects.zip"),
+            "single",
+            new ClusterSize(1, 1, 1, 1, 1));
+    try (var client = new SqlClient(cluster.getLayout().getSqlAddresses(), 0)) {
+      String reportedViews =
+          "SELECT view_name FROM termflow.views WHERE last_error LIKE 'rows can be wrong%'";
+      TruncatedInput.waitUntil(
+          "only the defective views without retained input are reported",
+          () ->
+              Fixture.queryLines(client, reportedViews)
+                  .equals(List.of("truncated_due", "truncated_total")));
+      // The release stored 1|1 in due, 2 in due_total, 1.0 in common and a scale of 20 in spread.
+      Map<String, List<String>> expectedRows =
+          Map.of(
+              "due",
+              List.of("1|2", "2|1"),
+              "due_total",
+              List.of("3"),
+              "common",
+              List.of("1.00"),
+              "reversed_common",
+              List.of("1.0"),
+              "spread",
+              List.of("0|707106.78118655"),
+              "remaining",
+              List.of("1.00"),
+              "heavier",
+              List.of("1|1", "2|0"),
+              "float_spread",
+              List.of("1"));
+      for (Map.Entry<String, List<String>> entry : expectedRows.entrySet()) {
+        assertEquals(
+            entry.getValue(),
+            Fixture.queryLines(client, "TABLE " + entry.getKey()),
+            entry.getKey());
+        assertEquals("", readWarning(client, entry.getKey()));
+      }
+
+      client.execute("CREATE MATERIALIZED VIEW new_dependent AS SELECT n FROM truncated_due");
+      for (String view : List.of("truncated_due", "truncated_total", "new_dependent")) {
+        String warning = readWarning(client, view);
+        assertTrue(
+            warning.contains("rows can be wrong until materialized view \"truncated_due\""),
+            warning);
+      }
+      assertEquals(List.of("1", "2"), Fixture.queryLines(client, "SELECT id FROM truncated_due"));
+      client.execute(
+          "CREATE OR REPLACE MATERIALIZED VIEW truncated_due WITH (allow_removed_rows = true) AS SELECT id, (SELECT count(*) FROM days WHERE day <= DATE '2027-01-01' + period) AS n FROM payments");
+      assertEquals("", readWarning(client, "truncated_total"));
+      assertEquals(List.of(), Fixture.queryLines(client, reportedViews));
     } finally {
       cluster.killAll();
     }
@@ -83,5 +140,22 @@ final class DiskFormatTest {
     Fixture.writeRound(client, Fixture.STORED_ROUND_COUNT - 1);
     Fixture.writeRound(client, Fixture.STORED_ROUND_COUNT);
     fixture.checkContent(client, Fixture.STORED_ROUND_COUNT + 1);
+  }
+
+  private LocalCluster startStoredCluster(Path archive, String name, ClusterSize size)
+      throws Exception {
+    Fixture.extractArchive(archive, directory);
+    String clusterId = LocalCluster.open(directory.resolve(name)).getLayout().clusterId();
+    ClusterLayout free = ClusterLayout.create(size, Ports.findFreeRange(1), false);
+    return LocalCluster.start(
+        directory.resolve(name),
+        new ClusterLayout(clusterId, free.sqlPort(), false, free.nodes(), null));
+  }
+
+  private static String readWarning(SqlClient client, String view) throws SQLException {
+    try (Statement statement = client.getConnection().createStatement()) {
+      statement.execute("TABLE " + view);
+      return statement.getWarnings() == null ? "" : statement.getWarnings().getMessage();
+    }
   }
 }

@@ -141,8 +141,8 @@ final class Fixture {
     }
   }
 
-  void extractArchive(Path directory) throws IOException {
-    try (var archive = new ZipInputStream(Files.newInputStream(getArchive()))) {
+  static void extractArchive(Path archiveFile, Path directory) throws IOException {
+    try (var archive = new ZipInputStream(Files.newInputStream(archiveFile))) {
       for (ZipEntry entry; (entry = archive.getNextEntry()) != null; ) {
         Path file = directory.resolve(entry.getName());
         Files.createDirectories(file.getParent());

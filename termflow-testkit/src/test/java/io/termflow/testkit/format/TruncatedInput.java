@@ -97,8 +97,7 @@ final class TruncatedInput {
     return relationNames.matcher(sql).replaceAll("truncated_$1");
   }
 
-  private static void waitUntil(String description, BooleanSupplier condition)
-      throws InterruptedException {
+  static void waitUntil(String description, BooleanSupplier condition) throws InterruptedException {
     long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(TIMEOUT_SECONDS);
     while (!condition.getAsBoolean()) {
       assertTrue(System.nanoTime() < deadlineNanos, "timeout while waiting until " + description);

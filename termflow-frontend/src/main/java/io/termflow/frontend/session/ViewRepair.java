@@ -1,0 +1,115 @@
+package io.termflow.frontend.session;
+
+import io.termflow.core.TermflowException;
+import io.termflow.frontend.cluster.Cancellation;
+import io.termflow.frontend.cluster.CatalogVersion;
+import io.termflow.protocol.message.MembershipMessage;
+import io.termflow.protocol.message.MembershipMessage.NodeState;
+import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.runtime.NodeConfig;
+import io.termflow.sql.binder.ViewDefinition;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Replaces the {@link DefectiveViews}, as CREATE OR REPLACE MATERIALIZED VIEW with the same query
+ * does. Concurrent replacements of one view are safe but cancel each other, so only the live
+ * frontend with the lowest id runs them.
+ */
+public final class ViewRepair {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ViewRepair.class);
+  private static final long MIN_RETRY_MILLIS = 2000;
+  private static final long MAX_RETRY_MILLIS = 3_600_000;
+
+  private final Services services;
+  private final Cancellation cancellation = new Cancellation();
+
+  private ViewRepair(Services services) {
+    this.services = services;
+  }
+
+  /** Starts a thread that ends when no view has a defect. */
+  public static void startThread(Services services) {
+    Thread.ofVirtual().name("view-repair").start(new ViewRepair(services)::repairUntilDone);
+  }
+
+  private void repairUntilDone() {
+    long retryMillis = MIN_RETRY_MILLIS;
+    while (true) {
+      try {
+        List<Relation.View> views = listDefectiveViews(getCatalog());
+        if (views.isEmpty()) {
+          return;
+        }
+        if (isResponsibleFrontend()) {
+          views.forEach(view -> repairView(view.name()));
+          retryMillis = Math.min(2 * retryMillis, MAX_RETRY_MILLIS);
+        }
+      } catch (TermflowException failure) {
+        LOGGER.warn("could not check the stored plans: {}", failure.getMessage());
+      }
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(retryMillis));
+    }
+  }
+
+  private List<Relation.View> listDefectiveViews(CatalogVersion catalog) {
+    return catalog.getRelations().stream()
+        .filter(Relation.View.class::isInstance)
+        .map(Relation.View.class::cast)
+        .filter(view -> !view.isReplacement() && hasDefect(catalog, view))
+        .toList();
+  }
+
+  private boolean hasDefect(CatalogVersion catalog, Relation.View view) {
+    return !services.defectiveViews().listDefects(catalog, view).isEmpty();
+  }
+
+  private boolean isResponsibleFrontend() {
+    String nodeId = services.cluster().getConfig().nodeId();
+    return services
+        .cluster()
+        .callCoordinator(new MembershipMessage.GetClusterStatus(), cancellation)
+        .nodes()
+        .stream()
+        .noneMatch(
+            status ->
+                status.node().role() == NodeConfig.Role.FRONTEND
+                    && status.state() == NodeState.ALIVE
+                    && status.node().nodeId().compareTo(nodeId) < 0);
+  }
+
+  private void repairView(String name) {
+    // The repair of an input also replaces its dependents.
+    CatalogVersion catalog = getCatalog();
+    if (!(catalog.findRelation(name) instanceof Relation.View view) || !hasDefect(catalog, view)) {
+      return;
+    }
+    if (catalog.findRelation(name + Relation.REPLACEMENT_SUFFIX) instanceof Relation.View pending
+        && !pending.query().equals(view.query())) {
+      // A client is replacing the view.
+      return;
+    }
+    try {
+      var definition =
+          (Relation.View)
+              ViewDefinition.fromView(view)
+                  .createRelation(SessionCatalog.createForStoredViews(catalog));
+      new ViewReplacement(
+              services, catalog, cancellation, LOGGER::info, /* allowsRemovedRows= */ false)
+          .replaceView(view, definition.withErrorPolicy(view.skipsFailingRows()), 0);
+      LOGGER.info("replaced the defective plan of materialized view {}", name);
+    } catch (TermflowException failure) {
+      LOGGER.warn(
+          "could not replace the defective plan of materialized view {}: {}",
+          name,
+          failure.getMessage());
+    }
+  }
+
+  private CatalogVersion getCatalog() {
+    return services.catalogCache().getCurrent(cancellation);
+  }
+}
