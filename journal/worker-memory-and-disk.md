@@ -43,6 +43,13 @@ not know how many others share it. A reserve of free space does. Refusing every 
 reserve would stop all views, also when the log has filled the disk itself and only commits can free
 it. So each view may keep the space that it had when the shortage began.
 
+**Holders without space.** One run with a full disk left a view `RESETTING` in term 7. `FullDiskTest` reproduced
+that in 6 of 18 combinations: all those in which the task's own disk accepted a delta and too few others did. The
+upload retried for ever, and reported progress. After 30 s the task blamed its own worker, and the next term did the
+same. A refusal by too many candidates is now a capacity failure, which suspends the view, and substitute holders are
+chosen among the workers with space. Committing with fewer copies was rejected: state must survive the loss of two
+failure domains. The test keeps 6 of the combinations; all 18 passed.
+
 **Room for a lost failure domain** could not be a hard rule on memory: the first case above would
 refuse views at 51% of the heaps, and two workers could use only half of theirs. With spilling, it is
 a rule on memory and disk together.

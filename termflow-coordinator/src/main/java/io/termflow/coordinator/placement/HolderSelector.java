@@ -6,6 +6,7 @@ import io.termflow.protocol.message.TaskMessage.TaskId;
 import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.WorkerEndpoint;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,12 +23,17 @@ public final class HolderSelector {
 
   private final Map<String, NodeRecord> liveWorkers = new LinkedHashMap<>();
   private final Set<String> deprioritizedIds = new HashSet<>();
+  private final Predicate<NodeRecord> isDiskFull;
   private final boolean hasOneHost;
   private final int copyCount;
   private final int candidateCount;
 
   /** A deprioritized worker is a candidate only if there is no other. */
-  public HolderSelector(List<NodeRecord> workers, Predicate<NodeRecord> isDeprioritized) {
+  public HolderSelector(
+      List<NodeRecord> workers,
+      Predicate<NodeRecord> isDeprioritized,
+      Predicate<NodeRecord> isDiskFull) {
+    this.isDiskFull = isDiskFull;
     List<NodeRecord> knownWorkers =
         workers.stream().filter(worker -> worker.isAlive() || !worker.isDraining()).toList();
     hasOneHost = knownWorkers.stream().map(NodeRecord::getHostId).distinct().count() == 1;
@@ -95,9 +101,14 @@ public final class HolderSelector {
           (first, second) -> first.rank() <= second.rank() ? first : second);
     }
     bestByDomain.remove(getDomain(owner));
+    List<RankedWorker> rankedWorkers = new ArrayList<>(bestByDomain.values());
+    rankedWorkers.sort(Comparator.comparingDouble(RankedWorker::rank));
+    // A holder with a full disk keeps the views that do not grow, but a substitute needs space.
+    rankedWorkers
+        .subList(Math.min(copyCount - 1, rankedWorkers.size()), rankedWorkers.size())
+        .sort(Comparator.comparing(ranked -> isDiskFull.test(ranked.worker())));
     List<WorkerEndpoint> candidates =
-        bestByDomain.values().stream()
-            .sorted(Comparator.comparingDouble(RankedWorker::rank))
+        rankedWorkers.stream()
             .limit(candidateCount)
             .map(ranked -> ranked.worker().toEndpoint())
             .toList();

@@ -450,7 +450,10 @@ public final class ViewRegistry implements Membership.Listener {
     public HolderSelector getHolderSelector() {
       if (holderSelector == null) {
         holderSelector =
-            new HolderSelector(context.state().getNodes().listWorkers(), context::isDeprioritized);
+            new HolderSelector(
+                context.state().getNodes().listWorkers(),
+                context::isDeprioritized,
+                worker -> availableDiskBytes.getOrDefault(worker.getNodeId(), Long.MAX_VALUE) <= 0);
       }
       return holderSelector;
     }

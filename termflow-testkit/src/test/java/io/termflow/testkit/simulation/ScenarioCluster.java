@@ -21,6 +21,7 @@ import io.termflow.simulation.SimulatedMachine;
 import io.termflow.worker.WorkerNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** A simulated cluster with the workload's tables, for tests that script their faults. */
 final class ScenarioCluster {
@@ -34,6 +35,15 @@ final class ScenarioCluster {
   final List<History.View> views = new ArrayList<>();
 
   ScenarioCluster(long seed, int coordinatorCount, int workerCount, int hostCount) {
+    this(seed, coordinatorCount, workerCount, hostCount, _ -> {});
+  }
+
+  ScenarioCluster(
+      long seed,
+      int coordinatorCount,
+      int workerCount,
+      int hostCount,
+      Consumer<SimulatedMachine> configureWorker) {
     world = new SimulatedCluster(seed, coordinatorCount, 1);
     administrator = createClient("administrator");
     writer = createClient("writer");
@@ -47,6 +57,7 @@ final class ScenarioCluster {
         world.addMachine("log-0", Role.LOG, "services").startProcess(), world.getConsensus());
     for (int index = 0; index < workerCount; index++) {
       workers.add(world.addMachine("worker-" + index, Role.WORKER, "host-" + index % hostCount));
+      configureWorker.accept(workers.getLast());
       startWorker(workers.getLast());
     }
     world.runFor(2000);

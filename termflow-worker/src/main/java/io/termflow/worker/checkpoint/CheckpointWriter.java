@@ -34,7 +34,7 @@ public final class CheckpointWriter {
   private final ChunkFetcher fetcher;
   private final ChainRepair repair;
   private final Queue<PendingDelta> pendingDeltas = new ArrayDeque<>();
-  private Consumer<TermflowException> onLocalFailure;
+  private Consumer<TermflowException> onFailure;
   private List<WorkerEndpoint> checkpointWorkers;
   private boolean hasWrittenChunks;
   private long nextSequence;
@@ -47,9 +47,9 @@ public final class CheckpointWriter {
       Deploy deployment,
       List<Checkpoint.ChunkRange> continuedRanges,
       long firstSequence,
-      Consumer<TermflowException> onLocalFailure) {
+      Consumer<TermflowException> onFailure) {
     this.loop = loop;
-    this.onLocalFailure = onLocalFailure;
+    this.onFailure = onFailure;
     task = deployment.task();
     nextSequence = firstSequence;
     checkpointWorkers = deployment.checkpointWorkers();
@@ -74,7 +74,7 @@ public final class CheckpointWriter {
 
   /** Passes the writer of a prepared chain to the task that continues it. */
   public void startTerm(Deploy deployment, Consumer<TermflowException> failureHandler) {
-    onLocalFailure = failureHandler;
+    onFailure = failureHandler;
     checkpointWorkers = deployment.checkpointWorkers();
     // Holders delete the prepared sequence numbers unless the term's first commit uses them.
     nextSequence = hasWrittenChunks ? nextSequence : 0;
@@ -105,7 +105,7 @@ public final class CheckpointWriter {
             new StoreChunks(task, nextSequence, delta.chunks()),
             isBulk,
             this::reportDurableDeltas,
-            error -> onLocalFailure.accept(error));
+            error -> onFailure.accept(error));
     pendingDeltas.add(new PendingDelta(upload, nextSequence, delta, stateBytes, onDurable));
     nextSequence += delta.chunks().size();
     pendingBytes += delta.countBytes();

@@ -31,12 +31,16 @@ final class DeltaUpload {
   private final List<StoreChunks> requests = new ArrayList<>();
   private final boolean isBulk;
   private final Runnable onStored;
-  private final Consumer<TermflowException> onLocalFailure;
+  private final Consumer<TermflowException> onFailure;
   private final Set<WorkerEndpoint> storedWorkers = new LinkedHashSet<>();
   private final Set<String> storedDomains = new HashSet<>();
   private final Set<WorkerEndpoint> pendingWorkers = new LinkedHashSet<>();
   private final Set<WorkerEndpoint> bypassedWorkers = new HashSet<>();
   private final Set<WorkerEndpoint> failedWorkers = new HashSet<>();
+
+  /** The candidates whose last answer was that they lack the disk space. */
+  private final Set<WorkerEndpoint> fullWorkers = new HashSet<>();
+
   private EventLoop.@Nullable Timer timer;
   private long startMillis;
   private long bypassMillis;
@@ -50,13 +54,13 @@ final class DeltaUpload {
       StoreChunks delta,
       boolean isBulk,
       Runnable onStored,
-      Consumer<TermflowException> onLocalFailure) {
+      Consumer<TermflowException> onFailure) {
     this.loop = loop;
     this.holders = holders;
     this.self = self;
     this.isBulk = isBulk;
     this.onStored = onStored;
-    this.onLocalFailure = onLocalFailure;
+    this.onFailure = onFailure;
     List<StateDelta.Chunk> chunks = delta.chunks();
     for (int first = 0, end = 0; first < chunks.size(); first = end) {
       for (long byteCount = 0; end < chunks.size() && byteCount < MAX_REQUEST_BYTES; end++) {
@@ -86,7 +90,7 @@ final class DeltaUpload {
           _ -> handleStored(self),
           failure -> {
             if (failure.getSqlState() != SqlState.QUERY_CANCELED) {
-              onLocalFailure.accept(failure);
+              onFailure.accept(failure);
             }
             pendingWorkers.remove(self);
           });
@@ -96,7 +100,7 @@ final class DeltaUpload {
   /** A task cannot repair or restore its chain while its disk hangs, so it must move. */
   private void checkLocalCopy() {
     if (pendingWorkers.contains(self)) {
-      onLocalFailure.accept(
+      onFailure.accept(
           new TermflowException(
               SqlState.IO_ERROR,
               "the disk of worker "
@@ -165,7 +169,10 @@ final class DeltaUpload {
       loop.observe(
           storeOn(target, 0),
           _ -> handleStored(target),
-          _ -> {
+          failure -> {
+            if (failure.getSqlState() == SqlState.DISK_FULL) {
+              fullWorkers.add(target);
+            }
             pendingWorkers.remove(target);
             bypassedWorkers.remove(target);
             failedWorkers.add(target);
@@ -197,11 +204,30 @@ final class DeltaUpload {
     bypassedWorkers.addAll(pendingWorkers);
     failedWorkers.clear();
     waitedMillis += bypassMillis;
+    checkDiskSpace();
     continueUpload();
+  }
+
+  /** Waiting is futile if the candidates that have disk space are too few. */
+  private void checkDiskSpace() {
+    List<String> fullIds =
+        holders.getCandidates().stream()
+            .filter(fullWorkers::contains)
+            .map(WorkerEndpoint::nodeId)
+            .toList();
+    if (!fullIds.isEmpty()
+        && waitedMillis >= SILENT_DOMAIN_MILLIS
+        && holders.getCandidates().size() - fullIds.size() < getRequiredRemoteCount()) {
+      onFailure.accept(
+          new TermflowException(
+              SqlState.DISK_FULL,
+              "the disks of the workers " + fullIds + " have no space for its copies"));
+    }
   }
 
   private void handleStored(WorkerEndpoint worker) {
     pendingWorkers.remove(worker);
+    fullWorkers.remove(worker);
     storedWorkers.add(worker);
     storedDomains.add(getDomain(worker));
     continueUpload();
