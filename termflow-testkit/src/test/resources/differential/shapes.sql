@@ -50,3 +50,11 @@ SELECT {s.ANY1}, {s.ANY2}, grouping({s.ANY1}, {s.ANY2}), count(*), round(avg({s.
 
 -- Packed events
 SELECT {s.ANY}, s.c3, {k.ANY} FROM [{s} JOIN {k}|{k} JOIN {s}] ON [s.c0 = k.c0|s.c0 = k."Col 2"|s."Col 2" = k.c0 AND s.c0 < k."Col 2"|s.c0 > k.c0] WHERE {s.now}
+
+-- The ordered index. Orders include every selected column, so that ties do not matter.
+SELECT a.c0, a.c3, a."Col 2", [lag|lead]([a.c0|a.c3|a."Col 2"][|, 2|, 0|, -1]) OVER w, [sum|min|max|count|first_value|last_value](a."Col 2") OVER (w ROWS BETWEEN [3|1|0] PRECEDING AND [CURRENT ROW|2 FOLLOWING] [||EXCLUDE CURRENT ROW|EXCLUDE TIES]) FROM {a} WHERE [{a.now}|{a.now}|true] WINDOW w AS ([|PARTITION BY a.c0 % 2|PARTITION BY a.c1] ORDER BY [a.c3 [|DESC], a."Col 2"|a."Col 2" [|DESC|NULLS FIRST], a.c3], a.c0)
+SELECT c0, count(*), sum(v - p) FROM (SELECT a.c0, a."Col 2" AS v, [lag|lead](a."Col 2"[||, 2|, 1, a.c0]) OVER ([|PARTITION BY a.c0 % 2|PARTITION BY a.c1] ORDER BY [a.c3, |a.c3 DESC, |]a.c0, a."Col 2") AS p FROM {a} WHERE [{a.now}|{a.now}|true]) o WHERE [v > p|p IS NULL|true] GROUP BY 1
+SELECT a.c0, a."Col 2", [rank()|dense_rank()|cume_dist()|count(*)|sum(a.c0)|max(a.c3)|avg(a.c0)] OVER ([|PARTITION BY a.c0 % 2|PARTITION BY a.c1] [|ORDER BY [a.c3|a."Col 2"] [|DESC]|ORDER BY a.c3 RANGE INTERVAL '10 seconds' PRECEDING]) FROM {a} WHERE [{a.now}|{a.now}|true]
+SELECT [a.c1|a.c0 % 2|1], percentile_disc([0|0.3|0.5|1]) WITHIN GROUP (ORDER BY [a.c3|a.c1|a."Col 2"] [|DESC]), percentile_cont([0.25|0.5|1]) WITHIN GROUP (ORDER BY a."Col 2" [|DESC|NULLS FIRST]) [|, count(*)|, mode() WITHIN GROUP (ORDER BY a."Col 2")] FROM {a} WHERE [{a.now}|{a.now}|true] GROUP BY 1
+SELECT a.c0, a.c3, p.* FROM {a} [|LEFT] JOIN LATERAL (SELECT b.c3, b."Col 2" FROM {b} WHERE [b.c0 = a.c0|b.c0 % 2 = a.c0 % 2|true] AND [{b.now}|{b.now}|true] AND [b.c3 [<|<=] a.c3 ORDER BY 1 DESC, 2|b.c3 [>|>=] a.c3 ORDER BY 1, 2 DESC|b."Col 2" [<|<=] a."Col 2" ORDER BY 2 DESC, 1] LIMIT 1) p ON true WHERE [{a.now}|true]
+SELECT DISTINCT ON (1, 2) a.c0, a.c3, b.c3, b.c0 FROM {a} JOIN {b} ON [b."Col 2" [=|IS NOT DISTINCT FROM] a.c0|true] AND [{b.now}|true] AND [{a.now}|true] AND [b.c3 [<|<=] a.c3 ORDER BY 1, 2, 3 DESC|b.c3 [>|>=] a.c3 ORDER BY 1, 2, 3], 4

@@ -43,9 +43,15 @@ final class GroupDifference {
     peerOrder = new RowOrder(batch, types, window.order());
   }
 
-  /** {@code oldRows} and {@code newRows} are ascending rows of the batch, which may repeat. */
-  void addGroup(int[] oldRows, int[] newRows) {
-    groups.add(new Group(oldRows, newRows));
+  void addGroup(RowCopies oldCopies, RowCopies newCopies) {
+    if (oldCopies.rows.length > 0 || newCopies.rows.length > 0) {
+      groups.add(new Group(oldCopies, newCopies));
+    }
+  }
+
+  /** Records {@code weight} failures of the batch's {@code row}, or of its group. */
+  void addFailure(int row, long weight, TermflowException error) {
+    failures.addRow(selectOutputColumns(), row, weight, error);
   }
 
   boolean isFinished() {
@@ -74,30 +80,40 @@ final class GroupDifference {
   }
 
   private final class Group {
-    private final int[] oldRows;
-    private final int[] newRows;
+    private final RowCopies oldCopies;
+    private final RowCopies newCopies;
     private final IntFunction<Value[]> oldValues;
     private final IntFunction<Value[]> newValues;
     private int oldPosition;
     private int newPosition;
 
-    Group(int[] oldRows, int[] newRows) {
-      this.oldRows = oldRows;
-      this.newRows = newRows;
-      oldValues = createEvaluator(oldRows);
-      newValues = createEvaluator(newRows);
+    Group(RowCopies oldCopies, RowCopies newCopies) {
+      this.oldCopies = oldCopies;
+      this.newCopies = newCopies;
+      oldValues = createEvaluator(oldCopies.rows);
+      newValues = createEvaluator(newCopies.rows);
     }
 
     /** Returns whether more rows remain. */
     boolean evaluateRow() {
+      int[] oldRows = oldCopies.rows;
+      int[] newRows = newCopies.rows;
       int oldRow = oldPosition < oldRows.length ? oldRows[oldPosition] : Integer.MAX_VALUE;
       int newRow = newPosition < newRows.length ? newRows[newPosition] : Integer.MAX_VALUE;
       boolean hasOld = window.isRowPerGroup() ? oldRows.length > 0 : oldRow <= newRow;
       boolean hasNew = window.isRowPerGroup() ? newRows.length > 0 : newRow <= oldRow;
-      addChange(
-          Math.min(oldRow, newRow),
-          hasOld ? evaluateCalls(oldValues, oldPosition++, oldRow, -1) : null,
-          hasNew ? evaluateCalls(newValues, newPosition++, newRow, 1) : null);
+      long oldWeight = hasOld ? oldCopies.getWeight(oldPosition) : 0;
+      long newWeight = hasNew ? newCopies.getWeight(newPosition) : 0;
+      Value[] oldResult =
+          hasOld ? evaluateCalls(oldValues, oldPosition++, oldRow, -oldWeight) : null;
+      Value[] newResult =
+          hasNew ? evaluateCalls(newValues, newPosition++, newRow, newWeight) : null;
+      if (Arrays.equals(oldResult, newResult)) {
+        addRow(newRow, newResult, newWeight - oldWeight);
+      } else {
+        addRow(oldRow, oldResult, -oldWeight);
+        addRow(newRow, newResult, newWeight);
+      }
       return !window.isRowPerGroup()
           && (oldPosition < oldRows.length || newPosition < newRows.length);
     }
@@ -113,7 +129,7 @@ final class GroupDifference {
     try {
       return evaluator.apply(position);
     } catch (TermflowException error) {
-      failures.addRow(selectOutputColumns(), row, weight, error);
+      addFailure(row, weight, error);
       return null;
     }
   }
@@ -142,15 +158,8 @@ final class GroupDifference {
     };
   }
 
-  private void addChange(int row, Value @Nullable [] oldValues, Value @Nullable [] newValues) {
-    if (!Arrays.equals(oldValues, newValues)) {
-      addRow(row, oldValues, -1);
-      addRow(row, newValues, 1);
-    }
-  }
-
   private void addRow(int row, Value @Nullable [] values, long weight) {
-    if (values != null) {
+    if (values != null && weight != 0) {
       outputRows.add(row);
       weights.appendLong(weight);
       for (int call = 0; call < values.length; call++) {

@@ -12,11 +12,15 @@ import java.util.BitSet;
  * then wrong, but equally so before and after the change, so they are not emitted.
  */
 final class GroupSlicer {
+  static final int WHOLE_GROUP = Integer.MAX_VALUE;
+
+  /** The number of unchanged rows at each end of a slice, or {@link #WHOLE_GROUP}. */
+  final int margin;
+
   /** The rows for which no slice has been requested yet. */
   final IntList changedRows = new IntList();
 
   private final OrderedRows index;
-  private final int margin;
   private final BitSet slicedRows = new BitSet();
 
   GroupSlicer(OrderedRows index, PlanNode.Window window) {
@@ -28,7 +32,7 @@ final class GroupSlicer {
                     .mapToInt(call -> (int) call.frame().getMaxDistance())
                     .max()
                     .orElse(0)
-            : Integer.MAX_VALUE;
+            : WHOLE_GROUP;
   }
 
   /** Takes a changed row, and appends its sorted slice; returns false if an earlier one had it. */

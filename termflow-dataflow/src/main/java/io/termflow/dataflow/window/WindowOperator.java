@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * bounded steps; the linear passes before it take one step per slice.
  */
 public final class WindowOperator implements Operator {
-  private static final int MAX_SLICE_ROW_COUNT = 1 << 24;
+  /** Bounds the memory for the evaluation of a whole group. Short frames need no limit. */
+  private static final int MAX_GROUP_ROW_COUNT = 1 << 24;
 
   private final OperatorContext context;
   private final PlanNode.Window window;
@@ -117,7 +118,8 @@ public final class WindowOperator implements Operator {
     for (int slice = 0, start = 0; slice < sliceEnds.size(); start = sliceEnds.get(slice++)) {
       int end = sliceEnds.get(slice);
       difference.addGroup(
-          repeatRows(storedRows, start, end, false), repeatRows(storedRows, start, end, true));
+          listCopies(difference, storedRows, start, end, false),
+          listCopies(difference, storedRows, start, end, true));
     }
     emitChanges(difference);
   }
@@ -131,25 +133,32 @@ public final class WindowOperator implements Operator {
     pendingDifference = difference.isFinished() ? null : difference;
   }
 
-  /** Lists each index of {@code storedRows} as often as the old or new multiset has its row. */
-  private int[] repeatRows(IntList storedRows, int start, int end, boolean isNew) {
-    IntList repeated = new IntList();
-    for (int index = start; index < end; index++) {
-      long weight =
-          isNew
-              ? input.getNewWeight(storedRows.get(index))
-              : input.getWeight(storedRows.get(index));
-      if (weight > MAX_SLICE_ROW_COUNT - repeated.size()) {
-        throw new TermflowException(
-            SqlState.PROGRAM_LIMIT_EXCEEDED,
-            "a window partition or ordered aggregate has more than "
-                + MAX_SLICE_ROW_COUNT
-                + " rows");
-      }
-      for (long copy = 0; copy < weight; copy++) {
-        repeated.add(index);
-      }
+  /**
+   * Lists the indexes in {@code [start, end)} of {@code storedRows} as the old or new multiset has
+   * their rows. A group that exceeds the limit is recorded as a failure, and counts as empty.
+   */
+  private RowCopies listCopies(
+      GroupDifference difference, IntList storedRows, int start, int end, boolean isNew) {
+    long[] weights = new long[end - start];
+    long rowCount = 0;
+    int firstIndex = end;
+    for (int index = end - 1; index >= start; index--) {
+      int row = storedRows.get(index);
+      weights[index - start] = isNew ? input.getNewWeight(row) : input.getWeight(row);
+      rowCount += Math.min(weights[index - start], Integer.MAX_VALUE);
+      firstIndex = weights[index - start] > 0 ? index : firstIndex;
     }
-    return Arrays.copyOf(repeated.getArray(), repeated.size());
+    if (slicer.margin == GroupSlicer.WHOLE_GROUP && rowCount > MAX_GROUP_ROW_COUNT) {
+      difference.addFailure(
+          firstIndex,
+          isNew ? 1 : -1,
+          new TermflowException(
+              SqlState.PROGRAM_LIMIT_EXCEEDED,
+              "a window partition or ordered aggregate has more than "
+                  + MAX_GROUP_ROW_COUNT
+                  + " rows"));
+      Arrays.fill(weights, 0);
+    }
+    return new RowCopies(start, weights, slicer.margin);
   }
 }

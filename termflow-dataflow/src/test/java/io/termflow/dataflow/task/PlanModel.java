@@ -1,5 +1,7 @@
 package io.termflow.dataflow.task;
 
+import static java.util.Objects.requireNonNull;
+
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.operator.ColumnLists;
@@ -18,6 +20,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -70,6 +73,11 @@ final class PlanModel {
                   null));
       case PlanNode.PackedJoin join -> evaluateJoin(join.stream(), join.table());
       case PlanNode.TopN topN -> evaluateTopN(topN);
+      case PlanNode.Window window ->
+          groupRows(window, window.groupKeys(), window.expiry()).values().stream()
+              .flatMap(group -> WindowModel.evaluateGroup(window, group).stream())
+              .toList();
+      case PlanNode.Join join when join.nearestColumn() >= 0 -> evaluateNearestJoin(join);
       default -> throw new IllegalArgumentException("the model lacks " + node);
     };
   }
@@ -90,8 +98,21 @@ final class PlanModel {
     return order;
   }
 
-  private static Value getValue(List<Value> row, Expression column) {
-    return row.get(((Expression.Column) column).index());
+  /** Returns the order of {@code keys}, and then of all columns. */
+  static Comparator<List<Value>> createTotalOrder(List<DataType> types, List<SortKey> keys) {
+    return createOrder(
+        types,
+        Stream.concat(
+                keys.stream(),
+                IntStream.range(0, types.size())
+                    .mapToObj(column -> new SortKey(column, false, false)))
+            .toList());
+  }
+
+  private static Value getValue(List<Value> row, Expression expression) {
+    return expression instanceof Expression.Literal literal
+        ? literal.value()
+        : row.get(((Expression.Column) expression).index());
   }
 
   private boolean hasStarted(List<Value> row, @Nullable Expression validFrom) {
@@ -133,8 +154,7 @@ final class PlanModel {
     return output;
   }
 
-  private static Value evaluateCall(
-      AggregateCall call, List<DataType> types, List<List<Value>> rows) {
+  static Value evaluateCall(AggregateCall call, List<DataType> types, List<List<Value>> rows) {
     if (call.argumentColumn() < 0) {
       return Value.of(rows.size());
     }
@@ -184,11 +204,10 @@ final class PlanModel {
 
   private List<List<Value>> evaluateTopN(PlanNode.TopN node) {
     List<DataType> types = node.input().getOutputTypes();
-    List<SortKey> keys = new ArrayList<>(node.order());
-    IntStream.range(0, types.size()).forEach(column -> keys.add(new SortKey(column, false, false)));
     List<List<Value>> output = new ArrayList<>();
     for (List<List<Value>> group : groupRows(node, node.groupKeys(), node.expiry()).values()) {
-      List<List<Value>> sorted = group.stream().sorted(createOrder(types, keys)).toList();
+      List<List<Value>> sorted =
+          group.stream().sorted(createTotalOrder(types, node.order())).toList();
       long position = 0;
       for (int index = 0; index < sorted.size(); index++) {
         if (index == 0
@@ -214,8 +233,7 @@ final class PlanModel {
   private List<List<Value>> evaluateJoin(PlanNode.JoinInput stream, PlanNode.JoinInput table) {
     List<List<Value>> tableRows = evaluateNode(table.node());
     List<List<Value>> pairs = new ArrayList<>();
-    for (List<Value> left :
-        evaluateNode(new PlanNode.TemporalFilter(stream.node(), null, stream.expiry(), null))) {
+    for (List<Value> left : evaluateInput(stream)) {
       List<Value> key = ColumnLists.selectItems(left, stream.keys());
       for (List<Value> right : tableRows) {
         if (!key.contains(Value.NULL) && key.equals(ColumnLists.selectItems(right, table.keys()))) {
@@ -224,5 +242,42 @@ final class PlanModel {
       }
     }
     return pairs;
+  }
+
+  private List<List<Value>> evaluateInput(PlanNode.JoinInput input) {
+    return evaluateNode(new PlanNode.TemporalFilter(input.node(), null, input.expiry(), null));
+  }
+
+  /** The residual compares an integer or time of the left input with one of the right input. */
+  private List<List<Value>> evaluateNearestJoin(PlanNode.Join join) {
+    Expression.Call residual = (Expression.Call) requireNonNull(join.residual());
+    boolean isProbeLeft = join.nearestColumn() >= join.left().node().getOutputTypes().size();
+    PlanNode.JoinInput probes = isProbeLeft ? join.left() : join.right();
+    PlanNode.JoinInput candidates = isProbeLeft ? join.right() : join.left();
+    Map<List<Value>, List<List<Value>>> groups =
+        evaluateInput(candidates).stream()
+            .collect(Collectors.groupingBy(row -> ColumnLists.selectItems(row, candidates.keys())));
+    List<List<Value>> output = new ArrayList<>();
+    for (List<Value> probe : evaluateInput(probes)) {
+      List<Value> key = ColumnLists.selectItems(probe, probes.keys());
+      if (key.contains(Value.NULL) && !join.areNullsEqual().getFirst()) {
+        continue;
+      }
+      TreeMap<Long, List<List<Value>>> pairsByDistance = new TreeMap<>();
+      for (List<Value> candidate : groups.getOrDefault(key, List.of())) {
+        List<Value> pair = new ArrayList<>(probe);
+        pair.addAll(isProbeLeft ? pair.size() : 0, candidate);
+        Value left = getValue(pair, residual.arguments().getFirst());
+        Value right = getValue(pair, residual.arguments().getLast());
+        if (!left.isNull() && !right.isNull()) {
+          long difference = left.getLong() - right.getLong();
+          if (residual.name().contains(difference < 0 ? "<" : difference > 0 ? ">" : "=")) {
+            pairsByDistance.computeIfAbsent(Math.abs(difference), _ -> new ArrayList<>()).add(pair);
+          }
+        }
+      }
+      pairsByDistance.values().stream().findFirst().ifPresent(output::addAll);
+    }
+    return output;
   }
 }

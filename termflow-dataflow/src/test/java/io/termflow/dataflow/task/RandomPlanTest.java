@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
@@ -56,6 +57,38 @@ class RandomPlanTest {
   void matchesModelWithLongWindowsOfFewGroups() {
     for (int seed = 0; seed < SEED_COUNT / 8; seed++) {
       new Scenario(seed, 60, 2, 8, PageSpace::createResidentSpace).runEpochs(40);
+    }
+  }
+
+  @Test
+  void orderedOperatorsMatchModel() {
+    for (int seed = 0; seed < SEED_COUNT / 2; seed++) {
+      Supplier<PageSpace> spaceFactory =
+          seed % 32 == 0
+              ? new MemorySpillFile().createPool(0)::createSpace
+              : PageSpace::createResidentSpace;
+      new Scenario(
+              seed,
+              60,
+              2 + seed % 5,
+              seed % 3 == 0 ? 4 : 1,
+              spaceFactory,
+              RandomPlans::createOrderedPlan)
+          .runEpochs(14);
+    }
+  }
+
+  @Test
+  void orderedOperatorsMatchModelWithSeveralBatchesAndPages() {
+    for (int seed = 0; seed < SEED_COUNT / 50; seed++) {
+      new Scenario(
+              -1 - seed,
+              12_000,
+              500,
+              1,
+              PageSpace::createResidentSpace,
+              RandomPlans::createOrderedPlan)
+          .runEpochs(5);
     }
   }
 
@@ -102,12 +135,22 @@ class RandomPlanTest {
         int keyCount,
         int timeFactor,
         Supplier<PageSpace> spaceFactory) {
+      this(seed, maxChangeCount, keyCount, timeFactor, spaceFactory, RandomPlans::createRandomPlan);
+    }
+
+    Scenario(
+        int seed,
+        int maxChangeCount,
+        int keyCount,
+        int timeFactor,
+        Supplier<PageSpace> spaceFactory,
+        Function<RandomPlans, DataflowPlan> planFactory) {
       this.seed = seed;
       this.maxChangeCount = maxChangeCount;
       random = new Random(Hashing.combineHash(1, seed));
       isAppendOnly = timeFactor > 1 || random.nextBoolean();
       generator = new RandomPlans(random, isAppendOnly, keyCount, timeFactor);
-      plan = generator.createRandomPlan();
+      plan = planFactory.apply(generator);
       fullScan = ResultReads.createScan(plan, null, List.of(), -1);
       tasks = new TaskGroup(plan, random.nextInt(1, 5), random, spaceFactory);
       expectedRows.put(0L, List.of());

@@ -164,6 +164,11 @@ final class RandomPlans {
     return createPlan(new PlanNode.Exchange(root, rootKeys), key, rootKeys);
   }
 
+  DataflowPlan createOrderedPlan() {
+    return new RandomOrderedPlans(random, isAppendOnly, /* requiresKey= */ keyCount > 100)
+        .createPlan();
+  }
+
   List<SortKey> pickOrder(int count) {
     return pickColumns(count, _ -> true).stream()
         .map(column -> new SortKey(column, random.nextBoolean(), random.nextBoolean()))

@@ -229,7 +229,7 @@ final class TaskGroup {
     runEpoch(newTimeMicros, batches, () -> {});
   }
 
-  /** Gives each batch of source 0 to a random task, and calls {@code observer} between steps. */
+  /** Gives each batch to a random task of each source, and calls {@code observer} between steps. */
   void runEpoch(long newTimeMicros, List<Batch> batches, Runnable observer) {
     epoch++;
     timeMicros = newTimeMicros;
@@ -253,7 +253,11 @@ final class TaskGroup {
   /** Returns whether the epoch completed within {@code stepLimit} steps. */
   private boolean runSteps(
       long newEpoch, long epochTimeMicros, List<Batch> batches, int stepLimit, Runnable observer) {
-    batches.forEach(batch -> queues.get(random.nextInt(queues.size())).getFirst().add(batch));
+    for (int source = 0; source < plan.sources().size(); source++) {
+      for (Batch batch : batches) {
+        queues.get(random.nextInt(queues.size())).get(source).add(batch);
+      }
+    }
     barrierCounts = new int[programs.getFirst().getExchangeCount()];
     boolean[][] isFinished = new boolean[programs.size()][queues.getFirst().size()];
     programs.forEach(program -> program.beginEpoch(newEpoch, epochTimeMicros));

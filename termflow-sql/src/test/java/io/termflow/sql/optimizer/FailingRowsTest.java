@@ -12,6 +12,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each line of failing.txt has a view, its result without failing rows, and a query for those. */
 final class FailingRowsTest {
@@ -66,6 +67,34 @@ final class FailingRowsTest {
     assertEquals(
         List.of("(id, x)=(2, 0) of m"),
         runner.runFailingEpoch(0).rows().stream().map(describer::describeRow).toList());
+  }
+
+  /** The cross join has 2 ^ 25 copies of one row while the table has two rows. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+"""
+SELECT max(n) FROM (SELECT count(*) OVER (PARTITION BY g) n FROM copies) c | 1
+SELECT mode() WITHIN GROUP (ORDER BY g) FROM copies | 1
+SELECT count(*) FILTER (WHERE n IS NULL) FROM (SELECT lag(g) OVER () n FROM copies) c | 0
+""")
+  void oversizedPartitionFailsOnlyUntilRowsLeave(String query, long expectedFailureCount) {
+    DataflowPlan plan =
+        database.planView(
+            "WITH p AS (SELECT a.g FROM m a, m b, m c, m d, m e), copies AS (SELECT a.g FROM p a, p b, p c, p d, p e) "
+                + query);
+    PlanRunner runner = new PlanRunner(database, plan, 1, 1);
+    database.upsertRow("m", "1", "1", "0", null);
+    database.upsertRow("m", "2", "1", "0", null);
+    assertEquals(expectedFailureCount, runner.runFailingEpoch(0).rowCount());
+    runner.restoreTasks(2);
+    database.clearChanges();
+    database.deleteRow(database.getTable(1), database.getRows(1).getFirst());
+    assertEquals(0, runner.runFailingEpoch(0).rowCount());
+    assertEquals(
+        ViewChecker.runQuery(database, "SELECT 1", 0),
+        database.formatRows(runner.readRows(), plan.root().getOutputTypes()));
   }
 
   private static String expandQuery(String sql) {

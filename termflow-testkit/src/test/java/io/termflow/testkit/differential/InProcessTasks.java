@@ -1,5 +1,7 @@
 package io.termflow.testkit.differential;
 
+import static java.util.Objects.requireNonNull;
+
 import io.termflow.core.Checks;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
@@ -16,8 +18,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the tasks of a plan on one thread, with steps and batches interleaved at random. */
 final class InProcessTasks {
@@ -30,9 +34,14 @@ final class InProcessTasks {
   private List<Task> tasks = List.of();
   private long epoch;
   private long timeMicros;
+  private long restoredEpoch;
 
   private final class Task implements TaskProgram.ExchangeOutput {
-    final TaskProgram program;
+    TaskProgram program;
+
+    /** Follows the deltas; null until the first aborted epoch. */
+    @Nullable TaskProgram standby;
+
     final List<StateDelta.Chunk> chain = new ArrayList<>();
     final List<ArrayDeque<Batch>> inputs = new ArrayList<>();
 
@@ -95,6 +104,7 @@ final class InProcessTasks {
   /** Replaces the tasks by restored ones; an epoch must run before the next restore. */
   void restoreTasks(int taskCount) {
     List<Task> writers = tasks;
+    restoredEpoch = epoch;
     tasks = IntStream.range(0, taskCount).mapToObj(index -> new Task(index, taskCount)).toList();
     for (int index = 0; index < taskCount; index++) {
       Task task = tasks.get(index);
@@ -105,9 +115,7 @@ final class InProcessTasks {
                   .createTranslator(writers.size())
                   .translateChains(writers.stream().map(writer -> writer.chain).toList()));
       task.chain.forEach(chunk -> task.program.restoreChunk(chunk.bytes()));
-      for (boolean isRestored = false; !isRestored; ) {
-        isRestored = task.program.finishRestore(epoch, timeMicros);
-      }
+      finishRestore(task.program);
     }
   }
 
@@ -116,16 +124,75 @@ final class InProcessTasks {
     tasks.get(partition % tasks.size()).inputs.get(sourceIndex).add(batch);
   }
 
+  /** A third of the epochs are aborted once before they run to their end. */
   void runEpoch(long newTimeMicros) {
+    if (epoch > restoredEpoch && random.nextInt(3) == 0) {
+      abortEpoch(newTimeMicros);
+    }
+    runSteps(newTimeMicros, Long.MAX_VALUE);
     timeMicros = newTimeMicros;
     epoch++;
     for (Task task : tasks) {
-      task.program.beginEpoch(epoch, timeMicros);
+      StateDelta delta = task.program.takeDelta();
+      task.chain.addAll(delta.chunks());
+      task.chain.subList(0, task.chain.size() - (int) delta.chainLength()).clear();
+      task.program.getResult().releaseEpochsBefore(epoch);
+      if (task.standby != null) {
+        advanceStandby(task.standby, delta.chunks());
+      }
+    }
+  }
+
+  /** Runs a part of the next epoch. Each task then rolls back, or is replaced by its standby. */
+  private void abortEpoch(long newTimeMicros) {
+    List<List<List<Batch>>> queuedBatches =
+        tasks.stream().map(task -> task.inputs.stream().map(List::copyOf).toList()).toList();
+    tasks.forEach(task -> task.program.createSavepoint(epoch));
+    runSteps(newTimeMicros, random.nextInt(1 << random.nextInt(12)));
+    for (int index = 0; index < tasks.size(); index++) {
+      Task task = tasks.get(index);
+      TaskProgram predecessor = task.program;
+      if (task.standby == null || random.nextBoolean()) {
+        predecessor = Objects.requireNonNullElse(task.standby, predecessor);
+        task.standby = new TaskPrograms().createProgram(plan, index, tasks.size(), task);
+        advanceStandby(task.standby, task.chain);
+      }
+      task.program = requireNonNull(predecessor.createSuccessor(epoch, task));
+      finishRestore(task.program);
+      for (int input = 0; input < task.inputs.size(); input++) {
+        task.inputs.set(input, new ArrayDeque<>(queuedBatches.get(index).get(input)));
+      }
+    }
+  }
+
+  private void finishRestore(TaskProgram program) {
+    for (boolean isRestored = false; !isRestored; ) {
+      isRestored = program.finishRestore(epoch, timeMicros);
+    }
+  }
+
+  private void advanceStandby(TaskProgram standby, List<StateDelta.Chunk> chunks) {
+    for (StateDelta.Chunk chunk : chunks) {
+      standby.restoreChunk(chunk.bytes());
+      for (boolean hasWork = true; hasWork; ) {
+        hasWork = standby.runStep();
+      }
+    }
+    for (boolean isPublished = false; !isPublished; ) {
+      isPublished = standby.publishRestoredEpoch(epoch, timeMicros);
+    }
+  }
+
+  /** Begins the next epoch, and runs it for at most {@code stepLimit} steps. */
+  private void runSteps(long newTimeMicros, long stepLimit) {
+    for (Task task : tasks) {
+      task.program.beginEpoch(epoch + 1, newTimeMicros);
       Arrays.setAll(
           task.missingBarrierCounts, input -> input < plan.sources().size() ? 0 : tasks.size());
     }
-    for (int idleStepCount = 0;
-        !tasks.stream().allMatch(task -> task.program.isEpochComplete()); ) {
+    for (long idleStepCount = 0, stepCount = 0;
+        stepCount < stepLimit && !tasks.stream().allMatch(task -> task.program.isEpochComplete());
+        stepCount++) {
       Task task = tasks.get(random.nextInt(tasks.size()));
       idleStepCount = task.runStep() ? 0 : idleStepCount + 1;
       Checks.checkState(idleStepCount < MAX_IDLE_STEP_COUNT, "the tasks make no progress");
@@ -134,12 +201,6 @@ final class InProcessTasks {
             SqlState.PROGRAM_LIMIT_EXCEEDED,
             "the state of a task exceeds the test's limit of " + MAX_STATE_BYTES + " bytes");
       }
-    }
-    for (Task task : tasks) {
-      StateDelta delta = task.program.takeDelta();
-      task.chain.addAll(delta.chunks());
-      task.chain.subList(0, task.chain.size() - (int) delta.chainLength()).clear();
-      task.program.getResult().releaseEpochsBefore(epoch);
     }
   }
 
