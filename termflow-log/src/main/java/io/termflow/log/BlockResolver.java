@@ -46,6 +46,7 @@ final class BlockResolver {
   private final Map<BlockAddress, PendingBlock> received = new HashMap<>();
   private CompletableFuture<?> synced = CompletableFuture.completedFuture(Message.DONE);
   private long progressMillis;
+  private boolean hasWaited;
 
   /** {@code commit} must be the next command, and its entry arrived at {@code entryMillis}. */
   BlockResolver(Sources sources, CommitStatement commit, long entryMillis) {
@@ -70,6 +71,9 @@ final class BlockResolver {
       PendingBlock block = sources.pendingBlocks().removeBlock(address);
       if (block != null) {
         received.put(address, block);
+        if (hasWaited) {
+          progressMillis = loop.getMonotonicMillis();
+        }
         synced = synced.thenCompose(_ -> block.synced());
       }
     }
@@ -85,6 +89,7 @@ final class BlockResolver {
             progressMillis, sources.pendingBlocks().getProgressMillis(commit.blocks().getLast()));
     if (sources.peerRecovery() != null
         && loop.getMonotonicMillis() < progressMillis + ARRIVAL_TIMEOUT_MILLIS) {
+      hasWaited = true;
       CompletableFuture<Message> delay = new CompletableFuture<>();
       loop.schedule(POLL_MILLIS, () -> delay.complete(Message.DONE));
       return delay.thenCompose(_ -> findRows());

@@ -37,12 +37,17 @@ public final class LogNode {
    * several log servers.
    */
   public static void start(NodeEnvironment environment, ConsensusGroup.Factory consensus) {
+    start(environment, consensus, LogLimits.createDefault(environment.getMemoryBytes()));
+  }
+
+  public static void start(
+      NodeEnvironment environment, ConsensusGroup.Factory consensus, LogLimits limits) {
     // A directory of another cluster or node is refused before recovery can change it.
     NodeIdentity.loadNodeInfo(
         environment, environment.getSeedSource(), environment.getConfig().listenAddress());
     EventLoop loop = environment.createEventLoop("log");
     CoordinatorClient coordinator = new LeaderClient(loop, environment.getConfig().coordinators());
-    LogLimits limits = LogLimits.createDefault(environment.getMemoryBytes());
+
     checkServerCount(environment);
     CoordinatorWitness witness =
         new CoordinatorWitness(environment.getConfig().nodeId(), coordinator);

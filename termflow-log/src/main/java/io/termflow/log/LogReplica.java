@@ -14,11 +14,14 @@ import io.termflow.log.state.LogCommand;
 import io.termflow.log.state.LogState;
 import io.termflow.log.state.PartitionBounds;
 import io.termflow.log.storage.LocalJournal;
+import io.termflow.log.storage.PartitionId;
 import io.termflow.log.storage.PendingBlocks;
 import io.termflow.log.storage.SegmentStores;
 import io.termflow.log.table.PageCache;
 import io.termflow.protocol.client.CoordinatorClient;
+import io.termflow.protocol.message.LogMessage.CopyBlocks;
 import io.termflow.protocol.message.LogMessage.GetLogProgress;
+import io.termflow.protocol.message.LogMessage.GetRecoveryTarget;
 import io.termflow.protocol.message.LogMessage.LogProgress;
 import io.termflow.protocol.message.LogMessage.StoreBlock;
 import io.termflow.protocol.message.MembershipMessage.LogStatus;
@@ -81,6 +84,7 @@ final class LogReplica implements ConsensusGroup.StateMachine {
   private final OrderedSteps steps;
 
   private long backlogBytes;
+  private boolean hasRecoveryTarget;
   private BlockReplicator replicator;
   private List<Address> peers = List.of();
   private LogState.StoreRecovery recovery = this::verifyStore;
@@ -213,6 +217,16 @@ final class LogReplica implements ConsensusGroup.StateMachine {
 
   CompletableFuture<Message.Done> receiveBlock(EventLoop callerLoop, StoreBlock block) {
     return callMainLoop(callerLoop, () -> pendingBlocks.receiveBlock(block));
+  }
+
+  CompletableFuture<Message.Done> storeRows(EventLoop callerLoop, CopyBlocks request) {
+    return callMainLoop(
+        callerLoop,
+        () ->
+            state
+                .storeRows(
+                    new PartitionId(request.tableId(), request.partition()), request.fromOffset())
+                .thenApply(_ -> Message.DONE));
   }
 
   private <T> CompletableFuture<T> callMainLoop(
@@ -350,11 +364,14 @@ final class LogReplica implements ConsensusGroup.StateMachine {
     return leader;
   }
 
-  private static CompletableFuture<LogProgress> askProgress(Connection connection) {
+  private CompletableFuture<LogProgress> askProgress(Connection connection) {
     return connection
-        .call(new GetLogProgress(), PROGRESS_TIMEOUT_MILLIS)
+        .call(
+            hasRecoveryTarget ? new GetLogProgress() : new GetRecoveryTarget(),
+            PROGRESS_TIMEOUT_MILLIS)
         .whenComplete(
             (_, failure) -> {
+              hasRecoveryTarget |= failure == null;
               if (failure != null
                   && TermflowException.from(failure).getSqlState() == SqlState.CONNECTION_FAILURE) {
                 connection.close();

@@ -15,6 +15,7 @@ import io.termflow.protocol.message.LogMessage.FetchedPartitions;
 import io.termflow.protocol.message.LogMessage.GetLogOffsets;
 import io.termflow.protocol.message.LogMessage.GetLogPositions;
 import io.termflow.protocol.message.LogMessage.GetLogProgress;
+import io.termflow.protocol.message.LogMessage.GetRecoveryTarget;
 import io.termflow.protocol.message.LogMessage.GetSequences;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
 import io.termflow.protocol.message.LogMessage.StoreBlock;
@@ -80,11 +81,15 @@ final class RequestHandler implements Connection.Handler {
       case GetSequences(long tableId) ->
           replica.callLeader(loop, leader -> leader.getSequences(tableId));
       case GetLogProgress _ -> replica.callLeader(loop, LogLeader::getProgress);
+      case GetRecoveryTarget _ -> replica.callLeader(loop, LogLeader::getRecoveryTarget);
       case StoreBlock block -> replica.receiveBlock(loop, block);
       case CopyBlocks copy when replica.getState().isDropped(copy.tableId()) ->
           CompletableFuture.completedFuture(new CopiedBlocks(SegmentStore.DROPPED, List.of()));
       case CopyBlocks copy ->
-          loop.runBlocking(() -> PeerRecovery.readBlocks(replica.getStores(), copy));
+          replica
+              .storeRows(loop, copy)
+              .thenCompose(
+                  _ -> loop.runBlocking(() -> PeerRecovery.readBlocks(replica.getStores(), copy)));
       default -> Connection.Handler.super.handleRequest(connection, request);
     };
   }

@@ -16,6 +16,7 @@ import io.termflow.protocol.client.CoordinatorClient;
 import io.termflow.protocol.message.CatalogMessage.GetRetention;
 import io.termflow.protocol.message.CatalogMessage.Retention;
 import io.termflow.protocol.message.CatalogMessage.TableRetention;
+import io.termflow.protocol.message.LogMessage.FetchPartitions;
 import io.termflow.protocol.message.LogMessage.GetLogProgress;
 import io.termflow.protocol.message.LogMessage.InsertRows;
 import io.termflow.protocol.message.LogMessage.PartitionData;
@@ -51,6 +52,7 @@ final class SimulatedLog implements CoordinatorClient {
   final LogClient client;
   Retention retention = new Retention(0, List.of(), 0);
   private final LogLimits limits;
+  private @Nullable ConnectionPool probeConnections;
 
   SimulatedLog(long seed, int serverCount) {
     this(seed, serverCount, SMALL_LIMITS);
@@ -143,21 +145,30 @@ final class SimulatedLog implements CoordinatorClient {
 
   /** Returns the server that answers as a leader. */
   SimulatedMachine findLeader() {
-    String name = "probe-" + cluster.getMachines().size();
-    var connections =
-        new ConnectionPool(
-            cluster.addMachine(name, NodeConfig.Role.FRONTEND, name).startProcess(),
-            Connection.Handler.NONE);
     return servers.stream()
-        .filter(
-            server ->
-                await(
-                    connections
-                        .getConnection(server.getConfig().listenAddress())
-                        .call(new GetLogProgress(), TIMEOUT_MILLIS)
-                        .handle((_, failure) -> failure == null)))
+        .filter(server -> isAnswered(server, new GetLogProgress()))
         .findFirst()
         .orElseThrow();
+  }
+
+  boolean isServingReads(SimulatedMachine server) {
+    return isAnswered(server, new FetchPartitions(List.of()));
+  }
+
+  <R extends Message> CompletableFuture<R> callServer(SimulatedMachine server, Request<R> request) {
+    if (probeConnections == null) {
+      probeConnections =
+          new ConnectionPool(
+              cluster.addMachine("probe", NodeConfig.Role.FRONTEND, "probe").startProcess(),
+              Connection.Handler.NONE);
+    }
+    return probeConnections
+        .getConnection(server.getConfig().listenAddress())
+        .call(request, TIMEOUT_MILLIS);
+  }
+
+  private boolean isAnswered(SimulatedMachine server, Request<?> request) {
+    return await(callServer(server, request).handle((_, failure) -> failure == null));
   }
 
   /** Also makes the client replace its dead connection, so that its next write has one attempt. */

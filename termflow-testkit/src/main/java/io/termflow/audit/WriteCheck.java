@@ -85,6 +85,9 @@ final class WriteCheck {
           .add(new LoggedWrite(write, Long.parseLong(position[1]), outcome.endMicros()));
       report.addCount("writes acknowledged", 1);
       report.addCount("rows acknowledged", write.rowCount());
+      if (write.rowCount() >= WriteClient.LARGE_ROW_COUNT) {
+        report.addCount("writes of several blocks acknowledged", 1);
+      }
     }
   }
 

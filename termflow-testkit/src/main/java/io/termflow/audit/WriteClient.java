@@ -21,6 +21,11 @@ import org.postgresql.copy.CopyIn;
 final class WriteClient {
   static final String DISK_FULL = "53100";
 
+  /** This many rows take over 64 KiB, in two blocks. */
+  static final int LARGE_ROW_COUNT = 12_000;
+
+  private static final int LARGE_COPY_INTERVAL = 100;
+
   private static final List<WriteKind> KEYED_KINDS =
       List.of(
           WriteKind.UPSERT,
@@ -43,6 +48,7 @@ final class WriteClient {
   private final RandomGenerator random;
   private final BooleanSupplier isExpired;
   private long sequence;
+  private long copyCount;
   private @Nullable Write latestWrite;
 
   /** Once {@code isExpired} returns true, a write is left with an unknown outcome. */
@@ -66,7 +72,9 @@ final class WriteClient {
     List<WriteKind> kinds =
         isKeyed ? KEYED_KINDS : random.nextInt(15) == 0 ? FAILING_KINDS : VALID_KINDS;
     WriteKind kind = kinds.get(random.nextInt(kinds.size()));
-    // A few statements span several blocks of the log.
+    // A few statements span several blocks of the log, and are replicated through row files.
+    boolean isLarge =
+        kind == WriteKind.COPY && copyCount++ % LARGE_COPY_INTERVAL == writer % LARGE_COPY_INTERVAL;
     int maxRowCount =
         isKeyed
             ? 6
@@ -77,7 +85,7 @@ final class WriteClient {
             ++sequence,
             kind,
             random.nextLong(),
-            random.nextInt(2, maxRowCount + 2),
+            random.nextInt(2, maxRowCount + 2) + (isLarge ? LARGE_ROW_COUNT : 0),
             HistoryFile.getMicros());
     history.addEvent(write);
     if (random.nextInt(4) == 0) {

@@ -67,6 +67,7 @@ final class AuditTest {
     for (String name :
         List.of(
             "writes acknowledged",
+            "writes of several blocks acknowledged",
             "epochs compared with the model",
             "table scans compared",
             "pipelines compared",

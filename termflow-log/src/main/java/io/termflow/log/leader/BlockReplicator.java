@@ -10,7 +10,10 @@ import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.ConnectionPool;
 import io.termflow.protocol.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -54,40 +57,46 @@ public final class BlockReplicator {
     localBlocks.setLeading(isLeading);
   }
 
-  /** Fails only when this server stops leading. */
+  /**
+   * Completes when this server and a majority each have all {@code blocks}, because only a replica
+   * with the whole statement can apply it. Fails only when this server stops leading.
+   */
   CompletableFuture<?> replicateBlocks(List<StoreBlock> blocks) {
+    Transfer transfer = new Transfer(blocks);
+    transfer.sendToFollowers();
+    if (transfer.acknowledged.isCompletedExceptionally()) {
+      return transfer.acknowledged;
+    }
+    CompletableFuture<?> synced = storeLocally(blocks);
+    return transfer.acknowledged.thenCompose(_ -> synced);
+  }
+
+  private CompletableFuture<?> storeLocally(List<StoreBlock> blocks) {
     var sequences =
         new CompletableFuture<?>[Math.min(blocks.size(), CONCURRENT_BLOCKS_PER_STATEMENT)];
     Arrays.fill(sequences, CompletableFuture.completedFuture(Message.DONE));
     for (int index = 0; index < blocks.size(); index++) {
-      Transfer transfer = new Transfer(blocks.get(index));
+      StoreBlock block = blocks.get(index);
       sequences[index % sequences.length] =
-          sequences[index % sequences.length].thenCompose(_ -> transfer.start());
+          sequences[index % sequences.length].thenCompose(_ -> localBlocks.storeBlock(block));
     }
     return CompletableFuture.allOf(sequences);
   }
 
+  /** The blocks of one statement on their way to all followers. */
   private final class Transfer {
-    private final StoreBlock block;
     private final long leadership = leadershipCount;
-    private final boolean[] isSent = new boolean[peers.size()];
+    private final List<FollowerTransfer> followers = new ArrayList<>();
     private final CompletableFuture<Done> acknowledged = new CompletableFuture<>();
     private int missingCount = (peers.size() + 1) / 2;
 
-    Transfer(StoreBlock block) {
-      this.block = block;
-    }
-
-    CompletableFuture<Done> start() {
-      sendToFollowers();
-      if (acknowledged.isCompletedExceptionally()) {
-        return acknowledged;
+    Transfer(List<StoreBlock> blocks) {
+      for (int peer = 0; peer < peers.size(); peer++) {
+        followers.add(new FollowerTransfer(peer, blocks, this::handleCompleteCopy));
       }
-      CompletableFuture<Done> synced = localBlocks.storeBlock(block);
-      return acknowledged.thenCompose(_ -> synced);
     }
 
-    private void sendToFollowers() {
+    void sendToFollowers() {
       if (!isLeading || leadership != leadershipCount) {
         acknowledged.completeExceptionally(
             new TermflowException(
@@ -96,31 +105,61 @@ public final class BlockReplicator {
       } else if (missingCount <= 0) {
         acknowledged.complete(Message.DONE);
       } else {
-        for (int peer = 0; peer < peers.size(); peer++) {
-          if (!isSent[peer] && unacknowledgedBytes[peer] < windowBytes) {
-            sendToFollower(peer);
-          }
-        }
+        followers.forEach(FollowerTransfer::sendBlocks);
         EventLoop.Timer retry = loop.schedule(RETRY_MILLIS, this::sendToFollowers);
         var _ = acknowledged.thenRun(retry::cancel);
       }
     }
 
-    private void sendToFollower(int peer) {
-      isSent[peer] = true;
+    private void handleCompleteCopy() {
+      if (--missingCount == 0) {
+        acknowledged.complete(Message.DONE);
+      }
+    }
+  }
+
+  /** Continues after a majority has the statement, until a call fails or the window is full. */
+  private final class FollowerTransfer {
+    private final int peer;
+    private final Deque<StoreBlock> unsentBlocks;
+    private final Runnable onComplete;
+    private int inFlightCount;
+
+    FollowerTransfer(int peer, List<StoreBlock> blocks, Runnable onComplete) {
+      this.peer = peer;
+      this.onComplete = onComplete;
+      unsentBlocks = new ArrayDeque<>(blocks);
+    }
+
+    void sendBlocks() {
+      // A call can fail before it returns, so the count is determined first.
+      int count = Math.min(unsentBlocks.size(), CONCURRENT_BLOCKS_PER_STATEMENT - inFlightCount);
+      for (; count > 0 && unacknowledgedBytes[peer] < windowBytes; count--) {
+        sendBlock(unsentBlocks.remove());
+      }
+    }
+
+    private void sendBlock(StoreBlock block) {
+      inFlightCount++;
       unacknowledgedBytes[peer] += block.address().length();
       Connection connection = connections.getConnection(peers.get(peer));
       loop.observe(
           connection
               .call(block, CALL_TIMEOUT_MILLIS)
-              .whenComplete((_, _) -> unacknowledgedBytes[peer] -= block.address().length()),
+              .whenComplete(
+                  (_, _) -> {
+                    inFlightCount--;
+                    unacknowledgedBytes[peer] -= block.address().length();
+                  }),
           _ -> {
-            if (--missingCount == 0) {
-              acknowledged.complete(Message.DONE);
+            if (inFlightCount == 0 && unsentBlocks.isEmpty()) {
+              onComplete.run();
+            } else {
+              sendBlocks();
             }
           },
           failure -> {
-            isSent[peer] = false;
+            unsentBlocks.addFirst(block);
             if (failure.getSqlState() == SqlState.CONNECTION_FAILURE) {
               connection.close();
             }

@@ -94,6 +94,10 @@ public final class LogLeader {
     return confirmLeadership().thenApply(_ -> new LogProgress(state.getEntryCount()));
   }
 
+  public CompletableFuture<LogProgress> getRecoveryTarget() {
+    return writer.awaitStatements().thenCompose(_ -> getProgress());
+  }
+
   public CompletableFuture<LogOffsets> getOffsets(GetLogOffsets request) {
     return confirmLeadership().thenApply(_ -> new LogOffsets(listRanges(request)));
   }

@@ -110,6 +110,11 @@ final class StatementWriter {
     }
   }
 
+  /** Completes when the statements that are in progress now have ended. */
+  CompletableFuture<?> awaitStatements() {
+    return CompletableFuture.allOf(writesInProgress.values().toArray(CompletableFuture<?>[]::new));
+  }
+
   void removeTables() {
     List.copyOf(tableQueues.keySet()).forEach(this::removeTable);
   }

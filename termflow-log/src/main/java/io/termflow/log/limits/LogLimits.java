@@ -28,11 +28,15 @@ public record LogLimits(
     long retentionIntervalMillis) {
   /** Returns the limits for a server with a heap of {@code memoryBytes}. */
   public static LogLimits createDefault(long memoryBytes) {
+    return createDefault(memoryBytes, 64 << 10);
+  }
+
+  public static LogLimits createDefault(long memoryBytes, int maxInlineBytes) {
     return new LogLimits(
         32 << 20,
         ConsensusGroup.SNAPSHOT_INTERVAL_BYTES,
         Math.min(memoryBytes / 8, 384 << 20),
-        64 << 10,
+        maxInlineBytes,
         1 << 16,
         memoryBytes / 8,
         512 << 20,

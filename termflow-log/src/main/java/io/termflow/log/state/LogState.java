@@ -14,6 +14,7 @@ import io.termflow.log.storage.SegmentStore;
 import io.termflow.log.storage.SegmentStores;
 import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import io.termflow.protocol.message.LogMessage.WriteResult;
+import io.termflow.protocol.message.Message;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -131,6 +132,16 @@ public final class LogState {
       case DropTable drop -> dropTable(drop.tableId());
       case NoOperation _ -> {}
     }
+  }
+
+  /** Completes when the partition's store has the row at {@code offset}, if that is applied. */
+  public CompletableFuture<?> storeRows(PartitionId id, long offset) {
+    Partition partition = partitions.get(id);
+    if (partition == null || offset < partition.getStore().getKnownEndOffset()) {
+      return CompletableFuture.completedFuture(Message.DONE);
+    }
+    partition.sealTail();
+    return stores.submitChange(() -> {});
   }
 
   public void finishEntry() {

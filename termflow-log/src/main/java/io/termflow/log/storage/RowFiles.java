@@ -57,7 +57,10 @@ public final class RowFiles {
     return readBlock(address, false);
   }
 
-  /** Also syncs the block, because the process that wrote it may have ended before its sync. */
+  /**
+   * Also rewrites and syncs the block, because its first sync may have been interrupted, or have
+   * failed and left the pages clean.
+   */
   public EncodedBatch recoverBlock(BlockAddress address) {
     return readBlock(address, true);
   }
@@ -112,6 +115,7 @@ public final class RowFiles {
         throw Frame.createCorruption(path, "checksum mismatch at byte " + address.position());
       }
       if (shouldSync) {
+        file.write(address.position(), bytes, 0, bytes.length);
         file.sync();
         syncName(address.fileId());
       }

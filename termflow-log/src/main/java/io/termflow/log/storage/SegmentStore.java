@@ -171,6 +171,7 @@ public final class SegmentStore {
     }
     synchronized (this) {
       segment.addFrame(frame);
+      knownEndOffset = frame.getEnd();
     }
   }
 

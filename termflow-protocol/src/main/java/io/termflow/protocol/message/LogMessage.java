@@ -197,6 +197,12 @@ public sealed interface LogMessage extends Message {
   /** Only the leader answers, after it has confirmed its leadership. */
   record GetLogProgress() implements LogMessage, Request<LogProgress> {}
 
+  /**
+   * From a replica that is recovering. It may have lost blocks that it had acknowledged, so the
+   * leader answers after the statements in progress have ended.
+   */
+  record GetRecoveryTarget() implements LogMessage, Request<LogProgress> {}
+
   record LogProgress(long appliedEntryCount) implements LogMessage {}
 
   /** Where every replica stores a block of a large statement. */

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.termflow.coordinator.CoordinatorNode;
 import io.termflow.core.SqlState;
 import io.termflow.log.LogNode;
+import io.termflow.log.limits.LogLimits;
 import io.termflow.protocol.message.CatalogMessage.CreateRelation;
 import io.termflow.protocol.message.CatalogMessage.GetEpochs;
 import io.termflow.protocol.message.CatalogMessage.HoldChannels;
@@ -48,11 +49,15 @@ final class Simulation {
   private static final long MAX_COMMIT_GAP_MILLIS = 250 + 2000;
   private static final long RECOVERY_TIMEOUT_MILLIS = 90_000;
 
+  /** Sends most statements through row files. */
+  private static final int SMALL_INLINE_BYTES = 48;
+
   private final SimulatedCluster cluster;
   private final RandomGenerator random;
   private final boolean isLarge;
   private final boolean isContained;
   private final boolean hasLargeStatements;
+  private final boolean usesRowFiles;
   private final boolean checksRetention;
   private final FaultScenarios.Kind scenario;
   private final Map<String, WorkerNode> workers = new TreeMap<>();
@@ -69,6 +74,7 @@ final class Simulation {
     RandomGenerator layout = new SplittableRandom(~seed);
     isLarge = seed % 1000 == 0;
     isContained = seed % 3 == 0;
+    usesRowFiles = seed % 11 < 4;
     int coordinatorCount = layout.nextInt(4) == 0 ? 1 : 3;
     int logServerCount = layout.nextInt(3) == 0 ? 1 : seed % 7 == 1 ? 6 : 3;
     hasLargeStatements = !isLarge && layout.nextInt(25) == 0;
@@ -127,7 +133,13 @@ final class Simulation {
     SimulatedProcess process = machine.startProcess();
     switch (machine.getConfig().role()) {
       case COORDINATOR -> CoordinatorNode.start(process, commitObserver);
-      case LOG -> LogNode.start(process, cluster.getConsensus());
+      case LOG ->
+          LogNode.start(
+              process,
+              cluster.getConsensus(),
+              usesRowFiles
+                  ? LogLimits.createDefault(process.getMemoryBytes(), SMALL_INLINE_BYTES)
+                  : LogLimits.createDefault(process.getMemoryBytes()));
       case WORKER -> workers.put(machine.getName(), WorkerNode.start(process));
       case FRONTEND -> throw new AssertionError("clients are not restarted");
     }
