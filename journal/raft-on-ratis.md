@@ -32,8 +32,19 @@ a leader.
 That alone missed `cp -a` of a copy with the latest marker, which lacks at most the last second's entries.
 The marker therefore also identifies a symbolic link, which `cp` recreates and `chown` keeps.
 
-Two cases remain unsafe, each only while the one other member with the latest entries is unreachable:
-a restored block-level image, and such a copy written in place by a tool that keeps the link, as `rsync` does.
+`rsync` keeps that link, and skips the unchanged marker, so a copy from the last second still voted.
+
+| Further evidence | Verdict |
+|---|---|
+| A segment whose change time is later than the marker's | Not built. `chown -R` after the restore erases the difference, and Kubernetes runs it at every mount |
+| An open segment that was born after its last modification | Built. Free, and covers tools that skip links, but not `--inplace` |
+| A new marker file before each acknowledgement | Not built. It needs two syncs, or a power loss tears it |
+| An empty file named after its own birth time | Not built. It vanishes while a running member is copied, so the copy has none to restore |
+| A new symbolic link under a fixed name before each acknowledgement, with its birth time in a second link (`StorageGeneration`) | Chosen. No sync; the system calls took 0.14 ms beside a 0.38 ms sync (ext4, two runs of 1,000 in a script) |
+
+Ratis calls the state machine's `flush` before it writes the entries, so a copy taken between the two would
+have the new link without them. The link is replaced after the write instead: before a follower's reply,
+and before the leader applies. docs/deployment.md lists the restores that leave no evidence.
 
 Peer ids are indexes in the member list, so a machine is replaced by changing its address.
 

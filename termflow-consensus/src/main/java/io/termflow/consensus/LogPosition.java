@@ -1,5 +1,6 @@
 package io.termflow.consensus;
 
+import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 
@@ -19,5 +20,10 @@ record LogPosition(long term, long index) {
 
   LogPosition selectLater(LogPosition other) {
     return isAtLeast(other) ? this : other;
+  }
+
+  /** Returns the current term of {@code member} with the last index that it has synced. */
+  static LogPosition getSyncedPosition(RaftServer.Division member) {
+    return new LogPosition(member.getInfo().getCurrentTerm(), member.getRaftLog().getFlushIndex());
   }
 }

@@ -59,6 +59,7 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
   }
 
   private final RaftLogFiles logFiles;
+  private final StorageMarker marker;
   private final VoteGuard guard;
   private final LeaderDiskMonitor diskMonitor;
   private final PeerListener listener;
@@ -69,10 +70,15 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
   private volatile boolean isSeeding;
 
   PeerTransport(
-      GroupLayout layout, RaftLogFiles logFiles, VoteGuard guard, LeaderDiskMonitor diskMonitor)
+      GroupLayout layout,
+      RaftLogFiles logFiles,
+      StorageMarker marker,
+      VoteGuard guard,
+      LeaderDiskMonitor diskMonitor)
       throws IOException {
     this.diskMonitor = diskMonitor;
     this.logFiles = logFiles;
+    this.marker = marker;
     this.guard = guard;
     listener = new PeerListener(layout);
     layout.getPeerIndexes().forEach(index -> clients.put(index, new PeerClient(layout, index)));
@@ -158,12 +164,16 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
       case APPEND_ENTRIES -> {
         AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(frame.body());
         checkLeader(request.getLeaderTerm());
-        yield server.appendEntries(request).toByteArray();
+        AppendEntriesReplyProto reply = server.appendEntries(request);
+        marker.recordEntries(LogPosition.getSyncedPosition(member));
+        yield reply.toByteArray();
       }
       case INSTALL_SNAPSHOT -> {
         InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(frame.body());
         checkLeader(request.getLeaderTerm());
-        yield server.installSnapshot(request).toByteArray();
+        InstallSnapshotReplyProto reply = server.installSnapshot(request);
+        marker.recordWrite();
+        yield reply.toByteArray();
       }
       case HANDSHAKE, RESPONSE, ERROR -> throw new IOException("unexpected frame " + frame.kind());
     };
@@ -210,6 +220,7 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
   private void syncVote(RequestVoteRequestProto request) throws IOException {
     if (!request.getPreVote()) {
       logFiles.syncVote();
+      marker.recordWrite();
     }
   }
 

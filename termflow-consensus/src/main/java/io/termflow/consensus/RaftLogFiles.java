@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
@@ -43,12 +44,29 @@ final class RaftLogFiles {
     if (!Files.isDirectory(directory)) {
       return;
     }
-    for (Path file : listFiles()) {
-      if (file.getFileName().toString().startsWith(OPEN_SEGMENT_PREFIX)) {
-        recoverSegment(file);
-      }
+    for (Path file : listOpenSegments()) {
+      recoverSegment(file);
     }
     syncDirectoryIfChanged();
+  }
+
+  /** Returns whether an open segment was created after its last modification, as a copy is. */
+  boolean hasCopiedOpenSegment() throws IOException {
+    for (Path file : listOpenSegments()) {
+      BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
+      if (attributes.creationTime().compareTo(attributes.lastModifiedTime()) > 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private List<Path> listOpenSegments() throws IOException {
+    return Files.isDirectory(directory)
+        ? listFiles().stream()
+            .filter(file -> file.getFileName().toString().startsWith(OPEN_SEGMENT_PREFIX))
+            .toList()
+        : List.of();
   }
 
   /** Makes created and renamed segments durable, before entries in them are acknowledged. */

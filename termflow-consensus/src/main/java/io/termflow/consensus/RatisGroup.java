@@ -121,7 +121,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
     this.failureHandler = failureHandler;
     linkMonitor = new LeaderLinkMonitor(layout.getMemberCount() - 1);
     diskMonitor = new LeaderDiskMonitor(loop::getMonotonicMillis);
-    transport = new PeerTransport(layout, logFiles, guard, diskMonitor);
+    transport = new PeerTransport(layout, logFiles, marker, guard, diskMonitor);
     transport.setSeeding(seed != null);
     stateMachine =
         new RatisStateMachine(loop, target, this, logFiles, snapshotIntervalBytes, appliedEntry);
@@ -180,8 +180,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
     LogPosition markedPosition = null;
     try {
       while (!isClosed) {
-        var position =
-            new LogPosition(member.getInfo().getCurrentTerm(), member.getRaftLog().getFlushIndex());
+        LogPosition position = LogPosition.getSyncedPosition(member);
         if (hasRecovered && !position.equals(markedPosition)) {
           marker.markRecovered();
           markedPosition = position;
@@ -420,6 +419,18 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
       waitingReads.remove().complete(true);
     }
     hasWaitingReads = !waitingReads.isEmpty();
+  }
+
+  @Override
+  public void handleEntryCommitted() {
+    RaftServer.Division member = division;
+    try {
+      if (member != null && member.getInfo().isLeader()) {
+        marker.recordEntries(LogPosition.getSyncedPosition(member));
+      }
+    } catch (IOException failure) {
+      handleFailure(failure);
+    }
   }
 
   @Override

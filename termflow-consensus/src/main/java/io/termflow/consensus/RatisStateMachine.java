@@ -38,7 +38,7 @@ final class RatisStateMachine extends BaseStateMachine {
   /** Counted per entry, so that small entries also lead to a snapshot. */
   private static final int ENTRY_OVERHEAD_BYTES = 2048;
 
-  /** What the group learns; all but the last three methods are called on the loop. */
+  /** What the group learns; all but the last four methods are called on the loop. */
   interface Listener {
     void handleEntryApplied(long term);
 
@@ -48,6 +48,9 @@ final class RatisStateMachine extends BaseStateMachine {
 
     /** Called under Ratis's lock: may the entry being submitted go into the current term? */
     boolean isSubmissionCurrent();
+
+    /** Precedes the application of an entry, and so its acknowledgement by a leader. */
+    void handleEntryCommitted();
 
     void handleFailure(Throwable failure);
 
@@ -170,6 +173,7 @@ final class RatisStateMachine extends BaseStateMachine {
     LogEntryProto logEntry = transaction.getLogEntry();
     LogPosition position = new LogPosition(logEntry.getTerm(), logEntry.getIndex());
     byte[] entry = logEntry.getStateMachineLogEntry().getLogData().toByteArray();
+    listener.handleEntryCommitted();
     int weight = entry.length + ENTRY_OVERHEAD_BYTES;
     if (!isClosed) {
       queueCapacity.acquireUninterruptibly(weight);

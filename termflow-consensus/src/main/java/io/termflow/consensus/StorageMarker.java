@@ -21,8 +21,9 @@ import org.slf4j.LoggerFactory;
  * <p>The marker holds its own inode number and birth time, which a change of owner or mode
  * preserves and a copy does not. A running member keeps replacing it, so an older marker that is
  * copied over the current one does not match either. It also identifies a symbolic link, which cp
- * recreates even where it overwrites regular files in place. A restored image of the whole block
- * device is indistinguishable from the original.
+ * recreates even where it overwrites regular files in place. {@link StorageGeneration} covers the
+ * writes between two markers. A restored image of the whole block device is indistinguishable from
+ * the original.
  */
 final class StorageMarker {
   private static final Pattern VERSION_PATTERN = Pattern.compile("format (\\d{1,9})");
@@ -37,6 +38,9 @@ final class StorageMarker {
   private final Disk disk;
   private final Path dataDirectory;
   private final GroupLayout layout;
+  private final StorageGeneration generation;
+  private final Object generationLock = new Object();
+  private LogPosition generationPosition = LogPosition.EMPTY;
   private boolean isClosed;
 
   /** Refuses a directory of another format, group or member index. */
@@ -44,6 +48,7 @@ final class StorageMarker {
     this.disk = disk;
     this.dataDirectory = dataDirectory;
     this.layout = layout;
+    generation = new StorageGeneration(getGroupDirectory());
     String identity =
         "format %d, member %d of %d, group %s"
             .formatted(
@@ -99,6 +104,8 @@ final class StorageMarker {
     if (disk.exists(RECOVERED_PATH)) {
       String stored = readText(RECOVERED_PATH);
       if (Files.isDirectory(getGroupDirectory())
+          && generation.isCurrent()
+          && !new RaftLogFiles(getGroupDirectory()).hasCopiedOpenSegment()
           && ((hasLink() && stored.equals(computeFingerprint(RECOVERED_PATH)))
               || stored.equals(computeChangeTimeFingerprint()))) {
         return true;
@@ -136,6 +143,23 @@ final class StorageMarker {
     }
     disk.renameFile(TEMPORARY_PATH, RECOVERED_PATH);
     disk.syncDirectory("");
+  }
+
+  /** Invalidates earlier copies. Call it between a write and its acknowledgement. */
+  void recordWrite() throws IOException {
+    synchronized (generationLock) {
+      generation.startGeneration();
+    }
+  }
+
+  /** Calls {@link #recordWrite} once per {@code syncedPosition}: a term and a synced index. */
+  void recordEntries(LogPosition syncedPosition) throws IOException {
+    synchronized (generationLock) {
+      if (layout.getMemberCount() > 1 && !syncedPosition.equals(generationPosition)) {
+        recordWrite();
+        generationPosition = syncedPosition;
+      }
+    }
   }
 
   /** Waits for a {@link #markRecovered} in progress, and disables later ones. */

@@ -9,15 +9,15 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.termflow.consensus.TestGroup.Replica;
 import io.termflow.core.TermflowException;
 import io.termflow.protocol.runtime.ConsensusGroup;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RatisConsensusTest {
   @TempDir Path directory;
@@ -103,7 +103,7 @@ class RatisConsensusTest {
   void memberWithOlderCopyOfItsDiskDoesNotElectALaggingMember() throws Exception {
     try (TestGroup group = startGroupOfThree()) {
       group.stopAll();
-      copyDirectory(group.getDirectory(1), directory.resolve("backup"));
+      StorageMarkerTest.runShell(directory, "cp -a member-1 backup");
       // Members 0 and 1 resume alone, because their storage is intact.
       group.startMember(0);
       group.startMember(1);
@@ -120,6 +120,38 @@ class RatisConsensusTest {
 
       group.startMember(0);
       group.appendValues(1, 4);
+      group.waitUntilConverged();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void memberRestoredWithoutItsLastEntryDoesNotVote(boolean isLeaderRestored) throws Exception {
+    try (TestGroup group = startGroupOfThree()) {
+      int leader = group.appendValues(1, 4).index;
+      int follower = (leader + 1) % 3;
+      int lagging = (leader + 2) % 3;
+      int restored = isLeaderRestored ? leader : follower;
+      group.stopMember(lagging);
+      // Lets the periodic replacement of the marker finish, so that the copy has the latest one.
+      Thread.sleep(1200);
+      StorageMarkerTest.runShell(directory, "rsync -a member-%d/ copy".formatted(restored));
+      group.appendValues(1, 4);
+      group.stopAll();
+      StorageMarkerTest.runShell(
+          directory,
+          "rsync -ac --inplace copy/ member-%d && chown -R $(id -u) .".formatted(restored));
+
+      group.startMember(restored);
+      group.startMember(lagging);
+      Thread.sleep(VoteGuard.RECOVERY_TIMEOUT_MILLIS + 2000);
+      assertNull(group.findLeader());
+
+      // The two intact members resume alone, although their owner was changed too.
+      group.stopMember(restored);
+      group.startMember(isLeaderRestored ? follower : leader);
+      group.appendValues(1, 4);
+      group.startMember(restored);
       group.waitUntilConverged();
     }
   }
@@ -157,14 +189,5 @@ class RatisConsensusTest {
     group.appendValues(5, 4);
     group.waitUntilConverged();
     return group;
-  }
-
-  private static void copyDirectory(Path source, Path target) throws IOException {
-    try (Stream<Path> files = Files.walk(source)) {
-      for (Path file : files.toList()) {
-        Files.copy(
-            file, target.resolve(source.relativize(file)), StandardCopyOption.COPY_ATTRIBUTES);
-      }
-    }
   }
 }

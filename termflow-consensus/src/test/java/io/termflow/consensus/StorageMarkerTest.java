@@ -28,6 +28,7 @@ class StorageMarkerTest {
     Files.createDirectories(marker.getGroupDirectory());
     assertFalse(marker.verifyStorage());
     marker.markRecovered();
+    marker.recordWrite();
   }
 
   @ParameterizedTest
@@ -65,6 +66,32 @@ class StorageMarkerTest {
     assertFalse(openMarker(directory).verifyStorage());
   }
 
+  /** Every copy has the latest marker, and lacks one write. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "rsync -a copy/ node",
+        "rsync -a --delete copy/ node",
+        "rsync -a --inplace copy/ node",
+        "rsync -rlc --inplace copy/ node",
+        "rsync -a --inplace copy/raft/ node/raft",
+        "rsync -rt copy/ node",
+        "rsync -a --inplace copy/ node && chown -R $(id -u) node && chmod -R g+rwX node"
+      })
+  void copyWithoutTheLatestWriteIsNotIntact(String restoreCommand) throws Exception {
+    StorageMarker marker = openMarker(directory);
+    Path segment =
+        Files.createDirectory(marker.getGroupDirectory().resolve("current"))
+            .resolve("log_inprogress_0");
+    Files.writeString(segment, "first");
+    runShell("cp -a node copy");
+    Files.writeString(segment, "first second");
+    marker.recordWrite();
+    assertTrue(openMarker(directory).verifyStorage());
+    runShell(restoreCommand);
+    assertFalse(openMarker(directory).verifyStorage());
+  }
+
   @Test
   void markerOfTheFirstReleaseIsAccepted() throws IOException {
     StorageMarker marker = openMarker(directory);
@@ -99,9 +126,13 @@ class StorageMarkerTest {
     return new StorageMarker(new FileSystemDisk(directory), directory, layout);
   }
 
-  /** The delay exceeds the resolution of file times. */
   private void runShell(String command) throws Exception {
+    runShell(parentDirectory, command);
+  }
+
+  /** The delay exceeds the resolution of file times. */
+  static void runShell(Path workingDirectory, String command) throws Exception {
     ProcessBuilder shell = new ProcessBuilder("sh", "-c", "sleep 0.05 && " + command);
-    assertEquals(0, shell.directory(parentDirectory.toFile()).start().waitFor());
+    assertEquals(0, shell.directory(workingDirectory.toFile()).start().waitFor());
   }
 }
