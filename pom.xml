@@ -12,6 +12,8 @@
     <module>termflow-core</module>
     <module>termflow-dataflow</module>
     <module>termflow-protocol</module>
+    <module>termflow-transport</module>
+    <module>termflow-client</module>
     <module>termflow-simulation</module>
     <module>termflow-consensus</module>
     <module>termflow-sql</module>

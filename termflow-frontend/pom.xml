@@ -74,5 +74,10 @@
       <version>4.53.0</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.termflow</groupId>
+      <artifactId>termflow-transport</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>io.termflow</groupId>
-      <artifactId>termflow-protocol</artifactId>
+      <artifactId>termflow-client</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

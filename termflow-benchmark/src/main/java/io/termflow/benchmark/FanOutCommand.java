@@ -2,11 +2,11 @@ package io.termflow.benchmark;
 
 import static java.util.Objects.requireNonNull;
 
-import io.termflow.cli.CommandException;
 import io.termflow.cli.cluster.ClusterLayout;
 import io.termflow.cli.cluster.Directories;
 import io.termflow.cli.cluster.LocalCluster;
 import io.termflow.cli.cluster.Ports;
+import io.termflow.cli.command.CommandException;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.DataflowPlan;
@@ -19,12 +19,12 @@ import io.termflow.protocol.client.LeaderClient;
 import io.termflow.protocol.message.CatalogMessage.GetCatalog;
 import io.termflow.protocol.message.LogMessage.PartitionData;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
+import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
-import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeConfig;
-import io.termflow.protocol.runtime.NodeConfig.Role;
 import io.termflow.protocol.system.SystemEnvironment;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,12 +1,12 @@
 package io.termflow.benchmark;
 
-import io.termflow.cli.CommandException;
 import io.termflow.cli.cluster.ClusterLayout;
 import io.termflow.cli.cluster.ClusterSize;
 import io.termflow.cli.cluster.LocalCluster;
 import io.termflow.cli.cluster.NodeProcess;
 import io.termflow.cli.cluster.Ports;
 import io.termflow.cli.cluster.SqlConnections;
+import io.termflow.cli.command.CommandException;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;

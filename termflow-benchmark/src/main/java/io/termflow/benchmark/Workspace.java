@@ -1,9 +1,9 @@
 package io.termflow.benchmark;
 
-import io.termflow.cli.CommandException;
 import io.termflow.cli.cluster.ClusterLayout;
 import io.termflow.cli.cluster.Directories;
 import io.termflow.cli.cluster.LocalCluster;
+import io.termflow.cli.command.CommandException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -1,12 +1,13 @@
 package io.termflow.cli;
 
 import io.termflow.cli.cluster.Ports;
+import io.termflow.cli.command.CommandException;
 import io.termflow.cli.node.NodeJvm;
 import io.termflow.cli.node.NodeResources;
+import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.LogGroups;
-import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.NodeConfig;
-import io.termflow.protocol.runtime.NodeConfig.Role;
 import io.termflow.protocol.system.Credentials;
 import java.io.IOException;
 import java.nio.file.Files;

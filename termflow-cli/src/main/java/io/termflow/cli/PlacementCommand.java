@@ -1,6 +1,8 @@
 package io.termflow.cli;
 
+import io.termflow.cli.cluster.FrontendOption;
 import io.termflow.cli.cluster.Waiting;
+import io.termflow.cli.command.CommandException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;

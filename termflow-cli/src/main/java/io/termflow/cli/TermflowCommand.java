@@ -2,6 +2,7 @@ package io.termflow.cli;
 
 import io.termflow.cli.backup.BackupCommand;
 import io.termflow.cli.backup.RestoreCommand;
+import io.termflow.cli.command.Commands;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
 

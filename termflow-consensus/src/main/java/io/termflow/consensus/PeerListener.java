@@ -2,7 +2,7 @@ package io.termflow.consensus;
 
 import io.termflow.consensus.PeerSocket.Frame;
 import io.termflow.consensus.PeerSocket.FrameKind;
-import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.model.Address;
 import io.termflow.protocol.system.NodeTls;
 import java.io.IOException;
 import java.net.InetSocketAddress;

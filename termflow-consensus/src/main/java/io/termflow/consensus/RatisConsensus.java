@@ -2,7 +2,7 @@ package io.termflow.consensus;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
-import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.model.Address;
 import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.Disk;
 import io.termflow.protocol.runtime.EventLoop;

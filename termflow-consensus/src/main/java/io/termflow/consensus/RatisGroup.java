@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.termflow.core.Checks;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.ConsensusGroup.StateMachine;
 import io.termflow.protocol.runtime.EventLoop;
-import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.protocol.runtime.NodeEnvironment;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -155,7 +155,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
                     marker.getRaftDirectory(),
                     layout.getMemberCount(),
                     snapshotIntervalBytes,
-                    environment.getConfig().role() == NodeConfig.Role.LOG))
+                    environment.getConfig().role() == Role.LOG))
             .setParameters(transport.createParameters())
             .build();
     RaftServer.Division member = server.getDivision(group.getGroupId());
@@ -437,7 +437,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
   public void handleEntryApplied(long term) {
     if (term == leaderTerm) {
       pendingAppends.remove().complete(true);
-      if (environment.getConfig().role() == NodeConfig.Role.LOG && pendingAppends.isEmpty()) {
+      if (environment.getConfig().role() == Role.LOG && pendingAppends.isEmpty()) {
         commitNotice = loop.schedule(COMMIT_NOTICE_DELAY_MILLIS, transport::triggerHeartbeats);
       }
     }

@@ -4,7 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.model.Address;
+import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.protocol.system.FileSystemDisk;
 import java.io.IOException;
@@ -113,7 +114,7 @@ class StorageMarkerTest {
             new NodeConfig(
                 "cluster",
                 "node",
-                NodeConfig.Role.LOG,
+                Role.LOG,
                 "host",
                 directory,
                 address,

@@ -3,7 +3,8 @@ package io.termflow.consensus;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.model.Address;
+import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeConfig;
@@ -174,7 +175,7 @@ final class TestGroup implements AutoCloseable {
             new NodeConfig(
                 "test",
                 "member-" + index,
-                NodeConfig.Role.LOG,
+                Role.LOG,
                 "host",
                 getDirectory(index),
                 members.get(index),

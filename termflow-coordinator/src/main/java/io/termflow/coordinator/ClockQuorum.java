@@ -3,10 +3,12 @@ package io.termflow.coordinator;
 import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.ViewRecord;
+import io.termflow.protocol.model.ClockReading;
 import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.model.Role;
+import io.termflow.protocol.model.TimeBounds;
 import io.termflow.protocol.runtime.ClusterClock;
 import io.termflow.protocol.runtime.EventLoop;
-import io.termflow.protocol.runtime.NodeConfig.Role;
 import io.termflow.protocol.runtime.SteadyClock;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -56,7 +58,7 @@ final class ClockQuorum {
     isAgreed = nodeClock.isSynchronized();
     long startMicros =
         isAgreed ? nodeClock.getMicros() : findLatestEpochMicros().orElse(nodeClock.getMicros());
-    clock.applyBounds(new ClusterClock.Bounds(startMicros, startMicros), loop.getMonotonicMillis());
+    clock.applyBounds(new TimeBounds(startMicros, startMicros), loop.getMonotonicMillis());
   }
 
   /** Returns a loop whose wall clock is the cluster's time. */
@@ -64,14 +66,14 @@ final class ClockQuorum {
     return clock.createLoop();
   }
 
-  ClusterClock.Bounds getBounds() {
+  TimeBounds getBounds() {
     long nowMicros = clock.getMicros();
     return isAgreed
-        ? new ClusterClock.Bounds(nowMicros, nowMicros)
-        : new ClusterClock.Bounds(findLatestEpochMicros().orElse(0), ClusterClock.Bounds.UNBOUNDED);
+        ? new TimeBounds(nowMicros, nowMicros)
+        : new TimeBounds(findLatestEpochMicros().orElse(0), TimeBounds.UNBOUNDED);
   }
 
-  void recordReading(String nodeId, SteadyClock.Reading reading) {
+  void recordReading(String nodeId, ClockReading reading) {
     long nowMillis = loop.getMonotonicMillis();
     long steadyMillis = reading.steadyMillis();
     samples.merge(
@@ -152,7 +154,7 @@ final class ClockQuorum {
         && countSteadyVotes(votes, MIN_STEADY_MILLIS) < majority) {
       return;
     }
-    clock.applyBounds(new ClusterClock.Bounds(earliestMicros, latestMicros), nowMillis);
+    clock.applyBounds(new TimeBounds(earliestMicros, latestMicros), nowMillis);
     isAgreed |=
         times.length == hostCount || latestMicros - earliestMicros <= SteadyClock.TOLERANCE_MICROS;
     logDeviations(votes, clock.getMicros() - nowMillis * 1000);

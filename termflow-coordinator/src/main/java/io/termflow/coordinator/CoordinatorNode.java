@@ -15,7 +15,7 @@ import io.termflow.protocol.message.MembershipMessage.Heartbeat;
 import io.termflow.protocol.message.MembershipMessage.LeaderStatus;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Request;
-import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.model.Address;
 import io.termflow.protocol.runtime.ClusterClock;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.ConsensusGroup;

@@ -2,6 +2,7 @@ package io.termflow.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
+import io.termflow.coordinator.context.LeaderContext;
 import io.termflow.coordinator.membership.ActiveClock;
 import io.termflow.coordinator.membership.Membership;
 import io.termflow.coordinator.placement.BrokenLinks;
@@ -11,7 +12,6 @@ import io.termflow.coordinator.state.Member;
 import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.Proposer;
 import io.termflow.coordinator.state.RelationCatalog;
-import io.termflow.coordinator.view.LeaderContext;
 import io.termflow.coordinator.view.ViewRegistry;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
@@ -47,6 +47,7 @@ import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Request;
 import io.termflow.protocol.message.StatusMessage.GetClusterProgress;
 import io.termflow.protocol.message.TaskMessage;
+import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.EventLoop;
@@ -243,7 +244,7 @@ final class Leader {
   private CompletableFuture<Registered> registerNode(Connection connection, Register request) {
     clocks.recordReading(request.node().nodeId(), request.clock());
     CompletableFuture<Registered> response = membership.registerNode(connection, request);
-    if (request.node().role() == NodeConfig.Role.WORKER) {
+    if (request.node().role() == Role.WORKER) {
       // Deferred, so that the response goes first.
       response.thenRun(
           () ->

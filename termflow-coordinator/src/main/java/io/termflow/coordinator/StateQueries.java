@@ -17,8 +17,8 @@ import io.termflow.protocol.message.MembershipMessage.ViewStatus;
 import io.termflow.protocol.message.StatusMessage.ClusterProgress;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.Role;
 import io.termflow.protocol.model.ViewState;
-import io.termflow.protocol.runtime.NodeConfig;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -125,7 +125,7 @@ final class StateQueries {
     return new KafkaTables(
         state.getCatalog().listTables().stream().filter(table -> table.kafka() != null).toList(),
         state.getNodes().getNodes().stream()
-            .filter(node -> node.isAlive() && node.info().role() == NodeConfig.Role.FRONTEND)
+            .filter(node -> node.isAlive() && node.info().role() == Role.FRONTEND)
             .map(NodeRecord::info)
             .sorted(Comparator.comparing(NodeInfo::nodeId))
             .toList());

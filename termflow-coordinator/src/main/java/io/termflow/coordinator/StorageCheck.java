@@ -13,7 +13,7 @@ import io.termflow.protocol.message.MembershipMessage.Register;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Message.Done;
 import io.termflow.protocol.message.Request;
-import io.termflow.protocol.runtime.NodeConfig;
+import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.NodeEnvironment;
 import java.util.concurrent.CompletableFuture;
 
@@ -80,7 +80,7 @@ final class StorageCheck {
         // The node must not receive the refusal, because it would stop too.
         throw createWaitError();
       }
-      isAwaitingWitness &= registration.node().role() != NodeConfig.Role.LOG;
+      isAwaitingWitness &= registration.node().role() != Role.LOG;
     }
     if (isAwaitingWitness && clock.getMillis() < WITNESS_TIMEOUT_MILLIS) {
       throw createWaitError();

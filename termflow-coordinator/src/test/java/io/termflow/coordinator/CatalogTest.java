@@ -27,8 +27,8 @@ import io.termflow.protocol.message.TaskMessage.FailureKind;
 import io.termflow.protocol.message.TaskMessage.TaskFailed;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.PartitionRange;
+import io.termflow.protocol.model.Role;
 import io.termflow.protocol.model.ViewState;
-import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.simulation.SimulatedDisk;
 import io.termflow.simulation.SimulatedMachine;
 import io.termflow.simulation.SimulatedProcess;
@@ -196,7 +196,7 @@ class CatalogTest {
 
   @Test
   void singleLogServerThatLostItsDiskIsRefused() {
-    SimulatedMachine log = cluster.simulation.addMachine("log-0", NodeConfig.Role.LOG, "log");
+    SimulatedMachine log = cluster.simulation.addMachine("log-0", Role.LOG, "log");
     log.expectHalt();
     for (int start = 0; start < 3; start++) {
       log.killProcess();

@@ -12,7 +12,8 @@ import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Request;
 import io.termflow.protocol.message.TaskMessage.Barrier;
 import io.termflow.protocol.message.TaskMessage.TaskId;
-import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.model.Address;
+import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.Disk;
 import io.termflow.protocol.runtime.EventLoop;
@@ -69,8 +70,7 @@ final class CoordinatorBenchmark {
             .mapToObj(index -> new Address(HOST, firstPort + 2 * index))
             .toList();
     loadEnvironment =
-        SystemEnvironment.open(
-            createConfig("load", NodeConfig.Role.FRONTEND, "load", new Address(HOST, 0)));
+        SystemEnvironment.open(createConfig("load", Role.FRONTEND, "load", new Address(HOST, 0)));
     clientLoop = loadEnvironment.createEventLoop("client");
     client = new LeaderClient(clientLoop, coordinators);
   }
@@ -90,8 +90,7 @@ final class CoordinatorBenchmark {
     Runtime.getRuntime().halt(0);
   }
 
-  private NodeConfig createConfig(
-      String nodeId, NodeConfig.Role role, String hostId, Address address) {
+  private NodeConfig createConfig(String nodeId, Role role, String hostId, Address address) {
     return new NodeConfig(
         "benchmark",
         nodeId,
@@ -115,8 +114,7 @@ final class CoordinatorBenchmark {
     for (Address address : coordinators) {
       String nodeId = "coordinator-" + address.port();
       SystemEnvironment node =
-          SystemEnvironment.open(
-              createConfig(nodeId, NodeConfig.Role.COORDINATOR, nodeId, address));
+          SystemEnvironment.open(createConfig(nodeId, Role.COORDINATOR, nodeId, address));
       RatisConsensus consensus = new RatisConsensus();
       CoordinatorNode.start(
           node,
@@ -136,11 +134,7 @@ final class CoordinatorBenchmark {
     EventLoop heartbeatLoop = loadEnvironment.createEventLoop("heartbeats");
     for (int index = 0; index < workerCount; index++) {
       NodeConfig config =
-          createConfig(
-              "worker-" + index,
-              NodeConfig.Role.WORKER,
-              "host-" + index % 25,
-              new Address(HOST, 0));
+          createConfig("worker-" + index, Role.WORKER, "host-" + index % 25, new Address(HOST, 0));
       new ScriptedWorker(
           new SharedEnvironment(config, new SimulatedDisk(), loadEnvironment, heartbeatLoop),
           loops.get(index % loops.size()),

@@ -16,9 +16,9 @@ import io.termflow.protocol.message.CatalogMessage.SetRetention;
 import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Request;
+import io.termflow.protocol.model.Role;
 import io.termflow.protocol.read.EpochClient;
 import io.termflow.protocol.read.LeasedEpochs;
-import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.simulation.SimulatedCluster;
 import io.termflow.simulation.SimulatedMachine;
 import io.termflow.simulation.SimulatedNetwork;
@@ -42,7 +42,7 @@ class EpochLeaseTest {
     int renewalCount;
 
     Reader(String name) {
-      loop = cluster.simulation.addMachine(name, NodeConfig.Role.FRONTEND, name).startProcess();
+      loop = cluster.simulation.addMachine(name, Role.FRONTEND, name).startProcess();
       LeaderClient leader = new LeaderClient(loop, cluster.simulation.getCoordinators());
       CoordinatorClient counting =
           new CoordinatorClient() {
@@ -178,7 +178,7 @@ class EpochLeaseTest {
     SimulatedCluster simulation = new SimulatedCluster(1, 1, 1);
     EpochLeases leases =
         new EpochLeases(
-            simulation.addMachine("leader", NodeConfig.Role.COORDINATOR, "host").startProcess(),
+            simulation.addMachine("leader", Role.COORDINATOR, "host").startProcess(),
             new ClusterState());
     assertTrue(leases.prepareChanges(List.of(new Change.FinishRebalance())).getFirst().isDone());
     CompletableFuture<?> prepared =

@@ -10,7 +10,7 @@ import io.termflow.coordinator.state.Member;
 import io.termflow.protocol.message.CatalogMessage.EpochLease;
 import io.termflow.protocol.message.CatalogMessage.RenewEpochLease;
 import io.termflow.protocol.model.Checkpoint;
-import io.termflow.protocol.runtime.NodeConfig;
+import io.termflow.protocol.model.Role;
 import io.termflow.simulation.SimulatedCluster;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -31,8 +31,7 @@ class LeasePenaltyTest {
   private final ClusterState state = new ClusterState();
   private final EpochLeases leases =
       new EpochLeases(
-          simulation.addMachine("leader", NodeConfig.Role.COORDINATOR, "host").startProcess(),
-          state);
+          simulation.addMachine("leader", Role.COORDINATOR, "host").startProcess(), state);
 
   @Test
   void commitWaitsForAPenalizedReaderThatMissesAResponse() {

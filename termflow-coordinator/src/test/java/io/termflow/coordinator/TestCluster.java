@@ -15,8 +15,8 @@ import io.termflow.protocol.message.MembershipMessage.ViewStatus;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Request;
 import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.model.Role;
 import io.termflow.protocol.model.ViewState;
-import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.protocol.runtime.SchedulingSettings;
 import io.termflow.simulation.SimulatedCluster;
 import io.termflow.simulation.SimulatedMachine;
@@ -62,8 +62,7 @@ final class TestCluster {
     simulation = new SimulatedCluster(seed, coordinatorCount, 1);
     simulation.setSchedulingSettings(settings);
     for (int index = 0; index < coordinatorCount; index++) {
-      simulation.addMachine(
-          "coordinator-" + index, NodeConfig.Role.COORDINATOR, "coordinator-host-" + index);
+      simulation.addMachine("coordinator-" + index, Role.COORDINATOR, "coordinator-host-" + index);
       startNode("coordinator-" + index);
     }
     for (int index = 0; index < workerCount; index++) {
@@ -71,7 +70,7 @@ final class TestCluster {
     }
     client =
         new LeaderClient(
-            simulation.addMachine("client", NodeConfig.Role.FRONTEND, "client").startProcess(),
+            simulation.addMachine("client", Role.FRONTEND, "client").startProcess(),
             simulation.getCoordinators());
     waitUntil(() -> getStatus().nodes().size() == coordinatorCount + workerCount);
     tableId = changeCatalog(TestRelations.createTable("events"));
@@ -85,7 +84,7 @@ final class TestCluster {
 
   String addWorker(String hostId) {
     String name = "worker-" + workers.size();
-    simulation.addMachine(name, NodeConfig.Role.WORKER, hostId);
+    simulation.addMachine(name, Role.WORKER, hostId);
     startNode(name);
     return name;
   }

@@ -2,8 +2,8 @@ package io.termflow.coordinator;
 
 import io.termflow.coordinator.state.Change;
 import io.termflow.protocol.message.MembershipMessage.NodeInfo;
-import io.termflow.protocol.runtime.Address;
-import io.termflow.protocol.runtime.NodeConfig;
+import io.termflow.protocol.model.Address;
+import io.termflow.protocol.model.Role;
 import java.util.List;
 
 /** Nodes for tests that change the cluster's state directly. */
@@ -12,8 +12,7 @@ public final class TestNodes {
 
   public static Change.RegisterNode createWorkerRegistration(String nodeId) {
     return new Change.RegisterNode(
-        new NodeInfo(
-            nodeId, NodeConfig.Role.WORKER, "host", new Address("host", 1), 1, "/", 1, 1, 1),
+        new NodeInfo(nodeId, Role.WORKER, "host", new Address("host", 1), 1, "/", 1, 1, 1),
         List.of());
   }
 }

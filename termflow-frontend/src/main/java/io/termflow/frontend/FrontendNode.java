@@ -11,7 +11,7 @@ import io.termflow.frontend.session.ViewRepair;
 import io.termflow.frontend.wire.SqlServer;
 import io.termflow.log.client.RemoteLogClient;
 import io.termflow.protocol.client.NodeSession;
-import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.model.Address;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeEnvironment;
 import io.termflow.protocol.system.Credentials;

@@ -27,10 +27,11 @@ import io.termflow.protocol.message.MembershipMessage.GetLeader;
 import io.termflow.protocol.message.MembershipMessage.LeaderStatus;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Request;
+import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.Role;
 import io.termflow.protocol.model.SqlRole;
-import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.protocol.runtime.NodeEnvironment;
@@ -59,7 +60,7 @@ final class FrontendFixture implements AutoCloseable {
   private long catalogVersion;
 
   FrontendFixture(Path directory) throws IOException {
-    coordinatorEnvironment = openEnvironment(directory, NodeConfig.Role.COORDINATOR, List.of());
+    coordinatorEnvironment = openEnvironment(directory, Role.COORDINATOR, List.of());
     Address coordinator =
         coordinatorEnvironment.listen(
             List.of(
@@ -72,8 +73,7 @@ final class FrontendFixture implements AutoCloseable {
                         return CompletableFuture.completedFuture(answerRequest(request));
                       }
                     })));
-    frontendEnvironment =
-        openEnvironment(directory, NodeConfig.Role.FRONTEND, List.of(coordinator));
+    frontendEnvironment = openEnvironment(directory, Role.FRONTEND, List.of(coordinator));
     services = Services.create(new ClusterGateway(frontendEnvironment, (_, _) -> log), 64 << 20);
     server = SqlServer.start(SqlServer.resolveAddress(new Address("127.0.0.1", 0)), services);
   }
@@ -128,7 +128,7 @@ final class FrontendFixture implements AutoCloseable {
   }
 
   private static SystemEnvironment openEnvironment(
-      Path directory, NodeConfig.Role role, List<Address> coordinators) {
+      Path directory, Role role, List<Address> coordinators) {
     return SystemEnvironment.open(
         new NodeConfig(
             "test",

@@ -13,8 +13,9 @@ import io.termflow.core.type.DataType;
 import io.termflow.frontend.limits.Limits;
 import io.termflow.protocol.message.CatalogMessage.CreateRelation;
 import io.termflow.protocol.message.CatalogMessage.DropRelations;
+import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.Relation;
-import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.protocol.system.Credentials;
 import java.io.ByteArrayOutputStream;
@@ -388,7 +389,7 @@ class JdbcClientTest {
                         new NodeConfig(
                             "cluster",
                             "frontend",
-                            NodeConfig.Role.FRONTEND,
+                            Role.FRONTEND,
                             "host",
                             Path.of("data"),
                             new Address("127.0.0.1", 0),

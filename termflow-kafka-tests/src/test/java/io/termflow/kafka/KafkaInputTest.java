@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.net.httpserver.HttpServer;
-import io.termflow.cli.Commands;
 import io.termflow.cli.backup.BackupCommand;
 import io.termflow.cli.backup.RestoreCommand;
 import io.termflow.cli.cluster.ClusterLayout;
@@ -14,6 +13,7 @@ import io.termflow.cli.cluster.ClusterSize;
 import io.termflow.cli.cluster.LocalCluster;
 import io.termflow.cli.cluster.NodeProcess.Signal;
 import io.termflow.cli.cluster.Ports;
+import io.termflow.cli.command.Commands;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

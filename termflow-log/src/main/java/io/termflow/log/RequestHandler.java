@@ -24,7 +24,6 @@ import io.termflow.protocol.message.LogMessage.WriteResult;
 import io.termflow.protocol.message.LogMessage.WriteStatement;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Request;
-import io.termflow.protocol.message.StatusMessage.DiskUsage;
 import io.termflow.protocol.message.StatusMessage.GetDiskUsage;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.EventLoop;
@@ -77,7 +76,7 @@ final class RequestHandler implements Connection.Handler {
       case GetLogOffsets offsets -> replica.callLeader(loop, leader -> leader.getOffsets(offsets));
       case GetLogPositions(GetLogOffsets tables) ->
           replica.callLeader(loop, leader -> leader.getPositions(tables));
-      case GetDiskUsage _ -> loop.runBlocking(() -> DiskUsage.measureDisk(replica.getDisk()));
+      case GetDiskUsage _ -> loop.runBlocking(() -> replica.getDisk().measureUsage());
       case GetSequences(long tableId) ->
           replica.callLeader(loop, leader -> leader.getSequences(tableId));
       case GetLogProgress _ -> replica.callLeader(loop, LogLeader::getProgress);

@@ -6,7 +6,7 @@ import io.termflow.protocol.message.CatalogMessage.Retention;
 import io.termflow.protocol.message.MembershipMessage.LogServers;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Request;
-import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.model.Address;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

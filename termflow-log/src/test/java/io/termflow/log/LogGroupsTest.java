@@ -13,10 +13,10 @@ import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.message.LogMessage.WriteResult;
 import io.termflow.protocol.message.MembershipMessage.EarlierGroupCount;
 import io.termflow.protocol.message.MembershipMessage.LogServers;
+import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
-import io.termflow.protocol.runtime.Address;
-import io.termflow.protocol.runtime.NodeConfig;
+import io.termflow.protocol.model.Role;
 import io.termflow.simulation.SimulatedMachine;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -126,7 +126,7 @@ final class LogGroupsTest {
     var layout = new AtomicReference<>(new LogServers(servers.subList(0, 3), List.of(), 2));
     var client =
         new RemoteLogClient(
-            log.cluster.addMachine("early", NodeConfig.Role.FRONTEND, "early").startProcess(),
+            log.cluster.addMachine("early", Role.FRONTEND, "early").startProcess(),
             () -> CompletableFuture.completedFuture(layout.get()));
     Relation.Table oldTable = SimulatedLog.createTable(2, PARTITION_COUNT, false, -1);
     var insert = SimulatedLog.createInsert(table, SimulatedLog.createRows(0, 1));

@@ -20,8 +20,9 @@ import io.termflow.protocol.message.LogMessage.InsertRows;
 import io.termflow.protocol.message.LogMessage.Mutation;
 import io.termflow.protocol.message.LogMessage.PartitionData;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
+import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.Relation;
-import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeConfig;
@@ -116,7 +117,7 @@ final class LogLoadBenchmark {
         new NodeConfig(
             "load",
             "node-" + address.port(),
-            NodeConfig.Role.LOG,
+            Role.LOG,
             "host",
             directory,
             address,

@@ -10,8 +10,9 @@ import io.termflow.log.client.RemoteLogClient;
 import io.termflow.protocol.client.CoordinatorClient;
 import io.termflow.protocol.message.CatalogMessage.Retention;
 import io.termflow.protocol.message.LogMessage.PartitionData;
+import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.Relation;
-import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.protocol.system.SystemEnvironment;
@@ -85,7 +86,7 @@ class LogSocketTest {
         new NodeConfig(
             "test",
             "log-0",
-            NodeConfig.Role.LOG,
+            Role.LOG,
             "host",
             directory,
             new Address("127.0.0.1", 0),

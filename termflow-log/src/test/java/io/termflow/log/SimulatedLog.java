@@ -27,9 +27,9 @@ import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Request;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.ConnectionPool;
-import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.simulation.SimulatedCluster;
 import io.termflow.simulation.SimulatedMachine;
 import io.termflow.simulation.SimulatedProcess;
@@ -62,7 +62,7 @@ final class SimulatedLog implements CoordinatorClient {
     this.limits = limits;
     cluster = new SimulatedCluster(seed, 1, serverCount);
     for (int index = 0; index < serverCount; index++) {
-      servers.add(cluster.addMachine("log-" + index, NodeConfig.Role.LOG, "host-" + index));
+      servers.add(cluster.addMachine("log-" + index, Role.LOG, "host-" + index));
       startServer(servers.getLast());
     }
     client = createClient();
@@ -134,8 +134,7 @@ final class SimulatedLog implements CoordinatorClient {
 
   LogClient createClient() {
     String name = "client-" + cluster.getMachines().size();
-    return new RemoteLogClient(
-        cluster.addMachine(name, NodeConfig.Role.FRONTEND, name).startProcess(), this);
+    return new RemoteLogClient(cluster.addMachine(name, Role.FRONTEND, name).startProcess(), this);
   }
 
   void startServer(SimulatedMachine machine) {
@@ -159,7 +158,7 @@ final class SimulatedLog implements CoordinatorClient {
     if (probeConnections == null) {
       probeConnections =
           new ConnectionPool(
-              cluster.addMachine("probe", NodeConfig.Role.FRONTEND, "probe").startProcess(),
+              cluster.addMachine("probe", Role.FRONTEND, "probe").startProcess(),
               Connection.Handler.NONE);
     }
     return probeConnections

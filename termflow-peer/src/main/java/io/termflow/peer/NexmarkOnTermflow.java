@@ -1,20 +1,20 @@
 package io.termflow.peer;
 
 import io.termflow.benchmark.check.DuckDbDialect;
-import io.termflow.benchmark.check.ResultRows;
+import io.termflow.benchmark.client.ResultRows;
 import io.termflow.benchmark.workload.Schema;
 import io.termflow.benchmark.workload.SqlText;
 import io.termflow.benchmark.workload.Step;
 import io.termflow.benchmark.workload.StepSource;
 import io.termflow.benchmark.workload.WorkloadWriter;
-import io.termflow.cli.CommandException;
 import io.termflow.cli.cluster.ClusterLayout;
 import io.termflow.cli.cluster.ClusterSize;
 import io.termflow.cli.cluster.LocalCluster;
 import io.termflow.cli.cluster.Ports;
 import io.termflow.cli.cluster.SqlConnections;
 import io.termflow.cli.cluster.Waiting;
-import io.termflow.protocol.runtime.NodeConfig.Role;
+import io.termflow.cli.command.CommandException;
+import io.termflow.protocol.model.Role;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

@@ -1,6 +1,6 @@
 package io.termflow.peer;
 
-import io.termflow.cli.Commands;
+import io.termflow.cli.command.Commands;
 import picocli.CommandLine.Command;
 
 /** The entry point of {@code bin/termflow-peer}. */

@@ -3,11 +3,11 @@ package io.termflow.simulation;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.TermflowException;
-import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.model.Address;
+import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeConfig;
-import io.termflow.protocol.runtime.NodeConfig.Role;
 import io.termflow.protocol.runtime.SchedulingSettings;
 import java.nio.file.Path;
 import java.util.HashMap;

@@ -4,7 +4,7 @@ import io.termflow.core.Checks;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.codec.RecordCodec;
-import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.model.Address;
 import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.EventLoop;
 import java.util.ArrayList;

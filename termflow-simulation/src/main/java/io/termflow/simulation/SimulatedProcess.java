@@ -2,13 +2,13 @@ package io.termflow.simulation;
 
 import io.termflow.core.TermflowException;
 import io.termflow.core.budget.Budget;
-import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.model.Address;
+import io.termflow.protocol.model.ProcessState;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.Disk;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.protocol.runtime.NodeEnvironment;
-import io.termflow.protocol.runtime.ProcessState;
 import io.termflow.protocol.runtime.SchedulingSettings;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;

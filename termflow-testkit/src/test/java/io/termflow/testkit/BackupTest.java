@@ -12,7 +12,7 @@ import io.termflow.cli.cluster.ClusterSize;
 import io.termflow.cli.cluster.LocalCluster;
 import io.termflow.cli.cluster.Ports;
 import io.termflow.cli.cluster.Waiting;
-import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.model.Address;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

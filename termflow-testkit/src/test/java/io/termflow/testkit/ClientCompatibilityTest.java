@@ -14,7 +14,7 @@ import io.termflow.cli.cluster.ClusterLayout;
 import io.termflow.cli.cluster.ClusterSize;
 import io.termflow.cli.cluster.LocalCluster;
 import io.termflow.cli.cluster.Ports;
-import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.model.Address;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.charset.StandardCharsets;

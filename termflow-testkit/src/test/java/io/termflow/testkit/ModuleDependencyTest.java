@@ -9,7 +9,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -26,12 +28,16 @@ final class ModuleDependencyTest {
           Set.of("core"),
           Set.of("dataflow"),
           Set.of("protocol"),
+          Set.of("transport", "client"),
           Set.of("simulation", "consensus", "sql", "log-client"),
           Set.of("log"),
           Set.of("frontend", "coordinator", "worker"),
           Set.of("cli"),
           Set.of("benchmark"),
           Set.of("kafka-tests", "peer", "testkit"));
+
+  private static final Pattern IMPORTED_PACKAGE =
+      Pattern.compile("import (?:static )?(io\\.termflow[a-z.]*)\\.[A-Z]");
 
   private static final Pattern DEPENDENCY =
       Pattern.compile(
@@ -52,11 +58,14 @@ final class ModuleDependencyTest {
 
   @Test
   void workersLoadNeitherSqlNorRaft() throws IOException {
-    Set<String> reachable = new TreeSet<>();
-    for (var pending = new ArrayDeque<>(List.of("worker")); !pending.isEmpty(); ) {
-      readDependencies(pending.pop()).stream().filter(reachable::add).forEach(pending::add);
+    Map<String, Set<String>> dependencies = new TreeMap<>();
+    for (Set<String> layer : LAYERS) {
+      for (String module : layer) {
+        dependencies.put(module, Set.copyOf(readDependencies(module)));
+      }
     }
-    assertEquals(Set.of("core", "dataflow", "protocol", "log-client"), reachable);
+    Set<String> reachable = findReachable(dependencies, "worker");
+    assertEquals(Set.of("core", "dataflow", "protocol", "client", "log-client"), reachable);
   }
 
   @Test
@@ -67,6 +76,41 @@ final class ModuleDependencyTest {
     for (Path file : Checkout.listJavaFiles(Checkout.ROOT.resolve("termflow-dataflow/src/main"))) {
       assertFalse(forbidden.matcher(Files.readString(file)).find(), file + " uses threads or I/O");
     }
+  }
+
+  /** Expressions and functions are recursive: a call can be rewritten to an expression. */
+  @Test
+  void onlyExpressionsAndFunctionsFormPackageCycle() throws IOException {
+    Map<String, Set<String>> imports = new TreeMap<>();
+    for (Path module : Checkout.listModules()) {
+      Path root = module.resolve("src/main/java");
+      for (Path file : Checkout.listJavaFiles(module.resolve("src"))) {
+        if (file.startsWith(root)) {
+          String name = root.relativize(file.getParent()).toString().replace('/', '.');
+          IMPORTED_PACKAGE
+              .matcher(Files.readString(file))
+              .results()
+              .map(match -> match.group(1))
+              .filter(imported -> !imported.equals(name))
+              .forEach(imports.computeIfAbsent(name, _ -> new TreeSet<>())::add);
+        }
+      }
+    }
+    assertEquals(
+        List.of("io.termflow.dataflow.expression", "io.termflow.dataflow.function"),
+        imports.keySet().stream()
+            .filter(name -> findReachable(imports, name).contains(name))
+            .toList());
+  }
+
+  private static Set<String> findReachable(Map<String, Set<String>> edges, String start) {
+    Set<String> reachable = new TreeSet<>();
+    for (var pending = new ArrayDeque<>(List.of(start)); !pending.isEmpty(); ) {
+      edges.getOrDefault(pending.pop(), Set.of()).stream()
+          .filter(reachable::add)
+          .forEach(pending::add);
+    }
+    return reachable;
   }
 
   /** Returns the project modules that the main code of {@code module} depends on. */

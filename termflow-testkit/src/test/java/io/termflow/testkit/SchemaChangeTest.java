@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.benchmark.client.SqlClient;
-import io.termflow.cli.Commands;
 import io.termflow.cli.backup.BackupCommand;
 import io.termflow.cli.backup.RestoreCommand;
 import io.termflow.cli.cluster.ClusterLayout;
@@ -13,6 +12,7 @@ import io.termflow.cli.cluster.ClusterSize;
 import io.termflow.cli.cluster.LocalCluster;
 import io.termflow.cli.cluster.Ports;
 import io.termflow.cli.cluster.Waiting;
+import io.termflow.cli.command.Commands;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;

@@ -1,5 +1,6 @@
 package io.termflow.benchmark.check;
 
+import io.termflow.benchmark.client.ResultRows;
 import io.termflow.benchmark.history.Epoch;
 import io.termflow.benchmark.history.History;
 import io.termflow.benchmark.history.Sample;

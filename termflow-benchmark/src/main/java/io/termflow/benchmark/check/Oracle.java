@@ -4,6 +4,7 @@ import static io.termflow.benchmark.workload.SqlText.quoteIdentifier;
 import static io.termflow.benchmark.workload.SqlText.quoteLiteral;
 import static java.util.Objects.requireNonNull;
 
+import io.termflow.benchmark.client.ResultRows;
 import io.termflow.benchmark.client.TaskGroup;
 import io.termflow.benchmark.history.Epoch;
 import io.termflow.benchmark.history.Write;

@@ -1,9 +1,9 @@
 package io.termflow.benchmark.client;
 
-import io.termflow.cli.CommandException;
 import io.termflow.cli.cluster.SqlConnections;
 import io.termflow.cli.cluster.Waiting;
-import io.termflow.protocol.runtime.Address;
+import io.termflow.cli.command.CommandException;
+import io.termflow.protocol.model.Address;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;

@@ -1,7 +1,7 @@
 package io.termflow.benchmark.client;
 
 import io.termflow.benchmark.history.ViewUsage;
-import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.model.Address;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.termflow.benchmark.client;
 
-import io.termflow.cli.CommandException;
+import io.termflow.cli.command.CommandException;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;

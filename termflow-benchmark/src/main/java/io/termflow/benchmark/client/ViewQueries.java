@@ -1,6 +1,5 @@
 package io.termflow.benchmark.client;
 
-import io.termflow.benchmark.check.ResultRows;
 import io.termflow.benchmark.history.Epoch;
 import io.termflow.benchmark.history.Sample;
 import io.termflow.benchmark.history.ViewHistory;

@@ -2,11 +2,11 @@ package io.termflow.benchmark.fault;
 
 import static java.util.Objects.requireNonNull;
 
+import io.termflow.benchmark.client.ResourceMonitor;
 import io.termflow.benchmark.history.History;
 import io.termflow.benchmark.history.LoadClock;
-import io.termflow.benchmark.report.ResourceMonitor;
 import io.termflow.cli.cluster.LocalCluster;
-import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.model.Address;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;

@@ -4,7 +4,7 @@ import io.termflow.benchmark.client.SqlClient;
 import io.termflow.benchmark.client.SystemTables;
 import io.termflow.benchmark.client.TaskGroup;
 import io.termflow.benchmark.workload.SqlText;
-import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.model.Address;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;

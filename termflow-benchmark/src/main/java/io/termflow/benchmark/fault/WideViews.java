@@ -2,7 +2,7 @@ package io.termflow.benchmark.fault;
 
 import io.termflow.benchmark.client.SqlClient;
 import io.termflow.cli.cluster.Waiting;
-import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.model.Address;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;

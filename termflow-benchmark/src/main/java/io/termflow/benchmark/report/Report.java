@@ -1,6 +1,7 @@
 package io.termflow.benchmark.report;
 
 import io.termflow.benchmark.check.AnswerChecker;
+import io.termflow.benchmark.client.ResourceMonitor;
 import io.termflow.benchmark.fault.Criterion;
 import java.util.List;
 import java.util.Map;

@@ -2,6 +2,7 @@ package io.termflow.benchmark.report;
 
 import com.google.gson.FieldNamingPolicy;
 import com.google.gson.GsonBuilder;
+import io.termflow.benchmark.client.ResourceMonitor;
 import io.termflow.benchmark.fault.Criterion;
 import io.termflow.benchmark.history.Sample;
 import java.io.PrintStream;

@@ -1,6 +1,6 @@
 package io.termflow.benchmark.workload;
 
-import io.termflow.cli.CommandException;
+import io.termflow.cli.command.CommandException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package io.termflow.benchmark.workload;
 
-import io.termflow.cli.CommandException;
+import io.termflow.cli.command.CommandException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

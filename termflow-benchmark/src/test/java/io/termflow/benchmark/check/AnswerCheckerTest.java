@@ -3,6 +3,7 @@ package io.termflow.benchmark.check;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.termflow.benchmark.client.ResultRows;
 import io.termflow.benchmark.history.Epoch;
 import io.termflow.benchmark.history.History;
 import io.termflow.benchmark.history.Sample;

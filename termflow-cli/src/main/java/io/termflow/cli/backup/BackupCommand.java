@@ -1,6 +1,6 @@
 package io.termflow.cli.backup;
 
-import io.termflow.cli.FrontendOption;
+import io.termflow.cli.cluster.FrontendOption;
 import io.termflow.frontend.backup.BackupFormat;
 import java.io.IOException;
 import java.nio.file.Path;

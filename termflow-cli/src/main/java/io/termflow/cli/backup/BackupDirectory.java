@@ -1,7 +1,7 @@
 package io.termflow.cli.backup;
 
-import io.termflow.cli.CommandException;
 import io.termflow.cli.cluster.Directories;
+import io.termflow.cli.command.CommandException;
 import io.termflow.core.codec.DiskFormat;
 import io.termflow.frontend.backup.BackupFormat;
 import io.termflow.frontend.backup.BackupFormat.MessageType;

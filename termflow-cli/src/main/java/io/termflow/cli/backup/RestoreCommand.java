@@ -1,8 +1,8 @@
 package io.termflow.cli.backup;
 
-import io.termflow.cli.CommandException;
-import io.termflow.cli.FrontendOption;
+import io.termflow.cli.cluster.FrontendOption;
 import io.termflow.cli.cluster.Waiting;
+import io.termflow.cli.command.CommandException;
 import io.termflow.frontend.backup.BackupFormat;
 import java.io.IOException;
 import java.io.InputStream;

@@ -2,13 +2,13 @@ package io.termflow.cli.cluster;
 
 import static java.util.Objects.requireNonNull;
 
-import io.termflow.cli.CommandException;
+import io.termflow.cli.command.CommandException;
 import io.termflow.cli.node.NodeResources;
 import io.termflow.core.codec.DiskFormat;
+import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.LogGroups;
-import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.NodeConfig;
-import io.termflow.protocol.runtime.NodeConfig.Role;
 import io.termflow.protocol.system.FileSystemDisk;
 import java.io.IOException;
 import java.nio.file.Files;

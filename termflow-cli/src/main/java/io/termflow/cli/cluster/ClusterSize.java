@@ -1,8 +1,8 @@
 package io.termflow.cli.cluster;
 
-import io.termflow.cli.CommandException;
+import io.termflow.cli.command.CommandException;
 import io.termflow.protocol.model.LogGroups;
-import io.termflow.protocol.runtime.NodeConfig.Role;
+import io.termflow.protocol.model.Role;
 
 /** The number of nodes of each role, and of failure domains, in a new local cluster. */
 public record ClusterSize(

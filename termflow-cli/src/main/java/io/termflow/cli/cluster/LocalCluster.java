@@ -1,11 +1,11 @@
 package io.termflow.cli.cluster;
 
-import io.termflow.cli.CommandException;
 import io.termflow.cli.cluster.ClusterLayout.Node;
 import io.termflow.cli.cluster.NodeProcess.Signal;
+import io.termflow.cli.command.CommandException;
 import io.termflow.cli.node.NodeJvm;
+import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.NodeConfig;
-import io.termflow.protocol.runtime.NodeConfig.Role;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;

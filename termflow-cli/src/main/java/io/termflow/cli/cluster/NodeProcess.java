@@ -1,6 +1,6 @@
 package io.termflow.cli.cluster;
 
-import io.termflow.cli.CommandException;
+import io.termflow.cli.command.CommandException;
 import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;

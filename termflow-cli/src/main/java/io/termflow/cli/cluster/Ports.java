@@ -1,9 +1,9 @@
 package io.termflow.cli.cluster;
 
-import io.termflow.cli.CommandException;
-import io.termflow.protocol.runtime.Address;
+import io.termflow.cli.command.CommandException;
+import io.termflow.protocol.model.Address;
+import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.NodeConfig;
-import io.termflow.protocol.runtime.NodeConfig.Role;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;

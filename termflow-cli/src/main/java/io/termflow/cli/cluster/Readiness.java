@@ -1,8 +1,8 @@
 package io.termflow.cli.cluster;
 
-import io.termflow.cli.CommandException;
+import io.termflow.cli.command.CommandException;
 import io.termflow.cli.node.NodeMain;
-import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.model.Address;
 import io.termflow.protocol.system.Credentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;

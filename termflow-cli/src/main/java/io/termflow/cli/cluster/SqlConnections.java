@@ -2,7 +2,7 @@ package io.termflow.cli.cluster;
 
 import static java.util.Objects.requireNonNull;
 
-import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.model.Address;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;

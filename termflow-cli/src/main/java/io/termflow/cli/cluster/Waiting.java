@@ -1,6 +1,6 @@
 package io.termflow.cli.cluster;
 
-import io.termflow.cli.CommandException;
+import io.termflow.cli.command.CommandException;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;

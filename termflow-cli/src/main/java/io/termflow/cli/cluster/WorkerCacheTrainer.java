@@ -1,10 +1,10 @@
 package io.termflow.cli.cluster;
 
-import io.termflow.cli.CommandException;
+import io.termflow.cli.command.CommandException;
 import io.termflow.cli.node.NodeJvm;
 import io.termflow.cli.node.NodeResources;
+import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.NodeConfig;
-import io.termflow.protocol.runtime.NodeConfig.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

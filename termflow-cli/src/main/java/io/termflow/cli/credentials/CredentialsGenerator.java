@@ -1,6 +1,6 @@
 package io.termflow.cli.credentials;
 
-import io.termflow.cli.CommandException;
+import io.termflow.cli.command.CommandException;
 import io.termflow.frontend.security.ScramVerifier;
 import io.termflow.protocol.system.Credentials;
 import java.io.IOException;

@@ -2,9 +2,9 @@ package io.termflow.cli.node;
 
 import static java.util.Objects.requireNonNull;
 
-import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.model.Address;
+import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.NodeConfig;
-import io.termflow.protocol.runtime.NodeConfig.Role;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;

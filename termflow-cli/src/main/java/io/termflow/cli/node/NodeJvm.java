@@ -1,7 +1,7 @@
 package io.termflow.cli.node;
 
+import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.NodeConfig;
-import io.termflow.protocol.runtime.NodeConfig.Role;
 import io.termflow.protocol.system.ProcessInspector;
 import io.termflow.protocol.system.SystemEnvironment;
 import java.io.File;

@@ -1,6 +1,6 @@
 package io.termflow.cli.node;
 
-import io.termflow.cli.Commands;
+import io.termflow.cli.command.Commands;
 import io.termflow.consensus.RatisConsensus;
 import io.termflow.coordinator.CoordinatorNode;
 import io.termflow.core.SqlState;

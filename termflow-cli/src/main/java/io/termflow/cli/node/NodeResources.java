@@ -2,7 +2,7 @@ package io.termflow.cli.node;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.termflow.core.budget.ByteSizes;
-import io.termflow.protocol.runtime.NodeConfig.Role;
+import io.termflow.protocol.model.Role;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.function.ToIntFunction;

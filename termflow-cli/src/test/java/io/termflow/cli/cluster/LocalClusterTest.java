@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.cli.node.NodeArguments;
-import io.termflow.protocol.runtime.NodeConfig;
+import io.termflow.protocol.model.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,16 +22,13 @@ final class LocalClusterTest {
   void layoutSurvivesWritingAndGivesEachRaftNodeTwoPorts() throws IOException {
     ClusterLayout layout =
         ClusterLayout.create(new ClusterSize(7, 3, 3, 3, 2), 4566, true)
-            .withResources(Map.of(NodeConfig.Role.WORKER, "2g"), Map.of(NodeConfig.Role.LOG, "9g"));
+            .withResources(Map.of(Role.WORKER, "2g"), Map.of(Role.LOG, "9g"));
     layout.write(directory.resolve("layout"));
     assertEquals(layout, LocalCluster.open(directory).getLayout());
     assertEquals(
         12,
         layout.nodes().stream()
-            .filter(
-                node ->
-                    node.role() == NodeConfig.Role.COORDINATOR
-                        || node.role() == NodeConfig.Role.LOG)
+            .filter(node -> node.role() == Role.COORDINATOR || node.role() == Role.LOG)
             .flatMap(node -> Stream.of(node.port(), node.port() + 1))
             .distinct()
             .count());

@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.core.TermflowException;
-import io.termflow.protocol.runtime.NodeConfig.Role;
+import io.termflow.protocol.model.Role;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;

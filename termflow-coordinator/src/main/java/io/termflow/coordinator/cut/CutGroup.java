@@ -1,9 +1,9 @@
 package io.termflow.coordinator.cut;
 
+import io.termflow.coordinator.context.EpochTimer;
+import io.termflow.coordinator.context.LeaderContext;
 import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.ViewRecord;
-import io.termflow.coordinator.view.EpochTimer;
-import io.termflow.coordinator.view.LeaderContext;
 import io.termflow.log.client.LogClient;
 import io.termflow.protocol.model.Relation;
 import java.util.LinkedHashMap;

@@ -2,12 +2,12 @@ package io.termflow.coordinator.cut;
 
 import static java.util.Objects.requireNonNull;
 
+import io.termflow.coordinator.context.EpochTimer;
+import io.termflow.coordinator.context.LeaderContext;
 import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.RetainedEpochs.PinnedEpoch;
 import io.termflow.coordinator.state.ViewInputs;
 import io.termflow.coordinator.state.ViewRecord;
-import io.termflow.coordinator.view.EpochTimer;
-import io.termflow.coordinator.view.LeaderContext;
 import io.termflow.log.client.LogClient;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.EpochInput;

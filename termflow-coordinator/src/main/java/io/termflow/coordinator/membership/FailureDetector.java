@@ -3,7 +3,7 @@ package io.termflow.coordinator.membership;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.protocol.message.MembershipMessage.NodeInfo;
-import io.termflow.protocol.runtime.ProcessState;
+import io.termflow.protocol.model.ProcessState;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;

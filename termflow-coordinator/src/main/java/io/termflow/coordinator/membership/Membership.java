@@ -18,11 +18,11 @@ import io.termflow.protocol.message.MembershipMessage.Register;
 import io.termflow.protocol.message.MembershipMessage.Registered;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.TaskMessage.RunningTask;
-import io.termflow.protocol.runtime.ClusterClock;
+import io.termflow.protocol.model.Role;
+import io.termflow.protocol.model.TimeBounds;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.FailoverSettings;
-import io.termflow.protocol.runtime.NodeConfig;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -245,10 +245,10 @@ public final class Membership {
     detector.addNode(node.info(), isNewProcess, clock.getMillis());
     gracePeriod.stopAwaiting(node);
     response.complete(new Registered(leaderTerm, node.incarnation()));
-    if (node.info().role() == NodeConfig.Role.LOG) {
+    if (node.info().role() == Role.LOG) {
       logSessions.add(session);
     }
-    if (isNewIncarnation && !node.isWorker() && node.info().role() != NodeConfig.Role.FRONTEND) {
+    if (isNewIncarnation && !node.isWorker() && node.info().role() != Role.FRONTEND) {
       // Its first heartbeat follows the response at once, and reports the actual state.
       recoveringNodeIds.add(node.getNodeId());
     }
@@ -268,7 +268,7 @@ public final class Membership {
   }
 
   public HeartbeatResult handleHeartbeat(
-      Connection connection, Heartbeat heartbeat, ClusterClock.Bounds time) {
+      Connection connection, Heartbeat heartbeat, TimeBounds time) {
     Session session = sessions.get(heartbeat.nodeId());
     boolean hasSession =
         session != null && session.member().incarnation() == heartbeat.incarnation();

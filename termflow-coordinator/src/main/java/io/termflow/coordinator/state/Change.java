@@ -1,15 +1,15 @@
 package io.termflow.coordinator.state;
 
 import io.termflow.core.SqlState;
-import io.termflow.core.codec.Added;
-import io.termflow.core.codec.StoredName;
+import io.termflow.core.schema.Added;
+import io.termflow.core.schema.StoredName;
 import io.termflow.dataflow.failure.FailedRow;
 import io.termflow.protocol.message.CatalogMessage.CatalogChange;
 import io.termflow.protocol.message.MembershipMessage.NodeInfo;
 import io.termflow.protocol.message.TaskMessage.TaskId;
+import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.PartitionRange;
-import io.termflow.protocol.runtime.Address;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

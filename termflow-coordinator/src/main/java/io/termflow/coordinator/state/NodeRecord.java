@@ -1,8 +1,8 @@
 package io.termflow.coordinator.state;
 
 import io.termflow.protocol.message.MembershipMessage.NodeInfo;
+import io.termflow.protocol.model.Role;
 import io.termflow.protocol.model.WorkerEndpoint;
-import io.termflow.protocol.runtime.NodeConfig;
 
 /**
  * The replicated state of a node.
@@ -25,7 +25,7 @@ public record NodeRecord(
   }
 
   public boolean isWorker() {
-    return info.role() == NodeConfig.Role.WORKER;
+    return info.role() == Role.WORKER;
   }
 
   public Member toMember() {

@@ -4,16 +4,16 @@ import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
-import io.termflow.core.codec.Added;
+import io.termflow.core.schema.Added;
 import io.termflow.protocol.message.MembershipMessage.EarlierGroupCount;
 import io.termflow.protocol.message.MembershipMessage.LogServers;
 import io.termflow.protocol.message.MembershipMessage.NodeInfo;
+import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.LogGroups;
+import io.termflow.protocol.model.Role;
 import io.termflow.protocol.model.WorkerEndpoint;
-import io.termflow.protocol.runtime.Address;
-import io.termflow.protocol.runtime.NodeConfig;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -119,7 +119,7 @@ public final class NodeTable {
               + "\" already belongs to a node with role "
               + previous.info().role());
     }
-    if (info.role() == NodeConfig.Role.LOG) {
+    if (info.role() == Role.LOG) {
       registerLogServer(change, catalog);
     }
     if (previous == null) {

@@ -1,6 +1,6 @@
 package io.termflow.coordinator.state;
 
-import io.termflow.core.codec.Added;
+import io.termflow.core.schema.Added;
 import io.termflow.dataflow.failure.FailedRow;
 import io.termflow.protocol.model.CommittedEpoch;
 import java.util.ArrayList;

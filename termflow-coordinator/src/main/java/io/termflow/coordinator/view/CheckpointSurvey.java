@@ -1,5 +1,6 @@
 package io.termflow.coordinator.view;
 
+import io.termflow.coordinator.context.LeaderContext;
 import io.termflow.coordinator.state.Change;
 import io.termflow.coordinator.state.RetainedEpochs.PinnedEpoch;
 import io.termflow.coordinator.state.ViewRecord;

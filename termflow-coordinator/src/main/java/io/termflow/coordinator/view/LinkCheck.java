@@ -2,6 +2,7 @@ package io.termflow.coordinator.view;
 
 import static java.util.Objects.requireNonNull;
 
+import io.termflow.coordinator.context.LeaderContext;
 import io.termflow.protocol.message.MembershipMessage.ProbePeers;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.model.WorkerEndpoint;

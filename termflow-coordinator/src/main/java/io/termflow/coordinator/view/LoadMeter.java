@@ -1,5 +1,6 @@
 package io.termflow.coordinator.view;
 
+import io.termflow.coordinator.context.EpochTimer;
 import io.termflow.coordinator.cut.EpochPlan;
 import io.termflow.protocol.message.TaskMessage.Acknowledge;
 import java.util.Arrays;

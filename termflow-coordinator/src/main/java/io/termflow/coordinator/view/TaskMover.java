@@ -2,6 +2,7 @@ package io.termflow.coordinator.view;
 
 import static java.util.Objects.requireNonNull;
 
+import io.termflow.coordinator.context.LeaderContext;
 import io.termflow.coordinator.placement.Placer;
 import io.termflow.coordinator.state.Change;
 import io.termflow.coordinator.state.NodeRecord;

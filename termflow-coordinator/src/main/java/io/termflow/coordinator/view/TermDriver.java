@@ -2,6 +2,7 @@ package io.termflow.coordinator.view;
 
 import static java.util.Objects.requireNonNull;
 
+import io.termflow.coordinator.context.LeaderContext;
 import io.termflow.coordinator.cut.CutPlanner;
 import io.termflow.coordinator.cut.EpochPlan;
 import io.termflow.coordinator.state.Change;

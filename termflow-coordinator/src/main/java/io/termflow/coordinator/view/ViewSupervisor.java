@@ -2,6 +2,8 @@ package io.termflow.coordinator.view;
 
 import static java.util.Objects.requireNonNull;
 
+import io.termflow.coordinator.context.EpochTimer;
+import io.termflow.coordinator.context.LeaderContext;
 import io.termflow.coordinator.placement.BrokenLinks;
 import io.termflow.coordinator.placement.PlacementRequest;
 import io.termflow.coordinator.placement.Placer;

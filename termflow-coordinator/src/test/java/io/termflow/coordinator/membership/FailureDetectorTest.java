@@ -3,9 +3,9 @@ package io.termflow.coordinator.membership;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.termflow.protocol.message.MembershipMessage.NodeInfo;
-import io.termflow.protocol.runtime.Address;
-import io.termflow.protocol.runtime.NodeConfig;
-import io.termflow.protocol.runtime.ProcessState;
+import io.termflow.protocol.model.Address;
+import io.termflow.protocol.model.ProcessState;
+import io.termflow.protocol.model.Role;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,7 +28,7 @@ class FailureDetectorTest {
       detector.addNode(
           new NodeInfo(
               nodeId,
-              NodeConfig.Role.WORKER,
+              Role.WORKER,
               nodeId,
               new Address(machineOfNode.apply(nodeId), 1),
               1,

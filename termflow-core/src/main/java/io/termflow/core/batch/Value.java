@@ -1,6 +1,6 @@
 package io.termflow.core.batch;
 
-import io.termflow.core.codec.StoredName;
+import io.termflow.core.schema.StoredName;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;

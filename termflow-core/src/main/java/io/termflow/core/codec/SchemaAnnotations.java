@@ -3,6 +3,8 @@ package io.termflow.core.codec;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.TermflowException;
+import io.termflow.core.schema.Added;
+import io.termflow.core.schema.StoredName;
 import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Array;
 import java.lang.reflect.RecordComponent;

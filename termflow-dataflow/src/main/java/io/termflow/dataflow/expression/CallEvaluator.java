@@ -12,7 +12,7 @@ import io.termflow.dataflow.function.Kernel;
 import io.termflow.dataflow.function.LongRange;
 import io.termflow.dataflow.function.Overload;
 import io.termflow.dataflow.plan.Expression.Call;
-import io.termflow.dataflow.result.ColumnReader;
+import io.termflow.dataflow.state.ColumnReader;
 import io.termflow.dataflow.value.ValueOrder;
 import java.time.ZoneId;
 import java.util.ArrayList;

@@ -6,7 +6,7 @@ import java.util.List;
 /**
  * A row on which a plan node raises an error.
  *
- * @param nodeIndex in {@link FailureSites#listNodes}, the node whose first output columns {@code
+ * @param nodeIndex in {@code FailureSites#listNodes}, the node whose first output columns {@code
  *     values} are
  * @param values the text of each value, truncated
  * @param weight the number of copies; negative if another task has recorded their insertion

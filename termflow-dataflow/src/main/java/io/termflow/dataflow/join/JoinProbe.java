@@ -6,7 +6,7 @@ import io.termflow.core.batch.Vector;
 import io.termflow.dataflow.expression.CompiledPredicate;
 import io.termflow.dataflow.expression.ExpressionCompiler;
 import io.termflow.dataflow.failure.FailureSearch;
-import io.termflow.dataflow.failure.FailureSite;
+import io.termflow.dataflow.operator.FailureSite;
 import io.termflow.dataflow.operator.OperatorContext;
 import io.termflow.dataflow.plan.JoinKind;
 import io.termflow.dataflow.plan.PlanNode;

@@ -7,7 +7,7 @@ import io.termflow.core.batch.Vector;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.CompiledExpression;
 import io.termflow.dataflow.expression.ExpressionCompiler;
-import io.termflow.dataflow.failure.FailureSite;
+import io.termflow.dataflow.operator.FailureSite;
 import io.termflow.dataflow.operator.OperatorContext;
 import io.termflow.dataflow.paging.PagedLongArray;
 import io.termflow.dataflow.plan.PlanNode;

@@ -1,6 +1,7 @@
 package io.termflow.dataflow.operator;
 
 import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.Batches;
 import io.termflow.core.batch.LongVector;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.plan.PlanNode;

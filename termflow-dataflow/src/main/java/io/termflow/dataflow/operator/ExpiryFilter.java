@@ -1,9 +1,9 @@
 package io.termflow.dataflow.operator;
 
 import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.Batches;
 import io.termflow.core.batch.LongVector;
 import io.termflow.dataflow.expression.CompiledExpression;
-import io.termflow.dataflow.failure.FailureSite;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.state.StateTable;

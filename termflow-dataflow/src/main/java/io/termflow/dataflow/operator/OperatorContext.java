@@ -3,7 +3,6 @@ package io.termflow.dataflow.operator;
 import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.expression.CompiledExpression;
 import io.termflow.dataflow.expression.ExpressionCompiler;
-import io.termflow.dataflow.failure.FailureSites;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.state.StateStore;
 import java.time.ZoneId;

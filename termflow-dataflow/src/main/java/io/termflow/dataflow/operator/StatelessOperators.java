@@ -1,12 +1,12 @@
 package io.termflow.dataflow.operator;
 
 import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.Batches;
 import io.termflow.core.batch.LongVector;
 import io.termflow.core.batch.Vector;
 import io.termflow.dataflow.expression.CompiledExpression;
 import io.termflow.dataflow.expression.CompiledPredicate;
 import io.termflow.dataflow.expression.ExpressionCompiler;
-import io.termflow.dataflow.failure.FailureSite;
 import io.termflow.dataflow.plan.PlanNode;
 import java.time.ZoneId;
 import java.util.ArrayList;

@@ -1,11 +1,13 @@
 package io.termflow.dataflow.operator;
 
 import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.Batches;
 import io.termflow.core.batch.LongVector;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.CompiledExpression;
+import io.termflow.dataflow.plan.ColumnLists;
 import io.termflow.dataflow.plan.PlanNode;
-import io.termflow.dataflow.result.ColumnReader;
+import io.termflow.dataflow.state.ColumnReader;
 import io.termflow.dataflow.state.RowStore;
 import io.termflow.dataflow.state.TableSpec;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package io.termflow.dataflow.plan;
 
 import io.termflow.core.batch.Value;
-import io.termflow.core.codec.StoredName;
+import io.termflow.core.schema.StoredName;
 import io.termflow.core.type.DataType;
 import java.util.List;
 

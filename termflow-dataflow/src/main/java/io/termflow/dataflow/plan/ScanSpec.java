@@ -1,6 +1,6 @@
 package io.termflow.dataflow.plan;
 
-import io.termflow.core.codec.Added;
+import io.termflow.core.schema.Added;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package io.termflow.dataflow.plan;
 
-import io.termflow.core.codec.StoredName;
+import io.termflow.core.schema.StoredName;
 import io.termflow.core.type.DataType;
 import java.util.List;
 

@@ -5,7 +5,7 @@ import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.expression.CompiledPredicate;
 import io.termflow.dataflow.expression.ExpressionCompiler;
 import io.termflow.dataflow.expression.Expressions;
-import io.termflow.dataflow.operator.ColumnLists;
+import io.termflow.dataflow.plan.ColumnLists;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.dataflow.state.RowStore;

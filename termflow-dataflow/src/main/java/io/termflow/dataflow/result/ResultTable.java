@@ -1,6 +1,7 @@
 package io.termflow.dataflow.result;
 
 import io.termflow.core.type.DataType;
+import io.termflow.dataflow.state.RowReader;
 import io.termflow.dataflow.state.RowStore;
 import io.termflow.dataflow.state.StateTable;
 import java.util.List;

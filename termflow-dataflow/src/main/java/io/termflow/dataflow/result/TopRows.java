@@ -1,11 +1,12 @@
 package io.termflow.dataflow.result;
 
 import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.Batches;
 import io.termflow.core.batch.Hashing;
 import io.termflow.core.batch.LongVector;
 import io.termflow.core.batch.Vector;
-import io.termflow.dataflow.operator.Batches;
 import io.termflow.dataflow.plan.SortKey;
+import io.termflow.dataflow.state.RowReader;
 import io.termflow.dataflow.state.RowStore;
 import io.termflow.dataflow.state.UndoLog;
 import io.termflow.dataflow.value.ValueOrder;

@@ -5,7 +5,7 @@ import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
-import io.termflow.dataflow.operator.ColumnLists;
+import io.termflow.dataflow.plan.ColumnLists;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.dataflow.state.StateStore;

@@ -1,6 +1,6 @@
 package io.termflow.dataflow.task;
 
-import io.termflow.dataflow.failure.FailureSites;
+import io.termflow.dataflow.operator.FailureSites;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.state.StateStore;
 import io.termflow.dataflow.state.StateTable;

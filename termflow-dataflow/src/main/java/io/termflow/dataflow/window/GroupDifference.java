@@ -7,7 +7,7 @@ import io.termflow.core.batch.Value;
 import io.termflow.core.batch.Vector;
 import io.termflow.core.batch.VectorBuilder;
 import io.termflow.core.type.DataType;
-import io.termflow.dataflow.failure.FailureSite;
+import io.termflow.dataflow.operator.FailureSite;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.plan.WindowCall;
 import io.termflow.dataflow.state.IntList;

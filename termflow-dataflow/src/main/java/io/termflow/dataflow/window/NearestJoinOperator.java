@@ -4,9 +4,9 @@ import static io.termflow.dataflow.window.OrderedRows.NONE;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.Batches;
 import io.termflow.core.batch.Vector;
 import io.termflow.dataflow.join.JoinOperator;
-import io.termflow.dataflow.operator.Batches;
 import io.termflow.dataflow.operator.Operator;
 import io.termflow.dataflow.operator.OperatorContext;
 import io.termflow.dataflow.plan.Inequality;

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
-import io.termflow.dataflow.operator.ColumnLists;
 import io.termflow.dataflow.plan.AggregateCall;
+import io.termflow.dataflow.plan.ColumnLists;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.plan.Ranking;

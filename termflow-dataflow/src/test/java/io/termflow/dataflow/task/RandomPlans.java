@@ -2,8 +2,8 @@ package io.termflow.dataflow.task;
 
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
-import io.termflow.dataflow.operator.ColumnLists;
 import io.termflow.dataflow.plan.AggregateCall;
+import io.termflow.dataflow.plan.ColumnLists;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.PlanNode;

@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Value;
-import io.termflow.dataflow.operator.ColumnLists;
+import io.termflow.dataflow.plan.ColumnLists;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.ScanSpec;

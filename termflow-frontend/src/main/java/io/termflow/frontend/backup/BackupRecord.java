@@ -1,8 +1,8 @@
 package io.termflow.frontend.backup;
 
 import io.termflow.core.batch.Batch;
-import io.termflow.core.codec.Added;
-import io.termflow.core.codec.StoredName;
+import io.termflow.core.schema.Added;
+import io.termflow.core.schema.StoredName;
 import io.termflow.protocol.message.LogMessage.ProducerPosition;
 import io.termflow.protocol.model.InputBinding;
 import io.termflow.protocol.model.Relation;

@@ -20,7 +20,7 @@ import io.termflow.protocol.message.StatusMessage.GetDiskUsage;
 import io.termflow.protocol.message.StatusMessage.GetProcessUsage;
 import io.termflow.protocol.message.StatusMessage.ProcessUsage;
 import io.termflow.protocol.message.StatusMessage.ViewProgress;
-import io.termflow.protocol.runtime.NodeConfig;
+import io.termflow.protocol.model.Role;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -56,10 +56,9 @@ final class ClusterMetrics {
             NODE_POLL_INTERVAL,
             () ->
                 new NodeReports(
-                    pollNodes(
-                        Set.of(NodeConfig.Role.WORKER, NodeConfig.Role.LOG), new GetDiskUsage()),
-                    pollNodes(Set.of(NodeConfig.Role.WORKER), new GetRefusals()),
-                    pollNodes(Set.of(NodeConfig.Role.values()), new GetProcessUsage())));
+                    pollNodes(Set.of(Role.WORKER, Role.LOG), new GetDiskUsage()),
+                    pollNodes(Set.of(Role.WORKER), new GetRefusals()),
+                    pollNodes(Set.of(Role.values()), new GetProcessUsage())));
   }
 
   void collectMetrics(MetricSet metrics) {
@@ -236,8 +235,7 @@ final class ClusterMetrics {
     }
   }
 
-  private <R extends Message> Map<String, R> pollNodes(
-      Set<NodeConfig.Role> roles, Request<R> request) {
+  private <R extends Message> Map<String, R> pollNodes(Set<Role> roles, Request<R> request) {
     List<NodeInfo> nodes =
         progress.getValue().status().nodes().stream()
             .filter(

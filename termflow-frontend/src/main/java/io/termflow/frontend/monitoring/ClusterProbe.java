@@ -3,7 +3,7 @@ package io.termflow.frontend.monitoring;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Request;
 import io.termflow.protocol.message.StatusMessage.ClusterProgress;
-import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.model.Address;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;

@@ -14,7 +14,7 @@ import io.termflow.frontend.metrics.MetricSet;
 import io.termflow.frontend.security.ClientSecurity;
 import io.termflow.frontend.session.Services;
 import io.termflow.protocol.message.StatusMessage.ClusterProgress;
-import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.model.Address;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

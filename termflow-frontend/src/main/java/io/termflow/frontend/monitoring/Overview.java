@@ -7,10 +7,10 @@ import io.termflow.protocol.message.MembershipMessage.ViewStatus;
 import io.termflow.protocol.message.StatusMessage.ClusterProgress;
 import io.termflow.protocol.message.StatusMessage.OpenBarrier;
 import io.termflow.protocol.message.StatusMessage.ViewProgress;
+import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.LogGroups;
+import io.termflow.protocol.model.Role;
 import io.termflow.protocol.model.ViewState;
-import io.termflow.protocol.runtime.Address;
-import io.termflow.protocol.runtime.NodeConfig;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -43,7 +43,7 @@ record Overview(
       List<String> workers,
       @Nullable String reason) {}
 
-  record Node(String id, NodeConfig.Role role, String host, NodeState state, boolean isLeader) {}
+  record Node(String id, Role role, String host, NodeState state, boolean isLeader) {}
 
   static Overview create(ClusterProgress progress, Address sqlAddress) {
     ClusterStatus status = progress.status();
@@ -95,7 +95,7 @@ record Overview(
   /** Returns null unless a log group has no leader because of dead servers. */
   private static @Nullable String describeLogOutage(List<NodeStatus> nodes) {
     List<NodeStatus> servers =
-        nodes.stream().filter(node -> node.node().role() == NodeConfig.Role.LOG).toList();
+        nodes.stream().filter(node -> node.node().role() == Role.LOG).toList();
     List<String> deadIds =
         servers.stream()
             .filter(server -> server.state() == NodeState.DEAD)

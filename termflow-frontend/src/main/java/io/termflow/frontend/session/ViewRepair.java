@@ -6,7 +6,7 @@ import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.protocol.message.MembershipMessage;
 import io.termflow.protocol.message.MembershipMessage.NodeState;
 import io.termflow.protocol.model.Relation;
-import io.termflow.protocol.runtime.NodeConfig;
+import io.termflow.protocol.model.Role;
 import io.termflow.sql.binder.ViewDefinition;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -76,7 +76,7 @@ public final class ViewRepair {
         .stream()
         .noneMatch(
             status ->
-                status.node().role() == NodeConfig.Role.FRONTEND
+                status.node().role() == Role.FRONTEND
                     && status.state() == NodeState.ALIVE
                     && status.node().nodeId().compareTo(nodeId) < 0);
   }

@@ -10,7 +10,7 @@ import io.termflow.protocol.message.MembershipMessage.ViewStatus;
 import io.termflow.protocol.message.ReadMessage.RefusalCount;
 import io.termflow.protocol.message.StatusMessage.ClusterProgress;
 import io.termflow.protocol.message.StatusMessage.ProcessUsage;
-import io.termflow.protocol.runtime.NodeConfig;
+import io.termflow.protocol.model.Role;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -174,9 +174,7 @@ final class ClusterTables {
     List<NodeInfo> workers =
         snapshot.getStatus().nodes().stream()
             .filter(
-                status ->
-                    status.node().role() == NodeConfig.Role.WORKER
-                        && status.state() != NodeState.DEAD)
+                status -> status.node().role() == Role.WORKER && status.state() != NodeState.DEAD)
             .map(NodeStatus::node)
             .toList();
     List<List<RefusalCount>> counts = snapshot.getRefusals(workers);

@@ -4,7 +4,7 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.frontend.limits.Limits;
 import io.termflow.frontend.session.Services;
-import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.model.Address;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;

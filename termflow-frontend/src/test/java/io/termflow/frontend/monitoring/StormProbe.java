@@ -25,9 +25,9 @@ import io.termflow.protocol.message.StatusMessage.ProcessUsage;
 import io.termflow.protocol.message.StatusMessage.TaskActivity;
 import io.termflow.protocol.message.StatusMessage.TaskPhase;
 import io.termflow.protocol.message.StatusMessage.ViewProgress;
+import io.termflow.protocol.model.Address;
+import io.termflow.protocol.model.Role;
 import io.termflow.protocol.model.ViewState;
-import io.termflow.protocol.runtime.Address;
-import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.sql.binder.ViewDefinition;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,7 +76,7 @@ final class StormProbe implements ClusterProbe {
                     new NodeStatus(
                         new NodeInfo(
                             index < WORKER_COUNT ? "worker-" + index : "log-0",
-                            index < WORKER_COUNT ? NodeConfig.Role.WORKER : NodeConfig.Role.LOG,
+                            index < WORKER_COUNT ? Role.WORKER : Role.LOG,
                             "host-" + index % 40,
                             new Address("127.0.0.1", 1 + index),
                             index,

@@ -17,16 +17,16 @@ import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.ReadMessage.ReadNextPage;
 import io.termflow.protocol.message.ReadMessage.ResultPage;
 import io.termflow.protocol.message.Request;
+import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.model.Role;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.model.WorkerEndpoint;
 import io.termflow.protocol.read.EpochClient;
 import io.termflow.protocol.read.ViewReader;
-import io.termflow.protocol.runtime.Address;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.EventLoop;
-import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.protocol.runtime.NodeEnvironment;
 import io.termflow.simulation.SimulatedCluster;
 import io.termflow.simulation.SimulatedMachine;
@@ -74,7 +74,7 @@ class ViewReaderTest {
     WORKERS.forEach(this::startWorker);
     loop =
         cluster
-            .addMachine("frontend", NodeConfig.Role.FRONTEND, "frontend")
+            .addMachine("frontend", Role.FRONTEND, "frontend")
             .startProcess()
             .createEventLoop("read");
     epochClient =
@@ -102,7 +102,7 @@ class ViewReaderTest {
 
   /** Each worker returns the same rows, one per page, starting at a different row. */
   private void startWorker(String name) {
-    NodeEnvironment process = cluster.addMachine(name, NodeConfig.Role.WORKER, name).startProcess();
+    NodeEnvironment process = cluster.addMachine(name, Role.WORKER, name).startProcess();
     EventLoop workerLoop = process.createEventLoop("main");
     Address address =
         process.listen(

@@ -5,7 +5,7 @@ import io.termflow.core.TermflowException;
 import io.termflow.protocol.message.LogMessage.FetchPartitions;
 import io.termflow.protocol.message.LogMessage.FetchedPartitions;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
-import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.model.Address;
 import io.termflow.protocol.runtime.EventLoop;
 import java.util.HashSet;
 import java.util.List;

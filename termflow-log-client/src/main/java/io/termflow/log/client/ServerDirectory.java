@@ -5,7 +5,7 @@ import io.termflow.core.TermflowException;
 import io.termflow.protocol.message.LogMessage.FetchPartitions;
 import io.termflow.protocol.message.LogMessage.GetLogProgress;
 import io.termflow.protocol.message.Message.Ping;
-import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.model.Address;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.ConnectionPool;
 import io.termflow.protocol.runtime.EventLoop;

@@ -6,7 +6,7 @@ import io.termflow.log.storage.PendingBlocks;
 import io.termflow.protocol.message.LogMessage.StoreBlock;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Message.Done;
-import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.model.Address;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.ConnectionPool;
 import io.termflow.protocol.runtime.EventLoop;

@@ -1,7 +1,7 @@
 package io.termflow.log.state;
 
-import io.termflow.core.codec.Added;
-import io.termflow.core.codec.StoredName;
+import io.termflow.core.schema.Added;
+import io.termflow.core.schema.StoredName;
 import io.termflow.log.storage.PartitionId;
 import io.termflow.protocol.message.LogMessage.BlockAddress;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.termflow.log.state;
 
-import io.termflow.core.codec.Added;
 import io.termflow.core.codec.DiskFormat;
+import io.termflow.core.schema.Added;
 import io.termflow.log.client.EncodedBatches;
 import io.termflow.log.state.LogCommand.CommitStatement;
 import io.termflow.log.state.LogCommand.DiscardPieces;

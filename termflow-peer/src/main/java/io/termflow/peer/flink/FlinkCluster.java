@@ -2,10 +2,10 @@ package io.termflow.peer.flink;
 
 import static java.util.Objects.requireNonNull;
 
-import io.termflow.cli.CommandException;
 import io.termflow.cli.cluster.NodeProcess;
 import io.termflow.cli.cluster.Ports;
 import io.termflow.cli.cluster.Waiting;
+import io.termflow.cli.command.CommandException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;

@@ -3,7 +3,7 @@ package io.termflow.peer.flink;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.benchmark.workload.Schema;
-import io.termflow.cli.CommandException;
+import io.termflow.cli.command.CommandException;
 import io.termflow.peer.events.EventFile;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,8 +1,8 @@
 package io.termflow.protocol.message;
 
 import io.termflow.core.SqlState;
-import io.termflow.core.codec.Added;
-import io.termflow.core.codec.StoredName;
+import io.termflow.core.schema.Added;
+import io.termflow.core.schema.StoredName;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.protocol.message.Message.Done;
 import io.termflow.protocol.model.AccessLevel;

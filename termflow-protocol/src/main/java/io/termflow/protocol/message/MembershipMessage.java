@@ -1,14 +1,14 @@
 package io.termflow.protocol.message;
 
 import io.termflow.protocol.message.Message.Done;
+import io.termflow.protocol.model.Address;
+import io.termflow.protocol.model.ClockReading;
 import io.termflow.protocol.model.LogGroups;
+import io.termflow.protocol.model.ProcessState;
+import io.termflow.protocol.model.Role;
+import io.termflow.protocol.model.TimeBounds;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.model.WorkerEndpoint;
-import io.termflow.protocol.runtime.Address;
-import io.termflow.protocol.runtime.ClusterClock;
-import io.termflow.protocol.runtime.NodeConfig.Role;
-import io.termflow.protocol.runtime.ProcessState;
-import io.termflow.protocol.runtime.SteadyClock;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +60,7 @@ public sealed interface MembershipMessage extends Message {
       List<TaskMessage.RunningTask> tasks,
       List<Address> logServers,
       CoordinatorPosition observedPosition,
-      SteadyClock.Reading clock)
+      ClockReading clock)
       implements MembershipMessage, Request<Registered> {}
 
   /** The leader sends nothing on a session before this response. */
@@ -81,11 +81,11 @@ public sealed interface MembershipMessage extends Message {
       LogStatus log,
       long heapBytes,
       boolean isRecovering,
-      SteadyClock.Reading clock)
+      ClockReading clock)
       implements MembershipMessage, Request<HeartbeatResult> {}
 
   /** If {@code hasSession} is false, the node must register again. */
-  record HeartbeatResult(boolean hasSession, CoordinatorPosition position, ClusterClock.Bounds time)
+  record HeartbeatResult(boolean hasSession, CoordinatorPosition position, TimeBounds time)
       implements MembershipMessage {}
 
   /** From the leader, on a session: asks for the state of a silent node on the same machine. */

@@ -1,8 +1,7 @@
 package io.termflow.protocol.message;
 
-import io.termflow.dataflow.failure.RowDescriber;
+import io.termflow.dataflow.operator.RowDescriber;
 import io.termflow.dataflow.task.NodeStatistics;
-import io.termflow.protocol.runtime.Disk;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -93,10 +92,5 @@ public sealed interface StatusMessage extends Message {
   /** To a worker or log server. */
   record GetDiskUsage() implements StatusMessage, Request<DiskUsage> {}
 
-  record DiskUsage(long usedBytes, long freeBytes) implements StatusMessage {
-    /** Blocks while it lists the node's files. */
-    public static DiskUsage measureDisk(Disk disk) {
-      return new DiskUsage(disk.getUsedBytes(), disk.getFreeBytes());
-    }
-  }
+  record DiskUsage(long usedBytes, long freeBytes) implements StatusMessage {}
 }

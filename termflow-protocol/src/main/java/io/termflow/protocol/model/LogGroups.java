@@ -2,7 +2,6 @@ package io.termflow.protocol.model;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
-import io.termflow.protocol.runtime.Address;
 import java.util.List;
 
 /**

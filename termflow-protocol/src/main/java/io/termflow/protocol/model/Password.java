@@ -1,6 +1,6 @@
 package io.termflow.protocol.model;
 
-import io.termflow.core.codec.StoredName;
+import io.termflow.core.schema.StoredName;
 
 /** The password of a role. The password itself is never stored. */
 public sealed interface Password {

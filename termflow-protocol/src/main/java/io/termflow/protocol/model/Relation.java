@@ -1,8 +1,8 @@
 package io.termflow.protocol.model;
 
 import io.termflow.core.batch.Value;
-import io.termflow.core.codec.Added;
-import io.termflow.core.codec.StoredName;
+import io.termflow.core.schema.Added;
+import io.termflow.core.schema.StoredName;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.plan.Expression;

@@ -1,6 +1,5 @@
 package io.termflow.protocol.model;
 
-import io.termflow.protocol.runtime.Address;
 import org.jspecify.annotations.Nullable;
 
 /**

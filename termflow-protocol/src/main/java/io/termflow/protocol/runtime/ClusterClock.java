@@ -1,5 +1,7 @@
 package io.termflow.protocol.runtime;
 
+import io.termflow.protocol.model.Address;
+import io.termflow.protocol.model.TimeBounds;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
@@ -9,14 +11,6 @@ import java.util.random.RandomGenerator;
  * as new bounds require. While the machine's own clock agrees, it is that clock. Thread-safe.
  */
 public final class ClusterClock {
-  /** What is known about the cluster's time at one instant. */
-  public record Bounds(long earliestMicros, long latestMicros) {
-    /** As {@code latestMicros}: the hosts have not agreed on the time yet. */
-    public static final long UNBOUNDED = Long.MAX_VALUE / 2;
-
-    public static final Bounds NONE = new Bounds(0, UNBOUNDED);
-  }
-
   private final EventLoop loop;
   private final SteadyClock localClock;
   private long offsetMicros;
@@ -50,13 +44,13 @@ public final class ClusterClock {
   }
 
   /** {@code bounds} held at some instant since the monotonic time {@code sinceMillis}. */
-  public synchronized void applyBounds(Bounds bounds, long sinceMillis) {
+  public synchronized void applyBounds(TimeBounds bounds, long sinceMillis) {
     long nowMillis = loop.getMonotonicMillis();
     long latestMicros = bounds.latestMicros() + (nowMillis - sinceMillis) * 1000;
     offsetMicros =
         Math.clamp(nowMillis * 1000 + offsetMicros, bounds.earliestMicros(), latestMicros)
             - nowMillis * 1000;
-    isSynchronized |= bounds.latestMicros() != Bounds.UNBOUNDED;
+    isSynchronized |= bounds.latestMicros() != TimeBounds.UNBOUNDED;
   }
 
   /** Returns this clock's loop, with this clock in place of the machine's wall clock. */

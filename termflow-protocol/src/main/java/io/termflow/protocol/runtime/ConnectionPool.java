@@ -1,5 +1,6 @@
 package io.termflow.protocol.runtime;
 
+import io.termflow.protocol.model.Address;
 import java.util.HashMap;
 import java.util.Map;
 

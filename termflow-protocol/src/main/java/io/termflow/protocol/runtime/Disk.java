@@ -1,5 +1,6 @@
 package io.termflow.protocol.runtime;
 
+import io.termflow.protocol.message.StatusMessage.DiskUsage;
 import java.util.List;
 
 /**
@@ -69,5 +70,10 @@ public interface Disk {
     }
     renameFile(temporaryPath, path);
     syncDirectory(path.substring(0, Math.max(0, path.lastIndexOf('/'))));
+  }
+
+  /** Blocks while it lists the node's files. */
+  default DiskUsage measureUsage() {
+    return new DiskUsage(getUsedBytes(), getFreeBytes());
   }
 }

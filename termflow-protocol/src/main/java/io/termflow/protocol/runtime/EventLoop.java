@@ -1,6 +1,7 @@
 package io.termflow.protocol.runtime;
 
 import io.termflow.core.TermflowException;
+import io.termflow.protocol.model.Address;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;

@@ -1,5 +1,7 @@
 package io.termflow.protocol.runtime;
 
+import io.termflow.protocol.model.Role;
+
 /** How a node's memory setting is divided. Workers and the placement must agree on it. */
 public final class MemoryShares {
   /** The directories and bitmaps of a spilled state take about this fraction of its size. */
@@ -31,8 +33,8 @@ public final class MemoryShares {
   }
 
   /** The rest is for garbage, and for objects that are too small or short-lived to reserve. */
-  public static long getBudgetBytes(NodeConfig.Role role, long memoryBytes) {
-    return role == NodeConfig.Role.WORKER ? memoryBytes / 4 * 3 : memoryBytes / 3 * 2;
+  public static long getBudgetBytes(Role role, long memoryBytes) {
+    return role == Role.WORKER ? memoryBytes / 4 * 3 : memoryBytes / 3 * 2;
   }
 
   /** Returns what tasks and standbys may use. The rest of the budget is for buffers and reads. */

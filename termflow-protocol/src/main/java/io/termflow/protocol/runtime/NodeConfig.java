@@ -1,5 +1,7 @@
 package io.termflow.protocol.runtime;
 
+import io.termflow.protocol.model.Address;
+import io.termflow.protocol.model.Role;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -64,12 +66,5 @@ public record NodeConfig(
         isFaultInjectionEnabled,
         null,
         null);
-  }
-
-  public enum Role {
-    COORDINATOR,
-    WORKER,
-    LOG,
-    FRONTEND
   }
 }

@@ -1,6 +1,8 @@
 package io.termflow.protocol.runtime;
 
 import io.termflow.core.budget.Budget;
+import io.termflow.protocol.model.Address;
+import io.termflow.protocol.model.ProcessState;
 import java.util.List;
 import java.util.random.RandomGenerator;
 

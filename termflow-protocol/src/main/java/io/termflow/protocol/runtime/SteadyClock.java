@@ -1,5 +1,6 @@
 package io.termflow.protocol.runtime;
 
+import io.termflow.protocol.model.ClockReading;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,9 +13,6 @@ public final class SteadyClock {
   public static final long TOLERANCE_MICROS = 500_000;
 
   public static final long CONFIRMATION_MILLIS = 300_000;
-
-  /** The clock has run without a step for {@code steadyMillis}. */
-  public record Reading(long timeMicros, long steadyMillis) {}
 
   /**
    * The wall clock has been {@code offsetMicros} ahead of the monotonic one since {@code
@@ -36,7 +34,7 @@ public final class SteadyClock {
     accepted = new Setting(loop.getWallMicros() - nowMillis * 1000, nowMillis);
   }
 
-  public synchronized Reading readTime() {
+  public synchronized ClockReading readTime() {
     long nowMillis = loop.getMonotonicMillis();
     long offsetMicros = loop.getWallMicros() - nowMillis * 1000;
     if (accepted.agreesWith(offsetMicros)) {
@@ -49,7 +47,7 @@ public final class SteadyClock {
       accepted = candidate;
       candidate = null;
     }
-    return new Reading(
+    return new ClockReading(
         nowMillis * 1000 + accepted.offsetMicros(), nowMillis - accepted.startMillis());
   }
 }

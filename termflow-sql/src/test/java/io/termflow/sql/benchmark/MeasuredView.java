@@ -6,7 +6,7 @@ import io.termflow.core.batch.Batch;
 import io.termflow.core.codec.BatchCodec;
 import io.termflow.core.codec.ByteReader;
 import io.termflow.core.codec.ByteWriter;
-import io.termflow.dataflow.operator.ColumnLists;
+import io.termflow.dataflow.plan.ColumnLists;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.dataflow.plan.SortKey;

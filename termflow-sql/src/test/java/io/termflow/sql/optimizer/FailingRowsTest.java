@@ -4,7 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.dataflow.failure.FailureReport;
-import io.termflow.dataflow.failure.RowDescriber;
+import io.termflow.dataflow.operator.RowDescriber;
 import io.termflow.dataflow.plan.DataflowPlan;
 import java.time.Instant;
 import java.util.List;

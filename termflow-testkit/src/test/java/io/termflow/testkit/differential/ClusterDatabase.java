@@ -1,7 +1,7 @@
 package io.termflow.testkit.differential;
 
 import io.termflow.benchmark.client.SqlClient;
-import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.model.Address;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Instant;

@@ -4,9 +4,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import io.termflow.benchmark.client.SqlClient;
-import io.termflow.cli.Commands;
 import io.termflow.cli.cluster.ClusterSize;
 import io.termflow.cli.cluster.LocalCluster;
+import io.termflow.cli.command.Commands;
 import io.termflow.core.codec.DiskFormat;
 import io.termflow.testkit.QueryLines;
 import java.io.IOException;

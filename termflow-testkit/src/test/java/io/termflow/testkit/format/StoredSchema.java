@@ -3,9 +3,9 @@ package io.termflow.testkit.format;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.batch.Batch;
-import io.termflow.core.codec.Added;
 import io.termflow.core.codec.SchemaAnnotations;
-import io.termflow.core.codec.StoredName;
+import io.termflow.core.schema.Added;
+import io.termflow.core.schema.StoredName;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;

@@ -5,9 +5,9 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.core.TermflowException;
-import io.termflow.core.codec.Added;
 import io.termflow.core.codec.RecordCodec;
-import io.termflow.core.codec.StoredName;
+import io.termflow.core.schema.Added;
+import io.termflow.core.schema.StoredName;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

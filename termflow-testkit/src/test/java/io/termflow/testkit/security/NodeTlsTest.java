@@ -5,7 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.cli.cluster.Ports;
 import io.termflow.cli.credentials.CredentialsGenerator;
-import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.model.Address;
+import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.protocol.system.Credentials;
 import io.termflow.protocol.system.NodeTls;
@@ -85,7 +86,7 @@ final class NodeTlsTest {
         new NodeConfig(
             "cluster",
             "node",
-            NodeConfig.Role.LOG,
+            Role.LOG,
             "host",
             credentials,
             new Address(Ports.LOOPBACK, 0),

@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import io.termflow.cli.cluster.Directories;
 import io.termflow.cli.cluster.Ports;
 import io.termflow.cli.cluster.Waiting;
-import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.model.Address;
 import io.termflow.protocol.system.Credentials;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;

@@ -14,7 +14,7 @@ import io.termflow.protocol.message.CatalogMessage.GetEpochs;
 import io.termflow.protocol.message.CatalogMessage.SetDraining;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
-import io.termflow.protocol.runtime.NodeConfig.Role;
+import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.SteadyClock;
 import io.termflow.simulation.SimulatedCluster;
 import io.termflow.simulation.SimulatedMachine;

@@ -3,7 +3,7 @@ package io.termflow.testkit.simulation;
 import io.termflow.coordinator.state.Change;
 import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.LogEntry;
-import io.termflow.protocol.runtime.Address;
+import io.termflow.protocol.model.Address;
 import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeEnvironment;

@@ -12,7 +12,7 @@ import io.termflow.protocol.message.ChannelMessage.OpenChannel;
 import io.termflow.protocol.message.MembershipMessage.GetClusterStatus;
 import io.termflow.protocol.message.MembershipMessage.ViewStatus;
 import io.termflow.protocol.message.ReadMessage.RefusalReason;
-import io.termflow.protocol.runtime.NodeConfig.Role;
+import io.termflow.protocol.model.Role;
 import io.termflow.simulation.SimulatedCluster;
 import io.termflow.simulation.SimulatedConnection;
 import io.termflow.simulation.SimulatedDisk;

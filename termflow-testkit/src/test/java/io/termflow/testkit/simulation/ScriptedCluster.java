@@ -12,7 +12,7 @@ import io.termflow.protocol.message.MembershipMessage.GetClusterStatus;
 import io.termflow.protocol.message.MembershipMessage.ViewStatus;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Request;
-import io.termflow.protocol.runtime.NodeConfig.Role;
+import io.termflow.protocol.model.Role;
 import io.termflow.simulation.SimulatedCluster;
 import io.termflow.simulation.SimulatedMachine;
 import io.termflow.worker.WorkerNode;

@@ -131,7 +131,7 @@ public final class ChunkStore {
   }
 
   public CompletableFuture<DiskUsage> measureDisk() {
-    return loop.runBlocking(() -> DiskUsage.measureDisk(disk));
+    return loop.runBlocking(disk::measureUsage);
   }
 
   /** A corrupt chunk is listed until a read has found the corruption. */

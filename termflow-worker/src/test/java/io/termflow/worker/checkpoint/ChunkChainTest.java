@@ -3,9 +3,9 @@ package io.termflow.worker.checkpoint;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
+import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.WorkerEndpoint;
-import io.termflow.protocol.runtime.Address;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

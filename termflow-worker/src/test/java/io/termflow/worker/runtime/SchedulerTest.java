@@ -2,7 +2,7 @@ package io.termflow.worker.runtime;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import io.termflow.protocol.runtime.NodeConfig;
+import io.termflow.protocol.model.Role;
 import io.termflow.simulation.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -13,8 +13,7 @@ import org.junit.jupiter.api.Test;
 class SchedulerTest {
   private final SimulatedCluster cluster = new SimulatedCluster(1, 1, 1);
   private final Scheduler scheduler =
-      new Scheduler(
-          cluster.addMachine("worker-0", NodeConfig.Role.WORKER, "host-0").startProcess());
+      new Scheduler(cluster.addMachine("worker-0", Role.WORKER, "host-0").startProcess());
   private final List<Integer> slices = new ArrayList<>();
 
   /** Jobs 0 to 19 always have work; job 0 runs in the background. */

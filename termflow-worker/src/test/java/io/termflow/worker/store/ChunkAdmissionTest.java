@@ -8,7 +8,7 @@ import io.termflow.core.TermflowException;
 import io.termflow.dataflow.state.StateDelta;
 import io.termflow.protocol.message.CheckpointMessage.StoreChunks;
 import io.termflow.protocol.message.TaskMessage.TaskId;
-import io.termflow.protocol.runtime.NodeConfig;
+import io.termflow.protocol.model.Role;
 import io.termflow.simulation.SimulatedCluster;
 import io.termflow.simulation.SimulatedMachine;
 import io.termflow.simulation.SimulatedProcess;
@@ -21,8 +21,7 @@ class ChunkAdmissionTest {
   private static final long CAPACITY_BYTES = 64 << 20;
 
   private final SimulatedCluster cluster = new SimulatedCluster(1, 1, 1);
-  private final SimulatedMachine machine =
-      cluster.addMachine("worker-0", NodeConfig.Role.WORKER, "host-0");
+  private final SimulatedMachine machine = cluster.addMachine("worker-0", Role.WORKER, "host-0");
   private long nextSequence;
 
   @Test

@@ -25,9 +25,9 @@ import io.termflow.protocol.message.TaskMessage.HolderPolicy;
 import io.termflow.protocol.message.TaskMessage.TaskId;
 import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.model.Role;
 import io.termflow.protocol.model.WorkerEndpoint;
 import io.termflow.protocol.runtime.Connection;
-import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.simulation.SimulatedCluster;
 import io.termflow.simulation.SimulatedProcess;
 import io.termflow.worker.checkpoint.ChunkFetcher;
@@ -57,7 +57,7 @@ final class WorkerFixture {
   final SimulatedCluster cluster = new SimulatedCluster(1, 1, 1);
   final WorkerServices services;
   private final SimulatedProcess process =
-      cluster.addMachine("worker-0", NodeConfig.Role.WORKER, "host-0").startProcess();
+      cluster.addMachine("worker-0", Role.WORKER, "host-0").startProcess();
   private final ChunkStore store;
 
   /** The state of the task of term 1, which writes the chunks. */

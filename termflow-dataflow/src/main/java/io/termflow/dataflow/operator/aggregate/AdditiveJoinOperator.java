@@ -1,13 +1,13 @@
 package io.termflow.dataflow.operator.aggregate;
 
 import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.Batches;
 import io.termflow.core.batch.LongVector;
 import io.termflow.core.batch.Vector;
 import io.termflow.dataflow.join.KeyedRows;
-import io.termflow.dataflow.operator.Batches;
-import io.termflow.dataflow.operator.ColumnLists;
 import io.termflow.dataflow.operator.Operator;
 import io.termflow.dataflow.operator.OperatorContext;
+import io.termflow.dataflow.plan.ColumnLists;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.state.ChainWalker;
 import io.termflow.dataflow.state.IntList;

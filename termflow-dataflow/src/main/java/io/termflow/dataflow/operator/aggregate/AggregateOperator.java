@@ -1,10 +1,10 @@
 package io.termflow.dataflow.operator.aggregate;
 
 import io.termflow.core.batch.Batch;
-import io.termflow.dataflow.operator.ColumnLists;
 import io.termflow.dataflow.operator.Operator;
 import io.termflow.dataflow.operator.OperatorContext;
 import io.termflow.dataflow.operator.TableOperator;
+import io.termflow.dataflow.plan.ColumnLists;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.state.RowStore;
 import java.util.ArrayList;

@@ -2,11 +2,11 @@ package io.termflow.dataflow.operator.aggregate;
 
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.Batches;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.failure.FailureSearch;
-import io.termflow.dataflow.failure.FailureSite;
-import io.termflow.dataflow.operator.Batches;
 import io.termflow.dataflow.operator.ExpiryFilter;
+import io.termflow.dataflow.operator.FailureSite;
 import io.termflow.dataflow.operator.OperatorContext;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.PlanNode;

@@ -1,13 +1,13 @@
 package io.termflow.dataflow.operator.aggregate;
 
 import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.Batches;
 import io.termflow.core.type.DataType;
-import io.termflow.dataflow.operator.Batches;
-import io.termflow.dataflow.operator.ColumnLists;
 import io.termflow.dataflow.operator.ExpiryFilter;
 import io.termflow.dataflow.operator.OperatorContext;
 import io.termflow.dataflow.operator.TableOperator;
 import io.termflow.dataflow.plan.AggregateCall;
+import io.termflow.dataflow.plan.ColumnLists;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.state.RowStore;

@@ -3,7 +3,7 @@ package io.termflow.dataflow.operator.aggregate;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Vector;
 import io.termflow.core.type.DataType;
-import io.termflow.dataflow.operator.ColumnLists;
+import io.termflow.dataflow.plan.ColumnLists;
 import io.termflow.dataflow.plan.SortKey;
 import io.termflow.dataflow.state.DerivedIndex;
 import io.termflow.dataflow.state.IntList;

@@ -1,8 +1,8 @@
 package io.termflow.dataflow.operator.topn;
 
 import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.Batches;
 import io.termflow.core.batch.LongVector;
-import io.termflow.dataflow.operator.Batches;
 import io.termflow.dataflow.operator.ExpiryFilter;
 import io.termflow.dataflow.operator.Operator;
 import io.termflow.dataflow.operator.OperatorContext;
@@ -10,7 +10,7 @@ import io.termflow.dataflow.operator.PreReduction;
 import io.termflow.dataflow.operator.TableOperator;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.plan.Ranking;
-import io.termflow.dataflow.result.RowReader;
+import io.termflow.dataflow.state.RowReader;
 import io.termflow.dataflow.state.TableSpec;
 import java.util.Arrays;
 

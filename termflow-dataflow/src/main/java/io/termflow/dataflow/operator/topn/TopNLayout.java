@@ -1,7 +1,7 @@
 package io.termflow.dataflow.operator.topn;
 
 import io.termflow.core.type.DataType;
-import io.termflow.dataflow.operator.ColumnLists;
+import io.termflow.dataflow.plan.ColumnLists;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.plan.Ranking;
 import io.termflow.dataflow.plan.SortKey;

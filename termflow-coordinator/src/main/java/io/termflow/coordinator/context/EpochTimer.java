@@ -1,0 +1,37 @@
+package io.termflow.coordinator.context;
+
+import java.util.random.RandomGenerator;
+
+/**
+ * Decides when a view's next epoch is due. Much of an epoch's cost is fixed, so a view whose
+ * commits are slow gets longer epochs: on a saturated machine that frees the CPU that the views
+ * compete for.
+ */
+public final class EpochTimer {
+  static final long MIN_INTERVAL_MILLIS = 300;
+  public static final long MAX_INTERVAL_MILLIS = 600;
+
+  private final int fixedIntervalMillis;
+  private long dueMillis;
+
+  /**
+   * The random phase spreads the epochs of all views over the interval. A {@code
+   * fixedIntervalMillis} of 0 lets the interval vary.
+   */
+  public EpochTimer(long nowMillis, RandomGenerator random, int fixedIntervalMillis) {
+    this.fixedIntervalMillis = fixedIntervalMillis;
+    dueMillis = nowMillis + random.nextLong(Math.max(MIN_INTERVAL_MILLIS, fixedIntervalMillis));
+  }
+
+  /** Returns whether an epoch is due, and if so schedules the next. */
+  public boolean pollDue(long nowMillis, long latencyMillis) {
+    if (nowMillis < dueMillis) {
+      return false;
+    }
+    dueMillis +=
+        fixedIntervalMillis > 0
+            ? fixedIntervalMillis
+            : Math.clamp(2 * latencyMillis, MIN_INTERVAL_MILLIS, MAX_INTERVAL_MILLIS);
+    return true;
+  }
+}

@@ -1,0 +1,58 @@
+package io.termflow.core.batch;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** Operations on batches that several operators share. */
+public final class Batches {
+  private Batches() {}
+
+  public static Batch negateWeights(Batch batch) {
+    long[] weights = new long[batch.rowCount()];
+    for (int row = 0; row < weights.length; row++) {
+      weights[row] = -batch.getWeight(row);
+    }
+    return new Batch(weights.length, batch.columns(), weights);
+  }
+
+  public static Batch selectFirstColumns(Batch batch, int columnCount) {
+    return new Batch(batch.rowCount(), batch.columns().subList(0, columnCount), batch.weights());
+  }
+
+  /** Returns the rows in which {@code column} is not NULL. */
+  public static Batch dropNulls(Batch batch, int column) {
+    boolean[] nulls = batch.getColumn(column).nulls();
+    if (nulls == null) {
+      return batch;
+    }
+    int[] positions = new int[batch.rowCount()];
+    int count = 0;
+    for (int row = 0; row < positions.length; row++) {
+      positions[count] = row;
+      count += nulls[row] ? 0 : 1;
+    }
+    return batch.gather(positions, count);
+  }
+
+  public static Batch appendColumn(Batch batch, long[] values) {
+    List<Vector> columns = new ArrayList<>(batch.columns());
+    columns.add(new LongVector(values, null));
+    return new Batch(batch.rowCount(), columns, batch.weights());
+  }
+
+  /** Returns an upper bound of the total length of the distinct BYTES values in {@code batch}. */
+  public static long countValueBytes(Batch batch) {
+    long byteCount = 0;
+    for (Vector column : batch.columns()) {
+      if (column instanceof BytesVector bytes) {
+        int dictionaryBytes = bytes.dictionary().getStart(bytes.dictionary().entryCount());
+        long rowBytes = 0;
+        for (int row = 0; row < batch.rowCount() && rowBytes < dictionaryBytes; row++) {
+          rowBytes += bytes.getEnd(row) - bytes.getStart(row);
+        }
+        byteCount += Math.min(rowBytes, dictionaryBytes);
+      }
+    }
+    return byteCount;
+  }
+}

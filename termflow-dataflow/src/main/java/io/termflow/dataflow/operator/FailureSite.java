@@ -1,0 +1,109 @@
+package io.termflow.dataflow.operator;
+
+import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.Value;
+import io.termflow.core.type.DataType;
+import io.termflow.dataflow.expression.CompiledExpression;
+import io.termflow.dataflow.expression.ExpressionCompiler;
+import io.termflow.dataflow.failure.FailureSearch;
+import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.value.BatchTooLargeException;
+import io.termflow.dataflow.value.ValueFormat;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records the failures on the output rows of one plan node. An operator treats a failing row as
+ * absent and records it with its weight, so the row's retraction, which fails too, cancels it.
+ */
+public final class FailureSite {
+  private static final int MAX_VALUE_LENGTH = 100;
+
+  private final FailureTable table;
+  private final int nodeIndex;
+  private final List<DataType> types;
+  private final @Nullable Expression expiry;
+  private final ZoneId zone;
+  private @Nullable CompiledExpression compiledExpiry;
+
+  FailureSite(
+      FailureTable table,
+      int nodeIndex,
+      List<DataType> types,
+      @Nullable Expression expiry,
+      ZoneId zone) {
+    this.table = table;
+    this.nodeIndex = nodeIndex;
+    this.types = types;
+    this.expiry = expiry;
+    this.zone = zone;
+  }
+
+  /**
+   * Applies {@code function}, which has no side effects, to the rows of {@code batch} on which it
+   * does not fail, and records the others.
+   */
+  public <T> T applyToValidRows(Batch batch, Function<Batch, T> function) {
+    try {
+      return function.apply(batch);
+    } catch (TermflowException failure) {
+      if (failure instanceof BatchTooLargeException && batch.rowCount() > 1) {
+        throw failure;
+      }
+      Map<Integer, TermflowException> failures =
+          FailureSearch.findFailures(
+              batch.rowCount(),
+              (start, end) -> {
+                var _ = function.apply(batch.slice(start, end));
+              });
+      int[] positions = FailureSearch.listValidPositions(batch.rowCount(), failures);
+      // If this call throws, the batch is repeated in slices, so nothing is recorded before it.
+      T result = function.apply(batch.gather(positions, positions.length));
+      failures.forEach((row, error) -> addRow(batch, row, batch.getWeight(row), error));
+      return result;
+    }
+  }
+
+  /** Adds {@code weight} copies of a row of {@code batch}, which has the node's first columns. */
+  public void addRow(Batch batch, int row, long weight, TermflowException error) {
+    FailureSearch.requireDataError(error);
+    long expiryMicros = computeExpiry(batch, row);
+    if (expiryMicros > table.getTimeMicros()) {
+      List<String> values = new ArrayList<>();
+      for (Value value : batch.getRow(row)) {
+        values.add(formatValue(value, types.get(values.size())));
+      }
+      table.addRow(nodeIndex, values, expiryMicros, weight, error);
+    }
+  }
+
+  /** A row whose expiry cannot be computed never expires. */
+  private long computeExpiry(Batch batch, int row) {
+    if (expiry == null) {
+      return Long.MAX_VALUE;
+    }
+    if (compiledExpiry == null) {
+      compiledExpiry = ExpressionCompiler.compile(expiry, zone);
+    }
+    try {
+      Value value =
+          compiledExpiry.evaluate(batch.slice(row, row + 1), table.getTimeMicros()).getValue(0);
+      return value.isNull() ? Long.MIN_VALUE : value.getLong();
+    } catch (TermflowException failure) {
+      FailureSearch.requireDataError(failure);
+      return Long.MAX_VALUE;
+    }
+  }
+
+  private String formatValue(Value value, DataType type) {
+    return value.isNull()
+        ? "null"
+        : FailureTable.truncateText(
+            ValueFormat.create(type, zone).formatValue(value), MAX_VALUE_LENGTH);
+  }
+}
