@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
  * be in retransmission backoff or behind bulk data.
  */
 public final class PeerProbe {
+  private static final long FIRST_RETRY_MILLIS = 100;
   private static final long RETRY_MILLIS = 200;
 
   private final EventLoop loop;
@@ -35,13 +36,16 @@ public final class PeerProbe {
       EventLoop loop, Peers peers, ProbePeers request) {
     PeerProbe probe = new PeerProbe(loop, request.timeoutMillis());
     request.peers().forEach(peer -> probe.silentIds.add(peer.nodeId()));
-    request.peers().forEach(peer -> probe.pingPeer(peer, peers.getConnection(peer)));
-    // The last retry starts at the timeout.
-    loop.schedule(request.timeoutMillis() + RETRY_MILLIS / 2, probe::reportSilentPeers);
+    request
+        .peers()
+        .forEach(peer -> probe.pingPeer(peer, peers.getConnection(peer), FIRST_RETRY_MILLIS));
+    // The pooled connection may be in backoff, so the new connections alone span the timeout.
+    loop.schedule(
+        FIRST_RETRY_MILLIS + request.timeoutMillis() + RETRY_MILLIS / 2, probe::reportSilentPeers);
     return probe.result;
   }
 
-  private void pingPeer(WorkerEndpoint peer, Connection connection) {
+  private void pingPeer(WorkerEndpoint peer, Connection connection, long retryMillis) {
     loop.observe(
         connection.call(new Message.Ping(), timeoutMillis),
         _ -> {
@@ -52,12 +56,12 @@ public final class PeerProbe {
         },
         _ -> {});
     loop.schedule(
-        RETRY_MILLIS,
+        retryMillis,
         () -> {
           if (!result.isDone() && silentIds.contains(peer.nodeId())) {
             Connection retry = loop.connect(peer.address(), Connection.Handler.NONE);
             loop.observe(result, _ -> retry.close(), _ -> {});
-            pingPeer(peer, retry);
+            pingPeer(peer, retry, RETRY_MILLIS);
           }
         });
   }
