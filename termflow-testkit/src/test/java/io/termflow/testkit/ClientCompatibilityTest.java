@@ -118,6 +118,29 @@ final class ClientCompatibilityTest {
   }
 
   @Test
+  void repeatedBlockReportsOriginalRowCountOfEachStatement() throws SQLException {
+    try (Connection connection = openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute(
+          "CREATE TABLE stock (id int PRIMARY KEY, amount int); INSERT INTO stock VALUES (1, 1), (2, 1), (3, 5)");
+      connection.setAutoCommit(false);
+      for (int attempt = 0; attempt < 2; attempt++) {
+        statement.execute("SET termflow.write_id = 'p:1'");
+        assertEquals(2, statement.executeUpdate("UPDATE stock SET amount = 2 WHERE amount = 1"));
+        assertEquals(1, statement.executeUpdate("INSERT INTO stock VALUES (4, 2)"));
+        assertEquals(0, statement.executeUpdate("DELETE FROM stock WHERE id = 5"));
+        assertEquals(
+            1,
+            statement.executeUpdate(
+                "INSERT INTO stock VALUES (4, 0), (5, 9) ON CONFLICT DO NOTHING"));
+        assertEquals(3, statement.executeUpdate("DELETE FROM stock WHERE amount = 2"));
+        connection.commit();
+      }
+      assertTrue(statement.executeQuery("SELECT 1 FROM stock HAVING sum(amount) = 14").next());
+    }
+  }
+
+  @Test
   void plainViewsExpandInQueriesAndMaterializedViews() throws SQLException {
     try (Connection connection = openConnection();
         Statement statement = connection.createStatement()) {

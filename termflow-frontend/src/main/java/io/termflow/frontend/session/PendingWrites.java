@@ -77,6 +77,11 @@ final class PendingWrites {
     return rowCount;
   }
 
+  /** Returns the index of the step that {@link #addStep} is adding. */
+  int getLastStepIndex() {
+    return steps.size() - 1;
+  }
+
   /** Starts a write statement. The first one's id covers the block. */
   void beginStatement(Relation.Table target, @Nullable WriteId statementWriteId) {
     if (table == null) {

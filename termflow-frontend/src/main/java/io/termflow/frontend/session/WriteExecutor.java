@@ -282,15 +282,14 @@ final class WriteExecutor {
         dryRun ->
             affectsAllRows
                 ? writes.getRowCount() + countRows()
-                : predictRowCount(table, dryRun.get(), writes.getWriteId()));
+                : predictRowCount(table, dryRun.get(), writes));
   }
 
   /**
    * A repeat reports its original's count, because its dry run sees the original's changes. The id
    * is looked up last, so that an original which commits meanwhile is found too.
    */
-  private long predictRowCount(
-      Relation.Table table, KeySteps.DryRun dryRun, @Nullable WriteId blockId) {
+  private long predictRowCount(Relation.Table table, KeySteps.DryRun dryRun, PendingWrites writes) {
     if (PendingTables.isProvisional(table)) {
       throw new TermflowException(
           SqlState.ACTIVE_SQL_TRANSACTION,
@@ -308,18 +307,21 @@ final class WriteExecutor {
                   .rowCount()
               + dryRun.omittedRowCount();
     } catch (TermflowException failure) {
-      return findOriginalRowCount(table, blockId).orElseThrow(() -> failure);
+      return findOriginalRowCount(table, writes).orElseThrow(() -> failure);
     }
-    return findOriginalRowCount(table, blockId).orElse(rowCount);
+    return findOriginalRowCount(table, writes).orElse(rowCount);
   }
 
-  private Optional<Long> findOriginalRowCount(Relation.Table table, @Nullable WriteId blockId) {
+  /** Returns the rows that the block's original had affected after the statement being added. */
+  private Optional<Long> findOriginalRowCount(Relation.Table table, PendingWrites writes) {
+    WriteId blockId = writes.getWriteId();
     if (blockId != null) {
       for (ProducerPosition position :
           execution.cluster.getPositions(List.of(table), execution.cancellation).producers()) {
         if (position.producer().equals(blockId.producer())
             && position.sequence() == blockId.sequence()) {
-          return Optional.of(position.rowCount());
+          return Optional.of(
+              writes.getRowCount() + position.getStepRowCount(writes.getLastStepIndex()));
         }
       }
     }

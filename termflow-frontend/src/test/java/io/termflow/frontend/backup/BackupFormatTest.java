@@ -69,7 +69,8 @@ final class BackupFormatTest {
                         List.of(Value.of("a"), Value.of(300)), List.of(Value.NULL, Value.of(-1))))),
             new BackupRecord.SavedKafkaErrors(
                 1, Batch.fromRows(List.of(DataType.TEXT), List.of(List.of(Value.of("GAP"))))),
-            new BackupRecord.SavedProducers(List.of(new ProducerPosition(1, "loader", 7, 2))),
+            new BackupRecord.SavedProducers(
+                List.of(new ProducerPosition(1, "loader", 7, 2, List.of(2L, 0L)))),
             new BackupRecord.SavedView(
                 "notes", columns, "TABLE events", "Z", true, 0, List.of(), List.of(), false, 0),
             new BackupRecord.SavedRole(

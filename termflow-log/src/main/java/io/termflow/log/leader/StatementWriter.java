@@ -229,7 +229,11 @@ final class StatementWriter {
         .submitCommand(
             new LogCommand.RefuseWrite(
                 new ProducerTable.LastWrite(
-                    statement.getProducer(), request.writeId().sequence(), null, refusal)))
+                    statement.getProducer(),
+                    request.writeId().sequence(),
+                    null,
+                    refusal,
+                    List.of())))
         .thenCompose(_ -> CompletableFuture.failedFuture(failure));
   }
 
@@ -329,6 +333,7 @@ final class StatementWriter {
                 outcome.tagRowCount(),
                 outcome.baseRowCount(),
                 payload,
-                blocks)));
+                blocks,
+                request.isGeneratedId() ? List.of() : request.mutation().listStepRowCounts())));
   }
 }

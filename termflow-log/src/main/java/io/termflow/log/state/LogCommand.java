@@ -33,6 +33,7 @@ public sealed interface LogCommand {
    * pieces and {@code lastPiece}.
    *
    * @param tagRowCount the number for the command tag
+   * @param stepRowCounts what each statement of a named producer's transaction block reported
    * @param baseRowCount how many of the last rows are a {@link PartitionBounds.Base}; -1 without
    *     one
    */
@@ -45,7 +46,8 @@ public sealed interface LogCommand {
       long tagRowCount,
       long baseRowCount,
       byte[] lastPiece,
-      @Added List<BlockAddress> blocks)
+      @Added List<BlockAddress> blocks,
+      @Added List<Long> stepRowCounts)
       implements LogCommand {
     public long countBlockRows() {
       return blocks.stream().mapToLong(BlockAddress::rowCount).sum();

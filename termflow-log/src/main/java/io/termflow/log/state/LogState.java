@@ -247,7 +247,8 @@ public final class LogState {
               commit.producer(),
               commit.sequence(),
               new WriteResult(commit.partition().partition(), endOffset, commit.tagRowCount()),
-              null));
+              null,
+              commit.stepRowCounts()));
     }
   }
 

@@ -1,6 +1,7 @@
 package io.termflow.log.state;
 
 import io.termflow.core.SqlState;
+import io.termflow.core.codec.Added;
 import io.termflow.log.state.LogCommand.ProducerKey;
 import io.termflow.protocol.message.LogMessage.ProducerPosition;
 import io.termflow.protocol.message.LogMessage.WriteResult;
@@ -22,7 +23,8 @@ public final class ProducerTable {
       ProducerKey producer,
       long sequence,
       @Nullable WriteResult result,
-      @Nullable Refusal refusal) {}
+      @Nullable Refusal refusal,
+      @Added List<Long> stepRowCounts) {}
 
   public record Refusal(SqlState sqlState, String message) {}
 
@@ -52,7 +54,8 @@ public final class ProducerTable {
                     write.producer().tableId(),
                     write.producer().name(),
                     write.sequence(),
-                    Objects.requireNonNull(write.result()).rowCount()))
+                    Objects.requireNonNull(write.result()).rowCount(),
+                    write.stepRowCounts()))
         .toList();
   }
 

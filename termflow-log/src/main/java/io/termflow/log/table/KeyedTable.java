@@ -167,7 +167,9 @@ public final class KeyedTable {
     boolean isCompacting = isCompactionDue && tryAppendBase(batches, memory);
     return new Outcome(
         EncodedBatches.encodeRows(batches),
-        mutation instanceof RecordWriteId(long rowCount) ? rowCount : changes.getAffectedRowCount(),
+        mutation instanceof RecordWriteId(long rowCount, _)
+            ? rowCount
+            : changes.getAffectedRowCount(),
         isCompacting ? rows.getRowCount() : -1);
   }
 

@@ -1,6 +1,7 @@
 package io.termflow.protocol.message;
 
 import io.termflow.core.batch.Batch;
+import io.termflow.core.codec.Added;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.protocol.message.Message.Done;
@@ -37,11 +38,40 @@ public sealed interface LogMessage extends Message {
   record LogPositions(List<PartitionRange> ranges, List<ProducerPosition> producers)
       implements LogMessage {}
 
-  /** The latest write of a named producer; {@code rowCount} is the number for its command tag. */
-  record ProducerPosition(long tableId, String producer, long sequence, long rowCount) {}
+  /**
+   * The latest write of a named producer.
+   *
+   * @param rowCount the number for its command tag
+   * @param stepRowCounts see {@link Mutation#listStepRowCounts}
+   */
+  record ProducerPosition(
+      long tableId,
+      String producer,
+      long sequence,
+      long rowCount,
+      @Added List<Long> stepRowCounts) {
+    /** Returns the row count of one statement. A write without steps is a single statement. */
+    public long getStepRowCount(int stepIndex) {
+      List<Long> counts = stepRowCounts.isEmpty() ? List.of(rowCount) : stepRowCounts;
+      return stepIndex < counts.size() ? counts.get(stepIndex) : 0;
+    }
+  }
 
   /** One atomic statement. Rows have all of the table's columns, and satisfy NOT NULL. */
-  sealed interface Mutation {}
+  sealed interface Mutation {
+    /** Returns the row count of each step of a transaction block; empty for one statement. */
+    default List<Long> listStepRowCounts() {
+      return switch (this) {
+        case MutationSequence sequence ->
+            sequence.steps().stream()
+                .map(MutationStep::expectedRowCount)
+                .filter(rowCount -> rowCount >= 0)
+                .toList();
+        case RecordWriteId recorded -> recorded.stepRowCounts();
+        default -> List.of();
+      };
+    }
+  }
 
   /** Without {@code onConflict}, a duplicate primary key is an error. */
   record InsertRows(List<Batch> rows, @Nullable ConflictAction onConflict, String timeZone)
@@ -92,7 +122,7 @@ public sealed interface LogMessage extends Message {
    * Changes no row, and records the statement's write id as that of a write of {@code rowCount}
    * rows.
    */
-  record RecordWriteId(long rowCount) implements Mutation {}
+  record RecordWriteId(long rowCount, List<Long> stepRowCounts) implements Mutation {}
 
   /** {@code rowCount} is the number for the command tag. */
   record WriteResult(int partition, long endOffset, long rowCount) implements LogMessage {}
