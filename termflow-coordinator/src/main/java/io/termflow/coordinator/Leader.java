@@ -209,8 +209,7 @@ final class Leader {
                   new CatalogSnapshot(
                       catalog.getVersion(), catalog.listRelations(), catalog.listRoles()));
       case AdmitLogServer admission -> storageCheck.admitLogServer(admission);
-      case GetViewPlan(long viewId) ->
-          readState(() -> new ViewPlan(catalog.getView(viewId).plan()));
+      case GetViewPlan(long viewId) -> readState(() -> new ViewPlan(catalog.getPlan(viewId)));
       case GetLogServers _ -> readState(() -> state.getNodes().describeLog(state.getCatalog()));
       case CatalogMessage.GetMoveProgress(String target) ->
           readState(() -> drains.getProgress(target));

@@ -10,6 +10,7 @@ import io.termflow.cli.backup.RestoreCommand;
 import io.termflow.cli.cluster.ClusterLayout;
 import io.termflow.cli.cluster.ClusterSize;
 import io.termflow.cli.cluster.LocalCluster;
+import io.termflow.cli.cluster.NodeProcess.Signal;
 import io.termflow.cli.cluster.Ports;
 import io.termflow.cli.cluster.Waiting;
 import io.termflow.cli.command.Commands;
@@ -214,15 +215,49 @@ final class SchemaChangeTest {
     assertRows(
         "SELECT indexdef FROM pg_indexes",
         "CREATE INDEX by_revision ON public.totals USING hash (revision)");
+  }
+
+  @Test
+  void pinnedEpochStaysReadableAfterReplacement() throws Exception {
+    execute(
+        """
+        CREATE TABLE events (id int, amount int) WITH (partitions = 1);
+        INSERT INTO events SELECT i, 2 * i FROM generate_series(1, 100000) i;
+        CREATE MATERIALIZED VIEW totals AS SELECT id, sum(amount) AS total FROM events GROUP BY id;
+        CREATE VIEW plain AS TABLE totals;
+        CREATE MATERIALIZED VIEW dependent AS SELECT max(total) FROM plain""");
     try (Connection connection = openConnection();
         Statement statement = connection.createStatement()) {
-      statement.execute("BEGIN; TABLE dependent");
-      execute(replace + "SELECT 6 AS revision, count(*) AS row_count FROM events; TABLE totals");
+      statement.execute("BEGIN; SELECT * FROM termflow.get_epoch('totals')");
+      String epochQuery =
+          "SELECT epoch || input_name || end_offset FROM termflow.get_epoch('dependent')";
+      String epoch = queryValue(statement, epochQuery);
+      execute(
+          "CREATE OR REPLACE MATERIALIZED VIEW totals AS SELECT 'new' AS total, id FROM events; TABLE dependent");
+      assertEquals("200000", queryValue(statement, "TABLE dependent"));
+      assertEquals("14", queryValue(statement, "SELECT total FROM totals WHERE id = 7"));
+      for (String worker : List.of("worker-0", "worker-1")) {
+        cluster.signalNode(worker, Signal.KILL);
+        assertTrue(
+            Waiting.waitUntil(
+                Duration.ofMinutes(1),
+                Duration.ofMillis(10),
+                () -> cluster.findProcess(worker).isEmpty()));
+        cluster.startNode(worker);
+      }
       assertEquals(
-          "40001",
-          assertThrows(SQLException.class, () -> statement.execute("TABLE dependent"))
-              .getSQLState());
+          "16",
+          queryValue(statement, "SELECT total FROM plain JOIN events USING (id) WHERE id = 8"));
+      assertEquals(epoch, queryValue(statement, epochQuery));
+      statement.execute("COMMIT");
+      assertEquals("new", queryValue(statement, "SELECT total FROM totals WHERE id = 7"));
     }
+  }
+
+  private static String queryValue(Statement statement, String sql) throws SQLException {
+    ResultSet row = statement.executeQuery(sql);
+    assertTrue(row.next(), sql);
+    return row.getString(1);
   }
 
   @Test

@@ -376,7 +376,7 @@ public final class ClusterState {
         removeViews(droppedIds, wallMicros);
       }
       case CatalogMessage.ReplaceViews(Map<Long, Long> replacementIds) -> {
-        catalog.replaceViews(replacementIds, this::describePredecessor);
+        catalog.replaceViews(replacementIds, this::describePredecessor, wallMicros);
         for (long id : replacementIds.values()) {
           String name = catalog.getRelation(id).name();
           resets.renameView(name, "");

@@ -2,8 +2,10 @@ package io.termflow.coordinator.state;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.core.codec.Added;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.protocol.message.CatalogMessage;
+import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.InputBinding;
 import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.PartitionRange;
@@ -23,9 +25,18 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicated tables, views and roles. A method that throws has changed nothing. */
 public final class RelationCatalog {
-  record Image(long version, long lastRelationId, List<Relation> relations, List<SqlRole> roles) {}
+  record Image(
+      long version,
+      long lastRelationId,
+      List<Relation> relations,
+      List<SqlRole> roles,
+      @Added Map<Long, ReplacedPlan> replacedPlans) {}
+
+  /** Workers need it to load a pinned epoch of a replaced view from its checkpoint. */
+  record ReplacedPlan(DataflowPlan plan, long expiryMicros) {}
 
   private final Map<Long, Relation> relations = new TreeMap<>();
+  private final Map<Long, ReplacedPlan> replacedPlans = new TreeMap<>();
   private final RoleTable roles = new RoleTable();
   private long version = 1;
   private long lastRelationId;
@@ -57,6 +68,12 @@ public final class RelationCatalog {
     throw new TermflowException(
         SqlState.WRONG_OBJECT_TYPE,
         "\"" + getRelation(viewId).name() + "\" is not a materialized view");
+  }
+
+  /** Returns the plan of a view that exists or was recently replaced. */
+  public DataflowPlan getPlan(long viewId) {
+    ReplacedPlan replaced = replacedPlans.get(viewId);
+    return replaced == null ? getView(viewId).plan() : replaced.plan();
   }
 
   /** Returns the tables that the view reads, in the order of their first source. */
@@ -168,7 +185,9 @@ public final class RelationCatalog {
 
   /** Every dependent of a replaced view must be replaced too. */
   void replaceViews(
-      Map<Long, Long> replacementIds, Function<Relation.View, Predecessor> describeView) {
+      Map<Long, Long> replacementIds,
+      Function<Relation.View, Predecessor> describeView,
+      long wallMicros) {
     replacementIds.forEach(
         (replacedId, replacementId) -> {
           if (!relations.containsKey(replacedId) || !relations.containsKey(replacementId)) {
@@ -193,8 +212,14 @@ public final class RelationCatalog {
                   ? view.withSchema(name, view.columns(), view.indexes())
                       .withPredecessor(describeView.apply(getView(replacedId)))
                   : ((Relation.PlainView) replacement).withSchema(name, replacement.columns()));
-          relations.remove(replacedId);
+          if (relations.remove(replacedId) instanceof Relation.View replaced) {
+            replacedPlans.put(
+                replacedId,
+                new ReplacedPlan(
+                    replaced.plan(), wallMicros + 2 * CommittedEpoch.PIN_MILLIS * 1000));
+          }
         });
+    replacedPlans.values().removeIf(replaced -> replaced.expiryMicros() < wallMicros);
   }
 
   private static TermflowException createConflict(Relation relation) {
@@ -292,12 +317,13 @@ public final class RelationCatalog {
   }
 
   Image createImage() {
-    return new Image(version, lastRelationId, listRelations(), listRoles());
+    return new Image(version, lastRelationId, listRelations(), listRoles(), replacedPlans);
   }
 
   void loadImage(Image image) {
     image.relations().forEach(this::putRelation);
     roles.loadRoles(image.roles());
+    replacedPlans.putAll(image.replacedPlans());
     version = image.version();
     lastRelationId = image.lastRelationId();
   }

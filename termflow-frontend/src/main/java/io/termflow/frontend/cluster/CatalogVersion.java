@@ -16,7 +16,10 @@ import org.jspecify.annotations.Nullable;
 /** The tables, views and roles at one version of the catalog. It is immutable. */
 public final class CatalogVersion {
   private final long version;
-  private final boolean isProvisional;
+
+  /** Null unless this is a transaction block's variant of that catalog. */
+  private final @Nullable CatalogVersion committed;
+
   private final List<Relation> relations;
   private final Map<String, Relation> relationsByName = new HashMap<>();
   private final Map<Long, Relation> relationsById = new HashMap<>();
@@ -24,12 +27,15 @@ public final class CatalogVersion {
   private final Map<String, SqlRole> rolesByName = new LinkedHashMap<>();
 
   public CatalogVersion(long version, List<Relation> relations, List<SqlRole> roles) {
-    this(version, relations, roles, false);
+    this(version, relations, roles, null);
   }
 
   private CatalogVersion(
-      long version, List<Relation> relations, List<SqlRole> roles, boolean isProvisional) {
-    this.isProvisional = isProvisional;
+      long version,
+      List<Relation> relations,
+      List<SqlRole> roles,
+      @Nullable CatalogVersion committed) {
+    this.committed = committed;
     roles.forEach(role -> rolesByName.put(role.name(), role));
     this.version = version;
     this.relations = relations;
@@ -57,12 +63,18 @@ public final class CatalogVersion {
 
   /** Returns this version as one transaction block sees it. */
   public CatalogVersion createProvisional(List<Relation> visibleRelations) {
-    return new CatalogVersion(version, visibleRelations, getRoles(), true);
+    return new CatalogVersion(version, visibleRelations, getRoles(), getCommitted());
+  }
+
+  /** Returns this version without the changes of a transaction block. */
+  public CatalogVersion getCommitted() {
+    return committed == null ? this : committed;
   }
 
   /** Returns whether a plan for this catalog is valid for {@code other}. */
   public boolean isEquivalentTo(CatalogVersion other) {
-    return this == other || (version == other.version && !isProvisional && !other.isProvisional);
+    return this == other
+        || (version == other.version && committed == null && other.committed == null);
   }
 
   public long getVersion() {

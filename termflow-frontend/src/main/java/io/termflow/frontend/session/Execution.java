@@ -102,8 +102,7 @@ final class Execution {
         && plan.binding().statement() instanceof BoundStatement.Query
         && !views.viewIds().isEmpty()
         && views.areAllRelations()
-        && views.views().stream()
-            .allMatch(view -> transaction.pinnedViews.containsKey(view.getFirstViewId()));
+        && views.views().stream().allMatch(view -> transaction.pinnedViews.findPin(view) != null);
   }
 
   /** Learns the latest committed epochs, and returns the current catalog version. */
@@ -115,13 +114,9 @@ final class Execution {
   /** Returns the epoch to read, and pins it in a transaction. */
   ViewEpoch getEpoch(Relation.View view) {
     Transaction transaction = session.transaction;
-    Transaction.PinnedView pinned =
-        transaction == null ? null : transaction.pinnedViews.get(view.getFirstViewId());
-    if (pinned != null) {
-      if (pinned.view().viewId() != view.id()) {
-        throw createReplacedError(view);
-      }
-      return pinned.view();
+    PinnedViews.Pin pin = findPin(view);
+    if (pin != null) {
+      return pin.epoch();
     }
     ViewEpoch epoch = EpochClient.findView(requireNonNull(epochs), view.id());
     if (epoch == null) {
@@ -129,18 +124,15 @@ final class Execution {
           SqlState.UNDEFINED_TABLE, "materialized view \"" + view.name() + "\" was dropped");
     }
     if (transaction != null) {
-      transaction.pinnedViews.put(
-          view.getFirstViewId(), new Transaction.PinnedView(epoch, cluster.getMonotonicMillis()));
+      transaction.pinnedViews.addPin(
+          new PinnedViews.Pin(
+              view, plan.catalog().getCommitted(), epoch, cluster.getMonotonicMillis()));
     }
     return epoch;
   }
 
-  private static TermflowException createReplacedError(Relation.View view) {
-    return new TermflowException(
-        SqlState.SERIALIZATION_FAILURE,
-        "materialized view \""
-            + view.name()
-            + "\" was replaced after this transaction pinned its epoch");
+  PinnedViews.@Nullable Pin findPin(Relation.View view) {
+    return session.transaction == null ? null : session.transaction.pinnedViews.findPin(view);
   }
 
   /** Waits until no view that the statement reads is behind the view that it has replaced. */

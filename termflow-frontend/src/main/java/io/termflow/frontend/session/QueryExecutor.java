@@ -7,6 +7,7 @@ import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.plan.ScanSpec;
+import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.cluster.ClusterGateway;
 import io.termflow.frontend.copy.CopyEncoder;
 import io.termflow.frontend.query.BatchSource;
@@ -110,7 +111,9 @@ final class QueryExecutor {
       try {
         return findOrComputeResult();
       } catch (TermflowException failure) {
-        if (failure.getSqlState() != SqlState.SERIALIZATION_FAILURE
+        if (failure.getSqlState() == SqlState.UNDEFINED_TABLE && session.isInTransaction()) {
+          checkReplacedViewIsPinned(failure);
+        } else if (failure.getSqlState() != SqlState.SERIALIZATION_FAILURE
             || session.isInTransaction()
             || cluster.getMonotonicMillis() > deadlineMillis) {
           throw failure;
@@ -119,6 +122,44 @@ final class QueryExecutor {
         execution.loadEpochs();
       }
     }
+  }
+
+  /**
+   * A read that finds no worker for a replaced view reports it as dropped. This returns if the read
+   * can be repeated, because the view's pin has not expired.
+   */
+  private void checkReplacedViewIsPinned(TermflowException failure) {
+    CatalogVersion catalog = session.services.catalogCache().getCurrent(execution.cancellation);
+    List<Long> replacementIds = new ArrayList<>();
+    for (Relation.View view : execution.views.views()) {
+      if (!(catalog.findRelation(view.name()) instanceof Relation.View current)
+          || current.getFirstViewId() != view.getFirstViewId()) {
+        throw failure;
+      }
+      if (current.id() != view.id()) {
+        if (cluster.getMonotonicMillis()
+            > requireNonNull(execution.findPin(view)).getExpiryMillis()) {
+          throw new TermflowException(
+              SqlState.SERIALIZATION_FAILURE,
+              "the pinned epoch of materialized view \""
+                  + view.name()
+                  + "\" has expired, and the view was replaced");
+        }
+        replacementIds.add(current.id());
+      }
+    }
+    if (replacementIds.isEmpty()) {
+      throw failure;
+    }
+    execution.getRelations().stream()
+        .filter(
+            relation ->
+                relation instanceof Relation.Table
+                    && relation.id() > 0
+                    && !PendingTables.isProvisional(relation))
+        .forEach(table -> catalog.getRelation(table.id()));
+    // The response updates the list of live workers.
+    cluster.getEpochs(replacementIds, execution.cancellation);
   }
 
   private ResultRows findOrComputeResult() {
@@ -211,15 +252,20 @@ final class QueryExecutor {
         Batch rows =
             view == null
                 ? SystemTables.computeRows(id, getSystemSnapshot())
-                : EpochTable.computeRows(
-                    id,
-                    view,
-                    requireNonNull(execution.getEpoch(view).committed()),
-                    execution.plan.catalog());
+                : computeEpochRows(id, view);
         opened.add(BatchSource.fromBatches(List.of(rows)).applyScan(source.scan()));
       }
     }
     return opened;
+  }
+
+  private Batch computeEpochRows(long relationId, Relation.View view) {
+    PinnedViews.Pin pin = execution.findPin(view);
+    return EpochTable.computeRows(
+        relationId,
+        view,
+        requireNonNull(execution.getEpoch(view).committed()),
+        pin == null ? execution.plan.catalog() : pin.catalog());
   }
 
   private BatchSource openTable(
@@ -263,14 +309,11 @@ final class QueryExecutor {
   }
 
   private long getRetryMillis(Relation.View view) {
-    if (session.transaction == null) {
+    PinnedViews.Pin pin = execution.findPin(view);
+    if (pin == null) {
       return UNPINNED_RETRY_MILLIS;
     }
-    long pinnedMillis =
-        requireNonNull(session.transaction.pinnedViews.get(view.getFirstViewId())).pinnedMillis();
-    return Math.max(
-        MIN_PINNED_RETRY_MILLIS,
-        pinnedMillis + CommittedEpoch.PIN_MILLIS - cluster.getMonotonicMillis());
+    return Math.max(MIN_PINNED_RETRY_MILLIS, pin.getExpiryMillis() - cluster.getMonotonicMillis());
   }
 
   private SystemSnapshot getSystemSnapshot() {

@@ -8,7 +8,9 @@ import io.termflow.frontend.cluster.CatalogCache;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.memory.MemoryPool;
 import io.termflow.frontend.security.Privileges;
+import io.termflow.sql.ast.StatementNode;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Binds a session's statements against the cached catalog. The request that learns the epochs of a
@@ -71,9 +73,23 @@ final class StatementBinder {
     }
   }
 
-  private StatementPlan bindWithCatalog(PreparedStatement statement, CatalogVersion committed) {
+  private CatalogVersion getVisibleCatalog(PreparedStatement statement, CatalogVersion committed) {
     CatalogVersion catalog =
         session.transaction == null ? committed : session.transaction.getCatalog(committed);
+    if (session.transaction != null && readsRows(statement.parsed.node)) {
+      catalog = session.transaction.pinnedViews.applyTo(catalog);
+    }
+    return catalog;
+  }
+
+  private static boolean readsRows(@Nullable StatementNode node) {
+    return node instanceof StatementNode.Query
+        || node instanceof StatementNode.CopyTo
+        || node instanceof StatementNode.Insert;
+  }
+
+  private StatementPlan bindWithCatalog(PreparedStatement statement, CatalogVersion committed) {
+    CatalogVersion catalog = getVisibleCatalog(statement, committed);
     Privileges.getCurrentRole(session.getSettings().getLoginRole(), catalog);
     StatementPlan plan = statement.plan;
     if (plan == null || !plan.isValidFor(statement.declaredTypes, catalog, session.getZone())) {

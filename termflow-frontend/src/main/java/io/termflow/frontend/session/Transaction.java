@@ -4,7 +4,6 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.memory.MemoryPool;
-import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
@@ -23,8 +22,6 @@ import org.jspecify.annotations.Nullable;
  * tables, with writes to one of those; or one other definition.
  */
 final class Transaction implements AutoCloseable {
-  /** {@code pinnedMillis} is monotonic time. */
-  record PinnedView(ViewEpoch view, long pinnedMillis) {}
 
   private record Savepoint(
       String name,
@@ -37,7 +34,7 @@ final class Transaction implements AutoCloseable {
 
   final PendingWrites writes;
   final long startMicros;
-  final Map<Long, PinnedView> pinnedViews = new HashMap<>();
+  final PinnedViews pinnedViews = new PinnedViews();
   final Map<Long, List<PartitionRange>> pinnedTables = new HashMap<>();
   boolean isFailed;
 

@@ -1,0 +1,96 @@
+package io.termflow.frontend.session;
+
+import io.termflow.frontend.cluster.CatalogVersion;
+import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
+import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.model.InputBinding;
+import io.termflow.protocol.model.Relation;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The epochs that a transaction block has pinned, with the definitions that produced them. */
+final class PinnedViews {
+  /**
+   * A pinned epoch.
+   *
+   * @param catalog has the inputs of {@code definition}
+   * @param pinnedMillis monotonic time
+   */
+  record Pin(Relation.View definition, CatalogVersion catalog, ViewEpoch epoch, long pinnedMillis) {
+    long getExpiryMillis() {
+      return pinnedMillis + CommittedEpoch.PIN_MILLIS;
+    }
+  }
+
+  /** By {@link Relation.View#getFirstViewId}. */
+  private final Map<Long, Pin> pins = new HashMap<>();
+
+  boolean isEmpty() {
+    return pins.isEmpty();
+  }
+
+  @Nullable Pin findPin(Relation.View view) {
+    return pins.get(view.getFirstViewId());
+  }
+
+  void addPin(Pin pin) {
+    pins.put(pin.definition().getFirstViewId(), pin);
+  }
+
+  /** Returns {@code catalog} with the pinned definition of each view that was replaced since. */
+  CatalogVersion applyTo(CatalogVersion catalog) {
+    if (pins.values().stream()
+        .allMatch(pin -> pin.catalog().getVersion() == catalog.getVersion())) {
+      return catalog;
+    }
+    Map<Long, Relation.View> pinnedByCurrentId = new HashMap<>();
+    // For each replaced view and each plain view on it, the catalog at the time of the pin.
+    Map<Long, CatalogVersion> pinnedCatalogs = new HashMap<>();
+    List<Relation> relations = new ArrayList<>();
+    for (Relation relation : catalog.getRelations()) {
+      Pin pin = relation instanceof Relation.View view ? findPin(view) : null;
+      if (pin != null && pin.definition().id() != relation.id()) {
+        Relation.View pinned = pin.definition();
+        pinnedByCurrentId.put(relation.id(), pinned);
+        pinnedCatalogs.put(relation.id(), pin.catalog());
+        relations.add(pinned.withSchema(relation.name(), pinned.columns(), pinned.indexes()));
+      } else if (relation instanceof Relation.PlainView view) {
+        List<Relation.ColumnDefinition> columns = view.columns();
+        for (long inputId : view.inputIds()) {
+          CatalogVersion earlier = pinnedCatalogs.get(inputId);
+          if (earlier != null
+              && earlier.findRelation(view.name()) instanceof Relation.PlainView original
+              && original.query().equals(view.query())) {
+            pinnedCatalogs.put(view.id(), earlier);
+            columns = original.columns();
+          }
+        }
+        relations.add(
+            view.withSchema(view.name(), columns)
+                .withInputBindings(
+                    view.inputBindings().stream()
+                        .map(
+                            binding ->
+                                bindToPinned(
+                                    binding, pinnedByCurrentId.get(binding.relationId()), catalog))
+                        .toList()));
+      } else {
+        relations.add(relation);
+      }
+    }
+    return pinnedByCurrentId.isEmpty() ? catalog : catalog.createProvisional(relations);
+  }
+
+  private static InputBinding bindToPinned(
+      InputBinding binding, Relation.@Nullable View pinned, CatalogVersion catalog) {
+    if (pinned == null) {
+      return binding;
+    }
+    Relation current = catalog.getRelation(binding.relationId());
+    return binding.mapColumns(
+        pinned.id(), position -> pinned.findPosition(current.columns().get(position).name()));
+  }
+}
