@@ -39,6 +39,25 @@ Four cases needed more:
 A wrong guess: filters on the log server needed no change. Those that can fail are already only
 prefilters, which pass the batch.
 
+## Multiplicities and sums before a join
+
+A join multiplies weights. The product was checked, which ended the task, and later sums of weights
+were not, so `count(*)` could wrap.
+
+| Option | Why not |
+|---|---|
+| Omit a pair whose product exceeds 64 bits | Sums of pairs overflow first, and the omission would be a retraction in an append-only stream |
+| Wrap, and record each carry as a failing row | Every operator that adds weights needs it, and expiry drops a row without its carries |
+| Limit the sum of a join's output weights per task (`MultiplicityLimiter`) | Chosen |
+
+Only pairs of more than 2^32 copies are stored and counted, so ordinary joins pay one comparison per
+pair. Not covered: `generate_series` over such pairs multiplies the sum again, and an increase of
+parallelism does not withdraw copies that exceed the new share.
+
+`AdditiveJoin` treats a group whose sum overflows as the aggregate does: it retracts the group and
+records it. The difference of two valid sums could also wrap; such groups are now replaced whole.
+`JoinOverflowTest` covers both.
+
 ## Checks
 
 `FailingRowsTest` compares 26 views with independent queries over 150 epochs, with rollbacks, standbys

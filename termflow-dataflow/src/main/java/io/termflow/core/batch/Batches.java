@@ -1,7 +1,9 @@
 package io.termflow.core.batch;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Operations on batches that several operators share. */
 public final class Batches {
@@ -13,6 +15,26 @@ public final class Batches {
       weights[row] = -batch.getWeight(row);
     }
     return new Batch(weights.length, batch.columns(), weights);
+  }
+
+  /** Returns batches that add up to {@code batch}, without a weight above {@code maxWeight}. */
+  public static List<Batch> splitWeights(Batch batch, long maxWeight) {
+    long[] weights = batch.weights();
+    int rowCount = batch.rowCount();
+    if (weights == null
+        || Arrays.stream(weights, 0, rowCount).allMatch(weight -> weight <= maxWeight)) {
+      return List.of(batch);
+    }
+    int[] positions =
+        IntStream.range(0, rowCount).filter(row -> weights[row] > maxWeight).toArray();
+    long[] firstWeights =
+        Arrays.stream(weights).map(weight -> Math.min(weight, maxWeight)).toArray();
+    long[] excessWeights = Arrays.stream(weights).map(weight -> weight - maxWeight).toArray();
+    Batch excess =
+        new Batch(rowCount, batch.columns(), excessWeights).gather(positions, positions.length);
+    List<Batch> parts = new ArrayList<>(splitWeights(excess, maxWeight));
+    parts.add(new Batch(rowCount, batch.columns(), firstWeights));
+    return parts;
   }
 
   public static Batch selectFirstColumns(Batch batch, int columnCount) {

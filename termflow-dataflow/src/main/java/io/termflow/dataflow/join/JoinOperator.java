@@ -37,6 +37,7 @@ public final class JoinOperator implements Operator {
   private final KeyedRows left;
   private final KeyedRows right;
   private final JoinProbe probe;
+  private final MultiplicityLimiter limiter;
   private final int[] rows = new int[Batch.TARGET_ROW_COUNT];
   private final int[] changedRows = new int[Batch.TARGET_ROW_COUNT];
   private Phase phase = Phase.COLLECT;
@@ -46,7 +47,8 @@ public final class JoinOperator implements Operator {
     this.join = join;
     left = new KeyedRows(context, join.left(), JoinProbe.countsMatches(join.kind(), true));
     right = new KeyedRows(context, join.right(), JoinProbe.countsMatches(join.kind(), false));
-    probe = new JoinProbe(context, join, left, right);
+    limiter = new MultiplicityLimiter(context, join, join.left().partitionKeys());
+    probe = new JoinProbe(context, join, left, right, limiter);
   }
 
   @Override
@@ -105,7 +107,10 @@ public final class JoinOperator implements Operator {
             case RETRACT_LEFT -> startPass(Phase.RETRACT_RIGHT);
             case RETRACT_RIGHT -> startPass(Phase.INSERT_LEFT);
             case INSERT_LEFT -> startPass(Phase.INSERT_RIGHT);
-            case INSERT_RIGHT -> Phase.FINISH_LEFT;
+            case INSERT_RIGHT -> {
+              limiter.emitWithheldPairs();
+              yield Phase.FINISH_LEFT;
+            }
             case FINISH_LEFT -> Phase.FINISH_RIGHT;
             case FINISH_RIGHT -> Phase.COLLECT;
           };

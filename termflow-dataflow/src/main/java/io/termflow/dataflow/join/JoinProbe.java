@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class JoinProbe {
   private static final int BATCH_SIZE = Batch.TARGET_ROW_COUNT;
 
-  private final OperatorContext context;
+  private final MultiplicityLimiter limiter;
   private final PlanNode.Join join;
   private final KeyedRows left;
   private final KeyedRows right;
@@ -34,6 +34,7 @@ final class JoinProbe {
   // Indexed by the position of a changed row in the current probe batch.
   private final int[] probeRows = new int[BATCH_SIZE];
   private final long[] probeDeltas = new long[BATCH_SIZE];
+  private final long[] probeWeights = new long[BATCH_SIZE];
 
   /** 1 if the row has become present, -1 if it has become absent, and otherwise 0. */
   private final byte[] presenceChanges = new byte[BATCH_SIZE];
@@ -51,8 +52,13 @@ final class JoinProbe {
   private int touchedIndex;
   private int touchedLimit;
 
-  JoinProbe(OperatorContext context, PlanNode.Join join, KeyedRows left, KeyedRows right) {
-    this.context = context;
+  JoinProbe(
+      OperatorContext context,
+      PlanNode.Join join,
+      KeyedRows left,
+      KeyedRows right,
+      MultiplicityLimiter limiter) {
+    this.limiter = limiter;
     this.join = join;
     failures = context.failures().createPairSite(join);
     this.left = left;
@@ -118,6 +124,7 @@ final class JoinProbe {
           || (presenceChange < 0 && (!isLeft || own.hasFailedMatch(row)))) {
         probeRows[count] = row;
         probeDeltas[count] = delta;
+        probeWeights[count] = weight;
         presenceChanges[count++] = (byte) presenceChange;
       }
     }
@@ -153,12 +160,15 @@ final class JoinProbe {
     if (join.kind().hasRightColumns() && matchCount > 0) {
       long[] weights = new long[matchCount];
       for (int index = 0; index < matchCount; index++) {
+        int probe = pairProbes[index];
+        long weight = probeWeights[probe];
         weights[index] =
-            Math.multiplyExact(probeDeltas[pairProbes[index]], other.getWeight(otherRows[index]));
+            limiter.computeWeight(
+                index, weight - probeDeltas[probe], weight, other.getWeight(otherRows[index]));
       }
       Batch matches =
           pairs == null ? gatherPairs(matchCount) : pairs.gather(selectedPairs, matchCount);
-      context.emitBatch(new Batch(matchCount, matches.columns(), weights));
+      limiter.emitPairs(new Batch(matchCount, matches.columns(), weights));
     }
   }
 
@@ -202,7 +212,7 @@ final class JoinProbe {
                     pairs,
                     pair,
                     join.kind().hasRightColumns()
-                        ? Math.multiplyExact(probeDeltas[probe], other.getWeight(otherRows[pair]))
+                        ? countFailingPairs(probe, other.getWeight(otherRows[pair]))
                         : presenceChanges[probe],
                     error);
                 countMatches(own, other, pair, pair + 1, KeyedRows.FAILED_MATCH);
@@ -210,6 +220,13 @@ final class JoinProbe {
       System.arraycopy(matches.getArray(), 0, selectedPairs, 0, matches.size());
       return matches.size();
     }
+  }
+
+  /** Returns the change in the copies of a failing pair, whose count saturates. */
+  private int countFailingPairs(int probe, long otherWeight) {
+    double factor = (double) otherWeight;
+    long weight = probeWeights[probe];
+    return (int) (factor * weight) - (int) (factor * (weight - probeDeltas[probe]));
   }
 
   private Batch gatherPairs(int count) {

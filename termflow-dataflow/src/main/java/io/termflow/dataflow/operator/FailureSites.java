@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class FailureSites {
   private final FailureTable table;
   private final ZoneId zone;
+  private final long maxJoinRowCount;
   private final IdentityHashMap<PlanNode, Integer> nodeIndexes = new IdentityHashMap<>();
 
   /**
@@ -23,7 +24,7 @@ public final class FailureSites {
    */
   private final IdentityHashMap<PlanNode, Expression> expiries = new IdentityHashMap<>();
 
-  public FailureSites(PlanNode root, String timeZone, FailureTable table) {
+  public FailureSites(PlanNode root, String timeZone, int taskCount, FailureTable table) {
     this.table = table;
     zone = ZoneId.of(timeZone);
     List<PlanNode> nodes = listNodes(root);
@@ -31,6 +32,26 @@ public final class FailureSites {
       nodeIndexes.put(nodes.get(index), index);
       deriveInputExpiries(nodes.get(index));
     }
+    // A sixteenth of the range is reserved for the rows with small weights, which are not counted.
+    maxJoinRowCount =
+        Long.MAX_VALUE
+            / 16
+            * 15
+            / taskCount
+            / (1 + nodes.stream().mapToInt(FailureSites::countExtraBranches).sum());
+  }
+
+  /** Returns the most rows that one join may output on one task, so that their sum fits a long. */
+  public long getMaxJoinRowCount() {
+    return maxJoinRowCount;
+  }
+
+  /** Returns the number of row sets that {@code node} concatenates, minus 1. */
+  private static int countExtraBranches(PlanNode node) {
+    if (node instanceof PlanNode.Join join && join.kind().hasRightColumns()) {
+      return (join.kind().isLeftPreserved() ? 1 : 0) + (join.kind().isRightPreserved() ? 1 : 0);
+    }
+    return node instanceof PlanNode.Union ? Math.max(0, node.getInputs().size() - 1) : 0;
   }
 
   /** Returns the nodes in pre-order. Checkpoints contain indexes into this list. */

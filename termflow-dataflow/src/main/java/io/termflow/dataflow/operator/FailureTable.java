@@ -15,6 +15,7 @@ import io.termflow.dataflow.state.TableSpec;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,7 @@ public final class FailureTable implements Operator {
 
   private final StateStore state;
   private final int[] addedRow = new int[1];
+  private final List<Runnable> deferredCreations = new ArrayList<>();
   private @Nullable StateTable table;
 
   /** Has a row once a row of the result table has failed; it is part of the result's chunks. */
@@ -78,6 +80,12 @@ public final class FailureTable implements Operator {
                 .setExpiryColumn(EXPIRY_COLUMN)
                 .setWeightColumn(WEIGHT_COLUMN)
                 .setPartitionColumns(List.of()));
+    deferredCreations.forEach(Runnable::run);
+  }
+
+  /** Passes a new table to {@code consumer} at the end of {@link #createTables}. */
+  public void deferTableCreation(TableSpec spec, Consumer<StateTable> consumer) {
+    deferredCreations.add(() -> consumer.accept(state.createTable(spec)));
   }
 
   /** Until this call, the error of a failing row is thrown. */

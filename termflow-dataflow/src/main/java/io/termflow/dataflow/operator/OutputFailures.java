@@ -55,6 +55,11 @@ public final class OutputFailures {
     insertRows(store, inserted.getArray(), inserted.size());
   }
 
+  /** Records the failing ones of {@code rows[0..count)} with {@code sign}; returns their number. */
+  public int recordFailingRows(RowStore store, int[] rows, int count, int sign) {
+    return count - readValidRows(store, rows, count, sign).rowCount();
+  }
+
   /** Records a row by its output columns before the first one that fails. */
   void addRow(RowStore store, int row, int sign, TermflowException error) {
     int[] rows = {row};

@@ -73,7 +73,7 @@ final class ProgramBuilder {
     this.exchangeOutput = exchangeOutput;
     this.state = state;
     profile = new PlanProfile(plan.root(), state);
-    failures = new FailureSites(plan.root(), plan.timeZone(), new FailureTable(state));
+    failures = new FailureSites(plan.root(), plan.timeZone(), taskCount, new FailureTable(state));
     plan.sources().forEach(_ -> inputs.add(new BatchQueue()));
   }
 

@@ -7,6 +7,8 @@ import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Batches;
 import io.termflow.core.batch.Vector;
 import io.termflow.dataflow.join.JoinOperator;
+import io.termflow.dataflow.join.MultiplicityLimiter;
+import io.termflow.dataflow.operator.Batches;
 import io.termflow.dataflow.operator.Operator;
 import io.termflow.dataflow.operator.OperatorContext;
 import io.termflow.dataflow.plan.Inequality;
@@ -25,7 +27,7 @@ import java.util.List;
  * candidate affects the probes up to the next candidate that exists in both epochs.
  */
 public final class NearestJoinOperator implements Operator {
-  private final OperatorContext context;
+  private final MultiplicityLimiter limiter;
   private final PlanNode.Join join;
   private final int candidateInputIndex;
   private final OrderedRows candidates;
@@ -72,7 +74,7 @@ public final class NearestJoinOperator implements Operator {
   }
 
   public NearestJoinOperator(OperatorContext context, PlanNode.Join join) {
-    this.context = context;
+    limiter = new MultiplicityLimiter(context, join, join.left().partitionKeys());
     this.join = join;
     Inequality condition = requireNonNull(Inequality.matchJoin(join, join.nearestColumn()));
     int leftWidth = join.left().node().getOutputTypes().size();
@@ -150,6 +152,7 @@ public final class NearestJoinOperator implements Operator {
     } else if (hasProbesToEmit()) {
       emitChanges();
     } else {
+      limiter.emitWithheldPairs();
       (candidates.hasChanges() ? candidates : probes).finishChangedRows();
     }
   }
@@ -229,14 +232,16 @@ public final class NearestJoinOperator implements Operator {
     for (int row = nearest;
         row != NONE && arePeers(row, nearest);
         row = candidates.getPrevious(row)) {
+      long probeWeight = isNew ? probes.rows.getNewWeight(probe) : probes.rows.getWeight(probe);
+      long weight = isNew ? candidates.rows.getNewWeight(row) : candidates.rows.getWeight(row);
+      if (probeWeight == 0 || weight == 0) {
+        continue;
+      }
       probeRows[pairCount] = probe;
       candidateRows[pairCount] = row;
       pairWeights[pairCount] =
-          isNew
-              ? Math.multiplyExact(
-                  probes.rows.getNewWeight(probe), candidates.rows.getNewWeight(row))
-              : Math.multiplyExact(-probes.rows.getWeight(probe), candidates.rows.getWeight(row));
-      if (pairWeights[pairCount] != 0 && ++pairCount == pairWeights.length) {
+          limiter.computeWeight(pairCount, isNew ? 0 : weight, isNew ? weight : 0, probeWeight);
+      if (++pairCount == pairWeights.length) {
         emitPairs();
       }
     }
@@ -247,7 +252,7 @@ public final class NearestJoinOperator implements Operator {
     columns.addAll(
         candidateInputIndex == 0 ? 0 : columns.size(),
         candidates.rows.gatherRows(candidateRows, pairCount).columns());
-    context.emitBatch(new Batch(pairCount, columns, Arrays.copyOf(pairWeights, pairCount)));
+    limiter.emitPairs(new Batch(pairCount, columns, Arrays.copyOf(pairWeights, pairCount)));
     pairCount = 0;
   }
 

@@ -8,6 +8,7 @@ import io.termflow.dataflow.join.KeyedRows;
 import io.termflow.dataflow.operator.Operator;
 import io.termflow.dataflow.operator.OperatorContext;
 import io.termflow.dataflow.plan.ColumnLists;
+import io.termflow.dataflow.operator.OutputFailures;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.state.ChainWalker;
 import io.termflow.dataflow.state.IntList;
@@ -27,7 +28,7 @@ import java.util.List;
  * of a group are either all NULL or none is.
  *
  * <p>The groups' changes are joined with the old right rows, and then the right changes with the
- * new groups.
+ * new groups. A group whose sum overflows is a failing row, and has no emitted rows.
  */
 public final class AdditiveJoinOperator implements Operator {
   private enum Phase {
@@ -36,12 +37,16 @@ public final class AdditiveJoinOperator implements Operator {
     FLUSH_RIGHT
   }
 
+  /** The count of emitted rows of a group that is recorded as a failing row. */
+  private static final long FAILED = -1;
+
   private final OperatorContext context;
   private final PlanNode.Join join;
   private final AggregateLayout layout;
   private final StateTable table;
   private final GroupWriter writer;
   private final KeyedRows right;
+  private final OutputFailures failures;
 
   /** For each left column of the join, the output column of the aggregate. */
   private final List<Integer> leftColumns;
@@ -78,6 +83,7 @@ public final class AdditiveJoinOperator implements Operator {
                     .setChainColumns(ColumnLists.selectItems(leftColumns, join.left().keys()))
                     .setHistory(TableSpec.History.EPOCH));
     writer = new GroupWriter(context, node.getAggregate(), layout, table, isInputReduced);
+    failures = new OutputFailures(context, node.getAggregate(), layout);
     right = new KeyedRows(context, join.right(), false);
   }
 
@@ -117,7 +123,9 @@ public final class AdditiveJoinOperator implements Operator {
   @Override
   public void runStep() {
     if (!leftChanges.isEmpty()) {
-      context.emitBatch(LookupJoins.joinChanges(leftChanges, join.left().keys(), right, walker));
+      context.emitBatch(
+          LookupJoins.joinChanges(
+              leftChanges, join.left().keys(), right, walker, (_, left, right) -> left * right));
     } else if (phase == Phase.FLUSH_LEFT) {
       flushGroups();
     } else if (phase == Phase.FLUSH_RIGHT) {
@@ -126,7 +134,15 @@ public final class AdditiveJoinOperator implements Operator {
       right.expireRows();
     } else {
       int count = table.pollExpiredRows(OperatorContext.getEpochSecond(timeMicros), rows);
-      retractGroups(table, rows, count);
+      int emittedGroupCount = 0;
+      for (int index = 0; index < count; index++) {
+        if (table.getWord(rows[index], emittedCountColumn) == FAILED) {
+          failures.recordFailingRows(table, new int[] {rows[index]}, 1, -1);
+        } else {
+          images[emittedGroupCount++] = rows[index];
+        }
+      }
+      retractGroups(table, images, emittedGroupCount);
       table.deleteRows(rows, count);
     }
   }
@@ -149,7 +165,11 @@ public final class AdditiveJoinOperator implements Operator {
         continue;
       }
       long emittedCount = table.getWord(row, emittedCountColumn);
-      if (emittedCount > 0 && hasSameNulls(imageStore, images[index], row)) {
+      boolean hasSmallSums = hasSmallSums(table, row);
+      if (emittedCount > 0
+          && hasSmallSums
+          && hasSmallSums(imageStore, images[index])
+          && hasSameNulls(imageStore, images[index], row)) {
         table.setWord(row, emittedCountColumn, emittedCount + 1);
         images[count] = images[index];
         rows[count++] = row;
@@ -157,9 +177,15 @@ public final class AdditiveJoinOperator implements Operator {
       }
       if (emittedCount > 0) {
         replacedImages.add(images[index]);
+      } else if (emittedCount == FAILED) {
+        failures.recordFailingRows(imageStore, new int[] {images[index]}, 1, -1);
       }
-      table.setWord(row, emittedCountColumn, 1);
-      newRows.add(row);
+      if (!hasSmallSums && failures.recordFailingRows(table, new int[] {row}, 1, 1) > 0) {
+        table.setWord(row, emittedCountColumn, FAILED);
+      } else {
+        table.setWord(row, emittedCountColumn, 1);
+        newRows.add(row);
+      }
     }
     if (count > 0) {
       leftChanges.add(readDifferences(imageStore, count));
@@ -169,6 +195,16 @@ public final class AdditiveJoinOperator implements Operator {
       leftChanges.add(layout.readRows(leftColumns, table, newRows.getArray(), newRows.size()));
     }
     phase = nextChange < undoLog.getChangeCount() ? phase : Phase.FLUSH_RIGHT;
+  }
+
+  /** Returns whether each sum of a group fits 63 bits, so that a difference of two fits bigint. */
+  private boolean hasSmallSums(RowStore store, int row) {
+    long excessBits = 0;
+    for (int column : layout.sumPresenceColumns) {
+      long lowDigit = store.getWord(row, column + 1);
+      excessBits |= store.getWord(row, column + 2) | ((lowDigit ^ (lowDigit << 1)) >>> 63);
+    }
+    return excessBits == 0;
   }
 
   private boolean hasSameNulls(RowStore imageStore, int image, int row) {
@@ -224,8 +260,8 @@ public final class AdditiveJoinOperator implements Operator {
     int[] positions = new int[count];
     int zeroCount = 0;
     for (int index = 0; index < count; index++) {
-      zeroWeights[index] =
-          Math.multiplyExact(weights[index], store.getWord(groups[index], emittedCountColumn) - 1);
+      // The consumer only adds this weight to counters, where a wrapped product cancels exactly.
+      zeroWeights[index] = weights[index] * (store.getWord(groups[index], emittedCountColumn) - 1);
       positions[zeroCount] = index;
       zeroCount += zeroWeights[index] != 0 ? 1 : 0;
     }

@@ -10,6 +10,11 @@ import java.util.List;
 
 /** Joins rows that are not stored for the join with those that are. */
 final class LookupJoins {
+  /** Computes the weight of the pair at {@code position} of the output. */
+  interface WeightMultiplier {
+    long multiplyWeights(int position, long leftWeight, long rightWeight);
+  }
+
   private LookupJoins() {}
 
   /**
@@ -17,7 +22,11 @@ final class LookupJoins {
    * removes that batch when {@code walker} has visited all of its pairs.
    */
   static Batch joinChanges(
-      ArrayDeque<Batch> leftChanges, List<Integer> keys, KeyedRows right, ChainWalker walker) {
+      ArrayDeque<Batch> leftChanges,
+      List<Integer> keys,
+      KeyedRows right,
+      ChainWalker walker,
+      WeightMultiplier multiplier) {
     Batch changes = leftChanges.getFirst();
     if (!walker.hasRows()) {
       right.findChains(changes.selectColumns(keys), walker.cursors);
@@ -27,8 +36,10 @@ final class LookupJoins {
     long[] weights = new long[count];
     for (int index = 0; index < count; index++) {
       weights[index] =
-          Math.multiplyExact(
-              changes.getWeight(walker.pairProbes[index]), right.getWeight(walker.pairRows[index]));
+          multiplier.multiplyWeights(
+              index,
+              changes.getWeight(walker.pairProbes[index]),
+              right.getWeight(walker.pairRows[index]));
     }
     List<Vector> columns = new ArrayList<>(changes.gather(walker.pairProbes, count).columns());
     columns.addAll(right.gatherRows(walker.pairRows, count).columns());

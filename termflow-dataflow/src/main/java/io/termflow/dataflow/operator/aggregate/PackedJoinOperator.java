@@ -5,6 +5,9 @@ import io.termflow.core.batch.Batches;
 import io.termflow.core.batch.Vector;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.join.KeyedRows;
+import io.termflow.dataflow.join.MultiplicityLimiter;
+import io.termflow.dataflow.operator.Batches;
+import io.termflow.dataflow.operator.ColumnLists;
 import io.termflow.dataflow.operator.ExpiryFilter;
 import io.termflow.dataflow.operator.Operator;
 import io.termflow.dataflow.operator.OperatorContext;
@@ -22,7 +25,7 @@ import java.util.List;
  * when it expires. At the end of the epoch, each changed table row joins the stored stream rows.
  */
 public final class PackedJoinOperator implements Operator {
-  private final OperatorContext context;
+  private final MultiplicityLimiter limiter;
   private final PlanNode.PackedJoin node;
   private final AggregateLayout layout;
   private final ExpiryFilter expiry;
@@ -45,7 +48,7 @@ public final class PackedJoinOperator implements Operator {
   private int joinedChunk = -1;
 
   public PackedJoinOperator(OperatorContext context, PlanNode.PackedJoin node) {
-    this.context = context;
+    limiter = new MultiplicityLimiter(context, node, node.stream().partitionKeys());
     this.node = node;
     PlanNode.JoinInput stream = node.stream();
     List<DataType> types = stream.node().getOutputTypes();
@@ -93,6 +96,12 @@ public final class PackedJoinOperator implements Operator {
     }
     int columnCount = batch.columns().size();
     Batch live = expiry.selectLiveRows(batch, ColumnLists.createRange(columnCount), timeMicros);
+    for (Batch part : Batches.splitWeights(live, RowPanes.MAX_WEIGHT)) {
+      storeStreamRows(part, columnCount);
+    }
+  }
+
+  private void storeStreamRows(Batch live, int columnCount) {
     long[] seconds = Accumulator.getWords(live, columnCount);
     layout.extendGroups(groups, live.selectColumns(layout.inputColumns), seconds, rows);
     panes.prefetchChunks(rows, live.rowCount(), scratchRows);
@@ -118,8 +127,15 @@ public final class PackedJoinOperator implements Operator {
   public void runStep() {
     long second = OperatorContext.getEpochSecond(timeMicros);
     if (!streamChanges.isEmpty()) {
-      context.emitBatch(
-          LookupJoins.joinChanges(streamChanges, node.stream().keys(), table, walker));
+      limiter.emitPairs(
+          LookupJoins.joinChanges(
+              streamChanges,
+              node.stream().keys(),
+              table,
+              walker,
+              (position, change, tableWeight) ->
+                  limiter.computeWeight(
+                      position, Math.max(0, -change), Math.max(0, change), tableWeight)));
     } else if (panes.hasExpiredPanes(second)) {
       panes.expirePanes(second, rows, scratchRows);
       Batch expired = panes.takeRows().negateWeights();
@@ -143,6 +159,9 @@ public final class PackedJoinOperator implements Operator {
     table.finishRows(rows, changedCount);
     changedCount = table.takeTouchedRows(rows);
     isFinishing = changedCount > 0;
+    if (!isFinishing) {
+      limiter.emitWithheldPairs();
+    }
     groups.findChains(table.gatherKeys(rows, changedCount), walker.cursors);
     for (int index = 0; index < changedCount; index++) {
       tableDeltas[index] = table.getDelta(rows[index]);
@@ -172,10 +191,13 @@ public final class PackedJoinOperator implements Operator {
     long[] weights = new long[probes.size()];
     for (int row = 0; row < weights.length; row++) {
       scratchRows[row] = rows[probes.get(row)];
-      weights[row] = Math.multiplyExact(stored.getWeight(row), tableDeltas[probes.get(row)]);
+      long tableWeight = table.getWeight(scratchRows[row]);
+      weights[row] =
+          limiter.computeWeight(
+              row, tableWeight - tableDeltas[probes.get(row)], tableWeight, stored.getWeight(row));
     }
     List<Vector> columns = new ArrayList<>(stored.columns());
     columns.addAll(table.gatherRows(scratchRows, weights.length).columns());
-    context.emitBatch(new Batch(weights.length, columns, weights));
+    limiter.emitPairs(new Batch(weights.length, columns, weights));
   }
 }

@@ -5,6 +5,7 @@ import io.termflow.core.batch.LongVector;
 import io.termflow.core.batch.Vector;
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
+import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.state.IntList;
 import io.termflow.dataflow.state.StateStore;
 import io.termflow.dataflow.state.StateTable;
@@ -16,6 +17,8 @@ import java.util.List;
  * the weight minus 1. A timestamp is stored as its distance from the row's expiry.
  */
 final class RowPanes extends PaneLists {
+  static final long MAX_WEIGHT = Long.MAX_VALUE >> PlanNode.PackedJoin.MAX_PACKED_COLUMN_COUNT;
+
   private static final long MICROS_PER_SECOND = 1_000_000;
 
   private final List<Integer> groupColumns;

@@ -2,7 +2,6 @@ package io.termflow.dataflow.operator.aggregate;
 
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.LongVector;
-import io.termflow.core.type.DataType;
 import io.termflow.dataflow.state.StateStore;
 import io.termflow.dataflow.state.StateTable;
 import java.util.Arrays;
@@ -54,7 +53,7 @@ final class SumPanes extends PaneLists {
       fields[call] =
           isSum[call]
               ? readSums(call, groupRows, seconds, batch, hasStates)
-              : readCounts(inputs.get(call), batch, hasStates);
+              : readCounts(call, groupRows, seconds, batch, hasStates);
     }
     for (int position = 0; position < batch.rowCount(); position++) {
       long bits = 0;
@@ -77,15 +76,17 @@ final class SumPanes extends PaneLists {
     }
   }
 
-  private static long[] readCounts(Accumulator input, Batch batch, boolean hasStates) {
+  private long[] readCounts(
+      int call, int[] groupRows, long[] seconds, Batch batch, boolean hasStates) {
+    Accumulator input = inputs.get(call);
     long[] counts = hasStates ? Accumulator.getWords(batch, input.column) : batch.weights();
     boolean[] nulls =
         hasStates || input.argument < 0 ? null : batch.getColumn(input.argument).nulls();
     long[] fields = new long[batch.rowCount()];
     for (int position = 0; position < fields.length; position++) {
       long count = nulls != null && nulls[position] ? 0 : counts == null ? 1 : counts[position];
-      if (count > MAX_TOTAL) {
-        throw SumAccumulator.createOutOfRange(DataType.BIGINT);
+      for (; count > MAX_TOTAL; count -= MAX_TOTAL) {
+        addSingleField(call, groupRows[position], seconds[position], MAX_TOTAL);
       }
       fields[position] = count == 0 ? 0 : encodeTotal(count);
     }
@@ -114,13 +115,18 @@ final class SumPanes extends PaneLists {
       long excessCount =
           Math.multiplyExact(high, 1 << (Long.SIZE - MAX_TOTAL_BITS)) + low / MAX_TOTAL;
       for (long part = 0; part < Math.abs(excessCount); part++) {
-        Arrays.fill(addends, 0);
-        addends[call] = encodeTotal(Long.signum(excessCount) * MAX_TOTAL);
-        addFields(groupRows[position], seconds[position]);
+        addSingleField(
+            call, groupRows[position], seconds[position], Long.signum(excessCount) * MAX_TOTAL);
       }
       fields[position] = encodeTotal(low % MAX_TOTAL);
     }
     return fields;
+  }
+
+  private void addSingleField(int call, int group, long second, long total) {
+    Arrays.fill(addends, 0);
+    addends[call] = encodeTotal(total);
+    addFields(group, second);
   }
 
   private void addFields(int group, long second) {
