@@ -18,6 +18,7 @@ import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.EpochStep;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,7 +27,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** Answers the readers of committed changes: dependent views and subscribers. */
 final class ChangeRequests {
-  private static final long AWAIT_TIMEOUT_MILLIS = 1800;
 
   /** A subscriber that is further behind receives all of its missing epochs as one step. */
   private static final int MAX_SEPARATE_EPOCH_COUNT = 64;
@@ -83,7 +83,7 @@ final class ChangeRequests {
         _ -> {
           CompletableFuture<Boolean> change = new CompletableFuture<>();
           loop.schedule(
-              AWAIT_TIMEOUT_MILLIS,
+              CoordinatorTiming.LONG_POLL_TIMEOUT.getMillis(),
               () -> {
                 viewChanges.remove(viewId, change);
                 change.complete(false);

@@ -19,6 +19,7 @@ import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.WorkerEndpoint;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
@@ -38,9 +39,6 @@ import org.slf4j.LoggerFactory;
  */
 final class ChunkHandover {
   private static final Logger LOGGER = LoggerFactory.getLogger(ChunkHandover.class);
-
-  /** The failure of a worker closes its session, which ends a call sooner. */
-  private static final long TIMEOUT_MILLIS = 600_000;
 
   private final EventLoop loop;
   private final ClusterState state;
@@ -160,6 +158,6 @@ final class ChunkHandover {
         ? CompletableFuture.failedFuture(
             new TermflowException(
                 SqlState.CONNECTION_FAILURE, "worker " + nodeId + " has no session"))
-        : session.call(request, TIMEOUT_MILLIS);
+        : session.call(request, CoordinatorTiming.HANDOVER_TIMEOUT.getMillis());
   }
 }

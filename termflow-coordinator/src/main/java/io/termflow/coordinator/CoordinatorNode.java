@@ -20,7 +20,6 @@ import io.termflow.protocol.runtime.ClusterClock;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.EventLoop;
-import io.termflow.protocol.runtime.FailoverSettings;
 import io.termflow.protocol.runtime.NodeEnvironment;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -75,7 +74,6 @@ public final class CoordinatorNode {
       NodeEnvironment environment, ConsensusGroup.Factory consensus) {
     // An invalid setting stops the node now, and not when it becomes the leader.
     var _ = environment.getSchedulingSettings();
-    var _ = FailoverSettings.readProperties();
     CoordinatorNode node = new CoordinatorNode(environment);
     Address address =
         environment.listen(

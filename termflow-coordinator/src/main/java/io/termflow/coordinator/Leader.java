@@ -51,9 +51,9 @@ import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.EventLoop;
-import io.termflow.protocol.runtime.FailoverSettings;
 import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.protocol.runtime.NodeEnvironment;
+import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -65,8 +65,6 @@ import java.util.function.Supplier;
  */
 final class Leader {
   private static final int TICKS_PER_DEADLINE_CHECK = 2;
-  private static final long HOLD_TIMEOUT_MILLIS = 2000;
-  private static final long MOVE_POLL_MILLIS = 100;
 
   private final NodeConfig config;
   private final StorageCheck storageCheck;
@@ -107,8 +105,7 @@ final class Leader {
     catalogMemory = new CatalogMemory(state.getCatalog(), environment.getMemoryBudget());
     proposer = new Proposer(loop, group, term, leases);
     clock = new ActiveClock(loop.getMonotonicMillis());
-    membership =
-        new Membership(loop, state, proposer, clock, term, FailoverSettings.readProperties());
+    membership = new Membership(loop, state, proposer, clock, term);
     waiters = new OffsetWaiters(loop, state);
     changes = new ChangeRequests(loop, state, proposer);
     drains = new DrainRequests(loop, state, proposer, membership);
@@ -168,7 +165,8 @@ final class Leader {
     }
     clock.advanceTo(loop.getMonotonicMillis());
     loop.schedule(
-        ViewRegistry.TICK_MILLIS - clock.getMillis() % ViewRegistry.TICK_MILLIS, this::handleTick);
+        CoordinatorTiming.TICK.getMillis() - clock.getMillis() % CoordinatorTiming.TICK.getMillis(),
+        this::handleTick);
     views.handleTick();
     if (++tickCount % TICKS_PER_DEADLINE_CHECK == 0) {
       membership.checkDeadlines(views.getTypicalLatencyMillis());
@@ -254,7 +252,8 @@ final class Leader {
                           .forEach(
                               (viewId, maxTerm) ->
                                   connection.call(
-                                      new HoldChannels(viewId, maxTerm), HOLD_TIMEOUT_MILLIS))));
+                                      new HoldChannels(viewId, maxTerm),
+                                      CoordinatorTiming.HOLD_CHANNELS_TIMEOUT.getMillis()))));
     }
     return response;
   }
@@ -287,7 +286,7 @@ final class Leader {
     MoveState moveState = views.changeParallelism(request);
     CompletableFuture<Message> response = new CompletableFuture<>();
     loop.schedule(
-        moveState == MoveState.PENDING ? MOVE_POLL_MILLIS : 0,
+        moveState == MoveState.PENDING ? CoordinatorTiming.MOVE_POLL_INTERVAL.getMillis() : 0,
         () -> response.complete(new ParallelismChange(moveState)));
     return response;
   }
@@ -311,7 +310,7 @@ final class Leader {
           for (NodeRecord worker : state.getNodes().listWorkers()) {
             Connection session = membership.findConnection(worker.getNodeId());
             if (session != null) {
-              calls.add(session.call(request, HOLD_TIMEOUT_MILLIS));
+              calls.add(session.call(request, CoordinatorTiming.HOLD_CHANNELS_TIMEOUT.getMillis()));
             }
           }
           CompletableFuture.allOf(calls.toArray(CompletableFuture[]::new))

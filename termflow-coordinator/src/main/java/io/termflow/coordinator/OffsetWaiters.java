@@ -9,6 +9,7 @@ import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -18,7 +19,6 @@ import java.util.function.Consumer;
 
 /** The pending {@link AwaitOffsets} requests. */
 final class OffsetWaiters {
-  private static final long TIMEOUT_MILLIS = 1800;
 
   private record Waiter(
       List<PartitionRange> offsets,
@@ -45,7 +45,7 @@ final class OffsetWaiters {
     }
     waiters.add(waiter);
     List.copyOf(waiter.pendingViewIds()).forEach(requestEpoch);
-    loop.schedule(TIMEOUT_MILLIS, () -> sendResponse(waiter));
+    loop.schedule(CoordinatorTiming.LONG_POLL_TIMEOUT.getMillis(), () -> sendResponse(waiter));
     return waiter.response();
   }
 

@@ -19,6 +19,7 @@ import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.Role;
 import io.termflow.protocol.model.ViewState;
+import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -27,8 +28,6 @@ import java.util.Map;
 
 /** Builds the responses of the requests that only read. */
 final class StateQueries {
-  /** A view that has not committed for this long no longer holds retention back on a full disk. */
-  private static final long STALLED_MILLIS = 30_000;
 
   private final ClusterState state;
   private final Membership membership;
@@ -80,7 +79,7 @@ final class StateQueries {
 
   private boolean isCommitting(ViewRecord view) {
     return view.state() != ViewState.SUSPENDED
-        && views.getIdleMillis(view.viewId()) < STALLED_MILLIS;
+        && views.getIdleMillis(view.viewId()) < CoordinatorTiming.STALLED_VIEW_AGE.getMillis();
   }
 
   ClusterStatus getClusterStatus(String leaderId, long wallMicros) {

@@ -9,6 +9,7 @@ import io.termflow.frontend.FrontendNode;
 import io.termflow.log.LogNode;
 import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.protocol.system.SystemEnvironment;
+import io.termflow.protocol.timing.TimingValidator;
 import io.termflow.worker.WorkerNode;
 import java.lang.ref.Reference;
 import java.util.List;
@@ -26,6 +27,7 @@ public final class NodeMain {
     HeapGrowthLimiter.startIfEnabled();
     SystemEnvironment environment;
     try {
+      TimingValidator.validateProperties(System.getProperties());
       environment = SystemEnvironment.open(config);
       LoggerFactory.getLogger(NodeMain.class)
           .info(

@@ -1,5 +1,6 @@
 package io.termflow.coordinator.context;
 
+import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.random.RandomGenerator;
 
 /**
@@ -8,8 +9,6 @@ import java.util.random.RandomGenerator;
  * compete for.
  */
 public final class EpochTimer {
-  static final long MIN_INTERVAL_MILLIS = 300;
-  public static final long MAX_INTERVAL_MILLIS = 600;
 
   private final int fixedIntervalMillis;
   private long dueMillis;
@@ -20,7 +19,10 @@ public final class EpochTimer {
    */
   public EpochTimer(long nowMillis, RandomGenerator random, int fixedIntervalMillis) {
     this.fixedIntervalMillis = fixedIntervalMillis;
-    dueMillis = nowMillis + random.nextLong(Math.max(MIN_INTERVAL_MILLIS, fixedIntervalMillis));
+    dueMillis =
+        nowMillis
+            + random.nextLong(
+                Math.max(CoordinatorTiming.MIN_EPOCH_INTERVAL.getMillis(), fixedIntervalMillis));
   }
 
   /** Returns whether an epoch is due, and if so schedules the next. */
@@ -31,7 +33,10 @@ public final class EpochTimer {
     dueMillis +=
         fixedIntervalMillis > 0
             ? fixedIntervalMillis
-            : Math.clamp(2 * latencyMillis, MIN_INTERVAL_MILLIS, MAX_INTERVAL_MILLIS);
+            : Math.clamp(
+                2 * latencyMillis,
+                CoordinatorTiming.MIN_EPOCH_INTERVAL.getMillis(),
+                CoordinatorTiming.MAX_EPOCH_INTERVAL.getMillis());
     return true;
   }
 }

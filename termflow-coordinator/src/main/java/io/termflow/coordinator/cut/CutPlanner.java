@@ -2,7 +2,6 @@ package io.termflow.coordinator.cut;
 
 import static java.util.Objects.requireNonNull;
 
-import io.termflow.coordinator.context.EpochTimer;
 import io.termflow.coordinator.context.LeaderContext;
 import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.RetainedEpochs.PinnedEpoch;
@@ -13,6 +12,7 @@ import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.EpochInput;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.ViewState;
+import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CutPlanner {
   /** A dependent repeats its epoch only after inputs with the longest interval would have one. */
-  private static final long INPUT_TIMEOUT_MILLIS = EpochTimer.MAX_INTERVAL_MILLIS + 50;
+  private static final long INPUT_TIMEOUT_MILLIS =
+      CoordinatorTiming.MAX_EPOCH_INTERVAL.getMillis() + 50;
 
   /** The leader's running views. */
   public interface Views {

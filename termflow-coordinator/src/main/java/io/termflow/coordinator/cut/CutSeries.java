@@ -6,6 +6,7 @@ import io.termflow.protocol.message.LogMessage.PartitionRead;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,8 +18,6 @@ import org.slf4j.LoggerFactory;
 /** Produces the ascending cuts of one {@link CutGroup}, from the current ends of its tables. */
 final class CutSeries {
   private static final Logger LOGGER = LoggerFactory.getLogger(CutSeries.class);
-  private static final long MIN_TIMEOUT_MILLIS = 100;
-  private static final long MAX_TIMEOUT_MILLIS = 1000;
 
   private final EventLoop loop;
   private final LogClient log;
@@ -26,7 +25,7 @@ final class CutSeries {
   private final Consumer<Cut> onCut;
   private final List<PartitionRead> reads = new ArrayList<>();
   private List<PartitionRange> knownEnds = List.of();
-  private long timeoutMillis = MIN_TIMEOUT_MILLIS;
+  private long timeoutMillis = CoordinatorTiming.MIN_CUT_TIMEOUT.getMillis();
   private boolean isFetching;
   private boolean isOverdue;
   private boolean isNextCutRequested;
@@ -79,8 +78,8 @@ final class CutSeries {
           timeoutMillis =
               Math.clamp(
                   2 * (loop.getMonotonicMillis() - startMillis),
-                  MIN_TIMEOUT_MILLIS,
-                  MAX_TIMEOUT_MILLIS);
+                  CoordinatorTiming.MIN_CUT_TIMEOUT.getMillis(),
+                  CoordinatorTiming.MAX_CUT_TIMEOUT.getMillis());
           isFetching = false;
           isOverdue = false;
           if (isNextCutRequested) {

@@ -1,11 +1,12 @@
 package io.termflow.coordinator.membership;
 
+import io.termflow.protocol.timing.CoordinatorTiming;
+
 /**
  * The time for which the leader has been running, without its own pauses. Every deadline uses it,
  * so that a pause of the coordinator is never attributed to another node.
  */
 public final class ActiveClock {
-  private static final long MAX_STEP_MILLIS = 100;
 
   private long monotonicMillis;
   private long activeMillis;
@@ -14,9 +15,15 @@ public final class ActiveClock {
     this.monotonicMillis = monotonicMillis;
   }
 
-  /** Called several times per {@link #MAX_STEP_MILLIS}; a longer interval is a pause. */
+  /**
+   * Called several times per {@link CoordinatorTiming#MAX_ACTIVE_CLOCK_STEP}; a longer interval is
+   * a pause.
+   */
   public void advanceTo(long newMonotonicMillis) {
-    activeMillis += Math.min(newMonotonicMillis - monotonicMillis, MAX_STEP_MILLIS);
+    activeMillis +=
+        Math.min(
+            newMonotonicMillis - monotonicMillis,
+            CoordinatorTiming.MAX_ACTIVE_CLOCK_STEP.getMillis());
     monotonicMillis = newMonotonicMillis;
   }
 

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.NodeTable;
 import io.termflow.protocol.runtime.EventLoop;
-import io.termflow.protocol.runtime.FailoverSettings;
+import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,9 +27,6 @@ import org.slf4j.LoggerFactory;
 public final class DegradedWorkers {
   private static final Logger LOGGER = LoggerFactory.getLogger(DegradedWorkers.class);
 
-  /** A view with a degraded member commits now and then, which must not end the measurement. */
-  private static final long PROBE_DURATION_MILLIS = 1500;
-
   private static final int REFERENCE_COUNT = 3;
 
   /** Each millisecond that others are slow allows a suspect this many. */
@@ -42,32 +39,22 @@ public final class DegradedWorkers {
   private final NodeTable nodes;
   private final Membership membership;
   private final ActiveClock clock;
-  private final FailoverSettings settings;
   private final Map<String, DelayProbe> probes = new TreeMap<>();
   private final Map<String, Long> suspicionEndMillis = new TreeMap<>();
   private final Map<String, Long> avoidanceEndMillis = new TreeMap<>();
   private List<String> referenceIds = List.of();
 
-  DegradedWorkers(
-      EventLoop loop,
-      NodeTable nodes,
-      Membership membership,
-      ActiveClock clock,
-      FailoverSettings settings) {
+  DegradedWorkers(EventLoop loop, NodeTable nodes, Membership membership, ActiveClock clock) {
     this.loop = loop;
     this.nodes = nodes;
     this.membership = membership;
     this.clock = clock;
-    this.settings = settings;
-  }
-
-  public FailoverSettings getSettings() {
-    return settings;
   }
 
   /** Starts or prolongs the probes of a member of a late view. */
   public void suspectWorker(String nodeId) {
-    suspicionEndMillis.put(nodeId, clock.getMillis() + PROBE_DURATION_MILLIS);
+    suspicionEndMillis.put(
+        nodeId, clock.getMillis() + CoordinatorTiming.PROBE_DURATION.getMillis());
   }
 
   public boolean isDegraded(String nodeId) {
@@ -107,7 +94,8 @@ public final class DegradedWorkers {
     probedIds.addAll(referenceIds);
     probes.keySet().retainAll(probedIds);
     probedIds.forEach(this::probeWorker);
-    long minDelayMillis = settings.suspicionMillis() + TOLERANCE_FACTOR * overloadMillis;
+    long minDelayMillis =
+        CoordinatorTiming.SUSPICION_DELAY.getMillis() + TOLERANCE_FACTOR * overloadMillis;
     for (String nodeId : suspectIds) {
       long delayMillis = requireNonNull(probes.get(nodeId)).getDelayMillis();
       if (delayMillis >= minDelayMillis
@@ -116,7 +104,8 @@ public final class DegradedWorkers {
               >= minDelayMillis + TOLERANCE_FACTOR * computeReferenceDelay(nodeId, domains)
           && isWithinBudget(domains)) {
         LOGGER.info("worker {} is degraded: its pings were overdue for {} ms", nodeId, delayMillis);
-        avoidanceEndMillis.put(nodeId, nowMillis + settings.avoidanceMillis());
+        avoidanceEndMillis.put(
+            nodeId, nowMillis + CoordinatorTiming.DEGRADED_AVOIDANCE.getMillis());
       }
     }
   }
@@ -138,7 +127,9 @@ public final class DegradedWorkers {
   /** Returns whether the worker may turn out degraded, so that it should get no new task. */
   public boolean isSlow(String nodeId) {
     DelayProbe probe = probes.get(nodeId);
-    return probe != null && probe.getDelayMillis() * TOLERANCE_FACTOR >= settings.suspicionMillis();
+    return probe != null
+        && probe.getDelayMillis() * TOLERANCE_FACTOR
+            >= CoordinatorTiming.SUSPICION_DELAY.getMillis();
   }
 
   /** In a cluster with one host, each worker counts as a domain. */
@@ -156,7 +147,8 @@ public final class DegradedWorkers {
   private void probeWorker(String nodeId) {
     DelayProbe probe =
         probes.computeIfAbsent(
-            nodeId, _ -> new DelayProbe(settings.roundTripMillis(), clock.getMillis()));
+            nodeId,
+            _ -> new DelayProbe(CoordinatorTiming.PROBE_ROUND_TRIP.getMillis(), clock.getMillis()));
     probe.advanceTo(clock.getMillis());
     if (membership.isDelayExplained(nodeId)) {
       probe.clearDelay();
@@ -190,7 +182,10 @@ public final class DegradedWorkers {
   private boolean isWithinBudget(Map<String, String> domains) {
     Stream<String> delayedIds =
         probes.entrySet().stream()
-            .filter(entry -> 2 * entry.getValue().getDelayMillis() >= settings.suspicionMillis())
+            .filter(
+                entry ->
+                    2 * entry.getValue().getDelayMillis()
+                        >= CoordinatorTiming.SUSPICION_DELAY.getMillis())
             .map(Map.Entry::getKey);
     return Stream.concat(delayedIds, avoidanceEndMillis.keySet().stream())
             .map(domains::get)

@@ -2,6 +2,7 @@ package io.termflow.coordinator.membership;
 
 import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.NodeRecord;
+import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -14,10 +15,6 @@ import org.slf4j.LoggerFactory;
  */
 final class GracePeriod {
   private static final Logger LOGGER = LoggerFactory.getLogger(GracePeriod.class);
-  private static final long GRACE_MILLIS = 3000;
-  private static final long RESTART_GRACE_MILLIS = 15_000;
-  private static final long MAX_GRACE_MILLIS = 90_000;
-  private static final long REGISTRATION_GAP_MILLIS = 100;
 
   private final ClusterState state;
   private final long leaderTerm;
@@ -26,7 +23,7 @@ final class GracePeriod {
   /** Nodes that were alive under the previous leader, and have not registered with this one. */
   private final Set<String> awaitedNodeIds = new LinkedHashSet<>();
 
-  private long endMillis = GRACE_MILLIS;
+  private long endMillis = CoordinatorTiming.LEADER_GRACE.getMillis();
   private boolean isActive = true;
   private boolean hasSurvivingWorker;
   private long lastRegistrationMillis;
@@ -50,7 +47,8 @@ final class GracePeriod {
    */
   boolean isRegistrationOngoing(long nowMillis) {
     return isActive
-        && (!hasSurvivingWorker || nowMillis - lastRegistrationMillis < REGISTRATION_GAP_MILLIS);
+        && (!hasSurvivingWorker
+            || nowMillis - lastRegistrationMillis < CoordinatorTiming.REGISTRATION_GAP.getMillis());
   }
 
   void stopAwaiting(NodeRecord node) {
@@ -66,7 +64,10 @@ final class GracePeriod {
     hasSurvivingWorker |= !isNewProcess;
     lastRegistrationMillis = nowMillis;
     if (!hasSurvivingWorker || !isNewIncarnation) {
-      endMillis = Math.min(MAX_GRACE_MILLIS, nowMillis + GRACE_MILLIS);
+      endMillis =
+          Math.min(
+              CoordinatorTiming.MAX_GRACE.getMillis(),
+              nowMillis + CoordinatorTiming.LEADER_GRACE.getMillis());
     }
   }
 
@@ -81,7 +82,9 @@ final class GracePeriod {
     boolean isRestartIncomplete =
         !hasSurvivingWorker
             && registeredIds.stream().filter(this::isWorker).count() * 2 < initialWorkerCount;
-    return nowMillis >= Math.max(endMillis, isRestartIncomplete ? RESTART_GRACE_MILLIS : 0);
+    return nowMillis
+        >= Math.max(
+            endMillis, isRestartIncomplete ? CoordinatorTiming.RESTART_GRACE.getMillis() : 0);
   }
 
   /** Returns the ids of the nodes that have not registered. */

@@ -22,7 +22,7 @@ import io.termflow.protocol.model.Role;
 import io.termflow.protocol.model.TimeBounds;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.EventLoop;
-import io.termflow.protocol.runtime.FailoverSettings;
+import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -42,8 +42,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Membership {
   private static final Logger LOGGER = LoggerFactory.getLogger(Membership.class);
-  private static final long INSPECTION_TIMEOUT_MILLIS = 1000;
-  private static final long PING_TIMEOUT_MILLIS = 8000;
 
   /** Learns of changes of the workers, after they are applied. */
   public interface Listener {
@@ -80,12 +78,7 @@ public final class Membership {
   private boolean isConfirmingFailures;
 
   public Membership(
-      EventLoop loop,
-      ClusterState state,
-      Proposer proposer,
-      ActiveClock clock,
-      long leaderTerm,
-      FailoverSettings settings) {
+      EventLoop loop, ClusterState state, Proposer proposer, ActiveClock clock, long leaderTerm) {
     this.loop = loop;
     this.state = state;
     this.proposer = proposer;
@@ -93,7 +86,7 @@ public final class Membership {
     this.leaderTerm = leaderTerm;
     logStatuses = new LogStatusTracker(state, proposer);
     gracePeriod = new GracePeriod(state, leaderTerm);
-    degradedWorkers = new DegradedWorkers(loop, state.getNodes(), this, clock, settings);
+    degradedWorkers = new DegradedWorkers(loop, state.getNodes(), this, clock);
   }
 
   public DegradedWorkers getDegradedWorkers() {
@@ -107,7 +100,7 @@ public final class Membership {
         heartbeats != null && heartbeats.isOpen() ? heartbeats : findConnection(nodeId);
     return connection == null
         ? awaitedRegistrations.computeIfAbsent(nodeId, _ -> new CompletableFuture<>())
-        : connection.call(new Message.Ping(), PING_TIMEOUT_MILLIS);
+        : connection.call(new Message.Ping(), CoordinatorTiming.PING_TIMEOUT.getMillis());
   }
 
   /** Returns whether the node is starting, or is known to collect garbage. */
@@ -349,7 +342,7 @@ public final class Membership {
   private void sendPing(Session session, Connection connection) {
     if (pingedConnections.add(connection)) {
       loop.observe(
-          connection.call(new Message.Ping(), PING_TIMEOUT_MILLIS),
+          connection.call(new Message.Ping(), CoordinatorTiming.PING_TIMEOUT.getMillis()),
           _ -> {
             pingedConnections.remove(connection);
             if (session.equals(sessions.get(session.member().nodeId()))) {
@@ -364,7 +357,9 @@ public final class Membership {
     NodeInfo suspect = inspection.suspect();
     loop.observe(
         requireNonNull(findConnection(inspection.inspectorId()))
-            .call(new InspectProcess(suspect.nodeId(), suspect.pid()), INSPECTION_TIMEOUT_MILLIS),
+            .call(
+                new InspectProcess(suspect.nodeId(), suspect.pid()),
+                CoordinatorTiming.INSPECTION_TIMEOUT.getMillis()),
         report -> detector.recordInspection(inspection, report.state(), clock.getMillis()),
         _ -> {});
   }

@@ -1,6 +1,7 @@
 package io.termflow.coordinator.membership;
 
 import io.termflow.coordinator.state.NodeRecord;
+import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -14,12 +15,6 @@ import org.jspecify.annotations.Nullable;
  * long.
  */
 final class Quarantine {
-  private static final long WINDOW_MILLIS = 60_000;
-  private static final long FIRST_DURATION_MILLIS = 30_000;
-  private static final long MAX_DURATION_MILLIS = 600_000;
-
-  /** Failures closer together than this, such as those of a worker's tasks, count once. */
-  private static final long MIN_FAILURE_INTERVAL_MILLIS = 500;
 
   private record Period(long startMillis, long durationMillis) {
     long getEndMillis() {
@@ -33,7 +28,8 @@ final class Quarantine {
 
   void recordFailure(NodeRecord worker, List<NodeRecord> allWorkers, long nowMillis) {
     Deque<Long> times = failureTimes.computeIfAbsent(worker.getNodeId(), _ -> new ArrayDeque<>());
-    if (!times.isEmpty() && nowMillis - times.getLast() < MIN_FAILURE_INTERVAL_MILLIS) {
+    if (!times.isEmpty()
+        && nowMillis - times.getLast() < CoordinatorTiming.MIN_NODE_FAILURE_INTERVAL.getMillis()) {
       return;
     }
     times.add(nowMillis);
@@ -63,17 +59,23 @@ final class Quarantine {
     if (times == null) {
       return 0;
     }
-    times.removeIf(time -> nowMillis - time > WINDOW_MILLIS);
+    times.removeIf(time -> nowMillis - time > CoordinatorTiming.QUARANTINE_WINDOW.getMillis());
     return times.size();
   }
 
   private static void extendPeriod(Map<String, Period> periods, String key, long nowMillis) {
     Period previous = periods.get(key);
-    if (previous == null || nowMillis - previous.getEndMillis() > MAX_DURATION_MILLIS) {
-      periods.put(key, new Period(nowMillis, FIRST_DURATION_MILLIS));
-    } else if (nowMillis - previous.startMillis() >= MIN_FAILURE_INTERVAL_MILLIS) {
+    if (previous == null
+        || nowMillis - previous.getEndMillis() > CoordinatorTiming.MAX_QUARANTINE.getMillis()) {
+      periods.put(key, new Period(nowMillis, CoordinatorTiming.FIRST_QUARANTINE.getMillis()));
+    } else if (nowMillis - previous.startMillis()
+        >= CoordinatorTiming.MIN_NODE_FAILURE_INTERVAL.getMillis()) {
       periods.put(
-          key, new Period(nowMillis, Math.min(MAX_DURATION_MILLIS, 2 * previous.durationMillis())));
+          key,
+          new Period(
+              nowMillis,
+              Math.min(
+                  CoordinatorTiming.MAX_QUARANTINE.getMillis(), 2 * previous.durationMillis())));
     }
   }
 }

@@ -1,21 +1,21 @@
 package io.termflow.coordinator.placement;
 
+import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.HashMap;
 import java.util.Map;
 
 /** Pairs of live workers of which one recently could not reach the other. */
 public final class BrokenLinks {
-  private static final long RETENTION_MILLIS = 120_000;
 
   private final Map<String, Map<String, Long>> expiryByPeer = new HashMap<>();
 
   public void addLink(String firstId, String secondId, long nowMillis) {
     expiryByPeer
         .computeIfAbsent(firstId, _ -> new HashMap<>())
-        .put(secondId, nowMillis + RETENTION_MILLIS);
+        .put(secondId, nowMillis + CoordinatorTiming.BROKEN_LINK_RETENTION.getMillis());
     expiryByPeer
         .computeIfAbsent(secondId, _ -> new HashMap<>())
-        .put(firstId, nowMillis + RETENTION_MILLIS);
+        .put(firstId, nowMillis + CoordinatorTiming.BROKEN_LINK_RETENTION.getMillis());
   }
 
   /** The death of a worker explains its broken links. */

@@ -6,6 +6,7 @@ import io.termflow.core.codec.ByteWriter;
 import io.termflow.core.codec.RecordCodec;
 import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -24,11 +25,6 @@ import org.jspecify.annotations.Nullable;
 public final class Proposer {
   private static final int MAX_CHANGE_BYTES = ConsensusGroup.MAX_ENTRY_BYTES - 64;
   private static final int MAX_ENTRIES_IN_FLIGHT = 2;
-
-  /**
-   * Bounds the rate of entries without an urgent change, because each costs milliseconds of CPU.
-   */
-  private static final long MIN_INTERVAL_MILLIS = 20;
 
   /** Observes each change before it enters the log, and after it was applied. */
   public interface Listener {
@@ -117,7 +113,11 @@ public final class Proposer {
     if (flushTimer == null && !queued.isEmpty() && entriesInFlight < MAX_ENTRIES_IN_FLIGHT) {
 
       long delayMillis =
-          hasUrgentChange ? 0 : lastFlushMillis + MIN_INTERVAL_MILLIS - loop.getMonotonicMillis();
+          hasUrgentChange
+              ? 0
+              : lastFlushMillis
+                  + CoordinatorTiming.MIN_PROPOSAL_INTERVAL.getMillis()
+                  - loop.getMonotonicMillis();
       flushTimer = loop.schedule(Math.max(0, delayMillis), this::prepareChanges);
     }
   }

@@ -2,7 +2,7 @@ package io.termflow.coordinator.state;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
-import io.termflow.core.codec.Added;
+import io.termflow.core.schema.Added;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.model.CommittedEpoch;

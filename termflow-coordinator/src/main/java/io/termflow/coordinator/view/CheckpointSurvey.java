@@ -9,6 +9,7 @@ import io.termflow.protocol.message.CheckpointMessage.ListChunks;
 import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.WorkerEndpoint;
 import io.termflow.protocol.runtime.Connection;
+import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -26,7 +27,6 @@ import org.slf4j.LoggerFactory;
  */
 final class CheckpointSurvey {
   private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointSurvey.class);
-  private static final long TIMEOUT_MILLIS = 1000;
 
   private final LeaderContext context;
   private final PinnedEpoch surveyed;
@@ -61,7 +61,8 @@ final class CheckpointSurvey {
       if (session != null) {
         calls.add(
             session
-                .call(new ListChunks(surveyed.viewId()), TIMEOUT_MILLIS)
+                .call(
+                    new ListChunks(surveyed.viewId()), CoordinatorTiming.SURVEY_TIMEOUT.getMillis())
                 .thenAccept(
                     stored -> spansByNodeId.put(nodeId, stored.listSpans(surveyed.viewId()))));
       }

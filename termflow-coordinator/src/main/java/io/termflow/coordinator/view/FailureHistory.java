@@ -1,11 +1,9 @@
 package io.termflow.coordinator.view;
 
+import io.termflow.protocol.timing.CoordinatorTiming;
+
 /** The recent failures of one view, and the backoff and timeout that follow from them. */
 final class FailureHistory {
-  private static final long PROGRESS_TIMEOUT_MILLIS = 12_000;
-  private static final long MAX_PROGRESS_TIMEOUT_MILLIS = 120_000;
-  private static final long FIRST_BACKOFF_MILLIS = 250;
-  private static final long MAX_BACKOFF_MILLIS = 10_000;
 
   private int failureCount;
   private long backoffEndMillis;
@@ -13,7 +11,8 @@ final class FailureHistory {
   /** Doubles with each failure, so that a view whose epochs are slow finishes one. */
   long getProgressTimeoutMillis() {
     return Math.min(
-        MAX_PROGRESS_TIMEOUT_MILLIS, PROGRESS_TIMEOUT_MILLIS << Math.min(failureCount, 8));
+        CoordinatorTiming.MAX_PROGRESS_TIMEOUT.getMillis(),
+        CoordinatorTiming.PROGRESS_TIMEOUT.getMillis() << Math.min(failureCount, 8));
   }
 
   boolean isBackingOff(long nowMillis) {
@@ -27,7 +26,9 @@ final class FailureHistory {
             ? 0
             : nowMillis
                 + Math.min(
-                    MAX_BACKOFF_MILLIS, FIRST_BACKOFF_MILLIS << Math.min(failureCount - 2, 8));
+                    CoordinatorTiming.MAX_RESET_BACKOFF.getMillis(),
+                    CoordinatorTiming.FIRST_RESET_BACKOFF.getMillis()
+                        << Math.min(failureCount - 2, 8));
     failureCount++;
   }
 

@@ -12,6 +12,7 @@ import io.termflow.protocol.message.CheckpointMessage.CopyChunks;
 import io.termflow.protocol.message.TaskMessage.TaskId;
 import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -28,16 +29,6 @@ import org.slf4j.LoggerFactory;
  */
 final class IdleCheckpointRepair {
   private static final Logger LOGGER = LoggerFactory.getLogger(IdleCheckpointRepair.class);
-
-  /**
-   * An epoch counts as idle in two consecutive checks; a healthy view's epochs last under a second.
-   */
-  private static final long CHECK_INTERVAL_MILLIS = 5000;
-
-  /** The worker keeps what it has copied, so a longer copy continues after the next check. */
-  private static final long COPY_TIMEOUT_MILLIS = 60_000;
-
-  private static final long VERIFICATION_INTERVAL_MILLIS = 300_000;
 
   private record EpochId(long viewId, long epoch) {}
 
@@ -70,7 +61,7 @@ final class IdleCheckpointRepair {
     if (additions.isRunning || nowMillis < nextCheckMillis) {
       return;
     }
-    nextCheckMillis = nowMillis + CHECK_INTERVAL_MILLIS;
+    nextCheckMillis = nowMillis + CoordinatorTiming.IDLE_REPAIR_INTERVAL.getMillis();
     List<PinnedEpoch> epochs = context.state().getRetainedEpochs().listPins();
     for (ViewRecord view : context.state().getViews()) {
       if (view.committed() != null) {
@@ -84,7 +75,9 @@ final class IdleCheckpointRepair {
       boolean shouldVerify =
           dueMillis != null && dueMillis <= nowMillis && !verifications.isRunning;
       long nextMillis =
-          dueMillis == null || shouldVerify ? nowMillis + VERIFICATION_INTERVAL_MILLIS : dueMillis;
+          dueMillis == null || shouldVerify
+              ? nowMillis + CoordinatorTiming.IDLE_VERIFICATION_INTERVAL.getMillis()
+              : dueMillis;
       if (nextVerificationMillis.putIfAbsent(id, nextMillis) == null && dueMillis != null) {
         planCopies(epoch, shouldVerify);
         if (!context.state().getNodes().isLost(epoch.epoch(), epoch.holderIndex())) {
@@ -151,7 +144,7 @@ final class IdleCheckpointRepair {
             .loop()
             .observe(
                 requireNonNull(context.membership().findConnection(copy.targetId()))
-                    .call(copy.request(), COPY_TIMEOUT_MILLIS),
+                    .call(copy.request(), CoordinatorTiming.IDLE_COPY_TIMEOUT.getMillis()),
                 _ -> finishCopy(copy),
                 failure -> {
                   LOGGER.warn(

@@ -6,6 +6,7 @@ import io.termflow.coordinator.state.Member;
 import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.NodeTable;
 import io.termflow.coordinator.state.ViewRecord;
+import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -20,10 +21,6 @@ import org.jspecify.annotations.Nullable;
  * returns gets only views that a failure or a drain has displaced; the others keep their term.
  */
 final class JoinedWorkers {
-  private static final long STABLE_MILLIS = 30_000;
-
-  /** A view can leave a failing worker this long before that is declared dead. */
-  private static final long DETECTION_MILLIS = 10_000;
 
   private record Assignment(long viewId, Member member) {}
 
@@ -67,7 +64,8 @@ final class JoinedWorkers {
   }
 
   boolean isClusterStable() {
-    return context.clock().getMillis() - lastFaultMillis >= STABLE_MILLIS;
+    return context.clock().getMillis() - lastFaultMillis
+        >= CoordinatorTiming.STABLE_MEMBERSHIP.getMillis();
   }
 
   /** The workers {@code nodeIds} have their share. */
@@ -90,7 +88,11 @@ final class JoinedWorkers {
       view.members()
           .forEach(member -> lastSeenMillis.put(new Assignment(view.viewId(), member), nowMillis));
     }
-    lastSeenMillis.values().removeIf(seenMillis -> nowMillis - seenMillis > DETECTION_MILLIS);
+    lastSeenMillis
+        .values()
+        .removeIf(
+            seenMillis ->
+                nowMillis - seenMillis > CoordinatorTiming.REBALANCE_DETECTION.getMillis());
     for (Assignment assignment : lastSeenMillis.keySet()) {
       if (!nodes.isAlive(assignment.member)
           || nodes.getNode(assignment.member.nodeId()).isDraining()) {

@@ -1,8 +1,8 @@
 package io.termflow.coordinator.view;
 
-import io.termflow.coordinator.context.EpochTimer;
 import io.termflow.coordinator.cut.EpochPlan;
 import io.termflow.protocol.message.TaskMessage.Acknowledge;
+import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.Arrays;
 
 /** Measures the tasks of one term, from their acknowledgements. */
@@ -38,7 +38,10 @@ final class LoadMeter {
 
   void recordEpoch(TermAction.ProposeCommit epoch, long nowMillis, long wallMicros) {
     long epochMillis =
-        Math.clamp((wallMicros - epoch.startMicros()) / 1000, 0, EpochTimer.MAX_INTERVAL_MILLIS);
+        Math.clamp(
+            (wallMicros - epoch.startMicros()) / 1000,
+            0,
+            CoordinatorTiming.MAX_EPOCH_INTERVAL.getMillis());
     latencyMillis += (epochMillis - latencyMillis) / 8;
     peakLatencyMillis = Math.max(epochMillis, peakLatencyMillis * 15 / 16);
     double elapsedMillis = Math.max(1e-3, (double) (nowMillis - lastEpochMillis));

@@ -4,6 +4,7 @@ import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.core.SqlState;
 import io.termflow.protocol.message.TaskMessage.TaskFailed;
 import io.termflow.protocol.runtime.MemoryShares;
+import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -15,15 +16,8 @@ final class MemoryDemand {
   /** This many failures, each within the window of the previous one, suspend the view. */
   private static final int MAX_FAILURE_COUNT = 3;
 
-  private static final long FAILURE_WINDOW_MILLIS = 600_000;
-
   /** A task that was growing is worth moving only to where it can grow further. */
   private static final double GROWTH_FACTOR = 1.25;
-
-  /** Rows expire or are deleted, so a view that did not fit is tried again, ever more rarely. */
-  private static final long FIRST_RETRY_MILLIS = 30_000;
-
-  private static final long MAX_RETRY_MILLIS = 480_000;
 
   /** The size that task {@code failedTaskIndex} of {@code failedTaskCount} needs. */
   private long requiredBytes;
@@ -65,7 +59,10 @@ final class MemoryDemand {
   }
 
   private void countFailure(long nowMillis) {
-    failureCount = nowMillis - failureMillis < FAILURE_WINDOW_MILLIS ? failureCount + 1 : 1;
+    failureCount =
+        nowMillis - failureMillis < CoordinatorTiming.MEMORY_FAILURE_WINDOW.getMillis()
+            ? failureCount + 1
+            : 1;
     failureMillis = nowMillis;
   }
 
@@ -100,6 +97,8 @@ final class MemoryDemand {
   private boolean isFailureRecent(long nowMillis) {
     return failureCount > 0
         && nowMillis - failureMillis
-            < Math.min(MAX_RETRY_MILLIS, FIRST_RETRY_MILLIS << Math.min(failureCount - 1, 8));
+            < Math.min(
+                CoordinatorTiming.MAX_MEMORY_RETRY.getMillis(),
+                CoordinatorTiming.FIRST_MEMORY_RETRY.getMillis() << Math.min(failureCount - 1, 8));
   }
 }

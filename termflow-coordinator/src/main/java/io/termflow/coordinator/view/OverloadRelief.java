@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.termflow.coordinator.placement.Placer;
 import io.termflow.coordinator.placement.TaskLoad;
+import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -18,8 +19,6 @@ import org.jspecify.annotations.Nullable;
  * move needs a target that stays within its limits, so an overloaded cluster moves nothing.
  */
 final class OverloadRelief {
-  private static final long PERSISTENCE_MILLIS = 15_000;
-  private static final long MIN_TERM_AGE_MILLIS = 30_000;
 
   /** The distance from 1 keeps a task from moving again when the load varies. */
   private static final double MAX_TARGET_UTILIZATION = 0.8;
@@ -68,8 +67,9 @@ final class OverloadRelief {
       supervisor.forEachPlannedTask(
           (nodeId, load) -> {
             if (nowMillis - overloadStartMillis.getOrDefault(nodeId, nowMillis)
-                    >= PERSISTENCE_MILLIS
-                && supervisor.getMeter().getAgeMillis(nowMillis) >= MIN_TERM_AGE_MILLIS) {
+                    >= CoordinatorTiming.OVERLOAD_PERSISTENCE.getMillis()
+                && supervisor.getMeter().getAgeMillis(nowMillis)
+                    >= CoordinatorTiming.MIN_TERM_AGE.getMillis()) {
               double relief =
                   placer.getUtilization(nodeId, NO_LOAD)
                       - placer.getUtilization(

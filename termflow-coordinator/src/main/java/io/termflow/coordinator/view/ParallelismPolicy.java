@@ -6,6 +6,7 @@ import io.termflow.coordinator.state.NodeTable;
 import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.runtime.MemoryShares;
+import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -42,12 +43,6 @@ final class ParallelismPolicy {
   /** Tasks are merged only into ones this far below the limits, so that no raise follows. */
   private static final int MERGE_MARGIN_FACTOR = 4;
 
-  /** Surplus tasks cost little, so a pause in the input should not remove them. */
-  private static final long SURPLUS_PERSISTENCE_MILLIS = 120_000;
-
-  private static final long LAGGING_MILLIS = 2000;
-  private static final long PERSISTENCE_MILLIS = 15_000;
-  private static final long MIN_TERM_AGE_MILLIS = 30_000;
   static final int MAX_AUTOMATIC_PARALLELISM = 64;
 
   /** If the largest task exceeds the mean by more, a hot key dominates and cannot be divided. */
@@ -116,7 +111,8 @@ final class ParallelismPolicy {
         continue;
       }
       long startMillis = previousStartMillis.getOrDefault(sample.viewId(), nowMillis);
-      if (decision == null && nowMillis - startMillis >= SURPLUS_PERSISTENCE_MILLIS) {
+      if (decision == null
+          && nowMillis - startMillis >= CoordinatorTiming.SURPLUS_PERSISTENCE.getMillis()) {
         decision =
             new Decision(
                 sample.viewId(),
@@ -135,7 +131,7 @@ final class ParallelismPolicy {
 
   private static boolean canMergeTasks(Sample sample, int taskCount) {
     return sample.isAdjustable()
-        && sample.lagMillis() <= LAGGING_MILLIS
+        && sample.lagMillis() <= CoordinatorTiming.LAGGING_STALENESS.getMillis()
         && MERGE_MARGIN_FACTOR * sample.totalBusyFraction() / taskCount <= MAX_BUSY_FRACTION
         && MERGE_MARGIN_FACTOR * sample.totalBytes() / taskCount
             <= Math.min(MAX_TASK_BYTES, sample.minWorkerBytes());
@@ -150,7 +146,9 @@ final class ParallelismPolicy {
   @Nullable Decision decideRaise(
       List<Sample> samples, boolean isRecovering, int workerCount, long nowMillis) {
     long laggingCount =
-        samples.stream().filter(sample -> sample.lagMillis() > LAGGING_MILLIS).count();
+        samples.stream()
+            .filter(sample -> sample.lagMillis() > CoordinatorTiming.LAGGING_STALENESS.getMillis())
+            .count();
     // If many views lag, the machines or the log are saturated, and more tasks only add overhead.
     boolean isClusterSaturated = laggingCount > Math.max(3, samples.size() / 10);
     Map<Long, Long> previousStartMillis = needStartMillis;
@@ -166,8 +164,8 @@ final class ParallelismPolicy {
       if (sample.isAdjustable() && (isTooBusy(sample, busyLimit) || isTooLarge(sample))) {
         long startMillis = previousStartMillis.getOrDefault(sample.viewId(), nowMillis);
         needStartMillis.put(sample.viewId(), startMillis);
-        if (nowMillis - startMillis >= PERSISTENCE_MILLIS
-            && sample.termAgeMillis() >= MIN_TERM_AGE_MILLIS) {
+        if (nowMillis - startMillis >= CoordinatorTiming.OVERLOAD_PERSISTENCE.getMillis()
+            && sample.termAgeMillis() >= CoordinatorTiming.MIN_TERM_AGE.getMillis()) {
           dueViews.add(sample);
         }
       }
@@ -213,7 +211,7 @@ final class ParallelismPolicy {
   }
 
   private static boolean isTooBusy(Sample sample, double busyLimit) {
-    boolean isLagging = sample.lagMillis() > LAGGING_MILLIS;
+    boolean isLagging = sample.lagMillis() > CoordinatorTiming.LAGGING_STALENESS.getMillis();
     boolean isSaturated = isLagging && sample.maxBusyFraction() > SATURATED_BUSY_FRACTION;
     boolean isOutlier =
         sample.maxBusyFraction() > busyLimit && 2 * sample.taskCount() <= MAX_PARALLELISM_FOR_LOAD;

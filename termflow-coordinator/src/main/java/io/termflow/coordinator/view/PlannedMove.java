@@ -11,6 +11,7 @@ import io.termflow.protocol.message.TaskMessage.StandbyStatus;
 import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.runtime.Connection;
+import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -25,7 +26,6 @@ import org.slf4j.LoggerFactory;
  */
 final class PlannedMove {
   private static final Logger LOGGER = LoggerFactory.getLogger(PlannedMove.class);
-  private static final long PROGRESS_TIMEOUT_MILLIS = 10_000;
 
   /** A standby reports its epoch when the next is announced, and two can commit together. */
   private static final int MAX_LAG_EPOCHS = TermController.MAX_OPEN_EPOCHS;
@@ -126,7 +126,7 @@ final class PlannedMove {
       context
           .loop()
           .observe(
-              session.call(request, PROGRESS_TIMEOUT_MILLIS),
+              session.call(request, CoordinatorTiming.MOVE_PROGRESS_TIMEOUT.getMillis()),
               status -> handleStatus(epoch.epoch(), status),
               failure -> skipPreparation(failure.getMessage()));
     }
@@ -138,7 +138,7 @@ final class PlannedMove {
       } else if (status.stepCount() != stepCount) {
         stepCount = status.stepCount();
         progressMillis = nowMillis;
-      } else if (nowMillis - progressMillis > PROGRESS_TIMEOUT_MILLIS) {
+      } else if (nowMillis - progressMillis > CoordinatorTiming.MOVE_PROGRESS_TIMEOUT.getMillis()) {
         skipPreparation("its standby makes no progress");
       }
       if (status.loadedEpoch() > loadedEpoch) {

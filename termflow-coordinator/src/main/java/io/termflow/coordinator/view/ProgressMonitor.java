@@ -8,7 +8,7 @@ import io.termflow.coordinator.state.NodeTable;
 import io.termflow.core.SqlState;
 import io.termflow.protocol.message.TaskMessage.FailureKind;
 import io.termflow.protocol.message.TaskMessage.TaskFailed;
-import io.termflow.protocol.runtime.FailoverSettings;
+import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -24,13 +24,6 @@ import java.util.function.LongSupplier;
  * overload has no such member, and keeps its term.
  */
 final class ProgressMonitor {
-  private static final long INTERVAL_MILLIS = 50;
-
-  /** In a cluster of few views, the typical view may be the one with the degraded member. */
-  private static final long MAX_OVERLOAD_MILLIS = 300;
-
-  /** A view that finds no better placement is not reset for the same worker any sooner. */
-  private static final long BACKOFF_MILLIS = 10_000;
 
   private record ViewMember(long viewId, String nodeId) {}
 
@@ -38,7 +31,6 @@ final class ProgressMonitor {
   private final Collection<ViewSupervisor> supervisors;
   private final LongSupplier typicalLatencyMillis;
   private final DegradedWorkers degraded;
-  private final FailoverSettings settings;
   private final Map<ViewMember, Long> backoffEndMillis = new HashMap<>();
   private final Map<ViewMember, Long> nextLinkCheckMillis = new HashMap<>();
   private long nextCheckMillis;
@@ -51,7 +43,6 @@ final class ProgressMonitor {
     this.supervisors = supervisors;
     this.typicalLatencyMillis = typicalLatencyMillis;
     degraded = context.membership().getDegradedWorkers();
-    settings = degraded.getSettings();
   }
 
   void handleTick() {
@@ -59,19 +50,25 @@ final class ProgressMonitor {
     if (nowMillis < nextCheckMillis) {
       return;
     }
-    nextCheckMillis = nowMillis + INTERVAL_MILLIS - nowMillis % INTERVAL_MILLIS;
+    nextCheckMillis =
+        nowMillis
+            + CoordinatorTiming.PROGRESS_CHECK_INTERVAL.getMillis()
+            - nowMillis % CoordinatorTiming.PROGRESS_CHECK_INTERVAL.getMillis();
     backoffEndMillis.values().removeIf(endMillis -> endMillis <= nowMillis);
     nextLinkCheckMillis.values().removeIf(endMillis -> endMillis <= nowMillis);
     long overloadMillis =
         Math.clamp(
-            typicalLatencyMillis.getAsLong() - settings.lateMillis(), 0, MAX_OVERLOAD_MILLIS);
+            typicalLatencyMillis.getAsLong() - CoordinatorTiming.LATE_BARRIER.getMillis(),
+            0,
+            CoordinatorTiming.MAX_OVERLOAD_DELAY.getMillis());
     List<TermDriver> lateTerms =
         supervisors.stream()
             .map(ViewSupervisor::findActiveDriver)
             .filter(Objects::nonNull)
             .filter(
                 driver ->
-                    driver.getBarrierAgeMillis() > settings.lateMillis() + 2 * overloadMillis
+                    driver.getBarrierAgeMillis()
+                            > CoordinatorTiming.LATE_BARRIER.getMillis() + 2 * overloadMillis
                         || !listMemberIds(driver).stream()
                             .allMatch(context.membership()::hasSession))
             .toList();
@@ -93,7 +90,7 @@ final class ProgressMonitor {
   private void checkLinks(TermDriver driver, String sourceId) {
     if (nextLinkCheckMillis.putIfAbsent(
             createKey(driver, sourceId),
-            context.clock().getMillis() + settings.linkTimeoutMillis() / 2)
+            context.clock().getMillis() + CoordinatorTiming.LINK_TIMEOUT.getMillis() / 2)
         != null) {
       return;
     }
@@ -102,7 +99,8 @@ final class ProgressMonitor {
     context
         .loop()
         .observe(
-            LinkCheck.findBrokenLinks(context, sourceId, peerIds, settings.linkTimeoutMillis()),
+            LinkCheck.findBrokenLinks(
+                context, sourceId, peerIds, CoordinatorTiming.LINK_TIMEOUT.getMillis()),
             brokenIds ->
                 handleBrokenLinks(
                     driver, sourceId, brokenIds, brokenIds.size() == peerIds.size() - 1),
@@ -115,7 +113,7 @@ final class ProgressMonitor {
     List<String> memberIds = listMemberIds(driver);
     for (String peerId : peerIds) {
       if ((isIsolated || memberIds.contains(peerId))
-          && driver.getBarrierAgeMillis() > settings.lateMillis()) {
+          && driver.getBarrierAgeMillis() > CoordinatorTiming.LATE_BARRIER.getMillis()) {
         resetView(
             driver,
             sourceId,
@@ -154,7 +152,8 @@ final class ProgressMonitor {
   private void resetView(TermDriver driver, String nodeId, TermEvent event) {
     ViewMember key = createKey(driver, nodeId);
     if (driver.isActive() && !backoffEndMillis.containsKey(key) && hasSpareWorker(driver)) {
-      backoffEndMillis.put(key, context.clock().getMillis() + BACKOFF_MILLIS);
+      backoffEndMillis.put(
+          key, context.clock().getMillis() + CoordinatorTiming.FAILOVER_BACKOFF.getMillis());
       driver.handleEvent(event);
     }
   }

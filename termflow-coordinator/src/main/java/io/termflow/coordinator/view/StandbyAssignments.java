@@ -18,6 +18,7 @@ import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.WorkerEndpoint;
 import io.termflow.protocol.runtime.Connection;
+import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -32,10 +33,6 @@ import org.jspecify.annotations.Nullable;
  * the same worker.
  */
 final class StandbyAssignments {
-  private static final long RESPONSE_TIMEOUT_MILLIS = 10_000;
-
-  /** For how long a worker that lacked the memory is not asked again. */
-  private static final long REFUSAL_MILLIS = 30_000;
 
   private final LeaderContext context;
   private final Map<Integer, Member> standbys = new TreeMap<>();
@@ -162,12 +159,14 @@ final class StandbyAssignments {
       context
           .loop()
           .observe(
-              session.call(request, RESPONSE_TIMEOUT_MILLIS),
+              session.call(request, CoordinatorTiming.STANDBY_RESPONSE_TIMEOUT.getMillis()),
               status -> {
                 if (!status.isAccepted()) {
                   standbys.remove(request.taskIndex(), standby);
                   refusalEndMillis.put(
-                      standby.nodeId(), context.clock().getMillis() + REFUSAL_MILLIS);
+                      standby.nodeId(),
+                      context.clock().getMillis()
+                          + CoordinatorTiming.STANDBY_REFUSAL_RETENTION.getMillis());
                 }
               },
               _ -> {});

@@ -8,6 +8,7 @@ import io.termflow.coordinator.state.Change;
 import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.protocol.model.ViewState;
+import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -27,9 +28,6 @@ import java.util.function.Supplier;
 final class TaskMover {
   private static final int MAX_CONCURRENT_MOVES = 4;
 
-  /** A view that does not return to RUNNING within this time stops delaying other moves. */
-  private static final long MOVE_TIMEOUT_MILLIS = 60_000;
-
   private final LeaderContext context;
   private final Map<Long, ViewSupervisor> supervisors;
   private final Supplier<Placer> placerFactory;
@@ -42,7 +40,7 @@ final class TaskMover {
   private final Set<Long> rebalancedViewIds = new HashSet<>();
 
   /** When a rebalance stops waiting for {@link #isPlacementSettled}. */
-  private long rebalanceDeadlineMillis = MOVE_TIMEOUT_MILLIS;
+  private long rebalanceDeadlineMillis = CoordinatorTiming.MOVE_TIMEOUT.getMillis();
 
   TaskMover(
       LeaderContext context,
@@ -68,7 +66,7 @@ final class TaskMover {
               ViewSupervisor supervisor = supervisors.get(move.getKey());
               return supervisor == null
                   || supervisor.isRunning()
-                  || nowMillis - move.getValue() > MOVE_TIMEOUT_MILLIS;
+                  || nowMillis - move.getValue() > CoordinatorTiming.MOVE_TIMEOUT.getMillis();
             });
     List<ViewSupervisor> runningViews =
         supervisors.values().stream().filter(ViewSupervisor::isRunning).toList();
@@ -81,7 +79,7 @@ final class TaskMover {
       rebalancedViewIds.clear();
     }
     if (!isRebalancing || isPlacementSettled()) {
-      rebalanceDeadlineMillis = nowMillis + MOVE_TIMEOUT_MILLIS;
+      rebalanceDeadlineMillis = nowMillis + CoordinatorTiming.MOVE_TIMEOUT.getMillis();
     }
     if (isRebalancing) {
       if (isPlacementSettled() || nowMillis >= rebalanceDeadlineMillis) {
@@ -118,7 +116,7 @@ final class TaskMover {
             supervisor ->
                 !supervisor.isRunning()
                     && supervisor.getView().state() != ViewState.SUSPENDED
-                    && supervisor.getIdleMillis() < MOVE_TIMEOUT_MILLIS
+                    && supervisor.getIdleMillis() < CoordinatorTiming.MOVE_TIMEOUT.getMillis()
                     && !moveStartMillis.containsKey(supervisor.getView().viewId()));
   }
 

@@ -31,6 +31,7 @@ import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.WorkerEndpoint;
+import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -44,11 +45,6 @@ import org.slf4j.LoggerFactory;
 /** Connects the {@link TermController} of one term to the members' sessions and to the log. */
 final class TermDriver {
   private static final Logger LOGGER = LoggerFactory.getLogger(TermDriver.class);
-
-  /**
-   * For how long commits skip the batching delay after a term starts or a client begins to wait.
-   */
-  private static final long URGENT_COMMIT_PERIOD_MILLIS = 500;
 
   private final LeaderContext context;
   private final ViewRecord initialView;
@@ -87,7 +83,8 @@ final class TermDriver {
     initialView = view;
     isRebuilding = isNewTerm && CheckpointLocations.needsRebuild(context.state(), view);
     unfinishedReset = context.state().findResetInProgress(view.viewId());
-    urgentCommitEndMillis = context.clock().getMillis() + URGENT_COMMIT_PERIOD_MILLIS;
+    urgentCommitEndMillis =
+        context.clock().getMillis() + CoordinatorTiming.URGENT_COMMIT_PERIOD.getMillis();
     controller = new TermController(view, progressTimeoutMillis, this::planEpoch);
     services.getCutPlanner().handleTermStart(view.viewId());
   }
@@ -142,7 +139,8 @@ final class TermDriver {
 
   /** Speeds up the next commits for a waiting client. */
   void expediteCommits() {
-    urgentCommitEndMillis = context.clock().getMillis() + URGENT_COMMIT_PERIOD_MILLIS;
+    urgentCommitEndMillis =
+        context.clock().getMillis() + CoordinatorTiming.URGENT_COMMIT_PERIOD.getMillis();
   }
 
   void handleEvent(TermEvent event) {

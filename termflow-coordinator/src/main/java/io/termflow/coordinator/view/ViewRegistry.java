@@ -37,6 +37,7 @@ import io.termflow.protocol.message.TaskMessage.TaskFailed;
 import io.termflow.protocol.message.TaskMessage.TaskId;
 import io.termflow.protocol.message.TaskMessage.TaskProgress;
 import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -52,11 +53,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The leader's views: routes events to their supervisors, and runs their timers and placements. */
 public final class ViewRegistry implements Membership.Listener {
-  /** Each tick starts the epochs that are due. */
-  public static final long TICK_MILLIS = 25;
 
   private static final int MAX_HOLDER_UPDATES_PER_TICK = 16;
-  private static final long MAINTENANCE_INTERVAL_MILLIS = 1000;
 
   /** What a supervisor needs from the registry. */
   interface Services {
@@ -343,7 +341,7 @@ public final class ViewRegistry implements Membership.Listener {
     areHoldersOutdated = true;
   }
 
-  /** Called about every {@link #TICK_MILLIS}. */
+  /** Called about every {@link CoordinatorTiming#TICK}. */
   public void handleTick() {
     long nowMillis = context.clock().getMillis();
     for (ViewSupervisor supervisor : supervisors.values()) {
@@ -362,7 +360,7 @@ public final class ViewRegistry implements Membership.Listener {
     }
     progressMonitor.handleTick();
     if (nowMillis >= nextMaintenanceMillis) {
-      nextMaintenanceMillis = nowMillis + MAINTENANCE_INTERVAL_MILLIS;
+      nextMaintenanceMillis = nowMillis + CoordinatorTiming.MAINTENANCE_INTERVAL.getMillis();
       // Quarantines and broken links expire without an event.
       context.brokenLinks().removeExpiredLinks(nowMillis);
       invalidateHolders();

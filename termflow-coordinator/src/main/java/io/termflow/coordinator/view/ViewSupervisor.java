@@ -21,6 +21,7 @@ import io.termflow.protocol.message.TaskMessage.FenceView;
 import io.termflow.protocol.message.TaskMessage.TaskFailed;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.ViewState;
+import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -38,11 +39,7 @@ import org.slf4j.LoggerFactory;
 final class ViewSupervisor {
   private static final Logger LOGGER = LoggerFactory.getLogger(ViewSupervisor.class);
 
-  /** A term that commits for this long clears the record of the failures before it. */
-  private static final long STABLE_MILLIS = 10_000;
-
   private static final int MAX_ERROR_LENGTH = 1000;
-  private static final long CAPACITY_CHECK_INTERVAL_MILLIS = 1000;
 
   private final LeaderContext context;
   private final ViewRegistry.Services services;
@@ -159,7 +156,8 @@ final class ViewSupervisor {
       failures.resetFailureCount();
       failures.cancelBackoff();
       avoidedIds.clear();
-      nextCapacityCheckMillis = context.clock().getMillis() + CAPACITY_CHECK_INTERVAL_MILLIS;
+      nextCapacityCheckMillis =
+          context.clock().getMillis() + CoordinatorTiming.CAPACITY_CHECK_INTERVAL.getMillis();
     } else if (view.members().isEmpty()) {
       services.schedulePlacement();
     } else if (driver == null) {
@@ -316,7 +314,8 @@ final class ViewSupervisor {
     long nowMillis = context.clock().getMillis();
     resetCause = truncateText(end.cause());
     if (view.state() == ViewState.RUNNING
-        && meter.getAgeMillis(nowMillis) - meter.getIdleMillis(nowMillis) >= STABLE_MILLIS) {
+        && meter.getAgeMillis(nowMillis) - meter.getIdleMillis(nowMillis)
+            >= CoordinatorTiming.STABLE_TERM.getMillis()) {
       failures.resetFailureCount();
       avoidedIds.clear();
     }
@@ -413,7 +412,8 @@ final class ViewSupervisor {
     List<String> ownerIds = committed == null ? List.of() : committed.owners();
     CheckpointLocations.Loss loss = CheckpointLocations.findLoss(context.state().getNodes(), view);
     if (view.isWaitingForCapacity()) {
-      nextCapacityCheckMillis = context.clock().getMillis() + CAPACITY_CHECK_INTERVAL_MILLIS;
+      nextCapacityCheckMillis =
+          context.clock().getMillis() + CoordinatorTiming.CAPACITY_CHECK_INTERVAL.getMillis();
       if ((committed != null || placer.findIrreplaceableDomain() == null)
           && !demand.isBackingOff(context.clock().getMillis())
           && !demand.hasExceededLimit(getStateLimitBytes(), context.clock().getMillis())) {

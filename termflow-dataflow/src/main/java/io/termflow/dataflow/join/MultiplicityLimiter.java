@@ -6,7 +6,7 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.type.DataType;
-import io.termflow.dataflow.failure.FailureSite;
+import io.termflow.dataflow.operator.FailureSite;
 import io.termflow.dataflow.operator.OperatorContext;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.state.StateTable;

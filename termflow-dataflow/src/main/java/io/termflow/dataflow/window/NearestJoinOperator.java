@@ -8,7 +8,6 @@ import io.termflow.core.batch.Batches;
 import io.termflow.core.batch.Vector;
 import io.termflow.dataflow.join.JoinOperator;
 import io.termflow.dataflow.join.MultiplicityLimiter;
-import io.termflow.dataflow.operator.Batches;
 import io.termflow.dataflow.operator.Operator;
 import io.termflow.dataflow.operator.OperatorContext;
 import io.termflow.dataflow.plan.Inequality;

@@ -1,7 +1,7 @@
 package io.termflow.log.state;
 
 import io.termflow.core.SqlState;
-import io.termflow.core.codec.Added;
+import io.termflow.core.schema.Added;
 import io.termflow.log.state.LogCommand.ProducerKey;
 import io.termflow.protocol.message.LogMessage.ProducerPosition;
 import io.termflow.protocol.message.LogMessage.WriteResult;

@@ -1,7 +1,7 @@
 package io.termflow.protocol.message;
 
 import io.termflow.core.batch.Batch;
-import io.termflow.core.codec.Added;
+import io.termflow.core.schema.Added;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.protocol.message.Message.Done;

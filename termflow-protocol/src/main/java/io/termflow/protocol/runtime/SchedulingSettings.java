@@ -48,7 +48,7 @@ public record SchedulingSettings(int defaultParallelism, boolean isPacked, int f
             MAX_FIXED_EPOCH_MILLIS));
   }
 
-  static int readInteger(String property, int defaultValue, int minimum, int maximum) {
+  private static int readInteger(String property, int defaultValue, int minimum, int maximum) {
     String text = System.getProperty(property);
     if (text == null) {
       return defaultValue;

@@ -14,6 +14,7 @@ import io.termflow.protocol.message.ReadMessage.Refusals;
 import io.termflow.protocol.message.TaskMessage.TaskId;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.protocol.timing.WorkerTiming;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.LinkedHashSet;
@@ -34,7 +35,6 @@ import org.jspecify.annotations.Nullable;
  * logged.
  */
 public final class ChannelGate {
-  static final long PARKING_MILLIS = 1000;
   static final int MAX_PARKED_PER_VIEW = 256;
 
   private record ParkedRequest(
@@ -88,7 +88,7 @@ public final class ChannelGate {
       }
       fence.parkedRequests.add(parked);
       loop.schedule(
-          PARKING_MILLIS,
+          WorkerTiming.CHANNEL_PARKING.getMillis(),
           () -> {
             if (fence.parkedRequests.remove(parked)) {
               parked.response().complete(createRefusal(fence, request.channel()));

@@ -13,6 +13,7 @@ import io.termflow.protocol.message.ReadMessage.RefusalReason;
 import io.termflow.protocol.model.WorkerEndpoint;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.protocol.timing.WorkerTiming;
 import io.termflow.worker.runtime.Peers;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -26,9 +27,7 @@ final class OutboundChannel {
   /** The cost, roughly in bytes, that one exchange may have unconsumed. */
   static final long CREDIT_WINDOW = 4 << 20;
 
-  private static final long OPEN_TIMEOUT_MILLIS = 3 * ChannelGate.PARKING_MILLIS;
-  private static final long MIN_BACKOFF_MILLIS = 10;
-  private static final long MAX_BACKOFF_MILLIS = 500;
+  private static final long OPEN_TIMEOUT_MILLIS = 3 * WorkerTiming.CHANNEL_PARKING.getMillis();
 
   private final EventLoop loop;
   private final Peers peers;
@@ -40,7 +39,7 @@ final class OutboundChannel {
   private final Deque<ChannelData> unconfirmedData = new ArrayDeque<>();
   private @Nullable Connection connection;
   private long nextSequence;
-  private long backoffMillis = MIN_BACKOFF_MILLIS;
+  private long backoffMillis = WorkerTiming.MIN_CHANNEL_BACKOFF.getMillis();
   private boolean isClosed;
 
   OutboundChannel(
@@ -69,7 +68,7 @@ final class OutboundChannel {
         feedback -> {
           if (feedback instanceof ChannelCredit credit && candidate.isOpen() && !isClosed) {
             connection = candidate;
-            backoffMillis = MIN_BACKOFF_MILLIS;
+            backoffMillis = WorkerTiming.MIN_CHANNEL_BACKOFF.getMillis();
             handleCredit(credit);
             unconfirmedData.forEach(candidate::send);
           } else if (!isStale(feedback)) {
@@ -150,6 +149,6 @@ final class OutboundChannel {
 
   private void openAfterBackoff() {
     loop.schedule(loop.getRandom().nextLong(backoffMillis / 2, backoffMillis), this::open);
-    backoffMillis = Math.min(MAX_BACKOFF_MILLIS, 2 * backoffMillis);
+    backoffMillis = Math.min(WorkerTiming.MAX_CHANNEL_BACKOFF.getMillis(), 2 * backoffMillis);
   }
 }

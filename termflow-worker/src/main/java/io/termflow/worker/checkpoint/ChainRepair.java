@@ -9,14 +9,13 @@ import io.termflow.protocol.message.TaskMessage.TaskId;
 import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.WorkerEndpoint;
 import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.protocol.timing.WorkerTiming;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Copies older chunks, in the background, to each long-term holder that has not confirmed them. */
 final class ChainRepair {
-  private static final long DELAY_MILLIS = 500;
-  private static final long CONFIRMATION_LIFETIME_MILLIS = 300_000;
 
   private final EventLoop loop;
   private final TaskId task;
@@ -44,18 +43,21 @@ final class ChainRepair {
     confirmationExpiryMillis =
         loop.getMonotonicMillis()
             + loop.getRandom()
-                .nextLong(CONFIRMATION_LIFETIME_MILLIS / 2, CONFIRMATION_LIFETIME_MILLIS);
+                .nextLong(
+                    WorkerTiming.COPY_CONFIRMATION_LIFETIME.getMillis() / 2,
+                    WorkerTiming.COPY_CONFIRMATION_LIFETIME.getMillis());
   }
 
   /** Starts after a short delay, which leaves the disks to the resets of the same failure. */
   void startIfNeeded() {
     if (loop.getMonotonicMillis() >= confirmationExpiryMillis) {
-      confirmationExpiryMillis = loop.getMonotonicMillis() + CONFIRMATION_LIFETIME_MILLIS;
+      confirmationExpiryMillis =
+          loop.getMonotonicMillis() + WorkerTiming.COPY_CONFIRMATION_LIFETIME.getMillis();
       chain.expireConfirmations();
     }
     if (!isRunning && findIncompleteHolder() != null) {
       isRunning = true;
-      loop.schedule(DELAY_MILLIS, this::copyNextChunks);
+      loop.schedule(WorkerTiming.CHAIN_REPAIR_DELAY.getMillis(), this::copyNextChunks);
     }
   }
 

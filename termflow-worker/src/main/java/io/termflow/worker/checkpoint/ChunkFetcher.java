@@ -13,6 +13,7 @@ import io.termflow.protocol.message.TaskMessage.TaskId;
 import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.WorkerEndpoint;
 import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.protocol.timing.WorkerTiming;
 import io.termflow.worker.runtime.Peers;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -25,8 +26,6 @@ import java.util.function.Supplier;
 
 /** Obtains chunks from this worker's disk or else from any holder that has an intact copy. */
 public final class ChunkFetcher {
-  private static final long FIRST_TIMEOUT_MILLIS = 1000;
-  private static final long COORDINATOR_TIMEOUT_MILLIS = 5000;
   private static final int ROUND_COUNT = 3;
 
   private final EventLoop loop;
@@ -58,7 +57,9 @@ public final class ChunkFetcher {
         peers,
         () ->
             coordinator
-                .call(new GetHolders(viewId, checkpoint), COORDINATOR_TIMEOUT_MILLIS)
+                .call(
+                    new GetHolders(viewId, checkpoint),
+                    WorkerTiming.COORDINATOR_TIMEOUT.getMillis())
                 .thenApply(Holders::workers));
   }
 
@@ -145,7 +146,9 @@ public final class ChunkFetcher {
     }
     WorkerEndpoint worker = attempt.worker();
     loop.observe(
-        peers.getBulkConnection(worker).call(request, FIRST_TIMEOUT_MILLIS << attempt.round()),
+        peers
+            .getBulkConnection(worker)
+            .call(request, WorkerTiming.FIRST_CHUNK_TIMEOUT.getMillis() << attempt.round()),
         response -> {
           if (response.nextSequence() > request.firstSequence()) {
             result.complete(new Fetched(request.writer(), request.firstSequence(), response, true));

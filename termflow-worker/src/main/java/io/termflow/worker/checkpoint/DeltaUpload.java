@@ -7,6 +7,7 @@ import io.termflow.protocol.message.CheckpointMessage.StoreChunks;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.model.WorkerEndpoint;
 import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.protocol.timing.WorkerTiming;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -22,8 +23,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class DeltaUpload {
   private static final long MAX_REQUEST_BYTES = 4 << 20;
-  private static final long SILENT_DOMAIN_MILLIS = 750;
-  private static final long LOCAL_TIMEOUT_MILLIS = 30_000;
 
   private final EventLoop loop;
   private final HolderSet holders;
@@ -106,7 +105,7 @@ final class DeltaUpload {
               "the disk of worker "
                   + self.nodeId()
                   + " did not answer for "
-                  + LOCAL_TIMEOUT_MILLIS
+                  + WorkerTiming.LOCAL_STORE_TIMEOUT.getMillis()
                   + " ms"));
     }
   }
@@ -122,7 +121,7 @@ final class DeltaUpload {
    */
   private int getRequiredRemoteCount() {
     boolean hasSubstitute = holders.getCandidates().size() > holders.getRemoteCopyCount();
-    return !hasSubstitute && waitedMillis >= SILENT_DOMAIN_MILLIS
+    return !hasSubstitute && waitedMillis >= WorkerTiming.SILENT_DOMAIN_TIMEOUT.getMillis()
         ? Math.min(1, holders.getRemoteCopyCount())
         : holders.getRemoteCopyCount();
   }
@@ -133,7 +132,7 @@ final class DeltaUpload {
 
   void cancel() {
     if (isStored() && pendingWorkers.contains(self)) {
-      loop.schedule(LOCAL_TIMEOUT_MILLIS, this::checkLocalCopy);
+      loop.schedule(WorkerTiming.LOCAL_STORE_TIMEOUT.getMillis(), this::checkLocalCopy);
     }
     isCancelled = true;
     if (timer != null) {
@@ -185,7 +184,8 @@ final class DeltaUpload {
       if (bypassMillis == 0) {
         // Measuring against the finished copies keeps a general slowdown from multiplying the
         // writes.
-        bypassMillis = HolderSet.BYPASS_MILLIS + loop.getMonotonicMillis() - startMillis;
+        bypassMillis =
+            WorkerTiming.HOLDER_BYPASS.getMillis() + loop.getMonotonicMillis() - startMillis;
       }
       timer = loop.schedule(bypassMillis, this::bypassSlowHolders);
     }
@@ -216,7 +216,7 @@ final class DeltaUpload {
             .map(WorkerEndpoint::nodeId)
             .toList();
     if (!fullIds.isEmpty()
-        && waitedMillis >= SILENT_DOMAIN_MILLIS
+        && waitedMillis >= WorkerTiming.SILENT_DOMAIN_TIMEOUT.getMillis()
         && holders.getCandidates().size() - fullIds.size() < getRequiredRemoteCount()) {
       onFailure.accept(
           new TermflowException(

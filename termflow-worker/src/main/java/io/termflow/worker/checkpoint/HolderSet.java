@@ -5,6 +5,7 @@ import io.termflow.protocol.message.Request;
 import io.termflow.protocol.message.TaskMessage.HolderPolicy;
 import io.termflow.protocol.model.WorkerEndpoint;
 import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.protocol.timing.WorkerTiming;
 import io.termflow.worker.runtime.Peers;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,11 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The candidates for a task's checkpoint copies, and how each has been responding. */
 final class HolderSet {
-  /** A holder that is this much slower than the finished copies is bypassed. */
-  static final long BYPASS_MILLIS = 150;
-
-  private static final long STORE_TIMEOUT_MILLIS = 10_000;
-  private static final long FAILURE_MEMORY_MILLIS = 10_000;
 
   private final EventLoop loop;
   private final Peers peers;
@@ -95,7 +91,7 @@ final class HolderSet {
   <R extends Message> CompletableFuture<R> callHolder(
       WorkerEndpoint worker, Request<R> request, boolean isBulk) {
     return (isBulk ? peers.getBulkConnection(worker) : peers.getConnection(worker))
-        .call(request, STORE_TIMEOUT_MILLIS)
+        .call(request, WorkerTiming.HOLDER_STORE_TIMEOUT.getMillis())
         .whenComplete(
             (_, failure) -> {
               slowWorkers.remove(worker);
@@ -109,6 +105,8 @@ final class HolderSet {
 
   private boolean hasFailed(WorkerEndpoint worker) {
     Long failureTime = failureTimes.get(worker);
-    return failureTime != null && loop.getMonotonicMillis() - failureTime < FAILURE_MEMORY_MILLIS;
+    return failureTime != null
+        && loop.getMonotonicMillis() - failureTime
+            < WorkerTiming.HOLDER_FAILURE_RETENTION.getMillis();
   }
 }

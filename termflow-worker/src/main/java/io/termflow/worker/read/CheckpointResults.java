@@ -11,6 +11,7 @@ import io.termflow.protocol.message.CatalogMessage.GetViewPlan;
 import io.termflow.protocol.message.CatalogMessage.ViewPlan;
 import io.termflow.protocol.message.CheckpointMessage.Selection;
 import io.termflow.protocol.message.ReadMessage.ReadResult;
+import io.termflow.protocol.timing.WorkerTiming;
 import io.termflow.worker.checkpoint.ChainReader;
 import io.termflow.worker.checkpoint.ChunkFetcher;
 import io.termflow.worker.runtime.Scheduler;
@@ -27,8 +28,6 @@ import org.jspecify.annotations.Nullable;
  * suspended view, or an epoch that was pinned for longer than its owner keeps it.
  */
 final class CheckpointResults implements Budget.Reclaimer {
-  private static final long IDLE_MILLIS = 3000;
-  private static final long COORDINATOR_TIMEOUT_MILLIS = 5000;
   private static final int MAX_CACHED_COUNT = 32;
 
   /** The result's part of a state is unknown, so a load reserves at most this before it starts. */
@@ -167,7 +166,8 @@ final class CheckpointResults implements Budget.Reclaimer {
           .loop()
           .observe(
               coordinator
-                  .call(new GetViewPlan(read.viewId()), COORDINATOR_TIMEOUT_MILLIS)
+                  .call(
+                      new GetViewPlan(read.viewId()), WorkerTiming.COORDINATOR_TIMEOUT.getMillis())
                   .thenAccept(entry::startLoading),
               _ -> {},
               entry::close);
@@ -193,7 +193,11 @@ final class CheckpointResults implements Budget.Reclaimer {
 
   void evictIdleResults() {
     long nowMillis = services.loop().getMonotonicMillis();
-    listEntries(entry -> entry.result.isDone() && nowMillis - entry.lastUseMillis > IDLE_MILLIS)
+    listEntries(
+            entry ->
+                entry.result.isDone()
+                    && nowMillis - entry.lastUseMillis
+                        > WorkerTiming.CHECKPOINT_RESULT_RETENTION.getMillis())
         .forEach(Entry::evict);
   }
 

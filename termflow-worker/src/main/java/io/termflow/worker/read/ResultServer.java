@@ -9,6 +9,7 @@ import io.termflow.protocol.message.ReadMessage.ReadChanges;
 import io.termflow.protocol.message.ReadMessage.ReadResult;
 import io.termflow.protocol.message.ReadMessage.ResultPage;
 import io.termflow.protocol.runtime.Connection;
+import io.termflow.protocol.timing.WorkerTiming;
 import io.termflow.worker.runtime.Scheduler;
 import io.termflow.worker.task.TaskManager;
 import io.termflow.worker.task.WorkerServices;
@@ -22,8 +23,6 @@ import org.jspecify.annotations.Nullable;
 /** Answers reads of committed epochs in pages, sharing the thread fairly with the tasks. */
 public final class ResultServer {
   private static final long PAGE_BYTES = 2 << 20;
-  private static final long CURSOR_TIMEOUT_MILLIS = 60_000;
-  private static final long CLEANUP_INTERVAL_MILLIS = 5000;
 
   private record OpenCursor(Connection connection, ResultStore.Cursor cursor, long lastUseMillis) {}
 
@@ -44,14 +43,14 @@ public final class ResultServer {
     services
         .loop()
         .scheduleRepeating(
-            CLEANUP_INTERVAL_MILLIS,
+            WorkerTiming.CURSOR_CLEANUP_INTERVAL.getMillis(),
             () -> {
               checkpointResults.evictIdleResults();
               for (Map.Entry<Long, OpenCursor> entry : List.copyOf(openCursors.entrySet())) {
                 OpenCursor open = entry.getValue();
                 if (!open.connection().isOpen()
                     || services.loop().getMonotonicMillis() - open.lastUseMillis()
-                        > CURSOR_TIMEOUT_MILLIS) {
+                        > WorkerTiming.CURSOR_TIMEOUT.getMillis()) {
                   closeCursor(open.connection(), entry.getKey());
                 }
               }

@@ -3,11 +3,11 @@ package io.termflow.worker.runtime;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.TaskMessage;
 import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.protocol.timing.WorkerTiming;
 import java.util.function.Consumer;
 
 /** Tells the coordinator how much disk space the worker has, whenever that has changed much. */
 public final class DiskReporter {
-  private static final long INTERVAL_MILLIS = 2000;
 
   private final WorkerDisk disk;
   private final Consumer<Message> coordinatorOutput;
@@ -25,7 +25,7 @@ public final class DiskReporter {
     if (!isStarted) {
       isStarted = true;
       loop.scheduleRepeating(
-          INTERVAL_MILLIS,
+          WorkerTiming.DISK_REPORT_INTERVAL.getMillis(),
           () -> {
             if (Math.abs(disk.getAvailableBytes() - reportedBytes) > Math.abs(reportedBytes) / 16) {
               sendReport();

@@ -6,6 +6,7 @@ import io.termflow.protocol.message.Message;
 import io.termflow.protocol.model.WorkerEndpoint;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.protocol.timing.WorkerTiming;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -17,7 +18,6 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class PeerProbe {
   private static final long FIRST_RETRY_MILLIS = 100;
-  private static final long RETRY_MILLIS = 200;
 
   private final EventLoop loop;
 
@@ -41,7 +41,10 @@ public final class PeerProbe {
         .forEach(peer -> probe.pingPeer(peer, peers.getConnection(peer), FIRST_RETRY_MILLIS));
     // The pooled connection may be in backoff, so the new connections alone span the timeout.
     loop.schedule(
-        FIRST_RETRY_MILLIS + request.timeoutMillis() + RETRY_MILLIS / 2, probe::reportSilentPeers);
+        FIRST_RETRY_MILLIS
+            + request.timeoutMillis()
+            + WorkerTiming.PEER_PROBE_RETRY.getMillis() / 2,
+        probe::reportSilentPeers);
     return probe.result;
   }
 
@@ -61,7 +64,7 @@ public final class PeerProbe {
           if (!result.isDone() && silentIds.contains(peer.nodeId())) {
             Connection retry = loop.connect(peer.address(), Connection.Handler.NONE);
             loop.observe(result, _ -> retry.close(), _ -> {});
-            pingPeer(peer, retry, RETRY_MILLIS);
+            pingPeer(peer, retry, WorkerTiming.PEER_PROBE_RETRY.getMillis());
           }
         });
   }

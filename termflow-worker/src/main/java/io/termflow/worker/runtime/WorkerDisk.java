@@ -4,6 +4,7 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.protocol.runtime.Disk;
 import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.protocol.timing.WorkerTiming;
 
 /**
  * The disk space that a worker's checkpoints and spilled pages may still take. They leave a reserve
@@ -13,7 +14,6 @@ public final class WorkerDisk {
   /** A log server removes input that suspended views need when less than 2 GiB are free. */
   private static final long MAX_RESERVE_BYTES = 3L << 30;
 
-  private static final long MAX_MEASUREMENT_AGE_MILLIS = 2000;
   private static final long MAX_UNMEASURED_BYTES = 32 << 20;
 
   private final EventLoop loop;
@@ -40,7 +40,8 @@ public final class WorkerDisk {
   public long getFreeBytes() {
     if (!isMeasuring
         && (unmeasuredBytes >= Math.min(MAX_UNMEASURED_BYTES, reserveBytes / 16)
-            || loop.getMonotonicMillis() - measurementMillis >= MAX_MEASUREMENT_AGE_MILLIS)) {
+            || loop.getMonotonicMillis() - measurementMillis
+                >= WorkerTiming.MAX_DISK_MEASUREMENT_AGE.getMillis())) {
       isMeasuring = true;
       long measuredBytes = unmeasuredBytes;
       loop.observe(

@@ -7,15 +7,12 @@ import io.termflow.dataflow.paging.SpillFile;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.MemoryShares;
 import io.termflow.protocol.runtime.NodeEnvironment;
+import io.termflow.protocol.timing.WorkerTiming;
 import java.util.ArrayDeque;
 import java.util.Queue;
 
 /** A worker's memory budget, its limits for state, and the fetches that wait for memory. */
 public final class WorkerMemory {
-  private static final long POLL_MILLIS = 5;
-
-  /** Stalled views can hold all buffers, and must not stop the others. */
-  private static final long MAX_GRANT_INTERVAL_MILLIS = 250;
 
   private record Waiter(Reservation reservation, long byteCount, Runnable onReserved) {}
 
@@ -86,7 +83,7 @@ public final class WorkerMemory {
     }
     isPolling = !waiters.isEmpty();
     if (isPolling) {
-      loop.schedule(POLL_MILLIS, this::grantRequests);
+      loop.schedule(WorkerTiming.MEMORY_POLL_INTERVAL.getMillis(), this::grantRequests);
     }
   }
 
@@ -94,7 +91,8 @@ public final class WorkerMemory {
     if (waiter.reservation.tryReserveBytes(waiter.byteCount)) {
       return true;
     }
-    if (loop.getMonotonicMillis() - lastGrantMillis < MAX_GRANT_INTERVAL_MILLIS) {
+    if (loop.getMonotonicMillis() - lastGrantMillis
+        < WorkerTiming.MAX_MEMORY_GRANT_INTERVAL.getMillis()) {
       return false;
     }
     waiter.reservation.setReservedBytes(waiter.reservation.getReservedBytes() + waiter.byteCount);

@@ -8,6 +8,7 @@ import io.termflow.protocol.message.TaskMessage.TaskId;
 import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.protocol.timing.WorkerTiming;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -24,9 +25,7 @@ import org.jspecify.annotations.Nullable;
  * about 1 MiB/s.
  */
 public final class ChunkCollector {
-  private static final long INTERVAL_MILLIS = 4000;
   private static final long PIN_MILLIS = CommittedEpoch.PIN_MILLIS + 1000;
-  private static final long VERIFICATION_INTERVAL_MILLIS = 600_000;
 
   /** The sequence numbers {@code [first, end)}. */
   private record Span(long first, long end) {}
@@ -48,9 +47,12 @@ public final class ChunkCollector {
   public static void start(EventLoop loop, CoordinatorClient coordinator, ChunkStore store) {
     ChunkCollector collector = new ChunkCollector(loop, coordinator, store);
     loop.schedule(
-        loop.getRandom().nextLong(INTERVAL_MILLIS),
-        () -> loop.scheduleRepeating(INTERVAL_MILLIS, collector::collectChunks));
-    loop.scheduleRepeating(VERIFICATION_INTERVAL_MILLIS, collector::startVerification);
+        loop.getRandom().nextLong(WorkerTiming.COLLECTION_INTERVAL.getMillis()),
+        () ->
+            loop.scheduleRepeating(
+                WorkerTiming.COLLECTION_INTERVAL.getMillis(), collector::collectChunks));
+    loop.scheduleRepeating(
+        WorkerTiming.CHUNK_VERIFICATION_INTERVAL.getMillis(), collector::startVerification);
   }
 
   private void startVerification() {
@@ -79,7 +81,7 @@ public final class ChunkCollector {
     GetNeededChunks request =
         new GetNeededChunks(writers.stream().map(TaskId::viewId).distinct().toList());
     loop.observe(
-        coordinator.call(request, INTERVAL_MILLIS),
+        coordinator.call(request, WorkerTiming.COLLECTION_INTERVAL.getMillis()),
         needed -> {
           Map<Long, ViewChunks> views =
               needed.views().stream().collect(Collectors.toMap(ViewChunks::viewId, view -> view));

@@ -15,6 +15,7 @@ import io.termflow.protocol.message.StatusMessage.DiskUsage;
 import io.termflow.protocol.message.TaskMessage.TaskId;
 import io.termflow.protocol.runtime.Disk;
 import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.protocol.timing.WorkerTiming;
 import io.termflow.worker.runtime.WorkerDisk;
 import io.termflow.worker.store.SegmentFile.Location;
 import io.termflow.worker.store.SegmentFile.NamedChunk;
@@ -43,23 +44,14 @@ public final class ChunkStore {
   private static final long MAX_BATCH_BYTES = 4 << 20;
   private static final int MAX_SPARE_SEGMENTS = 32;
 
-  /** The longest wait for the deltas that {@link DeltaPredictor} predicts. */
-  private static final long LINGER_MILLIS = 25;
-
   /** From this size on, writing costs more than the sync. */
   private static final long MAX_LINGERING_BYTES = 256 << 10;
 
   /**
    * A store with the deltas of this many terms receives several within {@link
-   * #SYNC_INTERVAL_MILLIS}.
+   * WorkerTiming#CHUNK_SYNC_INTERVAL}.
    */
   private static final int BUSY_TERM_COUNT = 16;
-
-  /**
-   * On a busy store, small deltas wait until this long after the start of the previous write, and
-   * share a sync.
-   */
-  private static final long SYNC_INTERVAL_MILLIS = 20;
 
   private record PendingWrite(List<NamedChunk> chunks, CompletableFuture<Message.Done> future) {}
 
@@ -124,7 +116,7 @@ public final class ChunkStore {
       return enqueueWrite(chunks, nowMillis);
     }
     if (isPartnerDue) {
-      return enqueueWrite(chunks, nowMillis + LINGER_MILLIS);
+      return enqueueWrite(chunks, nowMillis + WorkerTiming.CHUNK_LINGER.getMillis());
     }
     return enqueueWrite(
         chunks, deltaPredictor.getTermCount() >= BUSY_TERM_COUNT ? nextSyncMillis : nowMillis);
@@ -325,7 +317,7 @@ public final class ChunkStore {
   private void startWrite() {
     isWriting = true;
     lingerTimer = null;
-    nextSyncMillis = loop.getMonotonicMillis() + SYNC_INTERVAL_MILLIS;
+    nextSyncMillis = loop.getMonotonicMillis() + WorkerTiming.CHUNK_SYNC_INTERVAL.getMillis();
     List<PendingWrite> writes = new ArrayList<>();
     List<NamedChunk> chunks = new ArrayList<>();
     for (long byteCount = 0; byteCount < MAX_BATCH_BYTES && !pendingWrites.isEmpty(); ) {

@@ -1,6 +1,7 @@
 package io.termflow.worker.store;
 
 import io.termflow.protocol.message.TaskMessage.TaskId;
+import io.termflow.protocol.timing.WorkerTiming;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
@@ -10,13 +11,6 @@ import java.util.Map;
  * all of its deltas are synced, so waiting for them delays nothing and lets them share one sync.
  */
 final class DeltaPredictor {
-  /** A more recent write belongs to the current epoch. */
-  private static final long MIN_EPOCH_MILLIS = 100;
-
-  /** A writer that was silent for longer has no changes, or stores them elsewhere. */
-  private static final long MAX_EPOCH_MILLIS = 1000;
-
-  private static final long CLEANUP_INTERVAL_MILLIS = 2000;
 
   private record Term(long viewId, long term) {}
 
@@ -33,17 +27,21 @@ final class DeltaPredictor {
   /** Records a write, and returns whether another task of the writer's term is due to follow. */
   boolean recordWrite(TaskId writer, long nowMillis) {
     if (nowMillis >= nextCleanupMillis) {
-      nextCleanupMillis = nowMillis + CLEANUP_INTERVAL_MILLIS;
+      nextCleanupMillis = nowMillis + WorkerTiming.PREDICTION_CLEANUP_INTERVAL.getMillis();
       writeMillisByTerm
           .values()
-          .removeIf(times -> nowMillis - Collections.max(times.values()) > MAX_EPOCH_MILLIS);
+          .removeIf(
+              times ->
+                  nowMillis - Collections.max(times.values())
+                      > WorkerTiming.MAX_PREDICTED_EPOCH.getMillis());
     }
     Map<Integer, Long> writeMillis =
         writeMillisByTerm.computeIfAbsent(
             new Term(writer.viewId(), writer.term()), _ -> new HashMap<>());
     writeMillis.put(writer.taskIndex(), nowMillis);
     for (long millis : writeMillis.values()) {
-      if (nowMillis - millis >= MIN_EPOCH_MILLIS && nowMillis - millis <= MAX_EPOCH_MILLIS) {
+      if (nowMillis - millis >= WorkerTiming.MIN_PREDICTED_EPOCH.getMillis()
+          && nowMillis - millis <= WorkerTiming.MAX_PREDICTED_EPOCH.getMillis()) {
         return true;
       }
     }

@@ -6,6 +6,7 @@ import io.termflow.dataflow.result.ResultStore;
 import io.termflow.protocol.message.ReadMessage.ReadResult;
 import io.termflow.protocol.message.TaskMessage.TaskId;
 import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.protocol.timing.WorkerTiming;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -17,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  * view's next term can continue them. They are the first memory that the worker reclaims.
  */
 final class RetiredStates implements Budget.Reclaimer {
-  private static final long RETIREMENT_MILLIS = 3000;
 
   /** The last term's, and the one before in case the last has not finished its restore. */
   private static final int MAX_COUNT_PER_VIEW = 2;
@@ -43,7 +43,7 @@ final class RetiredStates implements Budget.Reclaimer {
     entries.addFirst(added);
     // The timer names the task by id, so that it does not keep the state in memory.
     loop.schedule(
-        RETIREMENT_MILLIS,
+        WorkerTiming.RETIRED_STATE_RETENTION.getMillis(),
         () ->
             listEntries(task.viewId()).stream()
                 .filter(entry -> entry.task.equals(task))

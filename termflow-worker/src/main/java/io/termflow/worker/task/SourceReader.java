@@ -17,6 +17,7 @@ import io.termflow.protocol.model.EpochInput;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.protocol.timing.WorkerTiming;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -32,10 +33,7 @@ import org.jspecify.annotations.Nullable;
  * so that commits keep coming, unless the barrier requires the offset.
  */
 final class SourceReader {
-  private static final long FIRST_EPOCH_MILLIS = 125;
-  private static final long MAX_EPOCH_MILLIS = 1000;
   private static final int READ_AHEAD_RESPONSE_COUNT = 2;
-  private static final long RETRY_MILLIS = 100;
 
   private static final class Partition {
     final long tableId;
@@ -103,7 +101,7 @@ final class SourceReader {
   private long epochStartMillis;
 
   /** The time limit of an epoch. It starts low, so that readers soon see progress after a reset. */
-  private long epochMillis = FIRST_EPOCH_MILLIS / 2;
+  private long epochMillis = WorkerTiming.FIRST_EPOCH.getMillis() / 2;
 
   private boolean isPrefetched;
   private int fetchCount;
@@ -173,7 +171,7 @@ final class SourceReader {
       isPrefetched = false;
       return;
     }
-    epochMillis = Math.min(MAX_EPOCH_MILLIS, 2 * epochMillis);
+    epochMillis = Math.min(WorkerTiming.MAX_EPOCH.getMillis(), 2 * epochMillis);
     finishedSourceCount = 0;
     isEpochFetched = false;
     partitions.forEach(partition -> partition.setTarget(input));
@@ -327,7 +325,7 @@ final class SourceReader {
       return;
     }
     loop.schedule(
-        RETRY_MILLIS,
+        WorkerTiming.SOURCE_RETRY.getMillis(),
         () -> {
           isFetching = false;
           fetchAhead();

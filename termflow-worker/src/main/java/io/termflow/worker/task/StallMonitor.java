@@ -7,6 +7,7 @@ import io.termflow.protocol.message.TaskMessage.FailureKind;
 import io.termflow.protocol.message.TaskMessage.TaskProgress;
 import io.termflow.protocol.model.WorkerEndpoint;
 import io.termflow.protocol.runtime.Connection;
+import io.termflow.protocol.timing.WorkerTiming;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -16,7 +17,6 @@ import java.util.Map;
  * never attributed to a peer.
  */
 final class StallMonitor {
-  static final long TICK_MILLIS = 500;
 
   private static final int STALL_TICK_COUNT = 2;
 
@@ -76,7 +76,7 @@ final class StallMonitor {
               "the disk or the checkpoint holders of worker "
                   + services.peers().getOwnNodeId()
                   + " did not answer for "
-                  + CHECKPOINT_TIMEOUT_TICK_COUNT * TICK_MILLIS
+                  + CHECKPOINT_TIMEOUT_TICK_COUNT * WorkerTiming.STALL_CHECK_INTERVAL.getMillis()
                   + " ms"),
           null);
     }
@@ -102,7 +102,9 @@ final class StallMonitor {
       services
           .loop()
           .observe(
-              connection.call(new Message.Ping(), TICK_MILLIS * UNREACHABLE_TICK_COUNT),
+              connection.call(
+                  new Message.Ping(),
+                  WorkerTiming.STALL_CHECK_INTERVAL.getMillis() * UNREACHABLE_TICK_COUNT),
               _ -> silentTickCounts.remove(member.nodeId()),
               _ -> {});
     }

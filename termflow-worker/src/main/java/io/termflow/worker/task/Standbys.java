@@ -13,6 +13,7 @@ import io.termflow.protocol.message.TaskMessage.PrepareRescale;
 import io.termflow.protocol.message.TaskMessage.StandbyStatus;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.runtime.MemoryShares;
+import io.termflow.protocol.timing.WorkerTiming;
 import io.termflow.worker.checkpoint.ChunkFetcher;
 import io.termflow.worker.runtime.Scheduler;
 import java.util.LinkedHashMap;
@@ -29,11 +30,6 @@ import org.slf4j.LoggerFactory;
  */
 final class Standbys {
   private static final Logger LOGGER = LoggerFactory.getLogger(Standbys.class);
-
-  /** Ends a standby that a change of coordinator leader has left without an assignment. */
-  private static final long LEASE_MILLIS = 60_000;
-
-  private static final long COORDINATOR_TIMEOUT_MILLIS = 5000;
 
   /** A smaller state is restored quickly, so its standby is not worth spilling anything. */
   private static final long MIN_SPILLING_BYTES = 32 << 20;
@@ -107,7 +103,8 @@ final class Standbys {
       if (epoch.epoch() > latestEpoch.epoch()) {
         latestEpoch = epoch;
       }
-      leaseEndMillis = services.loop().getMonotonicMillis() + LEASE_MILLIS;
+      leaseEndMillis =
+          services.loop().getMonotonicMillis() + WorkerTiming.STANDBY_LEASE.getMillis();
       wakeJob();
       return new StandbyStatus(true, state == null ? 0 : state.getLoadedEpoch(), stepCount);
     }
@@ -264,7 +261,7 @@ final class Standbys {
   void dropExpiredStandbys() {
     dropStandbys(
         standby -> services.loop().getMonotonicMillis() >= standby.leaseEndMillis,
-        "no commit was announced for " + LEASE_MILLIS + " ms");
+        "no commit was announced for " + WorkerTiming.STANDBY_LEASE.getMillis() + " ms");
   }
 
   long countBytes() {
@@ -311,7 +308,7 @@ final class Standbys {
     CompletableFuture<TaskState> created =
         services
             .coordinator()
-            .call(new GetViewPlan(key.viewId), COORDINATOR_TIMEOUT_MILLIS)
+            .call(new GetViewPlan(key.viewId), WorkerTiming.COORDINATOR_TIMEOUT.getMillis())
             .thenApply(response -> createEmptyState(standby, response.plan()));
     services
         .loop()

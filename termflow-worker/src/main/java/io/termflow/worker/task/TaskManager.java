@@ -26,6 +26,7 @@ import io.termflow.protocol.message.TaskMessage.UpdateHolders;
 import io.termflow.protocol.message.TaskMessage.WarmUpView;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.MemoryShares;
+import io.termflow.protocol.timing.WorkerTiming;
 import io.termflow.worker.channel.ChannelGate;
 import java.util.List;
 import java.util.Map;
@@ -70,7 +71,7 @@ public final class TaskManager {
     services
         .loop()
         .scheduleRepeating(
-            StallMonitor.TICK_MILLIS,
+            WorkerTiming.STALL_CHECK_INTERVAL.getMillis(),
             () -> {
               tasks.values().forEach(entry -> entry.monitor().handleTick());
               standbys.dropExpiredStandbys();

@@ -14,6 +14,7 @@ import io.termflow.protocol.message.TaskMessage.Deploy;
 import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.runtime.MemoryShares;
+import io.termflow.protocol.timing.WorkerTiming;
 import io.termflow.worker.checkpoint.ChainPosition;
 import io.termflow.worker.checkpoint.ChainReader;
 import io.termflow.worker.checkpoint.CheckpointWriter;
@@ -36,7 +37,6 @@ final class TaskState {
   /** Committed epochs that stay in memory for readers; older ones are read from the checkpoint. */
   private static final int RETAINED_EPOCH_COUNT = 4;
 
-  private static final long MAX_READ_DELAY_MILLIS = 1000;
   private static final long NO_TERM = -1;
 
   private record Waiter(long epoch, CompletableFuture<Boolean> future) {}
@@ -349,7 +349,7 @@ final class TaskState {
       resumeWaiter(waiter);
     } else {
       waiters.add(waiter);
-      services.loop().schedule(MAX_READ_DELAY_MILLIS, () -> resumeWaiter(waiter));
+      services.loop().schedule(WorkerTiming.MAX_READ_DELAY.getMillis(), () -> resumeWaiter(waiter));
     }
     return waiter.future;
   }

@@ -14,6 +14,7 @@ import io.termflow.protocol.model.EpochStep;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.read.ChangeReader;
 import io.termflow.protocol.read.MemoryAccount;
+import io.termflow.protocol.timing.WorkerTiming;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -33,8 +34,6 @@ import org.slf4j.LoggerFactory;
  */
 final class ViewSourceReader {
   private static final Logger LOGGER = LoggerFactory.getLogger(ViewSourceReader.class);
-  private static final long COORDINATOR_TIMEOUT_MILLIS = 2000;
-  private static final long RETRY_MILLIS = 100;
   private static final long READ_AHEAD_BYTES = 8 << 20;
 
   private record Source(int index, ChangeReader reader) {}
@@ -121,7 +120,7 @@ final class ViewSourceReader {
     services
         .loop()
         .observe(
-            services.coordinator().call(request, COORDINATOR_TIMEOUT_MILLIS),
+            services.coordinator().call(request, WorkerTiming.VIEW_INPUT_TIMEOUT.getMillis()),
             this::handleSteps,
             this::handleFailure);
   }
@@ -190,7 +189,7 @@ final class ViewSourceReader {
           deployment.task().term(),
           epoch,
           failure.getMessage());
-      services.loop().schedule(RETRY_MILLIS, this::requestSteps);
+      services.loop().schedule(WorkerTiming.SOURCE_RETRY.getMillis(), this::requestSteps);
     } else {
       onFailure.accept(failure);
     }

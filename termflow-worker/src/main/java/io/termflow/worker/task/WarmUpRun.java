@@ -7,6 +7,7 @@ import io.termflow.dataflow.task.TaskProgram;
 import io.termflow.protocol.message.TaskMessage.Deploy;
 import io.termflow.protocol.message.TaskMessage.WarmUpView;
 import io.termflow.protocol.model.EpochInput;
+import io.termflow.protocol.timing.WorkerTiming;
 import io.termflow.worker.runtime.Scheduler;
 
 /**
@@ -15,7 +16,6 @@ import io.termflow.worker.runtime.Scheduler;
  */
 final class WarmUpRun implements Scheduler.Job, TaskProgram.ExchangeOutput {
   private static final int EPOCH_COUNT = 30;
-  private static final long INTERVAL_MILLIS = 200;
   private static final long MAX_BUSY_MICROS = 3_000_000;
 
   private final WorkerServices services;
@@ -104,7 +104,7 @@ final class WarmUpRun implements Scheduler.Job, TaskProgram.ExchangeOutput {
       services
           .loop()
           .schedule(
-              INTERVAL_MILLIS,
+              WorkerTiming.WARM_UP_INTERVAL.getMillis(),
               () -> {
                 isEpochDue = true;
                 wakeJob();

@@ -22,6 +22,7 @@ import io.termflow.protocol.model.Role;
 import io.termflow.protocol.model.WorkerEndpoint;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.protocol.timing.WorkerTiming;
 import io.termflow.simulation.SimulatedCluster;
 import io.termflow.worker.runtime.Peers;
 import java.util.ArrayList;
@@ -114,7 +115,7 @@ class ChannelGateTest {
     assertFalse(early.isDone());
     assertEquals(
         new ChannelRefused(getChannel(4), RefusalReason.TERM_NOT_READY, 3),
-        cluster.await(early, 2 * ChannelGate.PARKING_MILLIS));
+        cluster.await(early, 2 * WorkerTiming.CHANNEL_PARKING.getMillis()));
   }
 
   @Test

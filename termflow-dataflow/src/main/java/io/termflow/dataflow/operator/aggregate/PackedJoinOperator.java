@@ -6,8 +6,6 @@ import io.termflow.core.batch.Vector;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.join.KeyedRows;
 import io.termflow.dataflow.join.MultiplicityLimiter;
-import io.termflow.dataflow.operator.Batches;
-import io.termflow.dataflow.operator.ColumnLists;
 import io.termflow.dataflow.operator.ExpiryFilter;
 import io.termflow.dataflow.operator.Operator;
 import io.termflow.dataflow.operator.OperatorContext;

@@ -1,0 +1,112 @@
+package io.termflow.protocol.timing;
+
+/** The coordinator's timeouts and intervals, with their defaults in milliseconds. */
+public enum CoordinatorTiming implements Timing {
+  // Membership
+  QUARANTINE_WINDOW(60_000),
+  FIRST_QUARANTINE(30_000),
+  MAX_QUARANTINE(600_000),
+  /** Failures closer together than this, such as those of a worker's tasks, count once. */
+  MIN_NODE_FAILURE_INTERVAL(500),
+  MAX_ACTIVE_CLOCK_STEP(100),
+  LEADER_GRACE(3000),
+  RESTART_GRACE(15_000),
+  MAX_GRACE(90_000),
+  REGISTRATION_GAP(100),
+  /** A view with a degraded member commits now and then, which must not end the measurement. */
+  PROBE_DURATION(1500),
+  INSPECTION_TIMEOUT(1000),
+  PING_TIMEOUT(8000),
+  STABLE_MEMBERSHIP(30_000),
+  /** A view can leave a failing worker this long before that is declared dead. */
+  REBALANCE_DETECTION(10_000),
+  BROKEN_LINK_RETENTION(120_000),
+
+  // Terms and epochs
+  /** Each tick starts the epochs that are due. */
+  TICK(25),
+  MAINTENANCE_INTERVAL(1000),
+  MIN_EPOCH_INTERVAL(300),
+  MAX_EPOCH_INTERVAL(600),
+  MIN_CUT_TIMEOUT(100),
+  MAX_CUT_TIMEOUT(1000),
+  /** A term that commits for this long clears the record of the failures before it. */
+  STABLE_TERM(10_000),
+  CAPACITY_CHECK_INTERVAL(1000),
+  PROGRESS_TIMEOUT(12_000),
+  MAX_PROGRESS_TIMEOUT(120_000),
+  FIRST_RESET_BACKOFF(250),
+  MAX_RESET_BACKOFF(10_000),
+  /**
+   * For how long commits skip the batching delay after a term starts or a client begins to wait.
+   */
+  URGENT_COMMIT_PERIOD(500),
+  /**
+   * Bounds the rate of entries without an urgent change, because each costs milliseconds of CPU.
+   */
+  MIN_PROPOSAL_INTERVAL(20),
+  PROGRESS_CHECK_INTERVAL(50),
+  /** In a cluster of few views, the typical view may be the one with the degraded member. */
+  MAX_OVERLOAD_DELAY(300),
+  /** A view that finds no better placement is not reset for the same worker any sooner. */
+  FAILOVER_BACKOFF(10_000),
+
+  // Moves and capacity
+  MEMORY_FAILURE_WINDOW(600_000),
+  /** Rows expire or are deleted, so a view that did not fit is tried again, ever more rarely. */
+  FIRST_MEMORY_RETRY(30_000),
+  MAX_MEMORY_RETRY(480_000),
+  OVERLOAD_PERSISTENCE(15_000),
+  MIN_TERM_AGE(30_000),
+  /** Surplus tasks cost little, so a pause in the input should not remove them. */
+  SURPLUS_PERSISTENCE(120_000),
+  LAGGING_STALENESS(2000),
+  MOVE_PROGRESS_TIMEOUT(10_000),
+  /** A view that does not return to RUNNING within this time stops delaying other moves. */
+  MOVE_TIMEOUT(60_000),
+  STANDBY_RESPONSE_TIMEOUT(10_000),
+  /** For how long a worker that lacked the memory is not asked again. */
+  STANDBY_REFUSAL_RETENTION(30_000),
+
+  // Checkpoints
+  /** The failure of a worker closes its session, which ends a call sooner. */
+  HANDOVER_TIMEOUT(600_000),
+  SURVEY_TIMEOUT(1000),
+  /**
+   * An epoch counts as idle in two consecutive checks; a healthy view's epochs last under a second.
+   */
+  IDLE_REPAIR_INTERVAL(5000),
+  /** The worker keeps what it has copied, so a longer copy continues after the next check. */
+  IDLE_COPY_TIMEOUT(60_000),
+  IDLE_VERIFICATION_INTERVAL(300_000),
+
+  // Requests
+  LONG_POLL_TIMEOUT(1800),
+  HOLD_CHANNELS_TIMEOUT(2000),
+  MOVE_POLL_INTERVAL(100),
+  /** A view that has not committed for this long no longer holds retention back on a full disk. */
+  STALLED_VIEW_AGE(30_000),
+
+  // Failover by lack of progress; see journal/failover-by-progress.md
+  /** The least age of an open barrier from which its view's workers are probed. */
+  LATE_BARRIER(200),
+  /** The part of a probe's round trip that does not count as delay. */
+  PROBE_ROUND_TRIP(50),
+  /** The accumulated delay, beyond that of other workers, from which a worker is degraded. */
+  SUSPICION_DELAY(600),
+  /** For how long two responsive workers may fail to reach each other. */
+  LINK_TIMEOUT(1600),
+  /** For how long a degraded worker gets no tasks and checkpoint copies. */
+  DEGRADED_AVOIDANCE(60_000);
+
+  private final long millis;
+
+  CoordinatorTiming(long defaultMillis) {
+    millis = Long.getLong(getPropertyName(), defaultMillis);
+  }
+
+  @Override
+  public long getMillis() {
+    return millis;
+  }
+}
