@@ -13,7 +13,6 @@ import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.Role;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -190,16 +189,15 @@ public final class BenchmarkOptions {
       names = "--connect",
       split = ",",
       paramLabel = "HOST:PORT",
-      description = "Use the running cluster with these frontends. Faults need --fault-targets.")
+      description = "Use the running cluster with these frontends. Faults need --fault-file.")
   @Nullable List<Address> frontends;
 
   @Option(
-      names = "--fault-targets",
-      split = ",",
-      paramLabel = "ID",
+      names = "--fault-file",
+      paramLabel = "FILE",
       description =
-          "With --connect: the host or node that you fail for each fault, when the run asks for it.")
-  List<String> faultTargets = new ArrayList<>();
+          "Probe all views after the warm-up, and report the faults that you cause and append to this file during the run.")
+  @Nullable Path faultFile;
 
   @Option(
       names = "--load-machines",
@@ -291,19 +289,18 @@ public final class BenchmarkOptions {
         frontends == null || clusterDirectory == null,
         "--connect and --cluster exclude each other");
     CommandException.check(
-        frontends != null || (faultTargets.isEmpty() && loadMachineCount == 1),
-        "--fault-targets and --load-machines need --connect");
+        frontends != null || loadMachineCount == 1, "--load-machines needs --connect");
     CommandException.check(
-        frontends == null || getFaultCount() == faultTargets.size(),
-        "with --connect, each of the "
-            + getFaultCount()
-            + " faults needs an entry in --fault-targets, which has "
-            + faultTargets.size());
+        getFaultCount() == 0 || (frontends == null && faultFile == null),
+        "--kills and --scenario exclude --connect and --fault-file; cause the faults yourself, and list them in --fault-file");
     CommandException.check(
-        frontends == null || getScenarios().stream().allMatch(Scenario::isSingleLoss),
+        faultFile == null || Files.isReadable(faultFile),
+        "--fault-file " + faultFile + " is not readable; create it empty");
+    CommandException.check(
+        getScenarios().stream().allMatch(Scenario::isInjectable),
         "--scenario is "
             + getScenarios()
-            + "; with --connect, only those that kill or freeze once are possible");
+            + "; loss, leader-loss, degraded and planned are only for --fault-file");
     CommandException.check(
         loadMachineIndex >= 0 && loadMachineIndex < loadMachineCount,
         "--load-machine-index is "
@@ -324,9 +321,7 @@ public final class BenchmarkOptions {
   }
 
   int getFaultCount() {
-    return faultCount != null
-        ? faultCount
-        : !faultTargets.isEmpty() || scenarios == null ? faultTargets.size() : scenarios.size();
+    return faultCount != null ? faultCount : scenarios == null ? 0 : scenarios.size();
   }
 
   /** Returns the options that determine the writes and their division between the load machines. */
@@ -385,7 +380,18 @@ public final class BenchmarkOptions {
           switch (scenario) {
             case COORDINATOR_KILL, COORDINATOR_FREEZE -> Role.COORDINATOR;
             case LOG_KILL, LOG_FREEZE -> Role.LOG;
-            case KILL, FREEZE, STORM, OVERLAP, STALL, CATCH_UP, SLOW -> Role.WORKER;
+            case KILL,
+                FREEZE,
+                STORM,
+                OVERLAP,
+                STALL,
+                CATCH_UP,
+                SLOW,
+                LOSS,
+                LEADER_LOSS,
+                DEGRADED,
+                PLANNED ->
+                Role.WORKER;
           };
       int nodeCount = layout.getNodes(role).size();
       CommandException.check(

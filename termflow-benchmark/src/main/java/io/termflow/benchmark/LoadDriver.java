@@ -13,6 +13,7 @@ import io.termflow.benchmark.client.ViewQueries;
 import io.termflow.benchmark.fault.Fault;
 import io.termflow.benchmark.fault.FaultContext;
 import io.termflow.benchmark.fault.FaultInjector;
+import io.termflow.benchmark.fault.FaultObserver;
 import io.termflow.benchmark.fault.Scenario;
 import io.termflow.benchmark.history.Epoch;
 import io.termflow.benchmark.history.History;
@@ -29,6 +30,7 @@ import io.termflow.cli.cluster.LocalCluster;
 import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.Role;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -190,7 +192,8 @@ final class LoadDriver implements AutoCloseable {
       if (cluster != null && !options.skipsMonitoring) {
         startMonitoring(tasks, cluster.getLayout(), clock, endNanos);
       }
-      if (options.getFaultCount() > 0) {
+      Path faultFile = options.faultFile;
+      if (options.getFaultCount() > 0 || faultFile != null) {
         var context =
             new FaultContext(
                 cluster,
@@ -201,7 +204,15 @@ final class LoadDriver implements AutoCloseable {
                 random.split(),
                 Duration.ofSeconds(options.stallSeconds),
                 progress);
-        tasks.submit(() -> injectFaults(context, warmUpNanos, endNanos, faults));
+        tasks.submit(
+            () -> {
+              if (faultFile == null) {
+                injectFaults(context, warmUpNanos, endNanos, faults);
+              } else {
+                clock.sleepUntil(warmUpNanos);
+                faults.addAll(FaultObserver.observeFaults(context, faultFile, endNanos));
+              }
+            });
       }
       tasks.awaitAll();
     }
@@ -379,13 +390,7 @@ final class LoadDriver implements AutoCloseable {
           return;
         }
         Scenario scenario = options.getScenarios().get(index % options.getScenarios().size());
-        if (options.faultTargets.isEmpty()) {
-          faults.add(injector.injectFault(scenario));
-        } else {
-          injector
-              .observeFault(scenario, options.faultTargets.get(index), endNanos)
-              .ifPresent(faults::add);
-        }
+        faults.add(injector.injectFault(scenario));
       }
     }
   }

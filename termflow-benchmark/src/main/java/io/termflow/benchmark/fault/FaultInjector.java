@@ -20,7 +20,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -69,21 +68,10 @@ public final class FaultInjector implements AutoCloseable {
         case COORDINATOR_FREEZE -> failReplica(session, "coordinator", Signal.STOP);
         case LOG_KILL -> failReplica(session, "log", Signal.KILL);
         case LOG_FREEZE -> failReplica(session, "log", Signal.STOP);
+        case LOSS, LEADER_LOSS, DEGRADED, PLANNED ->
+            throw new IllegalArgumentException("scenario " + scenario + " cannot be injected");
       }
       return session.finish(scenario);
-    }
-  }
-
-  /**
-   * Measures a fault that the operator causes on {@code target}, a host or node id. Returns nothing
-   * if it has not failed by {@code deadlineNanos}.
-   */
-  public Optional<Fault> observeFault(Scenario scenario, String target, long deadlineNanos)
-      throws IOException {
-    try (var session = new FaultSession(context, tables)) {
-      return session.waitForFailure(target, deadlineNanos)
-          ? Optional.of(session.finish(scenario))
-          : Optional.empty();
     }
   }
 

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.termflow.benchmark.client.SystemTables;
 import io.termflow.benchmark.client.SystemTables.TaskPlacement;
 import io.termflow.benchmark.client.SystemTables.ViewStatus;
-import io.termflow.benchmark.workload.SqlText;
 import io.termflow.cli.cluster.NodeProcess.Signal;
 import io.termflow.cli.cluster.Waiting;
 import io.termflow.cli.command.CommandException;
@@ -35,12 +34,6 @@ final class FaultSession implements AutoCloseable {
 
   private static final Duration SETTLE_TIME = Duration.ofSeconds(2);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
-
-  /**
-   * The time of an operator's fault is unknown, so its period starts this long before its
-   * detection.
-   */
-  private static final Duration DETECTION_ALLOWANCE = Duration.ofSeconds(2);
 
   private final FaultContext context;
   private final SystemTables tables;
@@ -117,32 +110,6 @@ final class FaultSession implements AutoCloseable {
       context.getCluster().signalNode(nodeId, signal);
       failedNodes.put(nodeId, signal);
     }
-  }
-
-  /**
-   * Probes the views of a host or node, and returns whether it is declared dead by the deadline.
-   */
-  boolean waitForFailure(String target, long deadlineNanos) {
-    String condition = SqlText.quoteLiteral(target) + " IN (host_id, node_id)";
-    List<String> nodeIds = tables.getNodeIds(condition + " AND state <> 'DEAD'");
-    CommandException.check(
-        !nodeIds.isEmpty(),
-        "no live node has the host id or node id \"" + target + "\" of --fault-targets");
-    int viewCount = addHostedViews(nodeIds).size();
-    Waiting.sleepFor(DETECTION_ALLOWANCE);
-    context.progress().accept("fail " + target + " now");
-    if (!Waiting.waitUntil(
-        Duration.ofNanos(deadlineNanos - context.clock().getNanos()),
-        POLL_INTERVAL,
-        () ->
-            !Collections.disjoint(nodeIds, tables.getNodeIds(condition + " AND state = 'DEAD'")))) {
-      return false;
-    }
-    recordFailure(
-        "%s is lost, with %d nodes and tasks of %d views"
-            .formatted(target, nodeIds.size(), viewCount));
-    startNanos -= DETECTION_ALLOWANCE.toNanos();
-    return true;
   }
 
   private List<String> addHostedViews(List<String> nodeIds) {

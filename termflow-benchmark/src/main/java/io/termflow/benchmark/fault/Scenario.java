@@ -14,7 +14,11 @@ public enum Scenario {
   COORDINATOR_KILL,
   COORDINATOR_FREEZE,
   LOG_KILL,
-  LOG_FREEZE;
+  LOG_FREEZE,
+  LOSS,
+  LEADER_LOSS,
+  DEGRADED,
+  PLANNED;
 
   /** Returns the name on the command line and in reports. */
   public String getName() {
@@ -23,12 +27,12 @@ public enum Scenario {
 
   /** Returns whether the fault hits a coordinator or log server, and so needs replicas. */
   public boolean needsReplicas() {
-    return compareTo(COORDINATOR_KILL) >= 0;
+    return compareTo(COORDINATOR_KILL) >= 0 && isInjectable();
   }
 
-  /** Returns whether the fault is one kill or silent failure, which an operator can cause. */
-  public boolean isSingleLoss() {
-    return this == KILL || this == FREEZE || needsReplicas();
+  /** Returns false if only an operator can cause the fault. */
+  public boolean isInjectable() {
+    return compareTo(LOSS) < 0;
   }
 
   @Override

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.termflow.benchmark.fault.Criterion;
 import io.termflow.benchmark.fault.Fault;
+import io.termflow.benchmark.fault.Scenario;
 import io.termflow.benchmark.history.History;
 import io.termflow.benchmark.history.Read;
 import io.termflow.benchmark.history.ViewHistory;
@@ -28,7 +29,10 @@ final class FaultAnalysis {
 
   private static final double CAUGHT_UP_SECONDS = 1;
 
+  private static final long SETTLE_NANOS = 5_000_000_000L;
+
   private final Fault fault;
+  private final Durations settled = new Durations();
   private final Durations unaffected = new Durations();
   private final Durations affectedNowAge = new Durations();
   private final Map<String, List<Staleness>> affected = new TreeMap<>();
@@ -54,6 +58,9 @@ final class FaultAnalysis {
 
   void addRead(String view, Staleness staleness, long nowAgeNanos) {
     failedReadCount += staleness.read().epoch() == null ? 1 : 0;
+    if (staleness.read().scheduledNanos() >= fault.lastFailureNanos() + SETTLE_NANOS) {
+      settled.addNanos(staleness.nanos());
+    }
     List<Staleness> series = affected.get(view);
     if (series == null) {
       unaffected.addNanos(staleness.nanos());
@@ -164,26 +171,62 @@ final class FaultAnalysis {
         }
       }
       case STALL, SLOW -> {}
+      case LOSS ->
+          criteria.add(
+              Criterion.createMaximum("T17 worst affected staleness (s)", maxSeconds, 1.25));
+      case LEADER_LOSS ->
+          criteria.addAll(
+              List.of(
+                  Criterion.createMaximum(
+                      "T17 with a leader: worst affected staleness (s)", maxSeconds, 1.5),
+                  Criterion.createMaximum(
+                      "T17 with a leader: worst other staleness (s)",
+                      unaffected.getMaxSeconds(),
+                      1.25)));
+      case DEGRADED ->
+          criteria.addAll(
+              List.of(
+                  Criterion.createMaximum(
+                      "T18 worst staleness (s)",
+                      Math.max(maxSeconds, unaffected.getMaxSeconds()),
+                      2),
+                  Criterion.createMaximum(
+                      "T18 staleness after 5 s, p99 (s)", settled.getSeconds(99), 0.5)));
+      case PLANNED ->
+          criteria.add(
+              Criterion.createMaximum(
+                  "T19 extra staleness (s)", Math.max(0, maxSeconds - steadyP99Seconds), 0.3));
       case COORDINATOR_KILL, COORDINATOR_FREEZE, LOG_KILL, LOG_FREEZE ->
           criteria.add(
               Criterion.createMaximum("T12 extra staleness, maximum (s)", extraMaxSeconds, 2));
     }
     if (!fault.scenario().needsReplicas()) {
-      criteria.add(
-          Criterion.createMaximum("T3 unaffected extra staleness, p99 (s)", extraP99Seconds, 0.25));
+      if (fault.scenario() != Scenario.LEADER_LOSS && fault.scenario() != Scenario.DEGRADED) {
+        criteria.add(
+            Criterion.createMaximum(
+                "T3 unaffected extra staleness, p99 (s)", extraP99Seconds, 0.25));
+      }
       criteria.add(
           Criterion.createMaximum(
               "T3 unaffected extra staleness, maximum (s)", extraMaxSeconds, 2));
       criteria.add(Criterion.createInvariant("T6 failed reads", failedReadCount));
     }
-    criteria.add(
-        Criterion.createInvariant(
-            "P4 unaffected views reset", unaffectedViews.stream().filter(fault::wasReset).count()));
+    long unaffectedResetCount = unaffectedViews.stream().filter(fault::wasReset).count();
+    criteria.add(Criterion.createInvariant("P4 unaffected views reset", unaffectedResetCount));
     return new Report.FaultSummary(
         fault.scenario().getName(),
         fault.actions(),
         fault.startNanos() / 1e9,
+        views.stream()
+            .mapToDouble(Report.AffectedView::maxStalenessSeconds)
+            .sorted()
+            .skip(views.size() / 2)
+            .findFirst()
+            .orElse(0),
         maxSeconds,
+        unaffected.getMaxSeconds(),
+        settled.getSeconds(99),
+        unaffectedResetCount,
         affectedNowAge.getMaxSeconds(),
         freshAfterSeconds,
         extraP99Seconds,

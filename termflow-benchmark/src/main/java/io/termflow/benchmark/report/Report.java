@@ -57,12 +57,19 @@ public record Report(
       int plannedFaultCount,
       int processorCount) {}
 
-  /** One fault. {@code freshAfterSeconds} counts from its last failure. */
+  /**
+   * One fault. {@code freshAfterSeconds} counts from its last failure, and {@code
+   * settledP99StalenessSeconds} is over all reads from 5 s after that.
+   */
   public record FaultSummary(
       String scenario,
       List<String> actions,
       double startSeconds,
+      double medianAffectedStalenessSeconds,
       double maxAffectedStalenessSeconds,
+      double maxUnaffectedStalenessSeconds,
+      double settledP99StalenessSeconds,
+      long unaffectedResetCount,
       double maxAffectedNowAgeSeconds,
       double freshAfterSeconds,
       double unaffectedExtraP99Seconds,

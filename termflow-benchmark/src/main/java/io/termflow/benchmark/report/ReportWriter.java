@@ -157,11 +157,17 @@ public final class ReportWriter {
     for (Report.FaultSummary fault : report.faults()) {
       output.printf(
           Locale.ROOT,
-          "  Fault at %5.0f s: %s; worst staleness %.3f s, fresh after %.3f s%n",
+          "  Fault at %5.0f s: %s; worst staleness %.3f s, fresh after %.3f s%n    %d affected views: median %.2f s; others: worst %.2f s, %d reset; p99 after 5 s %.2f s; %d failed reads%n",
           fault.startSeconds(),
           String.join("; ", fault.actions()),
           fault.maxAffectedStalenessSeconds(),
-          fault.freshAfterSeconds());
+          fault.freshAfterSeconds(),
+          fault.affectedViews().size(),
+          fault.medianAffectedStalenessSeconds(),
+          fault.maxUnaffectedStalenessSeconds(),
+          fault.unaffectedResetCount(),
+          fault.settledP99StalenessSeconds(),
+          fault.failedReadCount());
     }
     output.println("\nCriteria (the worst value of each)");
     Map<String, Criterion> worst = new TreeMap<>();
