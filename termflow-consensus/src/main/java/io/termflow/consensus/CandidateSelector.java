@@ -30,19 +30,22 @@ final class CandidateSelector {
 
   /**
    * Returns whether this member, whose status is {@code own}, is the candidate. Equal logs are
-   * ranked by member index.
+   * ranked by member index, with {@code preferredIndex} first.
    */
-  synchronized boolean isSelected(MemberStatus own, long nowMillis) {
+  synchronized boolean isSelected(MemberStatus own, int preferredIndex, long nowMillis) {
     int voterCount = 1;
     for (Map.Entry<Integer, Report> entry : reports.entrySet()) {
       MemberStatus peer = entry.getValue().status();
       if (nowMillis - entry.getValue().requestMillis() > MAX_STATUS_AGE_MILLIS
+          || peer.term() < own.term()
           || !peer.isLeaderSilent()) {
         continue;
       }
       if (peer.term() > own.term()
           || !own.lastEntry().isAtLeast(peer.lastEntry())
-          || (peer.lastEntry().equals(own.lastEntry()) && entry.getKey() < selfIndex)) {
+          || (peer.lastEntry().equals(own.lastEntry())
+              && selfIndex != preferredIndex
+              && (entry.getKey() < selfIndex || entry.getKey() == preferredIndex))) {
         return false;
       }
       voterCount++;

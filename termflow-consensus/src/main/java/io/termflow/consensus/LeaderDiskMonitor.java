@@ -8,23 +8,19 @@ import java.util.function.LongSupplier;
  * election. Thread-safe.
  */
 final class LeaderDiskMonitor {
-  static final long MAX_LAG_MILLIS = 500;
-
-  /** For this long the member neither leads nor stands for election. */
-  static final long RESIGNATION_MILLIS = 5000;
+  static final long MAX_LAG_MILLIS = 300;
 
   private final LongSupplier clock;
   private long awaitedIndex = -1;
   private long awaitedSinceMillis;
   private long awaitedTerm;
-  private volatile long resignationEndMillis = Long.MIN_VALUE;
 
   LeaderDiskMonitor(LongSupplier clock) {
     this.clock = clock;
   }
 
   /**
-   * Returns true when a resignation starts.
+   * Returns whether the leader should resign.
    *
    * @param followerIndex the last entry synced by enough followers to elect a leader by themselves
    * @param ownIndex the last entry synced by the leader, read after {@code followerIndex}
@@ -35,18 +31,7 @@ final class LeaderDiskMonitor {
       awaitedTerm = term;
       awaitedIndex = followerIndex;
       awaitedSinceMillis = nowMillis;
-    } else if (nowMillis - awaitedSinceMillis >= MAX_LAG_MILLIS && !hasResigned()) {
-      startResignation();
-      return true;
     }
-    return false;
-  }
-
-  void startResignation() {
-    resignationEndMillis = clock.getAsLong() + RESIGNATION_MILLIS;
-  }
-
-  boolean hasResigned() {
-    return clock.getAsLong() < resignationEndMillis;
+    return nowMillis - awaitedSinceMillis >= MAX_LAG_MILLIS;
   }
 }

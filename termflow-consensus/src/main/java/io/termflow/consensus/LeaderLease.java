@@ -8,7 +8,7 @@ import java.util.Map;
  * only that the members' monotonic clocks run at about the same rate. Thread-safe.
  */
 final class LeaderLease {
-  static final long RENEWAL_INTERVAL_MILLIS = 60;
+  static final long RENEWAL_INTERVAL_MILLIS = 30;
   static final long DURATION_MILLIS = VoteGuard.VOTE_DELAY_MILLIS * 9 / 10;
 
   private record Grant(long term, long endMillis) {}

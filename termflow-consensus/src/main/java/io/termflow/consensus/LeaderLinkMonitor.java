@@ -1,9 +1,7 @@
 package io.termflow.consensus;
 
-import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Queue;
 
 /**
  * Detects a leader that lacks packets, bandwidth or processor time, but is not silent for long
@@ -14,15 +12,28 @@ final class LeaderLinkMonitor {
   /** Below the shortest retransmission timeout of TCP on Linux, which is 200 ms. */
   static final long SLOW_MILLIS = 150;
 
-  private static final int SLOW_RENEWAL_COUNT = 3;
-  private static final long WINDOW_MILLIS = 3000;
+  private static final int SLOW_RENEWAL_COUNT = 2;
+
+  /** This long a time of prompt renewals clears the slow ones before it. */
+  private static final long WINDOW_MILLIS = 1500;
 
   /** If all members are overloaded, each resigns at most this often. */
   private static final long BACKOFF_MILLIS = 60_000;
 
   private static final class Follower {
-    final Queue<Long> slowTimesMillis = new ArrayDeque<>();
+    int slowCount;
+    long lastSlowMillis;
+    long lastResponseMillis;
     long minRoundTripMillis = Long.MAX_VALUE;
+
+    /** Includes an overdue renewal. */
+    int countSlowRenewals(long nowMillis) {
+      return slowCount
+          + (nowMillis - lastResponseMillis - minRoundTripMillis
+                  >= LeaderLease.RENEWAL_INTERVAL_MILLIS + SLOW_MILLIS
+              ? 1
+              : 0);
+    }
   }
 
   private final int followerCount;
@@ -34,27 +45,28 @@ final class LeaderLinkMonitor {
     this.followerCount = followerCount;
   }
 
-  /** Records a renewal that was answered, and returns whether the leader should resign. */
-  synchronized boolean addRenewal(long term, int peerIndex, long requestMillis, long nowMillis) {
+  /**
+   * Records the response to a renewal that was due at {@code dueMillis}, and returns whether the
+   * leader should resign.
+   */
+  synchronized boolean addRenewal(long term, int peerIndex, long dueMillis, long nowMillis) {
     if (term != sampledTerm) {
       sampledTerm = term;
-      followers.values().forEach(follower -> follower.slowTimesMillis.clear());
+      followers.values().forEach(follower -> follower.slowCount = 0);
     }
     Follower sampled = followers.computeIfAbsent(peerIndex, _ -> new Follower());
-    long roundTripMillis = nowMillis - requestMillis;
+    long roundTripMillis = nowMillis - dueMillis;
     sampled.minRoundTripMillis = Math.min(sampled.minRoundTripMillis, roundTripMillis);
-    if (roundTripMillis < sampled.minRoundTripMillis + SLOW_MILLIS) {
-      return false;
+    sampled.lastResponseMillis = nowMillis;
+    if (roundTripMillis >= sampled.minRoundTripMillis + SLOW_MILLIS) {
+      sampled.slowCount++;
+      sampled.lastSlowMillis = nowMillis;
+    } else if (nowMillis - sampled.lastSlowMillis > WINDOW_MILLIS) {
+      sampled.slowCount = 0;
     }
-    sampled.slowTimesMillis.add(nowMillis);
-    followers
-        .values()
-        .forEach(
-            follower ->
-                follower.slowTimesMillis.removeIf(millis -> nowMillis - millis > WINDOW_MILLIS));
     if (nowMillis < backoffEndMillis
         || followers.values().stream()
-                .filter(follower -> follower.slowTimesMillis.size() >= SLOW_RENEWAL_COUNT)
+                .filter(follower -> follower.countSlowRenewals(nowMillis) >= SLOW_RENEWAL_COUNT)
                 .count()
             < followerCount) {
       return false;

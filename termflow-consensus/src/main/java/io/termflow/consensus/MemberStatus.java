@@ -7,10 +7,12 @@ package io.termflow.consensus;
  * @param isLeaseGranted whether it will refuse all votes for {@link VoteGuard#VOTE_DELAY_MILLIS}
  * @param isLeaderSilent whether it is a follower that has lost contact with its leader, and can
  *     vote and stand for election
+ * @param canTakeOver whether it has recovered, and has not recently resigned for being slow
  */
 record MemberStatus(
     long term,
     LogPosition lastEntry,
     boolean isRecovered,
     boolean isLeaseGranted,
-    boolean isLeaderSilent) {}
+    boolean isLeaderSilent,
+    boolean canTakeOver) {}

@@ -61,7 +61,8 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
   private final RaftLogFiles logFiles;
   private final StorageMarker marker;
   private final VoteGuard guard;
-  private final LeaderDiskMonitor diskMonitor;
+  private final Candidacy candidacy;
+  private final Runnable resignationListener;
   private final PeerListener listener;
   private final Map<Integer, PeerClient> clients = new HashMap<>();
   private final Map<Integer, LogAppender> appenders = new ConcurrentHashMap<>();
@@ -74,9 +75,11 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
       RaftLogFiles logFiles,
       StorageMarker marker,
       VoteGuard guard,
-      LeaderDiskMonitor diskMonitor)
+      Candidacy candidacy,
+      Runnable resignationListener)
       throws IOException {
-    this.diskMonitor = diskMonitor;
+    this.candidacy = candidacy;
+    this.resignationListener = resignationListener;
     this.logFiles = logFiles;
     this.marker = marker;
     this.guard = guard;
@@ -104,7 +107,13 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
   /** Asks for the peer's status and, if {@code leaderTerm} is positive, for a lease. */
   MemberStatus probePeer(int peerIndex, long leaderTerm) throws IOException {
     PeerClient client = requireNonNull(clients.get(peerIndex));
-    byte[] request = ByteBuffer.allocate(Long.BYTES).putLong(leaderTerm).array();
+    Resignation resignation = guard.getResignation();
+    byte[] request =
+        ByteBuffer.allocate(2 * Long.BYTES + Integer.BYTES)
+            .putLong(leaderTerm)
+            .putLong(resignation.term())
+            .putInt(resignation.successorIndex())
+            .array();
     try {
       MemberStatus status =
           RecordCodec.decode(
@@ -133,6 +142,12 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
         .orElse(-1L);
   }
 
+  /** Returns the last entry that the follower has synced, or -1. */
+  long getMatchIndex(int peerIndex) {
+    LogAppender appender = appenders.get(peerIndex);
+    return appender == null ? -1 : appender.getFollower().getMatchIndex();
+  }
+
   /** Sends the commit index to the followers without waiting for the next entry or heartbeat. */
   void triggerHeartbeats() {
     appenders.values().forEach(LogAppender::triggerHeartbeat);
@@ -144,7 +159,7 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
     return switch (frame.kind()) {
       case PROBE ->
           RecordCodec.encode(
-              MemberStatus.class, answerProbe(member, ByteBuffer.wrap(frame.body()).getLong()));
+              MemberStatus.class, answerProbe(member, ByteBuffer.wrap(frame.body())));
       case REQUEST_VOTE -> {
         RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(frame.body());
         if (member.getInfo().isLeader()
@@ -179,12 +194,17 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
     };
   }
 
-  private MemberStatus answerProbe(RaftServer.Division member, long leaderTerm) {
+  private MemberStatus answerProbe(RaftServer.Division member, ByteBuffer request) {
+    long leaderTerm = request.getLong();
+    if (request.hasRemaining()
+        && guard.recordResignation(new Resignation(request.getLong(), request.getInt()))) {
+      resignationListener.run();
+    }
     long term = member.getInfo().getCurrentTerm();
     if (leaderTerm > 0) {
       // Reading the log takes a lock that a slow disk can hold, and a leader has no use for it.
       return new MemberStatus(
-          term, LogPosition.EMPTY, false, guard.grantLease(leaderTerm, term), false);
+          term, LogPosition.EMPTY, false, guard.grantLease(leaderTerm, term), false, canTakeOver());
     }
     return describeMember(member);
   }
@@ -197,13 +217,22 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
       lastEntry = lastEntry.selectLater(LogPosition.fromTermIndex(snapshot.getTermIndex()));
     }
     return new MemberStatus(
-        term, lastEntry, guard.isRecovered(), false, isLeaderSilent(member.getInfo()));
+        term,
+        lastEntry,
+        guard.isRecovered(),
+        false,
+        isLeaderSilent(member.getInfo()),
+        canTakeOver());
+  }
+
+  private boolean canTakeOver() {
+    return guard.isRecovered() && candidacy.canTakeOver();
   }
 
   boolean isLeaderSilent(DivisionInfo info) {
     return info.isFollower()
         && guard.getSilenceMillis() >= VoteGuard.VOTE_DELAY_MILLIS
-        && !diskMonitor.hasResigned();
+        && candidacy.canStandForElection();
   }
 
   private void checkVote(RequestVoteRequestProto request) throws IOException {
@@ -226,8 +255,14 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
 
   private void checkLeader(long leaderTerm) throws IOException {
     if (!guard.admitLeader(leaderTerm)) {
-      throw new IOException("the recovering member cannot follow the leader of term " + leaderTerm);
+      throw new IOException(
+          "the member is recovering, or the leader of term " + leaderTerm + " has resigned");
     }
+  }
+
+  private boolean hasResigned() {
+    RaftServer.Division member = division;
+    return member != null && member.getInfo().getCurrentTerm() <= guard.getResignation().term();
   }
 
   private static int getTargetIndex(RaftRpcRequestProto header) {
@@ -236,8 +271,8 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
 
   private byte[] sendRequest(RaftRpcRequestProto header, FrameKind kind, byte[] body)
       throws IOException {
-    if (diskMonitor.hasResigned()) {
-      throw new IOException("the member has resigned because of its slow disk");
+    if (kind == FrameKind.REQUEST_VOTE ? !candidacy.canStandForElection() : hasResigned()) {
+      throw new IOException("the member has resigned");
     }
     return requireNonNull(clients.get(getTargetIndex(header)))
         .sendRequest(kind, body, CALL_TIMEOUT_MILLIS);

@@ -14,10 +14,14 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
@@ -44,6 +48,11 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
   /** Replaces the lease renewal interval while an election is imminent or in progress. */
   private static final long ELECTION_POLL_MILLIS = 10;
 
+  private static final long FOLLOWER_POLL_MILLIS = 60;
+
+  /** For how long a transfer delays appends, while the successor receives the earlier ones. */
+  private static final long TRANSFER_TIMEOUT_MILLIS = 150;
+
   private static final long MARKER_RENEWAL_MILLIS = 1000;
 
   /**
@@ -65,6 +74,9 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
   private final LeaderLinkMonitor linkMonitor;
   private final Consumer<Throwable> failureHandler;
   private final LeaderLease lease;
+  private final Candidacy candidacy;
+  private final Set<Thread> monitorThreads = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> possibleSuccessors = ConcurrentHashMap.newKeySet();
   private final CandidateSelector selector;
   private final PeerTransport transport;
   private final RatisStateMachine stateMachine;
@@ -121,7 +133,8 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
     this.failureHandler = failureHandler;
     linkMonitor = new LeaderLinkMonitor(layout.getMemberCount() - 1);
     diskMonitor = new LeaderDiskMonitor(loop::getMonotonicMillis);
-    transport = new PeerTransport(layout, logFiles, marker, guard, diskMonitor);
+    candidacy = new Candidacy(loop::getMonotonicMillis);
+    transport = new PeerTransport(layout, logFiles, marker, guard, candidacy, this::unparkMonitors);
     transport.setSeeding(seed != null);
     stateMachine =
         new RatisStateMachine(loop, target, this, logFiles, snapshotIntervalBytes, appliedEntry);
@@ -219,7 +232,60 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
     return stateMachine.awaitCallbacks();
   }
 
-  /** Stops the leader's heartbeats, so that the followers elect one of themselves. */
+  private void unparkMonitors() {
+    monitorThreads.forEach(LockSupport::unpark);
+  }
+
+  /** Ends this member's lease before any follower can learn of the resignation. */
+  private void resignLeadership(long term, int successorIndex) {
+    guard.recordResignation(new Resignation(term, successorIndex));
+    loop.execute(this::handleRoleChange);
+    unparkMonitors();
+  }
+
+  private void resignAsSlow(long term) {
+    candidacy.startBackoff();
+    resignLeadership(term, -1);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> transferLeadership(long term, int memberIndex) {
+    try {
+      return CompletableFuture.supplyAsync(() -> tryTransfer(term, memberIndex), submitter)
+          .thenApplyAsync(hasResigned -> hasResigned, loop);
+    } catch (RejectedExecutionException closed) {
+      return CompletableFuture.completedFuture(false);
+    }
+  }
+
+  /** Runs on the submitter, and so holds back later appends. */
+  private boolean tryTransfer(long term, int memberIndex) {
+    long deadlineMillis = loop.getMonotonicMillis() + TRANSFER_TIMEOUT_MILLIS;
+    while (isLeading(term) && loop.getMonotonicMillis() < deadlineMillis) {
+      List<Integer> indexes =
+          possibleSuccessors.stream()
+              .filter(index -> memberIndex == ANY_MEMBER || index == memberIndex)
+              .toList();
+      if (indexes.isEmpty()) {
+        break;
+      }
+      long lastIndex = requireNonNull(division).getRaftLog().getNextIndex() - 1;
+      for (int index : indexes) {
+        if (transport.getMatchIndex(index) >= lastIndex) {
+          LOGGER.info(
+              "Raft member {} transfers its leadership of term {} to member {}",
+              layout.selfIndex(),
+              term,
+              index);
+          resignLeadership(term, index);
+          return true;
+        }
+      }
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
+    }
+    return false;
+  }
+
   private void resignIfDiskLags(long term) {
     long followerIndex = transport.getFollowerQuorumIndex(layout.getMajority());
     if (diskMonitor.addSample(
@@ -229,21 +295,34 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
           layout.selfIndex(),
           term,
           LeaderDiskMonitor.MAX_LAG_MILLIS);
+      resignAsSlow(term);
     }
   }
 
   private void monitorPeer(int peerIndex, DivisionInfo info) {
+    monitorThreads.add(Thread.currentThread());
+    long renewalDueMillis = Long.MAX_VALUE;
     try {
       while (!isClosed) {
         long term = info.getCurrentTerm();
         if (isLeading(term)) {
           resignIfDiskLags(term);
         }
-        if (guard.needsPeerStatus() || (isLeading(term) && !diskMonitor.hasResigned())) {
-          probePeer(peerIndex, guard.needsPeerStatus() ? 0 : term);
-        } else if (transport.isLeaderSilent(info)) {
-          probePeer(peerIndex, 0);
-          standForElectionIfSelected();
+        if (!guard.needsPeerStatus() && isLeading(term)) {
+          renewalDueMillis = Math.min(renewalDueMillis, loop.getMonotonicMillis());
+          if (renewLease(peerIndex, term, renewalDueMillis)) {
+            renewalDueMillis = loop.getMonotonicMillis() + LeaderLease.RENEWAL_INTERVAL_MILLIS;
+          }
+        } else {
+          renewalDueMillis = Long.MAX_VALUE;
+          // Ratis still reports a resigned member as the leader, and its probes announce the
+          // resignation.
+          if (guard.needsPeerStatus() || info.isLeader()) {
+            requestStatus(peerIndex);
+          } else if (transport.isLeaderSilent(info)) {
+            requestStatus(peerIndex);
+            standForElectionIfSelected();
+          }
         }
         if (guard.finishRecovery(stateMachine.getAppliedEntry()) && !isClosed) {
           marker.markRecovered();
@@ -256,13 +335,15 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
           hasRecovered = true;
         }
         long overdueMillis = guard.getSilenceMillis() - VoteGuard.VOTE_DELAY_MILLIS;
-        Thread.sleep(
-            info.isLeader() || overdueMillis > VoteGuard.VOTE_DELAY_MILLIS
-                ? LeaderLease.RENEWAL_INTERVAL_MILLIS
-                : Math.clamp(
-                    -overdueMillis, ELECTION_POLL_MILLIS, LeaderLease.RENEWAL_INTERVAL_MILLIS));
+        LockSupport.parkNanos(
+            TimeUnit.MILLISECONDS.toNanos(
+                info.isLeader()
+                    ? LeaderLease.RENEWAL_INTERVAL_MILLIS
+                    : overdueMillis > VoteGuard.VOTE_DELAY_MILLIS
+                        ? FOLLOWER_POLL_MILLIS
+                        : Math.clamp(-overdueMillis, ELECTION_POLL_MILLIS, FOLLOWER_POLL_MILLIS)));
       }
-    } catch (IOException | InterruptedException | RuntimeException failure) {
+    } catch (IOException | RuntimeException failure) {
       handleFailure(failure);
     }
   }
@@ -279,7 +360,8 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
       if (isClosed
           || leaderId == null
           || own.lastEntry().term() != own.term()
-          || !selector.isSelected(own, loop.getMonotonicMillis())) {
+          || !selector.isSelected(
+              own, guard.getSuccessorIndex(own.term()), loop.getMonotonicMillis())) {
         return;
       }
       LOGGER.info(
@@ -308,36 +390,55 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
     }
   }
 
-  /** Asks for a lease in {@code term}, or for the peer's status if that is 0. */
-  private void probePeer(int peerIndex, long term) {
+  private void requestStatus(int peerIndex) {
     long requestMillis = loop.getMonotonicMillis();
     try {
-      MemberStatus status = transport.probePeer(peerIndex, term);
-      if (term == 0) {
-        guard.addPeerStatus(peerIndex, status);
-        selector.addPeerStatus(peerIndex, status, requestMillis);
-      } else if (status.isLeaseGranted()) {
-        lease.addGrant(peerIndex, term, requestMillis);
-        if (linkMonitor.addRenewal(term, peerIndex, requestMillis, loop.getMonotonicMillis())) {
-          LOGGER.warn(
-              "Raft member {} resigns in term {}: its requests to all followers are repeatedly delayed by {} ms or more",
-              layout.selfIndex(),
-              term,
-              LeaderLinkMonitor.SLOW_MILLIS);
-          diskMonitor.startResignation();
-        }
-        if (hasWaitingReads) {
-          loop.execute(this::completeWaitingReads);
-        }
-      }
+      MemberStatus status = transport.probePeer(peerIndex, 0);
+      guard.addPeerStatus(peerIndex, status);
+      selector.addPeerStatus(peerIndex, status, requestMillis);
     } catch (IOException failure) {
       LOGGER.debug("cannot probe member {}", peerIndex, failure);
     }
   }
 
+  /** Returns whether the peer granted the lease. */
+  private boolean renewLease(int peerIndex, long term, long dueMillis) {
+    long requestMillis = loop.getMonotonicMillis();
+    MemberStatus status;
+    try {
+      status = transport.probePeer(peerIndex, term);
+    } catch (IOException failure) {
+      LOGGER.debug("cannot renew the lease with member {}", peerIndex, failure);
+      possibleSuccessors.remove(peerIndex);
+      return false;
+    }
+    if (status.canTakeOver()) {
+      possibleSuccessors.add(peerIndex);
+    } else {
+      possibleSuccessors.remove(peerIndex);
+    }
+    if (!status.isLeaseGranted()) {
+      return false;
+    }
+    lease.addGrant(peerIndex, term, requestMillis);
+    if (linkMonitor.addRenewal(term, peerIndex, dueMillis, loop.getMonotonicMillis())) {
+      LOGGER.warn(
+          "Raft member {} resigns in term {}: its requests to all followers are repeatedly delayed by {} ms or more",
+          layout.selfIndex(),
+          term,
+          LeaderLinkMonitor.SLOW_MILLIS);
+      resignAsSlow(term);
+    }
+    if (hasWaitingReads) {
+      loop.execute(this::completeWaitingReads);
+    }
+    return true;
+  }
+
   private boolean isLeading(long term) {
     RaftServer.Division member = division;
     return !isClosed
+        && term > guard.getResignation().term()
         && member != null
         && member.getInfo().getCurrentTerm() == term
         && member.getInfo().isLeader()

@@ -69,6 +69,11 @@ final class RestartingGroup implements ConsensusGroup {
   }
 
   @Override
+  public CompletableFuture<Boolean> transferLeadership(long term, int memberIndex) {
+    return member.transferLeadership(term, memberIndex);
+  }
+
+  @Override
   public boolean isRecovering() {
     return member.isRecovering();
   }

@@ -15,7 +15,8 @@ import java.util.function.LongSupplier;
  * also stops waiting after {@link #RECOVERY_TIMEOUT_MILLIS} without a leader, so that a majority of
  * intact members is enough to resume.
  *
- * <p>Leases: after granting a lease to a leader, the member refuses all votes for a while.
+ * <p>Leases: after granting a lease to a leader, the member refuses all votes for a while, or until
+ * it learns of that leader's {@link Resignation}.
  */
 final class VoteGuard {
   /** Also the silence after which followers replace their leader. */
@@ -27,6 +28,7 @@ final class VoteGuard {
   private final boolean isStorageIntact;
   private final LongSupplier clock;
   private final Map<Integer, MemberStatus> peerStatuses = new HashMap<>();
+  private final long initialVoteDelayEndMillis;
   private boolean hasBounds;
   private boolean isRecovered;
   private long minTerm;
@@ -34,6 +36,9 @@ final class VoteGuard {
   private long lastLeaderContactMillis;
   private long voteDelayEndMillis;
   private long highestVoteTerm;
+  private long highestLeaderTerm;
+  private long leaseTerm;
+  private volatile Resignation resignation = Resignation.NONE;
 
   VoteGuard(int memberCount, boolean isStorageIntact, LongSupplier clock) {
     this.memberCount = memberCount;
@@ -42,7 +47,8 @@ final class VoteGuard {
     isRecovered = memberCount == 1;
     lastLeaderContactMillis = clock.getAsLong();
     // The previous process may have granted a lease just before it stopped.
-    voteDelayEndMillis = lastLeaderContactMillis + VOTE_DELAY_MILLIS;
+    initialVoteDelayEndMillis = lastLeaderContactMillis + VOTE_DELAY_MILLIS;
+    voteDelayEndMillis = initialVoteDelayEndMillis;
   }
 
   /** Restarts the recovery timeout, which must not include the time to load the log. */
@@ -100,9 +106,10 @@ final class VoteGuard {
    * Returns whether entries or a snapshot from the leader of {@code leaderTerm} may be accepted.
    */
   synchronized boolean admitLeader(long leaderTerm) {
-    if (needsPeerStatus() || leaderTerm < minTerm) {
+    if (needsPeerStatus() || leaderTerm < minTerm || leaderTerm <= resignation.term()) {
       return false;
     }
+    highestLeaderTerm = Math.max(highestLeaderTerm, leaderTerm);
     lastLeaderContactMillis = clock.getAsLong();
     return true;
   }
@@ -128,6 +135,34 @@ final class VoteGuard {
       return false;
     }
     voteDelayEndMillis = clock.getAsLong() + VOTE_DELAY_MILLIS;
+    leaseTerm = Math.max(leaseTerm, leaderTerm);
+    return true;
+  }
+
+  /** Returns the member that the leader of {@code term} named when it resigned, or -1. */
+  synchronized int getSuccessorIndex(long term) {
+    return resignation.term() == term ? resignation.successorIndex() : -1;
+  }
+
+  Resignation getResignation() {
+    return resignation;
+  }
+
+  /**
+   * Ends the lease and the election timeout of the resigned leader. Returns false if it was known.
+   */
+  synchronized boolean recordResignation(Resignation reported) {
+    if (reported.term() <= resignation.term()) {
+      return false;
+    }
+    resignation = reported;
+    if (leaseTerm <= reported.term()) {
+      voteDelayEndMillis = initialVoteDelayEndMillis;
+    }
+    if (highestLeaderTerm <= reported.term()) {
+      lastLeaderContactMillis =
+          Math.min(lastLeaderContactMillis, clock.getAsLong() - VOTE_DELAY_MILLIS);
+    }
     return true;
   }
 }

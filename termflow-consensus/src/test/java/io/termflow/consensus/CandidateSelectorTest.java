@@ -8,14 +8,14 @@ import org.junit.jupiter.api.Test;
 
 class CandidateSelectorTest {
   private static MemberStatus createStatus(long lastIndex, boolean isLeaderSilent) {
-    return new MemberStatus(4, new LogPosition(4, lastIndex), true, false, isLeaderSilent);
+    return new MemberStatus(4, new LogPosition(4, lastIndex), true, false, isLeaderSilent, true);
   }
 
   private static boolean isSelected(
       int selfIndex, MemberStatus own, int peerIndex, MemberStatus peer) {
     CandidateSelector selector = new CandidateSelector(selfIndex, 2);
     selector.addPeerStatus(peerIndex, peer, 0);
-    return selector.isSelected(own, 0);
+    return selector.isSelected(own, -1, 0);
   }
 
   @Test
@@ -38,9 +38,9 @@ class CandidateSelectorTest {
   void selectionNeedsRecentStatusesOfAMajority() {
     CandidateSelector selector = new CandidateSelector(0, 3);
     selector.addPeerStatus(1, createStatus(10, true), 0);
-    assertFalse(selector.isSelected(createStatus(10, true), 0));
+    assertFalse(selector.isSelected(createStatus(10, true), -1, 0));
     selector.addPeerStatus(2, createStatus(10, true), 0);
-    assertTrue(selector.isSelected(createStatus(10, true), 0));
-    assertFalse(selector.isSelected(createStatus(10, true), 1000));
+    assertTrue(selector.isSelected(createStatus(10, true), -1, 0));
+    assertFalse(selector.isSelected(createStatus(10, true), -1, 1000));
   }
 }

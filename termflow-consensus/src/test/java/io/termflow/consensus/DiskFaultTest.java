@@ -63,9 +63,18 @@ class DiskFaultTest {
     assertFalse(monitor.addSample(1, 8, 7));
     clock.addAndGet(LeaderDiskMonitor.MAX_LAG_MILLIS);
     assertTrue(monitor.addSample(1, 8, 7));
-    assertTrue(monitor.hasResigned());
-    clock.addAndGet(LeaderDiskMonitor.RESIGNATION_MILLIS);
-    assertFalse(monitor.hasResigned());
+  }
+
+  @Test
+  void slowMemberStandsForElectionSoonerThanItAcceptsATransfer() {
+    var clock = new AtomicLong();
+    var candidacy = new Candidacy(clock::get);
+    assertTrue(candidacy.canStandForElection() && candidacy.canTakeOver());
+    candidacy.startBackoff();
+    assertFalse(candidacy.canStandForElection());
+    clock.addAndGet(5000);
+    assertTrue(candidacy.canStandForElection());
+    assertFalse(candidacy.canTakeOver());
   }
 
   /**

@@ -26,7 +26,7 @@ final class LeaderLinkMonitorTest {
 
   @Test
   void leaderThatLosesPacketsResignsOnce() {
-    assertEquals(List.of(1400L), listResignations((_, round) -> round % 5 == 4 ? 205 : 1));
+    assertEquals(List.of(900L), listResignations((_, round) -> round % 5 == 4 ? 205 : 1));
   }
 
   @Test

@@ -80,6 +80,27 @@ class RatisConsensusTest {
   }
 
   @Test
+  void leadershipMovesToTheChosenMemberAndEndsTheOldLease() throws Exception {
+    try (TestGroup group = startGroupOfThree()) {
+      for (int offset : new int[] {1, 2, 2, 1}) {
+        Replica previous = group.appendValues(5, 4);
+        long term = previous.leaderTerm;
+        int successorIndex = (previous.index + offset) % 3;
+        TestGroup.waitUntil(() -> previous.transferLeadership(term, successorIndex).join());
+        assertThrows(ExecutionException.class, previous.confirmLeadership(term)::get);
+        assertEquals(successorIndex, group.appendValues(5, 4).index);
+      }
+      group.waitUntilConverged();
+
+      Replica leader = group.appendValues(1, 4);
+      group.stopMember((leader.index + 1) % 3);
+      group.appendValues(1, 4);
+      assertFalse(leader.transferLeadership(leader.leaderTerm, (leader.index + 1) % 3).get());
+      assertEquals(leader, group.appendValues(1, 4));
+    }
+  }
+
+  @Test
   void emptyMemberCatchesUpWhileTheGroupIsIdle() throws Exception {
     try (TestGroup group = startGroupOfThree()) {
       for (int valueCount : new int[] {5, 200}) {

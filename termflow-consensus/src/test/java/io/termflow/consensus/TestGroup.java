@@ -59,6 +59,11 @@ final class TestGroup implements AutoCloseable {
           .thenCompose(future -> future);
     }
 
+    CompletableFuture<Boolean> transferLeadership(long term, int memberIndex) {
+      return CompletableFuture.supplyAsync(() -> group.transferLeadership(term, memberIndex), loop)
+          .thenCompose(future -> future);
+    }
+
     CompletableFuture<?> confirmLeadership(long term) {
       return CompletableFuture.supplyAsync(() -> group.confirmLeadership(term), loop)
           .thenCompose(future -> future);

@@ -18,8 +18,8 @@ class VoteGuardTest {
   }
 
   private static void reportPeers(VoteGuard guard) {
-    guard.addPeerStatus(1, new MemberStatus(3, OLDER_ENTRY, true, false, false));
-    guard.addPeerStatus(2, new MemberStatus(5, LATEST_ENTRY, true, false, false));
+    guard.addPeerStatus(1, new MemberStatus(3, OLDER_ENTRY, true, false, false, true));
+    guard.addPeerStatus(2, new MemberStatus(5, LATEST_ENTRY, true, false, false, true));
   }
 
   @Test
@@ -51,10 +51,25 @@ class VoteGuardTest {
   void oneOfFiveNeedsThreeRecoveredPeers() {
     VoteGuard guard = createGuard(5, false);
     reportPeers(guard);
-    guard.addPeerStatus(3, new MemberStatus(0, LogPosition.EMPTY, false, false, false));
+    guard.addPeerStatus(3, new MemberStatus(0, LogPosition.EMPTY, false, false, false, true));
     assertTrue(guard.needsPeerStatus());
-    guard.addPeerStatus(3, new MemberStatus(5, LATEST_ENTRY, true, false, false));
+    guard.addPeerStatus(3, new MemberStatus(5, LATEST_ENTRY, true, false, false, true));
     assertFalse(guard.needsPeerStatus());
+  }
+
+  @Test
+  void resignationEndsOnlyTheLeaseOfItsTerm() {
+    VoteGuard guard = createGuard(3, true);
+    reportPeers(guard);
+    assertTrue(guard.grantLease(6, 6));
+    guard.recordResignation(new Resignation(5, -1));
+    assertFalse(guard.admitVote(7, LATEST_ENTRY, true));
+    assertTrue(guard.getSilenceMillis() < VoteGuard.VOTE_DELAY_MILLIS);
+
+    guard.recordResignation(new Resignation(6, -1));
+    assertFalse(guard.grantLease(6, 6), "a delayed renewal");
+    assertTrue(guard.getSilenceMillis() >= VoteGuard.VOTE_DELAY_MILLIS);
+    assertTrue(guard.admitVote(7, LATEST_ENTRY, false));
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 /** This node's membership of a replicated log of entries, used on one event loop. */
 public interface ConsensusGroup {
   int MAX_ENTRY_BYTES = 3 << 20;
+  int ANY_MEMBER = -1;
 
   /** A snapshot follows about this many bytes of entries. The property serves the test fixture. */
   long SNAPSHOT_INTERVAL_BYTES = Long.getLong("termflow.snapshot.kib", 64 << 10) << 10;
@@ -55,6 +56,15 @@ public interface ConsensusGroup {
    * state can answer a linearizable read.
    */
   CompletableFuture<?> confirmLeadership(long term);
+
+  /**
+   * Resigns in favor of the member with {@code memberIndex}, or of {@link #ANY_MEMBER}, which is
+   * then elected without a timeout. Completes with false, and changes nothing, if that member lags
+   * or has recently resigned for being slow.
+   */
+  default CompletableFuture<Boolean> transferLeadership(long term, int memberIndex) {
+    return CompletableFuture.completedFuture(false);
+  }
 
   /**
    * Returns whether this member does not count towards a majority yet: it has not applied the
