@@ -69,6 +69,12 @@ final class NodeCommand implements Callable<Integer> {
   List<Address> logServers = new ArrayList<>();
 
   @Option(
+      names = "--join",
+      description =
+          "Wait until add-coordinators, add-log-servers or add-log-group adds this node to a running cluster. For add-log-group, --log-servers lists only the new group.")
+  boolean isJoining;
+
+  @Option(
       names = "--cluster-id",
       paramLabel = "ID",
       description = "Nodes refuse connections from another cluster.")
@@ -153,18 +159,23 @@ final class NodeCommand implements Callable<Integer> {
         "other nodes cannot reach this one at " + host + "; set --advertise-host");
     Address advertised = new Address(host, listenAddress.port());
     CommandException.check(
-        role != Role.COORDINATOR || coordinators.contains(advertised),
+        role != Role.COORDINATOR || isJoining || coordinators.contains(advertised),
         "--coordinators must include this coordinator's address "
             + advertised
             + "; set --listen and --advertise-host to one of its entries");
     CommandException.check(
-        role != Role.LOG || logServers.contains(advertised),
+        role != Role.LOG || (isJoining && logServers.isEmpty()) || logServers.contains(advertised),
         "--log-servers must include this log server's address "
             + advertised
             + "; set --listen and --advertise-host to one of its entries");
     CommandException.check(
         machineWorkerCount > 0,
         "--machine-workers is " + machineWorkerCount + "; it must be at least 1");
+    CommandException.check(
+        !isJoining || role != Role.LOG || List.of(0, 3, 5).contains(logServers.size()),
+        "with --join, --log-servers lists the 3 or 5 servers of a new group, but it has "
+            + logServers.size()
+            + "; omit it for a server of an existing group");
     LogGroups.checkServerCount(logServers.size());
     NodeResources resources =
         NodeResources.DEFAULT
@@ -187,7 +198,8 @@ final class NodeCommand implements Callable<Integer> {
             credentialsDirectory == null
                 ? null
                 : new NodeConfig.Security(
-                    credentialsDirectory.toAbsolutePath(), !isPlaintextAllowed));
+                    credentialsDirectory.toAbsolutePath(), !isPlaintextAllowed),
+            isJoining);
     Credentials.checkListenAddress(config, config.listenAddress());
     Credentials.checkListenAddress(config, config.sqlAddress());
     Credentials.checkListenAddress(config, config.httpAddress());

@@ -8,9 +8,9 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -40,7 +40,7 @@ abstract class PlacementCommand implements Callable<Integer> {
     @Override
     public Integer call() throws SQLException {
       return callProcedure(
-          "CALL termflow.drain(?)", target, target + " is drained and can be stopped.");
+          "CALL termflow.drain(?)", List.of(target), target + " is drained and can be stopped.");
     }
   }
 
@@ -50,7 +50,7 @@ abstract class PlacementCommand implements Callable<Integer> {
     public Integer call() throws SQLException {
       return callProcedure(
           "CALL termflow.undrain(?)",
-          target,
+          List.of(target),
           target + " can receive tasks; run termflow rebalance to move some there.");
     }
   }
@@ -61,17 +61,16 @@ abstract class PlacementCommand implements Callable<Integer> {
   static final class Rebalance extends PlacementCommand {
     @Override
     public Integer call() throws SQLException {
-      return callProcedure("CALL termflow.rebalance()", null, "The rebalance has finished.");
+      return callProcedure("CALL termflow.rebalance()", List.of(), "The rebalance has finished.");
     }
   }
 
   /** Returns the exit code. */
-  int callProcedure(String sql, @Nullable String argument, String successMessage)
-      throws SQLException {
+  int callProcedure(String sql, List<String> arguments, String successMessage) throws SQLException {
     try (Connection connection = frontend.openConnection();
         PreparedStatement statement = connection.prepareStatement(sql)) {
-      if (argument != null) {
-        statement.setString(1, argument);
+      for (int index = 0; index < arguments.size(); index++) {
+        statement.setString(index + 1, arguments.get(index));
       }
       FutureTask<Boolean> execution = new FutureTask<>(statement::execute);
       Thread.startVirtualThread(execution);

@@ -26,6 +26,8 @@ import picocli.CommandLine.ScopeType;
       PlacementCommand.Drain.class,
       PlacementCommand.Undrain.class,
       PlacementCommand.Rebalance.class,
+      MembershipCommand.AddLogGroup.class,
+      MembershipCommand.RemoveLogGroup.class,
       BackupCommand.class,
       RestoreCommand.class
     })

@@ -7,7 +7,6 @@ import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.LogEntry;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
-import io.termflow.log.client.LogClient;
 import io.termflow.log.client.RemoteLogClient;
 import io.termflow.protocol.client.NodeSession;
 import io.termflow.protocol.message.MembershipMessage.GetLeader;
@@ -45,7 +44,7 @@ public final class CoordinatorNode {
   private final List<EventLoop> socketLoops = new ArrayList<>();
   private final EventLoop loop;
   private final ClusterClock clock;
-  private final LogClient log;
+  private final RemoteLogClient log;
 
   /** The connections that the current leader has served. */
   private final Set<Connection> leaderConnections = new LinkedHashSet<>();
@@ -66,7 +65,7 @@ public final class CoordinatorNode {
             loop,
             () ->
                 CompletableFuture.completedFuture(
-                    state.getNodes().describeLog(state.getCatalog())));
+                    state.getNodes().getLogLayout().describeLog(state.getCatalog())));
   }
 
   /** Starts listening and joins the coordinators' group. Call it outside any event loop. */

@@ -6,6 +6,7 @@ import io.termflow.coordinator.context.LeaderContext;
 import io.termflow.coordinator.membership.ActiveClock;
 import io.termflow.coordinator.membership.Membership;
 import io.termflow.coordinator.placement.BrokenLinks;
+import io.termflow.coordinator.reconfiguration.MembershipCommands;
 import io.termflow.coordinator.state.Change;
 import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.Member;
@@ -15,7 +16,7 @@ import io.termflow.coordinator.state.RelationCatalog;
 import io.termflow.coordinator.view.ViewRegistry;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
-import io.termflow.log.client.LogClient;
+import io.termflow.log.client.RemoteLogClient;
 import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.message.CatalogMessage.AwaitOffsets;
 import io.termflow.protocol.message.CatalogMessage.CatalogChanged;
@@ -44,6 +45,7 @@ import io.termflow.protocol.message.MembershipMessage.LogEntrySynced;
 import io.termflow.protocol.message.MembershipMessage.Register;
 import io.termflow.protocol.message.MembershipMessage.Registered;
 import io.termflow.protocol.message.Message;
+import io.termflow.protocol.message.ReconfigurationMessage.ChangeMembership;
 import io.termflow.protocol.message.Request;
 import io.termflow.protocol.message.StatusMessage.GetClusterProgress;
 import io.termflow.protocol.message.TaskMessage;
@@ -86,6 +88,7 @@ final class Leader {
   private final DrainRequests drains;
   private final ViewRegistry views;
   private final StateQueries queries;
+  private final MembershipCommands commands;
   private boolean isStopped;
   private long tickCount;
 
@@ -94,7 +97,7 @@ final class Leader {
       ClockQuorum clocks,
       ClusterState state,
       ConsensusGroup group,
-      LogClient log,
+      RemoteLogClient log,
       long term) {
     config = environment.getConfig();
     this.clocks = clocks;
@@ -125,6 +128,7 @@ final class Leader {
             this::handleViewChange);
     chunks = new ChunkRequests(state, views);
     queries = new StateQueries(state, membership, views);
+    commands = new MembershipCommands(loop, state.getNodes(), proposer, log);
     membership.setListener(views);
   }
 
@@ -139,6 +143,7 @@ final class Leader {
     leases.stop();
     catalogMemory.close();
     views.stop();
+    commands.stop();
   }
 
   Membership getMembership() {
@@ -168,6 +173,7 @@ final class Leader {
         CoordinatorTiming.TICK.getMillis() - clock.getMillis() % CoordinatorTiming.TICK.getMillis(),
         this::handleTick);
     views.handleTick();
+    commands.handleTick();
     if (++tickCount % TICKS_PER_DEADLINE_CHECK == 0) {
       membership.checkDeadlines(views.getTypicalLatencyMillis());
     }
@@ -208,11 +214,14 @@ final class Leader {
                       catalog.getVersion(), catalog.listRelations(), catalog.listRoles()));
       case AdmitLogServer admission -> storageCheck.admitLogServer(admission);
       case GetViewPlan(long viewId) -> readState(() -> new ViewPlan(catalog.getPlan(viewId)));
-      case GetLogServers _ -> readState(() -> state.getNodes().describeLog(state.getCatalog()));
+      case GetLogServers _ ->
+          readState(() -> state.getNodes().getLogLayout().describeLog(state.getCatalog()));
       case CatalogMessage.GetMoveProgress(String target) ->
           readState(() -> drains.getProgress(target));
       case ChangeParallelism change ->
           proposer.confirmLeadership().thenCompose(_ -> changeParallelism(change));
+      case ChangeMembership command ->
+          proposer.confirmLeadership().thenCompose(_ -> commands.handleCommand(command));
       case GetRetention _ -> readState(() -> queries.getRetention(loop.getWallMicros()));
 
       case GetClusterStatus _ ->

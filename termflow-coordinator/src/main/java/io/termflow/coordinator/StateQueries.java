@@ -25,6 +25,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Builds the responses of the requests that only read. */
 final class StateQueries {
@@ -85,13 +86,15 @@ final class StateQueries {
   ClusterStatus getClusterStatus(String leaderId, long wallMicros) {
     List<NodeStatus> nodes =
         state.getNodes().getNodes().stream()
+            .filter(node -> node.isAlive() || isMember(node))
             .map(
                 node ->
                     new NodeStatus(
                         node.info(),
                         getNodeState(node),
                         node.getNodeId().equals(leaderId)
-                            || membership.isLogLeader(node.getNodeId())))
+                            || membership.isLogLeader(node.getNodeId()),
+                        findLogGroup(node)))
             .toList();
     List<ViewStatus> viewStatuses =
         state.getViews().stream()
@@ -130,9 +133,20 @@ final class StateQueries {
             .toList());
   }
 
+  private @Nullable Integer findLogGroup(NodeRecord node) {
+    return state.getNodes().getLogLayout().findGroup(node.info().address());
+  }
+
+  /** Returns false for a node that waits to be added, or was removed. */
+  private boolean isMember(NodeRecord node) {
+    return node.info().role() != Role.LOG || findLogGroup(node) != null;
+  }
+
   private NodeState getNodeState(NodeRecord node) {
     if (!node.isAlive()) {
       return NodeState.DEAD;
+    } else if (!isMember(node)) {
+      return NodeState.DRAINING;
     } else if (membership.isRecovering(node.getNodeId())) {
       return NodeState.QUARANTINED;
     } else if (node.isDraining()) {

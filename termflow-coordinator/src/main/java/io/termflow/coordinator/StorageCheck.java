@@ -50,7 +50,7 @@ final class StorageCheck {
     this.proposer = proposer;
     this.clock = clock;
     isSingle = environment.getConfig().coordinators().size() == 1;
-    isAwaitingWitness = isSingle && !state.getNodes().getLogServers().isEmpty();
+    isAwaitingWitness = isSingle && !state.getNodes().getLogLayout().listServers().isEmpty();
   }
 
   void start() {
@@ -110,17 +110,9 @@ final class StorageCheck {
 
   CompletableFuture<Done> admitLogServer(AdmitLogServer request) {
     recordLogProgress();
-    CompletableFuture<Done> response = new CompletableFuture<>();
-    proposer.proposeChange(
-        new Change.AdmitLog(request.nodeId(), request.entryCount()),
-        outcome -> {
-          if (outcome.error() != null) {
-            response.completeExceptionally(outcome.error());
-          } else {
-            response.complete(Message.DONE);
-          }
-        });
-    return response;
+    return proposer
+        .commitChange(new Change.AdmitLog(request.nodeId(), request.entryCount()))
+        .thenApply(_ -> Message.DONE);
   }
 
   private static TermflowException createWaitError() {

@@ -13,6 +13,7 @@ public final class TestNodes {
   public static Change.RegisterNode createWorkerRegistration(String nodeId) {
     return new Change.RegisterNode(
         new NodeInfo(nodeId, Role.WORKER, "host", new Address("host", 1), 1, "/", 1, 1, 1),
-        List.of());
+        List.of(),
+        false);
   }
 }

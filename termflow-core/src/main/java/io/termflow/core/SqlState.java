@@ -83,6 +83,8 @@ public enum SqlState {
   QUERY_CANCELED("57014"),
   /** The node cannot serve now, for example because it is not the leader. Nothing was changed. */
   CANNOT_CONNECT_NOW("57P03"),
+  /** The log group does not serve the partition now. Ask the coordinator for its group. */
+  PARTITION_MOVED("57P03"),
   IO_ERROR("58030"),
   CONFIG_FILE_ERROR("F0000"),
   INTERNAL_ERROR("XX000"),

@@ -53,16 +53,17 @@ final class BlockResolver {
     this.sources = sources;
     this.commit = commit;
     loop = sources.loop();
-    store = sources.stores().getStore(commit.partition());
     progressMillis = entryMillis;
     PartitionBounds bounds = sources.state().getBounds(commit.partition());
+    store = sources.stores().getStore(bounds.id(), bounds.generation());
     boundsAfter =
         new PartitionBounds(
             bounds.id(),
             bounds.floorOffset(),
             bounds.startOffset(),
             bounds.endOffset() + commit.countBlockRows(),
-            bounds.bases());
+            bounds.bases(),
+            bounds.generation());
   }
 
   /** Returns the rows once they are synced here, or none if the partition's store has them. */
@@ -81,6 +82,7 @@ final class BlockResolver {
       return synced.thenApply(_ -> collectRows());
     }
     if (sources.state().isDropped(commit.partition().tableId())
+        || sources.state().getSeals().isSealed(commit.partition())
         || store.getKnownEndOffset() >= boundsAfter.endOffset()) {
       return CompletableFuture.completedFuture(List.of());
     }

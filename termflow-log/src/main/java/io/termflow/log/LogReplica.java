@@ -16,6 +16,7 @@ import io.termflow.log.state.PartitionBounds;
 import io.termflow.log.storage.LocalJournal;
 import io.termflow.log.storage.PartitionId;
 import io.termflow.log.storage.PendingBlocks;
+import io.termflow.log.storage.SegmentStore;
 import io.termflow.log.storage.SegmentStores;
 import io.termflow.log.table.PageCache;
 import io.termflow.protocol.client.CoordinatorClient;
@@ -26,6 +27,9 @@ import io.termflow.protocol.message.LogMessage.LogProgress;
 import io.termflow.protocol.message.LogMessage.StoreBlock;
 import io.termflow.protocol.message.MembershipMessage.LogStatus;
 import io.termflow.protocol.message.Message;
+import io.termflow.protocol.message.ReconfigurationMessage.CopyPartition;
+import io.termflow.protocol.message.ReconfigurationMessage.GroupMembers;
+import io.termflow.protocol.message.ReconfigurationMessage.PartitionCopied;
 import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.LogGroups;
 import io.termflow.protocol.runtime.Connection;
@@ -78,6 +82,7 @@ final class LogReplica implements ConsensusGroup.StateMachine {
   private final ReadLease lease;
   private final DiskSpace diskSpace;
   private final PageCache pageCache;
+  private final PartitionCopier copier;
   private final PendingBlocks pendingBlocks;
 
   /** An entry waits for its blocks. A leader has all of its own, so its entries never do. */
@@ -86,6 +91,7 @@ final class LogReplica implements ConsensusGroup.StateMachine {
   private long backlogBytes;
   private boolean hasRecoveryTarget;
   private BlockReplicator replicator;
+  private List<Address> members = List.of();
   private List<Address> peers = List.of();
   private LogState.StoreRecovery recovery = this::verifyStore;
   private volatile @Nullable ConsensusGroup group;
@@ -115,6 +121,7 @@ final class LogReplica implements ConsensusGroup.StateMachine {
         new BlockReplicator(loop, pendingBlocks, peers, limits.getReplicationWindowBytes());
     steps = new OrderedSteps(loop, environment::halt);
     diskSpace = new DiskSpace(loop, environment.getDisk(), limits);
+    copier = new PartitionCopier(loop, stores, diskSpace);
     pageCache =
         new PageCache(
             environment.getDisk(), environment.getMemoryBudget(), limits.keyedTableBytes());
@@ -123,8 +130,7 @@ final class LogReplica implements ConsensusGroup.StateMachine {
   /** Starts recovery. {@code address} is this server's entry in the configured log servers. */
   void joinGroup(ConsensusGroup.Factory consensus, Address address) {
     List<Address> servers = environment.getConfig().logServers();
-    List<Address> members =
-        LogGroups.getMembers(servers, LogGroups.getServerGroup(servers, address));
+    members = LogGroups.getMembers(servers, LogGroups.getServerGroup(servers, address));
     if (members.size() <= 1) {
       group = new LocalJournal(environment, loop, this, limits.snapshotIntervalBytes());
       return;
@@ -229,6 +235,16 @@ final class LogReplica implements ConsensusGroup.StateMachine {
                 .thenApply(_ -> Message.DONE));
   }
 
+  CompletableFuture<GroupMembers> describeMembers(EventLoop callerLoop) {
+    return callMainLoop(
+        callerLoop,
+        () -> CompletableFuture.completedFuture(new GroupMembers(members, state.getEntryCount())));
+  }
+
+  CompletableFuture<PartitionCopied> copyPartition(EventLoop callerLoop, CopyPartition request) {
+    return callMainLoop(callerLoop, () -> copier.copyPartition(request));
+  }
+
   private <T> CompletableFuture<T> callMainLoop(
       EventLoop callerLoop, Supplier<CompletableFuture<T>> action) {
     // Each future is used on one loop only: a stage added to a completed future runs on the adding
@@ -261,12 +277,21 @@ final class LogReplica implements ConsensusGroup.StateMachine {
                         .thenAccept(
                             rows -> state.commitStatement(commit, rows, entry.timeMicros())));
       } else {
+        if (command instanceof LogCommand.AdoptGeneration(PartitionBounds bounds)) {
+          var _ = steps.addStep(() -> recoverAdoptedRows(bounds));
+        }
         steps.addAction(() -> state.applyCommand(command, entry.timeMicros()));
       }
     }
     long entryBytes = bytes.length + COMMAND_OVERHEAD_BYTES * entry.commands().size();
     backlogBytes += entryBytes;
     steps.addAction(() -> finishEntry(entryBytes));
+  }
+
+  private CompletableFuture<Message.Done> recoverAdoptedRows(PartitionBounds bounds) {
+    return state.lacksAdoptedRows(bounds)
+        ? recovery.recoverStore(bounds).thenApply(_ -> Message.DONE)
+        : CompletableFuture.completedFuture(Message.DONE);
   }
 
   @Override
@@ -383,8 +408,9 @@ final class LogReplica implements ConsensusGroup.StateMachine {
   private CompletableFuture<?> verifyStore(PartitionBounds bounds) {
     return stores.submitChange(
         () -> {
-          stores.getStore(bounds.id()).openFiles(bounds.endOffset());
-          stores.getStore(bounds.id()).raiseFloor(bounds.floorOffset());
+          SegmentStore store = stores.getStore(bounds.id(), bounds.generation());
+          store.openFiles(bounds.endOffset());
+          store.raiseFloor(bounds.floorOffset());
         });
   }
 }

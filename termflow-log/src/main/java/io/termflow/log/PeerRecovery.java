@@ -43,7 +43,9 @@ final class PeerRecovery implements LogState.StoreRecovery {
 
   /** Answers a peer from whatever this server has stored. It blocks. */
   static CopiedBlocks readBlocks(SegmentStores stores, CopyBlocks request) {
-    SegmentStore store = stores.getStore(new PartitionId(request.tableId(), request.partition()));
+    SegmentStore store =
+        stores.getStore(
+            new PartitionId(request.tableId(), request.partition()), request.generation());
     long floorOffset = store.getFloorOffset();
     long fromOffset = Math.max(floorOffset, request.fromOffset());
     return new CopiedBlocks(
@@ -62,7 +64,7 @@ final class PeerRecovery implements LogState.StoreRecovery {
 
   private void storeBlocks(
       PartitionBounds bounds, CopiedBlocks copied, CompletableFuture<Done> recovered) {
-    SegmentStore store = stores.getStore(bounds.id());
+    SegmentStore store = stores.getStore(bounds.id(), bounds.generation());
     AtomicLong endOffset = new AtomicLong();
     stores.submitChange(
         () -> {
@@ -93,7 +95,11 @@ final class PeerRecovery implements LogState.StoreRecovery {
     var _ =
         connection
             .call(
-                new CopyBlocks(bounds.id().tableId(), bounds.id().partition(), fromOffset),
+                new CopyBlocks(
+                    bounds.id().tableId(),
+                    bounds.id().partition(),
+                    bounds.generation(),
+                    fromOffset),
                 COPY_TIMEOUT_MILLIS)
             .whenComplete(
                 (copied, failure) -> {

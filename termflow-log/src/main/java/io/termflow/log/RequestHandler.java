@@ -23,6 +23,13 @@ import io.termflow.protocol.message.LogMessage.UploadPiece;
 import io.termflow.protocol.message.LogMessage.WriteResult;
 import io.termflow.protocol.message.LogMessage.WriteStatement;
 import io.termflow.protocol.message.Message;
+import io.termflow.protocol.message.ReconfigurationMessage.AdoptPartition;
+import io.termflow.protocol.message.ReconfigurationMessage.CopyPartition;
+import io.termflow.protocol.message.ReconfigurationMessage.ExpectPartition;
+import io.termflow.protocol.message.ReconfigurationMessage.GetGroupMembers;
+import io.termflow.protocol.message.ReconfigurationMessage.PartitionGeneration;
+import io.termflow.protocol.message.ReconfigurationMessage.ReleasePartition;
+import io.termflow.protocol.message.ReconfigurationMessage.SealPartition;
 import io.termflow.protocol.message.Request;
 import io.termflow.protocol.message.StatusMessage.GetDiskUsage;
 import io.termflow.protocol.runtime.Connection;
@@ -81,6 +88,16 @@ final class RequestHandler implements Connection.Handler {
           replica.callLeader(loop, leader -> leader.getSequences(tableId));
       case GetLogProgress _ -> replica.callLeader(loop, LogLeader::getProgress);
       case GetRecoveryTarget _ -> replica.callLeader(loop, LogLeader::getRecoveryTarget);
+      case GetGroupMembers _ -> replica.describeMembers(loop);
+      case CopyPartition copy -> replica.copyPartition(loop, copy);
+      case ExpectPartition(PartitionGeneration moved) ->
+          replica.callLeader(loop, leader -> leader.getHandover().expectPartition(moved));
+      case SealPartition(PartitionGeneration moved) ->
+          replica.callLeader(loop, leader -> leader.getHandover().sealPartition(moved));
+      case AdoptPartition(byte[] handover) ->
+          replica.callLeader(loop, leader -> leader.getHandover().adoptPartition(handover));
+      case ReleasePartition(PartitionGeneration moved) ->
+          replica.callLeader(loop, leader -> leader.getHandover().releasePartition(moved));
       case StoreBlock block -> replica.receiveBlock(loop, block);
       case CopyBlocks copy when replica.getState().isDropped(copy.tableId()) ->
           CompletableFuture.completedFuture(new CopiedBlocks(SegmentStore.DROPPED, List.of()));

@@ -11,14 +11,16 @@ import io.termflow.protocol.message.LogMessage.PartitionData;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.message.LogMessage.WriteResult;
-import io.termflow.protocol.message.MembershipMessage.EarlierGroupCount;
 import io.termflow.protocol.message.MembershipMessage.LogServers;
+import io.termflow.protocol.message.MembershipMessage.TableGroups;
 import io.termflow.protocol.model.Address;
+import io.termflow.protocol.model.LogGroups;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.Role;
 import io.termflow.simulation.SimulatedMachine;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -123,7 +125,8 @@ final class LogGroupsTest {
   @Test
   void clientThatPrecedesNewGroupsUsesThemOnlyForNewTables() {
     List<Address> servers = log.servers.getFirst().getConfig().logServers();
-    var layout = new AtomicReference<>(new LogServers(servers.subList(0, 3), List.of(), 2));
+    var layout =
+        new AtomicReference<>(new LogServers(0, List.of(servers.subList(0, 3)), Map.of(), 2));
     var client =
         new RemoteLogClient(
             log.cluster.addMachine("early", Role.FRONTEND, "early").startProcess(),
@@ -132,7 +135,12 @@ final class LogGroupsTest {
     var insert = SimulatedLog.createInsert(table, SimulatedLog.createRows(0, 1));
     log.await(client.write(oldTable, insert, new WriteId("p", 1, new Continuation(0, 2))));
 
-    layout.set(new LogServers(servers, List.of(new EarlierGroupCount(2, 1)), table.id()));
+    layout.set(
+        new LogServers(
+            1,
+            LogGroups.splitServers(servers),
+            Map.of(2L, new TableGroups(1, Collections.nCopies(PARTITION_COUNT, 0))),
+            table.id()));
     log.await(client.write(table, insert, new WriteId("p", 1, new Continuation(0, 1))));
     assertEquals(
         SimulatedLog.createRows(0, 1), SimulatedLog.listRows(log.fetchPartition(table, 1)));

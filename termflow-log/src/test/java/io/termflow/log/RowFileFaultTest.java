@@ -75,7 +75,7 @@ class RowFileFaultTest {
     log.insertRows(TABLE, 0, 10);
     log.cluster.runFor(200);
     CopiedBlocks copied =
-        log.await(log.callServer(listLeaderFirst(log).get(1), new CopyBlocks(TABLE.id(), 0, 0)));
+        log.await(log.callServer(listLeaderFirst(log).get(1), new CopyBlocks(TABLE.id(), 0, 0, 0)));
     assertEquals(List.of(10L), copied.blocks().stream().map(StoredBlock::getEndOffset).toList());
   }
 

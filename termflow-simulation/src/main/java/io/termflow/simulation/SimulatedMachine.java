@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** A machine with a disk and a clock, which runs one node process at a time. */
 public final class SimulatedMachine {
   private final SimulatedCluster cluster;
-  private final NodeConfig config;
+  private NodeConfig config;
   private SimulatedDisk disk = new SimulatedDisk();
   private @Nullable SimulatedProcess process;
   private long clockOffsetMicros;
@@ -23,6 +23,11 @@ public final class SimulatedMachine {
 
   public NodeConfig getConfig() {
     return config;
+  }
+
+  /** Applies to later processes. */
+  public void setConfig(NodeConfig newConfig) {
+    config = newConfig;
   }
 
   public String getName() {

@@ -339,7 +339,8 @@ public record ClusterLayout(
         getAddresses(Role.LOG),
         isFaultInjectionEnabled,
         isFrontend ? new Address(Ports.LOOPBACK, node.port()) : null,
-        credentialsDirectory == null ? null : new NodeConfig.Security(credentialsDirectory, true));
+        credentialsDirectory == null ? null : new NodeConfig.Security(credentialsDirectory, true),
+        false);
   }
 
   private List<Address> getAddresses(Role role) {

@@ -34,6 +34,7 @@ public final class NodeArguments {
         "log-servers=" + formatAddresses(config.logServers()),
         "credentials=" + (security == null ? "" : security.credentialsDirectory()),
         "sql-tls-required=" + (security != null && security.isSqlTlsRequired()),
+        "join=" + config.isJoining(),
         "fault-injection=" + config.isFaultInjectionEnabled());
   }
 
@@ -63,7 +64,8 @@ public final class NodeArguments {
         credentials.isEmpty()
             ? null
             : new NodeConfig.Security(
-                Path.of(credentials), Boolean.parseBoolean(lookup.apply("sql-tls-required"))));
+                Path.of(credentials), Boolean.parseBoolean(lookup.apply("sql-tls-required"))),
+        Boolean.parseBoolean(lookup.apply("join")));
   }
 
   private static String formatAddresses(List<Address> addresses) {

@@ -171,6 +171,7 @@ public final class NodeSession {
             incarnation,
             listener.getRunningTasks(),
             environment.getConfig().logServers(),
+            environment.getConfig().isJoining(),
             witness.getPosition(),
             clock.getLocalClock().readTime());
     loop.schedule(SUSPICION_MILLIS, this::searchIfUnregistered);

@@ -4,9 +4,11 @@ import io.termflow.coordinator.state.Change;
 import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.Proposer;
 import io.termflow.protocol.message.MembershipMessage.LogStatus;
-import io.termflow.protocol.model.LogGroups;
+import io.termflow.protocol.model.Address;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** What the log servers report in their heartbeats: which of them lead, and how far the log is. */
 final class LogStatusTracker {
@@ -31,7 +33,7 @@ final class LogStatusTracker {
       return;
     }
     logTerms.put(nodeId, status.leaderTerm());
-    if (state.getNodes().getLogServers().size() == 1
+    if (state.getNodes().getLogLayout().isSingleServer(getAddress(nodeId))
         && status.entryCount() > state.getNodes().getLogEntryCount()) {
       proposer.proposeChange(new Change.RecordLogProgress(status.entryCount()), false, _ -> {});
     }
@@ -46,11 +48,15 @@ final class LogStatusTracker {
         && logTerms.entrySet().stream()
             .noneMatch(
                 other ->
-                    other.getValue() > term && getLogGroup(other.getKey()) == getLogGroup(nodeId));
+                    other.getValue() > term
+                        && Objects.equals(findLogGroup(other.getKey()), findLogGroup(nodeId)));
   }
 
-  private int getLogGroup(String nodeId) {
-    return LogGroups.getServerGroup(
-        state.getNodes().getLogServers(), state.getNodes().getNode(nodeId).info().address());
+  private @Nullable Integer findLogGroup(String nodeId) {
+    return state.getNodes().getLogLayout().findGroup(getAddress(nodeId));
+  }
+
+  private Address getAddress(String nodeId) {
+    return state.getNodes().getNode(nodeId).info().address();
   }
 }

@@ -210,7 +210,7 @@ public final class Membership {
       Connection connection, Register request, CompletableFuture<Registered> response) {
     NodeInfo info = request.node();
     proposer.proposeChange(
-        new Change.RegisterNode(info, request.logServers()),
+        new Change.RegisterNode(info, request.logServers(), request.isJoining()),
         outcome -> {
           if (outcome.error() != null) {
             LOGGER.warn("refused node {}: {}", info.nodeId(), outcome.error().getMessage());

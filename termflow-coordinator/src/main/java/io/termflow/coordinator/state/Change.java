@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Change {
   /** Keeps the incarnation if the same process is still considered alive. */
   @StoredName("RegisterNode")
-  record RegisterNode(NodeInfo node, List<Address> logServers) implements Change {}
+  record RegisterNode(NodeInfo node, List<Address> logServers, @Added boolean isJoining)
+      implements Change {}
 
   @StoredName("DeclareDead")
   record DeclareDead(Member node) implements Change {}
@@ -131,4 +132,35 @@ public sealed interface Change {
   /** The workers {@code holderIds} have received a draining worker's chunks of the view. */
   @StoredName("RecordHandover")
   record RecordHandover(long viewId, List<String> holderIds) implements Change {}
+
+  /** A change of the {@link LogLayout}. */
+  sealed interface LogChange extends Change {}
+
+  @StoredName("AddLogGroup")
+  record AddLogGroup(List<Address> servers) implements LogChange {}
+
+  /** The group is removed once its last partition has left. */
+  @StoredName("DrainLogGroup")
+  record DrainLogGroup(int group) implements LogChange {}
+
+  /** Requires that the group's servers are {@code expected}. */
+  @StoredName("SetLogMembers")
+  record SetLogMembers(int group, List<Address> expected, List<Address> servers)
+      implements LogChange {}
+
+  /** Precedes the seal of the source. */
+  @StoredName("StartPartitionMove")
+  record StartPartitionMove(PartitionMove move) implements LogChange {}
+
+  /** The target has adopted the partition. */
+  @StoredName("SwitchPartitionGroup")
+  record SwitchPartitionGroup(PartitionMove move) implements LogChange {}
+
+  /** The source has released the partition. */
+  @StoredName("FinishPartitionMove")
+  record FinishPartitionMove(PartitionMove move) implements LogChange {}
+
+  /** The layout of {@code version} needs no further move. */
+  @StoredName("FinishLogBalancing")
+  record FinishLogBalancing(long version) implements LogChange {}
 }

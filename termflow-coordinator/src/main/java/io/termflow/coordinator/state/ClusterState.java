@@ -179,6 +179,7 @@ public final class ClusterState {
               retainedEpochs.startHistory(getView(viewId).viewId());
               yield true;
             }
+            case Change.LogChange logChange -> nodes.getLogLayout().applyChange(logChange);
             case Change.DeclareDead death -> nodes.declareDead(death.node());
             case Change.AlterCatalog request -> alterCatalog(request, wallMicros);
             case Change.SetChannelHold hold -> setChannelHold(hold);
@@ -344,6 +345,7 @@ public final class ClusterState {
       return false;
     }
     long relationId = applyCatalogChange(request.change(), wallMicros);
+    nodes.getLogLayout().updateTables(catalog);
     recentResponses.put(request.requestId(), new CatalogChanged(catalog.getVersion(), relationId));
     if (recentResponses.size() > MAX_RECENT_COUNT) {
       recentResponses.pollFirstEntry();
@@ -496,7 +498,7 @@ public final class ClusterState {
             Image.class, snapshot, "the coordinator's snapshot");
     ClusterState state = new ClusterState();
     state.catalog.loadImage(image.catalog());
-    state.nodes.loadImage(image.nodes());
+    state.nodes.loadImage(image.nodes(), state.catalog);
     state.resets.loadImage(image.resets());
     state.retainedEpochs.loadImage(image.retainedEpochs());
     state.leaders.loadImage(image.leaders());

@@ -5,13 +5,12 @@ import static java.util.Objects.requireNonNull;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.schema.Added;
-import io.termflow.protocol.message.MembershipMessage.EarlierGroupCount;
-import io.termflow.protocol.message.MembershipMessage.LogServers;
 import io.termflow.protocol.message.MembershipMessage.NodeInfo;
 import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.LogGroups;
+import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.Role;
 import io.termflow.protocol.model.WorkerEndpoint;
 import java.util.ArrayList;
@@ -20,20 +19,26 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated nodes and their incarnations. A method that throws has changed nothing. */
 public final class NodeTable {
+  /** Without {@code logLayout}, the two lists describe the log. */
   record Image(
       List<NodeRecord> nodes,
       List<Address> logServers,
       long logStorageId,
       long logEntryCount,
-      @Added List<EarlierGroupCount> earlierGroupCounts) {}
+      @Added List<EarlierGroupCount> earlierGroupCounts,
+      @Added LogLayout.@Nullable Image logLayout) {}
+
+  /** The log had {@code groupCount} groups until after table {@code lastTableId} was created. */
+  record EarlierGroupCount(long lastTableId, int groupCount) {}
 
   private final Map<String, NodeRecord> nodes = new LinkedHashMap<>();
-  private List<Address> logServers = List.of();
+  private final LogLayout logLayout = new LogLayout();
   private final List<EarlierGroupCount> earlierGroupCounts = new ArrayList<>();
   private long logStorageId;
   private long logEntryCount;
@@ -78,12 +83,8 @@ public final class NodeTable {
                 range.holders().stream().noneMatch(nodeId -> hasKeptStorage(nodeId, holderIndex)));
   }
 
-  public LogServers describeLog(RelationCatalog catalog) {
-    return new LogServers(logServers, List.copyOf(earlierGroupCounts), catalog.getLastRelationId());
-  }
-
-  public List<Address> getLogServers() {
-    return logServers;
+  public LogLayout getLogLayout() {
+    return logLayout;
   }
 
   /** Returns how many entries a single log server is known to have synced. */
@@ -120,7 +121,12 @@ public final class NodeTable {
               + previous.info().role());
     }
     if (info.role() == Role.LOG) {
-      registerLogServer(change, catalog);
+      if (logLayout.isSingleServer(info.address())) {
+        checkLogStorage(info, catalog);
+      }
+      if (!change.isJoining() && !logLayout.isManaged()) {
+        registerLogServer(change, catalog);
+      }
     }
     if (previous == null) {
       nodes.put(info.nodeId(), new NodeRecord(info, 1, true, false, index));
@@ -137,6 +143,7 @@ public final class NodeTable {
   private void registerLogServer(Change.RegisterNode change, RelationCatalog catalog) {
     boolean hasTables = !catalog.listTables().isEmpty();
     NodeInfo info = change.node();
+    List<Address> logServers = logLayout.listServers();
     List<Address> addresses =
         change.logServers().isEmpty() ? List.of(info.address()) : change.logServers();
     boolean haveGroupsOfThree =
@@ -195,7 +202,20 @@ public final class NodeTable {
                 + logServers);
       }
     }
-    if (hasTables && logServers.size() == 1 && info.storageId() != logStorageId) {
+    if (logServers.size() == 1) {
+      checkLogStorage(info, catalog);
+    }
+    if (isAddingGroups) {
+      earlierGroupCounts.add(
+          new EarlierGroupCount(catalog.getLastRelationId(), LogGroups.countGroups(logServers)));
+    }
+    logLayout.setServers(addresses);
+    logLayout.updateTables(catalog);
+    logStorageId = info.storageId();
+  }
+
+  private void checkLogStorage(NodeInfo info, RelationCatalog catalog) {
+    if (!catalog.listTables().isEmpty() && info.storageId() != logStorageId) {
       throw new TermflowException(
           SqlState.DATA_CORRUPTED,
           "the only log server, "
@@ -204,12 +224,6 @@ public final class NodeTable {
               + info.dataDirectory()
               + " is not its original data directory; restore that directory, or drop every table and start the log server again");
     }
-    if (isAddingGroups) {
-      earlierGroupCounts.add(
-          new EarlierGroupCount(catalog.getLastRelationId(), LogGroups.countGroups(logServers)));
-    }
-    logServers = addresses;
-    logStorageId = info.storageId();
   }
 
   boolean recordLogProgress(long entryCount) {
@@ -263,16 +277,30 @@ public final class NodeTable {
   Image createImage() {
     return new Image(
         List.copyOf(nodes.values()),
-        logServers,
+        logLayout.listServers(),
         logStorageId,
         logEntryCount,
-        List.copyOf(earlierGroupCounts));
+        List.copyOf(earlierGroupCounts),
+        logLayout.createImage());
   }
 
-  void loadImage(Image image) {
+  void loadImage(Image image, RelationCatalog catalog) {
     image.nodes().forEach(node -> nodes.put(node.getNodeId(), node));
-    logServers = image.logServers();
     earlierGroupCounts.addAll(image.earlierGroupCounts());
+    if (image.logLayout() != null) {
+      logLayout.loadImage(image.logLayout());
+    } else if (!image.logServers().isEmpty()) {
+      logLayout.setServers(image.logServers());
+      for (Relation.Table table : catalog.listTables()) {
+        int groupCount =
+            image.earlierGroupCounts().stream()
+                .filter(earlier -> table.id() <= earlier.lastTableId())
+                .mapToInt(EarlierGroupCount::groupCount)
+                .findFirst()
+                .orElse(LogGroups.countGroups(image.logServers()));
+        logLayout.assignPartitions(table, IntStream.range(0, groupCount).boxed().toList());
+      }
+    }
     logStorageId = image.logStorageId();
     logEntryCount = image.logEntryCount();
   }

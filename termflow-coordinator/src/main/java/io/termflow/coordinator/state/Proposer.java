@@ -97,6 +97,21 @@ public final class Proposer {
     scheduleFlush();
   }
 
+  /** Completes with whether the precondition held; never, if the leadership ends first. */
+  public CompletableFuture<Boolean> commitChange(Change change) {
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    proposeChange(
+        change,
+        outcome -> {
+          if (outcome.error() != null) {
+            result.completeExceptionally(outcome.error());
+          } else {
+            result.complete(outcome.isApplied());
+          }
+        });
+    return result;
+  }
+
   /** Reports the next applied change; while a node leads, it applies only its own. */
   public void handleOutcome(ClusterState.Outcome outcome) {
     Proposal proposal = appended.remove();
@@ -189,6 +204,7 @@ public final class Proposer {
       case Change.AlterCatalog _,
           Change.RegisterNode _,
           Change.DeclareDead _,
+          Change.LogChange _,
           Change.RecordLogProgress _ ->
           CLUSTER_KEY;
       default -> null;

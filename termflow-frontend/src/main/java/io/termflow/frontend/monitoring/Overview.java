@@ -8,7 +8,6 @@ import io.termflow.protocol.message.StatusMessage.ClusterProgress;
 import io.termflow.protocol.message.StatusMessage.OpenBarrier;
 import io.termflow.protocol.message.StatusMessage.ViewProgress;
 import io.termflow.protocol.model.Address;
-import io.termflow.protocol.model.LogGroups;
 import io.termflow.protocol.model.Role;
 import io.termflow.protocol.model.ViewState;
 import java.util.ArrayList;
@@ -94,8 +93,7 @@ record Overview(
 
   /** Returns null unless a log group has no leader because of dead servers. */
   private static @Nullable String describeLogOutage(List<NodeStatus> nodes) {
-    List<NodeStatus> servers =
-        nodes.stream().filter(node -> node.node().role() == Role.LOG).toList();
+    List<NodeStatus> servers = nodes.stream().filter(node -> node.logGroup() != null).toList();
     List<String> deadIds =
         servers.stream()
             .filter(server -> server.state() == NodeState.DEAD)
@@ -105,8 +103,7 @@ record Overview(
         servers.stream()
             .filter(server -> server.isLeader() && server.state() != NodeState.DEAD)
             .count();
-    int groupCount =
-        LogGroups.countGroups(servers.stream().map(server -> server.node().address()).toList());
+    long groupCount = servers.stream().map(NodeStatus::logGroup).distinct().count();
     return deadIds.isEmpty() || leaderCount >= groupCount
         ? null
         : "dead log servers: " + String.join(", ", deadIds);

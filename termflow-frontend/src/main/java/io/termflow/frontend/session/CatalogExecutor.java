@@ -193,7 +193,8 @@ final class CatalogExecutor {
     if (backupResult != null) {
       return backupResult;
     }
-    if (new PlacementProcedures(execution).tryCall(call)) {
+    if (new PlacementProcedures(execution).tryCall(call)
+        || new MembershipProcedures(execution).tryCall(call)) {
       return Result.fromTag("CALL");
     }
     List<Expression> arguments = call.arguments();

@@ -62,12 +62,15 @@ final class FetchCall extends RetriedCall<FetchedPartitions> {
       fallbackDeadlineMillis =
           Math.min(fallbackDeadlineMillis, loop.getMonotonicMillis() + FALLBACK_TIMEOUT_MILLIS);
     }
-    return replicasWithoutRows.size() < servers.getServerCount()
+    return !needsRouting(failure)
+        && replicasWithoutRows.size() < servers.getServerCount()
         && loop.getMonotonicMillis() < fallbackDeadlineMillis;
   }
 
   @Override
   TermflowException describeFailure(TermflowException failure) {
-    return storageFailure != null && failure.getSqlState().isRetryable() ? storageFailure : failure;
+    return storageFailure != null && !needsRouting(failure) && failure.getSqlState().isRetryable()
+        ? storageFailure
+        : failure;
   }
 }

@@ -8,7 +8,7 @@ import io.termflow.protocol.message.LogMessage.PartitionRead;
 import io.termflow.protocol.message.MembershipMessage.LogServers;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Request;
-import io.termflow.protocol.model.LogGroups;
+import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,27 +17,61 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Directs each operation to the log groups that store its partitions. */
 final class GroupRouter {
+  private static final long REROUTE_DELAY_MILLIS = 15;
+
   private final EventLoop loop;
   private final Supplier<CompletableFuture<LogServers>> serverLookup;
   private final Map<Integer, ServerDirectory> directories = new HashMap<>();
 
-  private LogServers layout = new LogServers(List.of(), List.of(), -1);
+  private LogServers layout = new LogServers(-1, List.of(), Map.of(), -1);
+  private CompletableFuture<LogServers> refresh = CompletableFuture.completedFuture(layout);
 
   GroupRouter(EventLoop loop, Supplier<CompletableFuture<LogServers>> serverLookup) {
     this.loop = loop;
     this.serverLookup = serverLookup;
   }
 
-  /** Returns a layout that was read after table {@code tableId} was created. */
-  CompletableFuture<LogServers> findLayout(long tableId) {
-    if (tableId <= layout.lastRelationId()) {
-      return CompletableFuture.completedFuture(layout);
+  /** Returns a layout that was read after all partitions of {@code tables} were created. */
+  CompletableFuture<LogServers> findLayout(List<Relation.Table> tables) {
+    boolean isKnown = !tables.isEmpty();
+    for (Relation.Table table : tables) {
+      isKnown &= layout.includesPartition(table.id(), table.partitionCount() - 1);
     }
+    return isKnown ? CompletableFuture.completedFuture(layout) : readLayout();
+  }
+
+  /** Runs {@code operation} with the known layout, and again after a partition has moved. */
+  <T> CompletableFuture<T> routeOperation(Function<LogServers, CompletableFuture<T>> operation) {
+    return routeOperation(operation, loop.getMonotonicMillis() + RetriedCall.TIMEOUT_MILLIS);
+  }
+
+  private <T> CompletableFuture<T> routeOperation(
+      Function<LogServers, CompletableFuture<T>> operation, long deadlineMillis) {
+    long version = layout.version();
+    return operation
+        .apply(layout)
+        .exceptionallyCompose(
+            failure -> {
+              boolean isMoved =
+                  TermflowException.from(failure).getSqlState() == SqlState.PARTITION_MOVED;
+              if (loop.getMonotonicMillis() >= deadlineMillis
+                  || !(isMoved || layout.version() != version)) {
+                return CompletableFuture.failedFuture(failure);
+              }
+              var _ = refreshLayout();
+              return loop.createDelay(REROUTE_DELAY_MILLIS)
+                  .thenCompose(_ -> routeOperation(operation, deadlineMillis));
+            });
+  }
+
+  /** Returns a layout that was read after this call. */
+  CompletableFuture<LogServers> readLayout() {
     return new RetriedCall<LogServers>(loop, getDirectory(0)) {
       @Override
       CompletableFuture<LogServers> startAttempt() {
@@ -52,13 +86,14 @@ final class GroupRouter {
 
   /** Fetches from all groups of {@code reads} at once, and returns the data in their order. */
   CompletableFuture<List<EncodedPartitionData>> fetchPartitions(List<PartitionRead> reads) {
-    long lastTableId = 0;
+    Function<LogServers, CompletableFuture<List<EncodedPartitionData>>> fetch =
+        current -> current.groups().size() == 1 ? fetchFromGroup(0, reads) : fetchFromGroups(reads);
     for (PartitionRead read : reads) {
-      lastTableId = Math.max(lastTableId, read.tableId());
+      if (!layout.includesPartition(read.tableId(), read.partition())) {
+        return readLayout().thenCompose(_ -> routeOperation(fetch));
+      }
     }
-    return lastTableId <= layout.lastRelationId() && layout.getGroupCount(lastTableId) == 1
-        ? fetchFromGroup(0, reads)
-        : findLayout(lastTableId).thenCompose(_ -> fetchFromGroups(reads));
+    return routeOperation(fetch);
   }
 
   /** Sends {@code request} to the leaders of {@code groups}, and returns the responses by group. */
@@ -111,7 +146,7 @@ final class GroupRouter {
         .thenApply(FetchedPartitions::partitions);
   }
 
-  private <R extends Message> CompletableFuture<R> queryLeader(int group, Request<R> request) {
+  <R extends Message> CompletableFuture<R> queryLeader(int group, Request<R> request) {
     return new RetriedCall<R>(loop, getDirectory(group)) {
       @Override
       CompletableFuture<R> startAttempt() {
@@ -121,9 +156,17 @@ final class GroupRouter {
       @Override
       boolean handleFailure(TermflowException failure) {
         servers.handleLeaderFailure();
-        return super.handleFailure(failure);
+        return !needsRouting(failure) && super.handleFailure(failure);
       }
     }.runAttempts();
+  }
+
+  /** Concurrent failures share one request. */
+  private CompletableFuture<LogServers> refreshLayout() {
+    if (refresh.isDone()) {
+      refresh = lookUpLayout();
+    }
+    return refresh;
   }
 
   private CompletableFuture<LogServers> lookUpLayout() {
@@ -131,25 +174,23 @@ final class GroupRouter {
         .get()
         .thenApply(
             servers -> {
-              if (servers.addresses().isEmpty()) {
+              if (servers.groups().isEmpty()) {
                 throw new TermflowException(
                     SqlState.CANNOT_CONNECT_NOW,
                     "no log server has registered with the coordinator");
               }
-              if (servers.lastRelationId() >= layout.lastRelationId()) {
+              if (servers.version() >= layout.version()
+                  && servers.lastRelationId() >= layout.lastRelationId()) {
                 layout = servers;
               }
-              // A group that no longer exists has no table.
-              int groupCount = LogGroups.countGroups(layout.addresses());
-              directories.forEach(
-                  (group, directory) ->
-                      directory.setAddresses(
-                          LogGroups.getMembers(layout.addresses(), group % groupCount)));
+              for (int group = 0; group < layout.groups().size(); group++) {
+                getDirectory(group).setAddresses(layout.groups().get(group), layout.version());
+              }
               return layout;
             });
   }
 
   private ServerDirectory getDirectory(int group) {
-    return directories.computeIfAbsent(group, _ -> new ServerDirectory(loop, this::lookUpLayout));
+    return directories.computeIfAbsent(group, _ -> new ServerDirectory(loop, this::refreshLayout));
   }
 }

@@ -47,9 +47,7 @@ public interface LogClient {
    */
   CompletableFuture<Map<String, Long>> getSequences(Relation.Table table);
 
-  /**
-   * Returns the number of log groups. All writes of one producer to a table must go to one group.
-   */
+  /** Returns the number of log groups at the creation of {@code table}. */
   default CompletableFuture<Integer> getGroupCount(Relation.Table table) {
     return CompletableFuture.completedFuture(1);
   }

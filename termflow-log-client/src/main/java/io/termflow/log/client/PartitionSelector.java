@@ -1,7 +1,7 @@
 package io.termflow.log.client;
 
 import io.termflow.protocol.message.LogMessage.WriteId;
-import io.termflow.protocol.model.LogGroups;
+import io.termflow.protocol.message.MembershipMessage.LogServers;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.runtime.EventLoop;
 import java.util.HashMap;
@@ -25,7 +25,7 @@ final class PartitionSelector {
     this.loop = loop;
   }
 
-  int selectPartition(Relation.Table table, @Nullable WriteId writeId, int groupCount) {
+  int selectPartition(Relation.Table table, @Nullable WriteId writeId, LogServers layout) {
     int partitionCount = table.partitionCount();
     if (writeId != null) {
       return writeId.continuation() != null
@@ -37,14 +37,13 @@ final class PartitionSelector {
         lastPartition == null
             ? loop.getRandom().nextInt(partitionCount)
             : (lastPartition + 1) % partitionCount;
-    // Partitions that are groupCount apart share a group.
-    long[] latencyMillis = new long[Math.min(partitionCount, groupCount)];
+    long[] latencyMillis = new long[partitionCount];
     long minMillis = Long.MAX_VALUE;
     for (int index = 0; index < latencyMillis.length; index++) {
-      latencyMillis[index] = getWindow(table, index, groupCount).estimateLatencyMillis();
+      latencyMillis[index] = getWindow(table, index, layout).estimateLatencyMillis();
       minMillis = Math.min(minMillis, latencyMillis[index]);
     }
-    while (latencyMillis[partition % groupCount]
+    while (latencyMillis[partition]
         > SLOW_LATENCY_FACTOR * minMillis + SLOW_LATENCY_MARGIN_MILLIS) {
       partition = (partition + 1) % partitionCount;
     }
@@ -52,8 +51,8 @@ final class PartitionSelector {
     return partition;
   }
 
-  WriteWindow getWindow(Relation.Table table, int partition, int groupCount) {
+  WriteWindow getWindow(Relation.Table table, int partition, LogServers layout) {
     return windowsByGroup.computeIfAbsent(
-        LogGroups.getPartitionGroup(table.id(), partition, groupCount), _ -> new WriteWindow(loop));
+        layout.getGroup(table.id(), partition), _ -> new WriteWindow(loop));
   }
 }

@@ -13,30 +13,34 @@ import io.termflow.protocol.message.LogMessage.GetLogOffsets;
 import io.termflow.protocol.message.LogMessage.GetLogPositions;
 import io.termflow.protocol.message.LogMessage.GetSequences;
 import io.termflow.protocol.message.LogMessage.InsertRows;
+import io.termflow.protocol.message.LogMessage.LogOffsets;
 import io.termflow.protocol.message.LogMessage.LogPositions;
 import io.termflow.protocol.message.LogMessage.Mutation;
 import io.termflow.protocol.message.LogMessage.MutationSequence;
 import io.termflow.protocol.message.LogMessage.PartitionData;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
+import io.termflow.protocol.message.LogMessage.ProducerPosition;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.message.LogMessage.WriteResult;
 import io.termflow.protocol.message.MembershipMessage.GetLogServers;
 import io.termflow.protocol.message.MembershipMessage.LogServers;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Request;
-import io.termflow.protocol.model.LogGroups;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -95,13 +99,12 @@ public final class RemoteLogClient implements LogClient {
     }
 
     return router
-        .findLayout(table.id())
+        .findLayout(List.of(table))
         .thenCompose(
             layout -> {
-              int groupCount = layout.getGroupCount(table.id());
-              int partition = selector.selectPartition(table, writeId, groupCount);
+              int partition = selector.selectPartition(table, writeId, layout);
               return selector
-                  .getWindow(table, partition, groupCount)
+                  .getWindow(table, partition, layout)
                   .submitWrite(
                       payloadBytes,
                       () -> startWrite(table, partition, removeRows(mutation), payload, writeId));
@@ -124,7 +127,7 @@ public final class RemoteLogClient implements LogClient {
       Mutation withoutRows,
       List<EncodedBatch> payload,
       @Nullable WriteId writeId) {
-    ServerDirectory servers = router.getGroup(table.id(), partition);
+    Supplier<ServerDirectory> servers = () -> router.getGroup(table.id(), partition);
     if (writeId != null) {
       return new WriteCall(loop, servers, table, partition, writeId, false, withoutRows, payload)
           .runAttempts();
@@ -154,25 +157,57 @@ public final class RemoteLogClient implements LogClient {
 
   @Override
   public CompletableFuture<List<PartitionRange>> getOffsets(List<Relation.Table> tables) {
-    return queryGroups(
+    return routeQuery(
         tables,
-        createOffsetRequest(tables),
-        (layout, responses) ->
-            mergeOffsets(tables, layout, group -> requireNonNull(responses.get(group)).ranges()));
+        layout ->
+            router
+                .queryLeaders(createOffsetRequest(tables), listGroups(tables, layout))
+                .thenApply(
+                    responses ->
+                        mergeOffsets(
+                            tables,
+                            layout,
+                            group -> requireNonNull(responses.get(group)).ranges())));
   }
 
   @Override
   public CompletableFuture<LogPositions> getPositions(List<Relation.Table> tables) {
-    return queryGroups(
+    return routeQuery(
         tables,
-        new GetLogPositions(createOffsetRequest(tables)),
-        (layout, responses) ->
-            new LogPositions(
-                mergeOffsets(
-                    tables, layout, group -> requireNonNull(responses.get(group)).ranges()),
-                responses.values().stream()
-                    .flatMap(response -> response.producers().stream())
-                    .toList()));
+        layout ->
+            queryProducers(
+                    new GetLogPositions(createOffsetRequest(tables)),
+                    listGroups(tables, layout),
+                    layout)
+                .thenApply(
+                    responses ->
+                        new LogPositions(
+                            mergeOffsets(
+                                tables,
+                                layout,
+                                group -> requireNonNull(responses.get(group)).ranges()),
+                            mergeProducers(responses.values()))));
+  }
+
+  /** A group keeps the older writes of the partitions that have left it. */
+  private static List<ProducerPosition> mergeProducers(Collection<LogPositions> responses) {
+    Map<Map.Entry<Long, String>, ProducerPosition> latest = new LinkedHashMap<>();
+    for (LogPositions response : responses) {
+      for (ProducerPosition position : response.producers()) {
+        latest.merge(
+            Map.entry(position.tableId(), position.producer()),
+            position,
+            BinaryOperator.maxBy(Comparator.comparingLong(ProducerPosition::sequence)));
+      }
+    }
+    return List.copyOf(latest.values());
+  }
+
+  /** Sends an idempotent {@code request} to the leader of {@code group}, which must exist. */
+  public <R extends Message> CompletableFuture<R> callLeader(int group, Request<R> request) {
+    return router
+        .readLayout()
+        .thenCompose(_ -> router.routeOperation(_ -> router.queryLeader(group, request)));
   }
 
   private static GetLogOffsets createOffsetRequest(List<Relation.Table> tables) {
@@ -181,29 +216,40 @@ public final class RemoteLogClient implements LogClient {
         tables.stream().map(Relation.Table::partitionCount).toList());
   }
 
-  /** Sends {@code request} to each group that stores a partition of {@code tables}. */
-  private <R extends Message, T> CompletableFuture<T> queryGroups(
-      List<Relation.Table> tables,
-      Request<R> request,
-      BiFunction<LogServers, Map<Integer, R>, T> merger) {
+  private <T> CompletableFuture<T> routeQuery(
+      List<Relation.Table> tables, Function<LogServers, CompletableFuture<T>> query) {
+    return router.findLayout(tables).thenCompose(_ -> router.routeOperation(query));
+  }
+
+  /** Fails if a partition moved meanwhile, because its producers may be in no response. */
+  private <R extends Message> CompletableFuture<Map<Integer, R>> queryProducers(
+      Request<R> request, IntStream groups, LogServers layout) {
     return router
-        .findLayout(tables.stream().mapToLong(Relation.Table::id).max().orElse(0))
+        .queryLeaders(request, groups)
         .thenCompose(
-            layout ->
+            responses ->
                 router
-                    .queryLeaders(request, listGroups(tables, layout))
-                    .thenApply(responses -> merger.apply(layout, responses)));
+                    .readLayout()
+                    .thenApply(
+                        current -> {
+                          if (current.version() != layout.version()) {
+                            throw new TermflowException(
+                                SqlState.PARTITION_MOVED,
+                                "partitions are moving between log groups");
+                          }
+                          return responses;
+                        }));
   }
 
   @Override
   public CompletableFuture<Integer> getGroupCount(Relation.Table table) {
-    return router.findLayout(table.id()).thenApply(layout -> layout.getGroupCount(table.id()));
+    return router.findLayout(List.of(table)).thenApply(layout -> layout.getGroupCount(table.id()));
   }
 
   /** Returns all groups if there is no table. */
   private static IntStream listGroups(List<Relation.Table> tables, LogServers layout) {
     return tables.isEmpty()
-        ? IntStream.range(0, LogGroups.countGroups(layout.addresses()))
+        ? layout.listGroupIds().stream().mapToInt(Integer::intValue)
         : tables.stream()
             .flatMapToInt(
                 table ->
@@ -220,6 +266,15 @@ public final class RemoteLogClient implements LogClient {
     for (Relation.Table table : tables) {
       for (int partition = 0; partition < table.partitionCount(); partition++) {
         ranges.add(rangesByGroup.apply(layout.getGroup(table.id(), partition)).get(ranges.size()));
+        if (ranges.getLast().endOffset() == LogOffsets.MOVED) {
+          throw new TermflowException(
+              SqlState.PARTITION_MOVED,
+              "partition "
+                  + partition
+                  + " of table \""
+                  + table.name()
+                  + "\" is moving to another log group");
+        }
       }
     }
     return ranges;
@@ -227,13 +282,26 @@ public final class RemoteLogClient implements LogClient {
 
   @Override
   public CompletableFuture<Map<String, Long>> getSequences(Relation.Table table) {
-    return getGroupCount(table)
-        .thenCompose(
-            count -> router.queryLeaders(new GetSequences(table.id()), IntStream.range(0, count)))
+    return routeQuery(
+            List.of(table),
+            layout ->
+                queryProducers(
+                    new GetSequences(table.id()),
+                    IntStream.range(0, table.partitionCount() + layout.getGroupCount(table.id()))
+                        .map(partition -> layout.getGroup(table.id(), partition)),
+                    layout))
         .thenApply(
             responses -> {
               Map<String, Long> sequences = new LinkedHashMap<>();
-              responses.values().forEach(response -> sequences.putAll(response.sequences()));
+              responses
+                  .values()
+                  .forEach(
+                      response ->
+                          response
+                              .sequences()
+                              .forEach(
+                                  (producer, sequence) ->
+                                      sequences.merge(producer, sequence, Math::max)));
               return sequences;
             });
   }

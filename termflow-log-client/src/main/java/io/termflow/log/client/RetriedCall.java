@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** One operation on the log, repeated until it succeeds, fails permanently or times out. */
 abstract class RetriedCall<R> {
-  private static final long TIMEOUT_MILLIS = 30_000;
+  static final long TIMEOUT_MILLIS = 30_000;
   private static final long PROBE_DELAY_MILLIS = 200;
   private static final long PROBE_TIMEOUT_MILLIS = 400;
   private static final long MAX_BACKOFF_MILLIS = 60;
@@ -20,8 +20,9 @@ abstract class RetriedCall<R> {
   private static final int SINGLE_SERVER_PROBE_SCALE = 8;
 
   final EventLoop loop;
-  final ServerDirectory servers;
+  ServerDirectory servers;
   private final CompletableFuture<R> result = new CompletableFuture<>();
+  private final long layoutVersion;
   private int failureCount;
   private int failedProbeCount;
   private long deadlineMillis;
@@ -29,6 +30,13 @@ abstract class RetriedCall<R> {
   RetriedCall(EventLoop loop, ServerDirectory servers) {
     this.loop = loop;
     this.servers = servers;
+    layoutVersion = servers.getLayoutVersion();
+  }
+
+  /** Returns whether the operation may belong to another group by now. */
+  final boolean needsRouting(TermflowException failure) {
+    return failure.getSqlState() == SqlState.PARTITION_MOVED
+        || servers.getLayoutVersion() != layoutVersion;
   }
 
   abstract CompletableFuture<R> startAttempt();

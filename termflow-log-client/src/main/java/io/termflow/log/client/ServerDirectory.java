@@ -45,6 +45,7 @@ final class ServerDirectory {
   private long nextRefreshMillis = Long.MIN_VALUE;
   private @Nullable CompletableFuture<Connection> leader;
 
+  private long layoutVersion;
   private int replicaIndex;
   private long nextComparisonMillis = Long.MIN_VALUE;
   private long nextUrgentComparisonMillis = Long.MIN_VALUE;
@@ -58,6 +59,10 @@ final class ServerDirectory {
     leaderConnections = new ConnectionPool(loop, Connection.Handler.NONE);
     replicaIndex = loop.getRandom().nextInt(1 << 16);
     direction = loop.getRandom().nextBoolean() ? 1 : -1;
+  }
+
+  long getLayoutVersion() {
+    return layoutVersion;
   }
 
   int getServerCount() {
@@ -257,12 +262,17 @@ final class ServerDirectory {
     }
   }
 
-  private CompletableFuture<?> lookUpAddresses() {
+  CompletableFuture<?> lookUpAddresses() {
     nextRefreshMillis = loop.getMonotonicMillis() + REFRESH_INTERVAL_MILLIS;
     return serverLookup.get();
   }
 
-  void setAddresses(List<Address> newAddresses) {
+  /** A removed group keeps its addresses, until the calls in progress have ended. */
+  void setAddresses(List<Address> newAddresses, long newLayoutVersion) {
+    layoutVersion = newLayoutVersion;
+    if (newAddresses.isEmpty()) {
+      return;
+    }
     if (leader != null && leader.isDone() && !newAddresses.equals(addresses)) {
       leader = null;
     }

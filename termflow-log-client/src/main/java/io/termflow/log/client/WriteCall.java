@@ -13,11 +13,13 @@ import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.EventLoop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** A write, whose every attempt carries the same write id. */
 final class WriteCall extends RetriedCall<WriteResult> {
 
   private final Relation.Table table;
+  private final Supplier<ServerDirectory> group;
   private final int partition;
   private final WriteId writeId;
   private final boolean isGeneratedId;
@@ -27,14 +29,15 @@ final class WriteCall extends RetriedCall<WriteResult> {
 
   WriteCall(
       EventLoop loop,
-      ServerDirectory servers,
+      Supplier<ServerDirectory> group,
       Relation.Table table,
       int partition,
       WriteId writeId,
       boolean isGeneratedId,
       Mutation mutation,
       List<EncodedBatch> payload) {
-    super(loop, servers);
+    super(loop, group.get());
+    this.group = group;
     this.table = table;
     this.partition = partition;
     this.writeId = writeId;
@@ -45,6 +48,7 @@ final class WriteCall extends RetriedCall<WriteResult> {
 
   @Override
   CompletableFuture<WriteResult> startAttempt() {
+    servers = group.get();
     return servers
         .findLeader()
         .thenCompose(leader -> sendPieces(leader, loop.getRandom().nextLong(), 0));
@@ -77,7 +81,9 @@ final class WriteCall extends RetriedCall<WriteResult> {
 
   @Override
   boolean handleFailure(TermflowException failure) {
-    if (failure.getSqlState().isRetryable()) {
+    if (failure.getSqlState() == SqlState.PARTITION_MOVED) {
+      var _ = servers.lookUpAddresses();
+    } else if (failure.getSqlState().isRetryable()) {
       servers.handleLeaderFailure();
     }
     return super.handleFailure(failure);

@@ -82,8 +82,10 @@ final class BlockAllocator {
         && (state.isDropped(file.tableId())
             || file.endOffsets().entrySet().stream()
                 .allMatch(
-                    end ->
-                        state.getBounds(new PartitionId(file.tableId(), end.getKey())).floorOffset()
-                            >= end.getValue()));
+                    end -> {
+                      var id = new PartitionId(file.tableId(), end.getKey());
+                      return state.isReleased(id)
+                          || state.getBounds(id).floorOffset() >= end.getValue();
+                    }));
   }
 }

@@ -3,6 +3,7 @@ package io.termflow.log.leader;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.codec.DiskFormat;
+import io.termflow.core.codec.RecordCodec;
 import io.termflow.log.state.LogCommand;
 import io.termflow.log.state.LogCommand.LogEntry;
 import io.termflow.protocol.message.Message;
@@ -45,6 +46,7 @@ final class CommandAppender {
                   commit.lastPiece().length
                       + 32 * commit.blocks().size()
                       + 3 * commit.producer().name().length();
+              case LogCommand.MergeWrites _ -> RecordCodec.encode(LogCommand.class, command).length;
               default -> 0;
             };
     if (byteCount + commandBytes > MAX_ENTRY_BYTES) {

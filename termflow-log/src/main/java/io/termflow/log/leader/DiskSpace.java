@@ -28,7 +28,7 @@ public final class DiskSpace {
   }
 
   /** Accounts for a payload, which is written twice at most, or refuses it. */
-  void reserveBytes(String tableName, long payloadBytes) {
+  public void reserveBytes(String tableName, long payloadBytes) {
     if (getFreeBytes() - 2 * payloadBytes < limits.reservedDiskBytes()) {
       throw new TermflowException(
           SqlState.DISK_FULL,

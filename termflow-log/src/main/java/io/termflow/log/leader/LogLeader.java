@@ -73,6 +73,10 @@ public final class LogLeader {
     loop.schedule(limits.retentionIntervalMillis(), this::applyRetention);
   }
 
+  public PartitionHandover getHandover() {
+    return new PartitionHandover(state, appender, writer);
+  }
+
   public void stopLeading() {
     isStopped = true;
     replicator.setLeading(false);
@@ -118,7 +122,9 @@ public final class LogLeader {
       for (int partition = 0; partition < request.partitionCounts().get(index); partition++) {
         PartitionBounds bounds = state.getBounds(new PartitionId(tableId, partition));
         ranges.add(
-            new PartitionRange(tableId, partition, bounds.startOffset(), bounds.endOffset()));
+            state.getSeals().isSealed(bounds.id())
+                ? new PartitionRange(tableId, partition, LogOffsets.MOVED, LogOffsets.MOVED)
+                : new PartitionRange(tableId, partition, bounds.startOffset(), bounds.endOffset()));
       }
     }
     return ranges;

@@ -82,6 +82,10 @@ final class RetentionPlanner {
                             commands.add(new LogCommand.DropTable(bounds.id().tableId()));
                           }
                         });
+                    state.getSeals().listSeals().stream()
+                        .map(seal -> seal.partition().tableId())
+                        .filter(id -> id <= retention.lastRelationId() && !tables.containsKey(id))
+                        .forEach(id -> commands.add(new LogCommand.DropTable(id)));
                     return List.copyOf(commands);
                   });
             });

@@ -5,6 +5,7 @@ import io.termflow.core.TermflowException;
 import io.termflow.log.client.EncodedBatches;
 import io.termflow.log.limits.StatementMemory;
 import io.termflow.log.state.LogCommand.ProducerKey;
+import io.termflow.log.storage.PartitionId;
 import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import io.termflow.protocol.message.LogMessage.InsertRows;
 import io.termflow.protocol.message.LogMessage.RecordWriteId;
@@ -69,6 +70,10 @@ public record Statement(
 
   Relation.Table getTable() {
     return request.table();
+  }
+
+  PartitionId getPartition() {
+    return new PartitionId(getTable().id(), request.partition());
   }
 
   ProducerKey getProducer() {

@@ -8,7 +8,6 @@ import io.termflow.log.state.LogCommand;
 import io.termflow.log.state.LogCommand.ProducerKey;
 import io.termflow.log.state.LogState;
 import io.termflow.log.state.ProducerTable;
-import io.termflow.log.storage.PartitionId;
 import io.termflow.log.table.KeyedTable;
 import io.termflow.log.table.PageCache;
 import io.termflow.protocol.message.LogMessage.BlockAddress;
@@ -166,6 +165,7 @@ final class StatementWriter {
       throw new TermflowException(
           SqlState.UNDEFINED_TABLE, "relation \"" + table.name() + "\" does not exist");
     }
+    state.getSeals().checkNotSealed(statement.getPartition());
     WriteId writeId = statement.request().writeId();
     ProducerTable.LastWrite last = state.getProducers().getLastWrite(statement.getProducer());
     if (last != null && writeId.sequence() < last.sequence()) {
@@ -215,6 +215,8 @@ final class StatementWriter {
   /** Fails with {@code failure}, once no other attempt with a generated write id can succeed. */
   private CompletableFuture<WriteResult> recordRefusal(
       Statement statement, TermflowException failure) {
+    // The failure can result from an earlier statement that the seal has canceled.
+    state.getSeals().checkNotSealed(statement.getPartition());
     WriteStatement request = statement.request();
     ProducerTable.LastWrite last = state.getProducers().getLastWrite(statement.getProducer());
     if (!request.isGeneratedId()
@@ -327,7 +329,7 @@ final class StatementWriter {
         appender.submitCommand(
             new LogCommand.CommitStatement(
                 0,
-                new PartitionId(request.table().id(), request.partition()),
+                statement.getPartition(),
                 statement.getProducer(),
                 request.writeId().sequence(),
                 outcome.tagRowCount(),

@@ -71,6 +71,22 @@ public sealed interface LogCommand {
   @StoredName("DropTable")
   record DropTable(long tableId) implements LogCommand {}
 
+  /** Ignores the partition's later statements, unless it has a newer generation in this group. */
+  @StoredName("SealGeneration")
+  record SealGeneration(PartitionId partition, int generation) implements LogCommand {}
+
+  /** Records those of another group's {@code writes} that are newer than this group's. */
+  @StoredName("MergeWrites")
+  record MergeWrites(List<ProducerTable.LastWrite> writes) implements LogCommand {}
+
+  /** Requires that the previous generation is sealed. A majority has stored the rows. */
+  @StoredName("AdoptGeneration")
+  record AdoptGeneration(PartitionBounds bounds) implements LogCommand {}
+
+  /** Deletes the rows of a sealed generation. */
+  @StoredName("ReleaseGeneration")
+  record ReleaseGeneration(PartitionId partition, int generation) implements LogCommand {}
+
   /** Changes nothing. Once it is applied, so is every command submitted before it. */
   @StoredName("NoOperation")
   record NoOperation() implements LogCommand {}

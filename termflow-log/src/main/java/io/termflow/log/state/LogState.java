@@ -51,7 +51,8 @@ public final class LogState {
       List<ProducerTable.LastWrite> writes,
       Map<Long, List<byte[]>> pieces,
       List<Long> droppedTableIds,
-      @Added List<RowFileTable.RowFile> rowFiles) {}
+      @Added List<RowFileTable.RowFile> rowFiles,
+      @Added List<LogCommand.SealGeneration> seals) {}
 
   private final SegmentStores stores;
   private final BlockCache cache;
@@ -59,6 +60,7 @@ public final class LogState {
   private final Map<Long, List<byte[]>> pieces = new TreeMap<>();
   private final LinkedHashSet<Long> droppedTableIds = new LinkedHashSet<>();
   private volatile NavigableMap<PartitionId, Partition> partitions = new ConcurrentSkipListMap<>();
+  private volatile PartitionSeals seals = new PartitionSeals(List.of());
   private ProducerTable producers = new ProducerTable();
   private long entryCount;
 
@@ -73,6 +75,11 @@ public final class LogState {
 
   public RowFileTable getRowFiles() {
     return rowFiles;
+  }
+
+  /** May be called from any thread. */
+  public PartitionSeals getSeals() {
+    return seals;
   }
 
   public ProducerTable getProducers() {
@@ -103,10 +110,13 @@ public final class LogState {
 
   /** May be called from any thread. Offsets are those of a {@link PartitionRead}. */
   public ReadPlan planRead(PartitionId id, long fromOffset, long toOffset) {
+    // The first check excludes a concurrent adoption, and the second a concurrent release.
+    seals.checkNotSealed(id);
     Partition partition = partitions.get(id);
     if (partition != null) {
       return partition.planRead(fromOffset, toOffset);
     }
+    seals.checkNotSealed(id);
     if (isDropped(id.tableId())) {
       throw SegmentStore.createRemovedError(id, fromOffset, SegmentStore.DROPPED);
     }
@@ -130,6 +140,10 @@ public final class LogState {
       case LogCommand.RefuseWrite refuse -> producers.recordWrite(refuse.refusal());
       case TrimPartition trim -> trimPartition(trim);
       case DropTable drop -> dropTable(drop.tableId());
+      case LogCommand.SealGeneration seal -> sealGeneration(seal);
+      case LogCommand.MergeWrites merge -> merge.writes().forEach(producers::mergeWrite);
+      case LogCommand.AdoptGeneration adoption -> adoptGeneration(adoption.bounds());
+      case LogCommand.ReleaseGeneration release -> releaseGeneration(release);
       case NoOperation _ -> {}
     }
   }
@@ -160,7 +174,8 @@ public final class LogState {
                 producers.listWrites(),
                 pieces,
                 List.copyOf(droppedTableIds),
-                List.copyOf(rowFiles.getFiles())),
+                List.copyOf(rowFiles.getFiles()),
+                seals.listSeals()),
             1 << 12);
     return stores
         .submitChange(() -> current.forEach(partition -> partition.getStore().syncFiles()))
@@ -197,7 +212,10 @@ public final class LogState {
               snapshot
                   .partitions()
                   .forEach(bounds -> restored.put(bounds.id(), createPartition(bounds)));
+              snapshot.seals().forEach(seals::addSeal);
               partitions = restored;
+              seals = new PartitionSeals(snapshot.seals());
+              deleteReleasedStores();
             });
   }
 
@@ -214,7 +232,7 @@ public final class LogState {
   }
 
   private Partition createPartition(PartitionBounds bounds) {
-    return new Partition(bounds, stores.getStore(bounds.id()), cache);
+    return new Partition(bounds, stores.getStore(bounds.id(), bounds.generation()), cache);
   }
 
   private void releaseRowFiles(LogCommand.ReleaseRowFiles release) {
@@ -233,7 +251,13 @@ public final class LogState {
 
   /** {@code rows} are as for {@link Partition#appendStatement}. */
   public void commitStatement(CommitStatement commit, List<EncodedBatch> rows, long timeMicros) {
-    if (!isDropped(commit.partition().tableId())) {
+    if (seals.isSealed(commit.partition())) {
+      // A row file without a recorded use would be deleted while the leader still appends to it.
+      long endOffset = getBounds(commit.partition()).endOffset();
+      commit
+          .blocks()
+          .forEach(block -> rowFiles.recordUse(block.fileId(), commit.partition(), endOffset));
+    } else if (!isDropped(commit.partition().tableId())) {
       Partition partition =
           partitions.computeIfAbsent(
               commit.partition(), id -> createPartition(PartitionBounds.createEmpty(id)));
@@ -254,10 +278,60 @@ public final class LogState {
 
   private void trimPartition(TrimPartition trim) {
     Partition partition = partitions.get(trim.partition());
-    if (partition != null) {
+    if (partition != null && !seals.isSealed(trim.partition())) {
       partition.trimRows(trim.floorOffset(), trim.startOffset());
       var _ = stores.submitChange(() -> partition.getStore().raiseFloor(trim.floorOffset()));
     }
+  }
+
+  private void sealGeneration(LogCommand.SealGeneration seal) {
+    if (!isDropped(seal.partition().tableId())
+        && getBounds(seal.partition()).generation() <= seal.generation()) {
+      seals.addSeal(seal);
+    }
+  }
+
+  /** Returns whether the partition has left this group, which no longer needs its rows. */
+  public boolean isReleased(PartitionId id) {
+    return seals.isSealed(id) && !partitions.containsKey(id);
+  }
+
+  /** Returns false for a repeated or outdated adoption. */
+  private boolean canAdopt(PartitionBounds bounds) {
+    return seals.isSealed(bounds.id(), bounds.generation() - 1);
+  }
+
+  /** Returns whether this server may have to copy rows before it applies the adoption. */
+  public boolean lacksAdoptedRows(PartitionBounds bounds) {
+    return canAdopt(bounds)
+        && stores.getStore(bounds.id(), bounds.generation()).getKnownEndOffset()
+            < bounds.endOffset();
+  }
+
+  private void adoptGeneration(PartitionBounds bounds) {
+    if (canAdopt(bounds)) {
+      partitions.put(bounds.id(), createPartition(bounds));
+      seals.removeSeal(bounds.id());
+    }
+  }
+
+  private void releaseGeneration(LogCommand.ReleaseGeneration release) {
+    if (seals.isSealed(release.partition(), release.generation())) {
+      partitions.remove(release.partition());
+      deleteStore(release.partition(), release.generation());
+    }
+  }
+
+  /** A replica that receives a snapshot skips the releases before it. */
+  private void deleteReleasedStores() {
+    seals.listSeals().stream()
+        .filter(seal -> isReleased(seal.partition()))
+        .forEach(seal -> deleteStore(seal.partition(), seal.generation()));
+  }
+
+  private void deleteStore(PartitionId id, int generation) {
+    var _ =
+        stores.submitChange(() -> stores.getStore(id, generation).raiseFloor(SegmentStore.DROPPED));
   }
 
   private void dropTable(long tableId) {
@@ -268,6 +342,12 @@ public final class LogState {
       }
     }
     producers.removeTable(tableId);
+    for (LogCommand.SealGeneration seal : seals.listSeals()) {
+      if (seal.partition().tableId() == tableId) {
+        seals.removeSeal(seal.partition());
+        deleteStore(seal.partition(), seal.generation() + 1);
+      }
+    }
     Map<PartitionId, Partition> dropped =
         partitions.subMap(new PartitionId(tableId, 0), new PartitionId(tableId + 1, 0));
     for (Partition partition : dropped.values()) {

@@ -87,7 +87,9 @@ public final class Partition {
       bases = new ArrayList<>(bases);
       bases.add(new PartitionBounds.Base(startOffset, offset));
     }
-    bounds = new PartitionBounds(bounds.id(), bounds.floorOffset(), startOffset, offset, bases);
+    bounds =
+        new PartitionBounds(
+            bounds.id(), bounds.floorOffset(), startOffset, offset, bases, bounds.generation());
     return offset;
   }
 
@@ -99,7 +101,8 @@ public final class Partition {
             floor,
             Math.max(startOffset, bounds.startOffset()),
             bounds.endOffset(),
-            bounds.bases().stream().filter(base -> base.startOffset() >= floor).toList());
+            bounds.bases().stream().filter(base -> base.startOffset() >= floor).toList(),
+            bounds.generation());
   }
 
   /** Passes the open tail to the store. Replicas need not do this at the same offsets. */

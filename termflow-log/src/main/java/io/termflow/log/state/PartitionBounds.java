@@ -1,5 +1,6 @@
 package io.termflow.log.state;
 
+import io.termflow.core.schema.Added;
 import io.termflow.log.storage.PartitionId;
 import java.util.List;
 
@@ -9,9 +10,15 @@ import java.util.List;
  * @param floorOffset the rows below it are deleted
  * @param startOffset where a new reader starts; readers that began earlier may be below it
  * @param bases those at or above the floor, in order
+ * @param generation how often the partition has moved between groups
  */
 public record PartitionBounds(
-    PartitionId id, long floorOffset, long startOffset, long endOffset, List<Base> bases) {
+    PartitionId id,
+    long floorOffset,
+    long startOffset,
+    long endOffset,
+    List<Base> bases,
+    @Added int generation) {
   /**
    * A copy of the whole content of a table with a primary key, which ends a statement. A reader may
    * start at {@code startOffset}. One that comes from below stops at the offset before it, which
@@ -21,7 +28,11 @@ public record PartitionBounds(
   public record Base(long startOffset, long endOffset) {}
 
   public static PartitionBounds createEmpty(PartitionId id) {
-    return new PartitionBounds(id, 0, 0, 0, List.of());
+    return new PartitionBounds(id, 0, 0, 0, List.of(), 0);
+  }
+
+  public PartitionBounds withGeneration(int newGeneration) {
+    return new PartitionBounds(id, floorOffset, startOffset, endOffset, bases, newGeneration);
   }
 
   /** Returns the start of the last base that ends at or before {@code offset}; 0 without one. */

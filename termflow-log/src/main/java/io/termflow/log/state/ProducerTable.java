@@ -3,6 +3,7 @@ package io.termflow.log.state;
 import io.termflow.core.SqlState;
 import io.termflow.core.schema.Added;
 import io.termflow.log.state.LogCommand.ProducerKey;
+import io.termflow.log.storage.PartitionId;
 import io.termflow.protocol.message.LogMessage.ProducerPosition;
 import io.termflow.protocol.message.LogMessage.WriteResult;
 import java.util.ArrayList;
@@ -67,6 +68,27 @@ public final class ProducerTable {
     generated.putLast(write.producer(), write);
     if (generated.size() > MAX_GENERATED_COUNT) {
       generated.pollFirstEntry();
+    }
+  }
+
+  /**
+   * Returns the writes that a repeat could send to {@code id}. Those of generated producers do not
+   * record their table, and a refusal does not record its partition.
+   */
+  public List<LastWrite> listPartitionWrites(PartitionId id) {
+    return listWrites().stream()
+        .filter(
+            write ->
+                write.producer().tableId() == ProducerKey.GENERATED
+                    ? write.result() == null || write.result().partition() == id.partition()
+                    : write.producer().tableId() == id.tableId())
+        .toList();
+  }
+
+  void mergeWrite(LastWrite write) {
+    LastWrite known = getLastWrite(write.producer());
+    if (known == null || known.sequence() < write.sequence()) {
+      recordWrite(write);
     }
   }
 

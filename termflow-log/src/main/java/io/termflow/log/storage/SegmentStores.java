@@ -18,7 +18,7 @@ public final class SegmentStores {
   private final long segmentBytes;
   private final DiskQueue queue;
   private final RowFiles rowFiles;
-  private final Map<PartitionId, SegmentStore> stores = new TreeMap<>();
+  private final Map<String, SegmentStore> stores = new TreeMap<>();
 
   public SegmentStores(NodeEnvironment environment, EventLoop loop, long segmentBytes) {
     this.environment = environment;
@@ -38,16 +38,19 @@ public final class SegmentStores {
   }
 
   /** May be called from any thread. */
-  public synchronized SegmentStore getStore(PartitionId id) {
-    return stores.computeIfAbsent(
-        id,
-        _ ->
-            new SegmentStore(
-                disk,
-                DIRECTORY + "/" + id.tableId() + "-" + id.partition(),
-                id,
-                segmentBytes,
-                rowFiles));
+  public SegmentStore getStore(PartitionId id, int generation) {
+    // A partition that returns has a new directory, which the replay of its release leaves alone.
+    String directory =
+        DIRECTORY
+            + "/"
+            + id.tableId()
+            + "-"
+            + id.partition()
+            + (generation == 0 ? "" : "-" + generation);
+    synchronized (stores) {
+      return stores.computeIfAbsent(
+          directory, _ -> new SegmentStore(disk, directory, id, segmentBytes, rowFiles));
+    }
   }
 
   /** Runs {@code change}, which may modify any store, after the changes submitted before it. */
@@ -65,7 +68,7 @@ public final class SegmentStores {
     return submitChange(
         () -> {
           for (String name : disk.listFiles(DIRECTORY)) {
-            if (name.matches("\\d+-\\d+")
+            if (name.matches("\\d+-\\d+(-\\d+)?")
                 && tableIds.contains(Long.parseLong(name.substring(0, name.indexOf('-'))))) {
               String directory = DIRECTORY + "/" + name;
               disk.listFiles(directory).forEach(file -> disk.deleteFile(directory + "/" + file));

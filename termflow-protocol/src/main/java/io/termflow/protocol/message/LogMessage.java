@@ -222,7 +222,10 @@ public sealed interface LogMessage extends Message {
   record GetLogOffsets(List<Long> tableIds, List<Integer> partitionCounts)
       implements LogMessage, Request<LogOffsets> {}
 
-  record LogOffsets(List<PartitionRange> ranges) implements LogMessage {}
+  record LogOffsets(List<PartitionRange> ranges) implements LogMessage {
+    /** Both offsets of a partition that is moving, or has moved to another group. */
+    public static final long MOVED = -1;
+  }
 
   /** Only the leader answers, after it has confirmed its leadership. */
   record GetLogProgress() implements LogMessage, Request<LogProgress> {}
@@ -244,7 +247,7 @@ public sealed interface LogMessage extends Message {
   record StoreBlock(BlockAddress address, EncodedBatch rows) implements LogMessage, Request<Done> {}
 
   /** From a replica that lacks the rows from {@code fromOffset} on. */
-  record CopyBlocks(long tableId, int partition, long fromOffset)
+  record CopyBlocks(long tableId, int partition, int generation, long fromOffset)
       implements LogMessage, Request<CopiedBlocks> {}
 
   /** Consecutive blocks, possibly none. The rows below {@code floorOffset} are deleted. */

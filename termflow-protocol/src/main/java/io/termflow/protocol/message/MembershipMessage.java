@@ -10,6 +10,8 @@ import io.termflow.protocol.model.TimeBounds;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.model.WorkerEndpoint;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +61,7 @@ public sealed interface MembershipMessage extends Message {
       long incarnation,
       List<TaskMessage.RunningTask> tasks,
       List<Address> logServers,
+      boolean isJoining,
       CoordinatorPosition observedPosition,
       ClockReading clock)
       implements MembershipMessage, Request<Registered> {}
@@ -126,36 +129,49 @@ public sealed interface MembershipMessage extends Message {
   record GetLogServers() implements MembershipMessage, Request<LogServers> {}
 
   /**
-   * Where the tables are stored. A table keeps the groups that existed when it was created.
+   * Where the tables are stored.
    *
-   * @param addresses empty until a log server has registered
-   * @param earlierGroupCounts in ascending order
-   * @param lastRelationId later tables may use more groups than {@code addresses} has
+   * @param version rises when a partition moves or the servers change
+   * @param groups the servers by group id; none for a removed group
+   * @param lastRelationId a table up to this id that is not in {@code tables} was dropped
    */
   record LogServers(
-      List<Address> addresses, List<EarlierGroupCount> earlierGroupCounts, long lastRelationId)
+      long version, List<List<Address>> groups, Map<Long, TableGroups> tables, long lastRelationId)
       implements MembershipMessage {
     /** Describes a log that never changes. */
     public LogServers(List<Address> addresses) {
-      this(addresses, List.of(), Long.MAX_VALUE);
+      this(0, LogGroups.splitServers(addresses), Map.of(), Long.MAX_VALUE);
     }
 
+    /** Returns false if the partition was created after this description. */
+    public boolean includesPartition(long tableId, int partition) {
+      TableGroups table = tables.get(tableId);
+      return table == null ? tableId <= lastRelationId : partition < table.groups().size();
+    }
+
+    public List<Integer> listGroupIds() {
+      return IntStream.range(0, groups.size())
+          .filter(group -> !groups.get(group).isEmpty())
+          .boxed()
+          .toList();
+    }
+
+    /** Returns the number of groups at the creation of the table. */
     public int getGroupCount(long tableId) {
-      for (EarlierGroupCount earlier : earlierGroupCounts) {
-        if (tableId <= earlier.lastTableId()) {
-          return earlier.groupCount();
-        }
-      }
-      return LogGroups.countGroups(addresses);
+      TableGroups table = tables.get(tableId);
+      return table == null ? listGroupIds().size() : table.initialGroupCount();
     }
 
     public int getGroup(long tableId, int partition) {
-      return LogGroups.getPartitionGroup(tableId, partition, getGroupCount(tableId));
+      TableGroups table = tables.get(tableId);
+      return table != null && partition < table.groups().size()
+          ? table.groups().get(partition)
+          : LogGroups.selectInitialGroup(tableId, partition, listGroupIds());
     }
   }
 
-  /** The log had {@code groupCount} groups until after table {@code lastTableId} was created. */
-  record EarlierGroupCount(long lastTableId, int groupCount) {}
+  /** {@code groups} is by partition, and includes those for the errors of a Kafka input. */
+  record TableGroups(int initialGroupCount, List<Integer> groups) {}
 
   record GetClusterStatus() implements MembershipMessage, Request<ClusterStatus> {}
 
@@ -171,7 +187,12 @@ public sealed interface MembershipMessage extends Message {
     DRAINING
   }
 
-  record NodeStatus(NodeInfo node, NodeState state, boolean isLeader) {}
+  /** {@code logGroup} is null unless the node is a member of one. */
+  record NodeStatus(NodeInfo node, NodeState state, boolean isLeader, @Nullable Integer logGroup) {
+    public NodeStatus(NodeInfo node, NodeState state, boolean isLeader) {
+      this(node, state, isLeader, node.role() == Role.LOG ? 0 : null);
+    }
+  }
 
   /** {@code taskNodeIds} is indexed by task. */
   record ViewStatus(

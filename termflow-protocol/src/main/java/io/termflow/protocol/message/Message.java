@@ -13,6 +13,7 @@ public sealed interface Message
         ReadMessage,
         ChangeMessage,
         LogMessage,
+        ReconfigurationMessage,
         ChannelMessage,
         KafkaMessage,
         StatusMessage,

@@ -3,6 +3,7 @@ package io.termflow.protocol.model;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Divides the log servers into replication groups, and the partitions between the groups. Up to
@@ -51,10 +52,15 @@ public final class LogGroups {
         : servers.subList(group * REPLICA_COUNT, (group + 1) * REPLICA_COUNT);
   }
 
-  /**
-   * Consecutive partitions are in consecutive groups, so those {@code groupCount} apart share one.
-   */
-  public static int getPartitionGroup(long tableId, int partition, int groupCount) {
-    return Math.floorMod(tableId + partition, groupCount);
+  /** Returns the members of each group. */
+  public static List<List<Address>> splitServers(List<Address> servers) {
+    return IntStream.range(0, servers.isEmpty() ? 0 : countGroups(servers))
+        .mapToObj(group -> List.copyOf(getMembers(servers, group)))
+        .toList();
+  }
+
+  /** Consecutive partitions of a new table are in consecutive groups. */
+  public static int selectInitialGroup(long tableId, int partition, List<Integer> groupIds) {
+    return groupIds.get(Math.floorMod(tableId + partition, groupIds.size()));
   }
 }

@@ -62,6 +62,13 @@ public interface EventLoop extends Executor {
         });
   }
 
+  /** Returns a future that completes on this loop after {@code delayMillis}. */
+  default CompletableFuture<?> createDelay(long delayMillis) {
+    CompletableFuture<Boolean> delay = new CompletableFuture<>();
+    schedule(delayMillis, () -> delay.complete(true));
+    return delay;
+  }
+
   /** Runs {@code action} every {@code periodMillis} until the node stops. */
   default void scheduleRepeating(long periodMillis, Runnable action) {
     schedule(

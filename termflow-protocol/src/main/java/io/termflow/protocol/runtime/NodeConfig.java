@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param coordinators the advertised addresses of all coordinators
  * @param logServers the advertised addresses of all log servers; required only on a log server
  * @param security null on a node without credentials, which listens only on loopback
+ * @param isJoining whether a coordinator or log server waits for a command to add it
  */
 public record NodeConfig(
     String clusterId,
@@ -33,7 +34,8 @@ public record NodeConfig(
     List<Address> logServers,
     boolean isFaultInjectionEnabled,
     @Nullable Address httpAddress,
-    @Nullable Security security) {
+    @Nullable Security security,
+    boolean isJoining) {
   /**
    * @param isSqlTlsRequired whether a frontend refuses clients that do not use TLS
    */
@@ -65,6 +67,27 @@ public record NodeConfig(
         logServers,
         isFaultInjectionEnabled,
         null,
-        null);
+        null,
+        false);
+  }
+
+  /** Returns these settings with other lists of members. */
+  public NodeConfig withMembers(
+      List<Address> newCoordinators, List<Address> newLogServers, boolean newIsJoining) {
+    return new NodeConfig(
+        clusterId,
+        nodeId,
+        role,
+        hostId,
+        dataDirectory,
+        listenAddress,
+        advertiseHost,
+        sqlAddress,
+        newCoordinators,
+        newLogServers,
+        isFaultInjectionEnabled,
+        httpAddress,
+        security,
+        newIsJoining);
   }
 }

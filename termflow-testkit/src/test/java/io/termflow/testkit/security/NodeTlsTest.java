@@ -96,6 +96,7 @@ final class NodeTlsTest {
             List.of(),
             false,
             null,
-            new NodeConfig.Security(credentials, true)));
+            new NodeConfig.Security(credentials, true),
+            false));
   }
 }

@@ -1,0 +1,94 @@
+package io.termflow.log.leader;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.core.codec.RecordCodec;
+import io.termflow.log.state.LogCommand;
+import io.termflow.log.state.LogState;
+import io.termflow.log.state.PartitionBounds;
+import io.termflow.log.state.ProducerTable;
+import io.termflow.log.storage.PartitionId;
+import io.termflow.protocol.message.Message;
+import io.termflow.protocol.message.Message.Done;
+import io.termflow.protocol.message.ReconfigurationMessage.PartitionGeneration;
+import io.termflow.protocol.message.ReconfigurationMessage.SealedPartition;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
+
+/** A leader's steps in the move of a partition, as its source or its target. */
+public final class PartitionHandover {
+  private static final int WRITES_PER_COMMAND = 500;
+
+  /** {@code bounds} has the generation after the move. */
+  private record Handover(PartitionBounds bounds, List<ProducerTable.LastWrite> writes) {}
+
+  private final LogState state;
+  private final CommandAppender appender;
+  private final StatementWriter writer;
+
+  PartitionHandover(LogState state, CommandAppender appender, StatementWriter writer) {
+    this.state = state;
+    this.appender = appender;
+    this.writer = writer;
+  }
+
+  /** Statements from the partition's previous time in this group must end before it returns. */
+  public CompletableFuture<Done> expectPartition(PartitionGeneration moved) {
+    return submitSeal(moved)
+        .thenCompose(_ -> writer.awaitStatements())
+        .thenApply(_ -> Message.DONE);
+  }
+
+  public CompletableFuture<SealedPartition> sealPartition(PartitionGeneration moved) {
+    return submitSeal(moved)
+        .thenApply(
+            _ -> {
+              PartitionBounds bounds = state.getBounds(getId(moved));
+              var handover =
+                  new Handover(
+                      bounds.withGeneration(moved.generation() + 1),
+                      state.getProducers().listPartitionWrites(bounds.id()));
+              return new SealedPartition(
+                  bounds.endOffset(), RecordCodec.encode(Handover.class, handover));
+            });
+  }
+
+  public CompletableFuture<Done> adoptPartition(byte[] encodedHandover) {
+    Handover handover = RecordCodec.decode(Handover.class, encodedHandover);
+    if (state.lacksAdoptedRows(handover.bounds())) {
+      // A leader must apply its own entries without waiting.
+      throw new TermflowException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "the leader has not copied " + handover.bounds().id() + " yet");
+    }
+    handover.writes().stream()
+        .gather(Gatherers.windowFixed(WRITES_PER_COMMAND))
+        .forEach(
+            writes -> {
+              var _ = appender.submitCommand(new LogCommand.MergeWrites(writes));
+            });
+    return appender.submitCommand(new LogCommand.AdoptGeneration(handover.bounds()));
+  }
+
+  public CompletableFuture<Done> releasePartition(PartitionGeneration moved) {
+    return appender.submitCommand(
+        new LogCommand.ReleaseGeneration(getId(moved), moved.generation()));
+  }
+
+  /** The index of a table with a primary key can contain statements that the seal cancels. */
+  private CompletableFuture<?> submitSeal(PartitionGeneration moved) {
+    return appender
+        .submitCommand(new LogCommand.SealGeneration(getId(moved), moved.generation()))
+        .thenRun(
+            () -> {
+              if (state.getSeals().isSealed(getId(moved))) {
+                writer.removeTable(moved.tableId());
+              }
+            });
+  }
+
+  private static PartitionId getId(PartitionGeneration moved) {
+    return new PartitionId(moved.tableId(), moved.partition());
+  }
+}

@@ -1,0 +1,139 @@
+package io.termflow.log;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.batch.Value;
+import io.termflow.log.client.RemoteLogClient;
+import io.termflow.protocol.message.LogMessage.PartitionData;
+import io.termflow.protocol.message.LogMessage.WriteId;
+import io.termflow.protocol.message.LogMessage.WriteResult;
+import io.termflow.protocol.message.MembershipMessage.LogServers;
+import io.termflow.protocol.message.MembershipMessage.TableGroups;
+import io.termflow.protocol.message.ReconfigurationMessage.AdoptPartition;
+import io.termflow.protocol.message.ReconfigurationMessage.CopyPartition;
+import io.termflow.protocol.message.ReconfigurationMessage.ExpectPartition;
+import io.termflow.protocol.message.ReconfigurationMessage.PartitionGeneration;
+import io.termflow.protocol.message.ReconfigurationMessage.ReleasePartition;
+import io.termflow.protocol.message.ReconfigurationMessage.SealPartition;
+import io.termflow.protocol.message.ReconfigurationMessage.SealedPartition;
+import io.termflow.protocol.model.Address;
+import io.termflow.protocol.model.LogGroups;
+import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.Role;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Takes the coordinator's steps of a move by hand, between two groups. */
+final class PartitionHandoverTest {
+  private static final long TABLE_ID = 2;
+
+  private final SimulatedLog log = new SimulatedLog(1, 6);
+  private final List<List<Address>> groups =
+      LogGroups.splitServers(log.servers.getFirst().getConfig().logServers());
+  private int generation;
+  private final RemoteLogClient client =
+      new RemoteLogClient(
+          log.cluster.addMachine("mover", Role.FRONTEND, "mover").startProcess(),
+          () ->
+              CompletableFuture.completedFuture(
+                  new LogServers(
+                      generation,
+                      groups,
+                      Map.of(TABLE_ID, new TableGroups(1, List.of(generation % 2))),
+                      TABLE_ID)));
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writesInProgressAtTheSealAreAppliedOnce(boolean hasKey) {
+    Relation.Table table = SimulatedLog.createTable(TABLE_ID, 1, hasKey, -1);
+    int rowCount = 0;
+    while (generation < 6) {
+      expectPartition();
+      List<CompletableFuture<WriteResult>> writes = new ArrayList<>();
+      for (int index = 0; index < 30; index++) {
+        List<List<Value>> rows = SimulatedLog.createRows(rowCount, index % 10 == 0 ? 3000 : 2);
+        writes.add(client.write(table, SimulatedLog.createInsert(table, rows), null));
+        rowCount += rows.size();
+      }
+      log.cluster.runFor(generation);
+      movePartition();
+      writes.forEach(log::await);
+    }
+    log.restartAfterPowerLoss();
+    assertRows(table, rowCount);
+  }
+
+  @Test
+  void stepsOfAnEarlierMoveChangeNothing() {
+    Relation.Table table = SimulatedLog.createTable(TABLE_ID, 1, true, -1);
+    var insert = SimulatedLog.createInsert(table, SimulatedLog.createRows(0, 5));
+    WriteResult original = log.await(client.write(table, insert, new WriteId("p", 1)));
+    List<Runnable> repeats = new ArrayList<>();
+    while (generation < 3) {
+      PartitionGeneration moved = expectPartition();
+      SealedPartition sealed = movePartition();
+      int source = moved.generation() % 2;
+      repeats.add(
+          () -> {
+            log.await(client.callLeader(1 - source, new ExpectPartition(moved)));
+            log.await(client.callLeader(source, new SealPartition(moved)));
+            log.await(
+                client.callLeader(1 - source, new CopyPartition(moved, groups.get(source), 1000)));
+            log.await(client.callLeader(1 - source, new AdoptPartition(sealed.handover())));
+            log.await(client.callLeader(source, new ReleasePartition(moved)));
+          });
+    }
+    log.await(
+        client.write(table, SimulatedLog.createInsert(table, SimulatedLog.createRows(5, 5)), null));
+    repeats.forEach(Runnable::run);
+    assertEquals(original, log.await(client.write(table, insert, new WriteId("p", 1))));
+    assertEquals(SqlState.UNIQUE_VIOLATION, log.awaitError(client.write(table, insert, null)));
+    assertEquals(Map.of("p", 1L), log.await(client.getSequences(table)));
+    assertRows(table, 10);
+  }
+
+  private PartitionGeneration expectPartition() {
+    var moved = new PartitionGeneration(TABLE_ID, 0, generation);
+    log.await(client.callLeader(1 - generation % 2, new ExpectPartition(moved)));
+    log.cluster.runFor(1000);
+    return moved;
+  }
+
+  private SealedPartition movePartition() {
+    var moved = new PartitionGeneration(TABLE_ID, 0, generation);
+    int source = generation % 2;
+    SealedPartition sealed = log.await(client.callLeader(source, new SealPartition(moved)));
+    // Only the leader copies, so the followers must obtain the rows from it.
+    var copy = new CopyPartition(moved, groups.get(source), sealed.endOffset());
+    assertTrue(log.await(client.callLeader(1 - source, copy)).isComplete());
+    log.await(client.callLeader(1 - source, new AdoptPartition(sealed.handover())));
+    generation++;
+    log.await(client.callLeader(source, new ReleasePartition(moved)));
+    return sealed;
+  }
+
+  private void assertRows(Relation.Table table, int rowCount) {
+    long endOffset = log.await(client.getOffsets(List.of(table))).getFirst().endOffset();
+    Map<List<Value>, Long> weights = new HashMap<>();
+    for (long offset = -1; offset < endOffset; ) {
+      PartitionData data =
+          log.await(client.fetch(List.of(SimulatedLog.createRead(table, 0, offset, endOffset))))
+              .getFirst();
+      SimulatedLog.sumWeights(weights, data.batches().getFirst());
+      offset = data.nextOffset();
+    }
+    assertEquals(
+        SimulatedLog.createRows(0, rowCount).stream()
+            .collect(Collectors.toMap(row -> row, _ -> 1L)),
+        weights);
+  }
+}
