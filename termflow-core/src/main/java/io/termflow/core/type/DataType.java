@@ -1,7 +1,5 @@
 package io.termflow.core.type;
 
-import java.util.UUID;
-
 /**
  * A SQL type.
  *
@@ -25,6 +23,9 @@ public record DataType(TypeKind kind, int precision, int scale) {
   public static final DataType INTERVAL = of(TypeKind.INTERVAL);
   public static final DataType UUID = of(TypeKind.UUID);
   public static final DataType JSONB = of(TypeKind.JSONB);
+  public static final DataType JSON = of(TypeKind.JSON);
+  public static final DataType TIME = of(TypeKind.TIME);
+  public static final DataType TEXT_ARRAY = of(TypeKind.TEXT_ARRAY);
   public static final DataType UNKNOWN = of(TypeKind.UNKNOWN);
 
   public static DataType of(TypeKind kind) {
@@ -38,10 +39,21 @@ public record DataType(TypeKind kind, int precision, int scale) {
   /** Returns whether values are stored in a {@code LongVector} and not a {@code BytesVector}. */
   public boolean isLong() {
     return switch (kind) {
-      case BOOLEAN, SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, DATE, TIMESTAMP, TIMESTAMPTZ -> true;
+      case BOOLEAN, SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, DATE, TIMESTAMP, TIMESTAMPTZ, TIME ->
+          true;
       case NUMERIC -> precision > 0 && precision <= MAX_LONG_PRECISION;
-      case TEXT, VARCHAR, CHAR, INTERVAL, UUID, BYTEA, JSONB, UNKNOWN -> false;
+      default -> false;
     };
+  }
+
+  /** Returns the type in which an array stores its elements, which has no precision or scale. */
+  public DataType getElementType() {
+    return of(kind.getElementKind());
+  }
+
+  /** Returns the type of an array of this type, without a precision or scale. */
+  public DataType getArrayType() {
+    return of(kind.getArrayKind());
   }
 
   @Override
@@ -50,8 +62,6 @@ public record DataType(TypeKind kind, int precision, int scale) {
       return kind.getSqlName();
     }
     String modifiers = "(" + precision + (scale < 0 ? "" : "," + scale) + ")";
-    return kind == TypeKind.TIMESTAMP || kind == TypeKind.TIMESTAMPTZ
-        ? kind.getSqlName().replace("timestamp", "timestamp" + modifiers)
-        : kind.getSqlName() + modifiers;
+    return kind.getSqlName().replaceFirst("( with.*|\\[])?$", modifiers + "$1");
   }
 }

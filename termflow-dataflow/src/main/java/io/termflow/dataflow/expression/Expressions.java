@@ -86,11 +86,31 @@ public final class Expressions {
   /** Arguments: the count, the sum, the sum of squares, and whether they cover the population. */
   public static final String VARIANCE_OF_SUMS = "variance_of_sums";
 
-  /** The first timestamp minus the second, as a bigint. */
+  /**
+   * The first timestamp minus the second, as a bigint. A third argument, if any, is the result for
+   * an infinite operand.
+   */
   public static final String MICROSECONDS_BETWEEN = "microseconds_between";
 
   /** Converts the result of {@link #MICROSECONDS_BETWEEN} to that of the operator {@code -}. */
   public static final String MICROSECONDS_TO_INTERVAL = "microseconds_to_interval";
+
+  /** ARRAY[...], whose arguments have one type. */
+  public static final String ARRAY = "array";
+
+  /** Arguments: an array, and the integer subscript or the two bounds of a slice. */
+  public static final String SUBSCRIPT = "array_subscript";
+
+  /** Arguments: a value, an array, and the symbol of an operator as a text literal. */
+  public static final String ANY_ELEMENT = "any";
+
+  public static final String ALL_ELEMENTS = "all";
+
+  /** Returns an array with [element] for each element of a json array. */
+  public static final String JSON_ELEMENTS = "json_to_elements";
+
+  /** Returns an array with [key, value] for each member of a json object. */
+  public static final String JSON_MEMBERS = "json_to_members";
 
   public static final Literal TRUE = new Literal(Value.of(true), DataType.BOOLEAN);
   public static final Literal FALSE = new Literal(Value.of(false), DataType.BOOLEAN);

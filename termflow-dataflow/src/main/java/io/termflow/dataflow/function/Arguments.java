@@ -12,6 +12,7 @@ import io.termflow.core.batch.VectorBuilder;
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.plan.Expression.Call;
+import io.termflow.dataflow.value.ArrayValue;
 import io.termflow.dataflow.value.Interval;
 import io.termflow.dataflow.value.Intervals;
 import io.termflow.dataflow.value.Json;
@@ -138,6 +139,10 @@ public final class Arguments {
 
   Interval getInterval(int index) {
     return Intervals.decode(getData(index), getStart(index));
+  }
+
+  ArrayValue getArray(int index) {
+    return new ArrayValue(getData(index), getStart(index));
   }
 
   Json getJson(int index) {

@@ -26,8 +26,11 @@ import io.termflow.core.batch.Vector;
 import io.termflow.core.codec.ByteWriter;
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
+import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Call;
 import io.termflow.dataflow.value.DateTimes;
+import io.termflow.dataflow.value.Interval;
 import io.termflow.dataflow.value.Json;
 import io.termflow.dataflow.value.Numerics;
 import io.termflow.dataflow.value.Utf8;
@@ -46,6 +49,9 @@ final class Casts {
   static boolean isInfallible(Call cast) {
     DataType source = cast.arguments().getFirst().type();
     DataType target = cast.type();
+    if (source.kind().isArray() && target.kind().isArray()) {
+      return isInfallible(createElementCast(source, target));
+    }
     if (target.kind() == NUMERIC) {
       DataType exact = TypeRules.toNumericType(source);
       return (source.kind() == NUMERIC || TypeRules.isInteger(source))
@@ -68,9 +74,29 @@ final class Casts {
     if (TypeRules.getBaseKind(target) == TEXT) {
       return formatTexts(arguments, source, target);
     }
+    if (target.kind() == TypeKind.TIME
+        && TypeRules.getPreferredKind(source.kind()) == TIMESTAMPTZ) {
+      return RowKernels.computeObjects(arguments, Casts::extractTime);
+    }
     return switch (source.kind()) {
-      case TEXT, VARCHAR, CHAR, UNKNOWN -> parseTexts(arguments);
-      case BOOLEAN, INTERVAL, UUID, BYTEA -> arguments.getVector(0);
+      case TEXT, VARCHAR, CHAR, JSON, UNKNOWN -> parseTexts(arguments);
+      case BOOLEAN, UUID, BYTEA -> arguments.getVector(0);
+      case INTERVAL ->
+          target.kind() == TypeKind.TIME
+              ? RowKernels.computeLongs(
+                  arguments,
+                  row ->
+                      DateTimes.roundTime(
+                          Math.floorMod(row.getInterval(0).micros(), MICROS_PER_DAY),
+                          target.precision()))
+              : arguments.getVector(0);
+      case TIME ->
+          RowKernels.computeObjects(
+              arguments,
+              row ->
+                  target.kind() == TypeKind.TIME
+                      ? Value.of(DateTimes.roundTime(row.getLong(0), target.precision()))
+                      : new Interval(0, 0, row.getLong(0)));
       case SMALLINT, INTEGER, BIGINT, NUMERIC ->
           source.isLong()
               ? castScaled(arguments, Math.max(0, source.scale()), target)
@@ -84,8 +110,22 @@ final class Casts {
                       && TimeOperators.getCalendarZone(arguments, 0) instanceof ZoneOffset offset
                   ? castToDates(arguments, offset)
                   : RowKernels.computeLongs(arguments, Casts::castTime);
-      case JSONB -> RowKernels.computeObjects(arguments, row -> castJson(row.getJson(0), target));
+      case JSONB ->
+          target.kind() == TypeKind.JSON
+              ? arguments.getVector(0)
+              : RowKernels.computeObjects(arguments, row -> castJson(row.getJson(0), target));
+      default ->
+          source.kind() == target.kind() && target.precision() < 0
+              ? arguments.getVector(0)
+              : ArrayFunctions.mapElements(arguments, createElementCast(source, target));
     };
+  }
+
+  private static Call createElementCast(DataType source, DataType target) {
+    return Expressions.createCall(
+        Expressions.CAST,
+        new DataType(target.kind().getElementKind(), target.precision(), target.scale()),
+        new Expression.Column(0, source.getElementType()));
   }
 
   static Vector parseTexts(Arguments arguments) {
@@ -246,12 +286,25 @@ final class Casts {
     for (int row = 0; row < days.length; row++) {
       days[row] = Math.floorDiv(micros[row] + offsetMicros, MICROS_PER_DAY);
     }
-    return new LongVector(days, null);
+    return Infinities.copyInfinities(micros, days, DateTimes.INFINITE_DAY);
+  }
+
+  private static Value extractTime(Arguments row) {
+    long local = DateTimes.toLocal(row.getLong(0), TimeOperators.getCalendarZone(row, 0));
+    return DateTimes.isInfinite(local)
+        ? Value.NULL
+        : Value.of(
+            DateTimes.roundTime(
+                Math.floorMod(local, MICROS_PER_DAY), row.getResultType().precision()));
   }
 
   private static long castTime(Arguments row) {
     TypeKind source = row.getType(0).kind();
     DataType target = row.getResultType();
+    if (Infinities.isInfinite(row, 0)) {
+      return Long.signum(row.getLong(0))
+          * (target.kind() == DATE ? DateTimes.INFINITE_DAY : DateTimes.INFINITE_MICROS);
+    }
     long micros =
         source == DATE ? DateTimes.checkDate(row.getLong(0)) * MICROS_PER_DAY : row.getLong(0);
     if (source != target.kind()) {

@@ -15,6 +15,8 @@ import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Call;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Types the operands of comparisons, IN and NULLIF. */
 final class ComparisonResolver {
@@ -110,12 +112,16 @@ final class ComparisonResolver {
 
   private static TypeKind findComparedKind(String name, List<Expression> operands) {
     List<DataType> types = operands.stream().map(Expression::type).toList();
-    if (types.stream()
-            .filter(type -> type.kind() != UNKNOWN)
-            .map(type -> TypeRules.getPreferredKind(type.kind()))
-            .distinct()
-            .count()
-        > 1) {
+    Set<TypeKind> categories =
+        types.stream()
+            .map(DataType::kind)
+            .filter(kind -> kind != UNKNOWN)
+            .map(kind -> kind.isArray() ? kind : TypeRules.getPreferredKind(kind))
+            .collect(Collectors.toSet());
+    if (categories.equals(Set.of(TypeKind.TIME, TypeKind.INTERVAL))) {
+      return TypeKind.INTERVAL;
+    }
+    if (categories.size() > 1 || !types.stream().allMatch(FunctionResolver::isComparable)) {
       throw OverloadSelector.createError(
           SqlState.UNDEFINED_FUNCTION,
           name.equals(Expressions.IS_NOT_DISTINCT) ? Expressions.EQUAL : name,

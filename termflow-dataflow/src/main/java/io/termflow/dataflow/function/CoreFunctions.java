@@ -14,6 +14,7 @@ import io.termflow.core.batch.LongVector;
 import io.termflow.core.batch.Vector;
 import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.value.Json;
 import io.termflow.dataflow.value.Utf8;
 import io.termflow.dataflow.value.ValueOrder;
@@ -160,6 +161,12 @@ final class CoreFunctions {
   private static Vector canonicalizeKeys(Arguments arguments) {
     if (ValueOrder.isCanonical(arguments.getType(0))) {
       return arguments.getVector(0);
+    }
+    if (arguments.getType(0).kind().isArray()) {
+      return ArrayFunctions.mapElements(
+          arguments,
+          Expressions.canonicalizeKey(
+              new Expression.Column(0, arguments.getType(0).getElementType())));
     }
     return switch (arguments.getType(0).kind()) {
       case NUMERIC ->

@@ -44,7 +44,7 @@ public final class FunctionResolver {
 
   /** PostgreSQL's functions that need a missing type or are not implemented. */
   private static final String UNSUPPORTED_FUNCTIONS =
-      "(array|json|jsonb|regexp|ts|xml)_\\w+|string_to_array|cardinality|unnest|to_json|row_to_json|to_number|to_tsvector|to_tsquery|encode|decode|convert_(from|to)|sha\\d+|make_time|current_time|localtime|overlaps|factorial|a?(sin|cos|tan|cot)d|a(sin|cos|tan)h|quote_nullable";
+      "(array|json|jsonb|regexp|ts|xml)_\\w+|row_to_json|to_number|to_tsvector|to_tsquery|convert|[gs]et_bit|set_byte|current_time|overlaps|factorial|quote_nullable";
 
   /** The functions that see the padding of a char value as their first argument. */
   private static final Set<String> PADDING_FUNCTIONS =
@@ -90,6 +90,10 @@ public final class FunctionResolver {
         && (Expressions.isComparison(name) || name.equals(Expressions.IS_NOT_DISTINCT))) {
       return new Call(name, comparisons.alignOperands(name, arguments), DataType.BOOLEAN);
     }
+    Expression arrayCall = new ArrayResolver(this).tryResolveCall(name, arguments);
+    if (arrayCall != null) {
+      return arrayCall;
+    }
     return switch (name) {
       case "!=" -> resolveCall(Expressions.NOT_EQUAL, arguments);
       case Expressions.AND -> Expressions.joinConjuncts(coerceConditions(name, arguments));
@@ -98,6 +102,9 @@ public final class FunctionResolver {
       case Expressions.CASE -> resolveCase(arguments);
       case Expressions.COALESCE, Expressions.GREATEST, Expressions.LEAST -> {
         List<Expression> unified = unifyTypes(name, arguments);
+        if (!name.equals(Expressions.COALESCE)) {
+          checkComparable(unified.getFirst().type());
+        }
         yield unified.size() == 1
             ? unified.getFirst()
             : new Call(name, unified, unified.getFirst().type());
@@ -177,6 +184,19 @@ public final class FunctionResolver {
 
   public static boolean canCast(DataType source, DataType target, CastContext context) {
     return TypeRules.canCast(source.kind(), target.kind(), context);
+  }
+
+  /** Fails unless values of {@code type} can be sorted and grouped. */
+  public static void checkComparable(DataType type) {
+    if (!isComparable(type)) {
+      throw new TermflowException(
+          SqlState.UNDEFINED_FUNCTION,
+          "could not identify an equality or ordering operator for type " + type + "; use jsonb");
+    }
+  }
+
+  static boolean isComparable(DataType type) {
+    return type.kind().getElementKind() != TypeKind.JSON;
   }
 
   private Expression resolveOverload(String name, List<Expression> arguments) {

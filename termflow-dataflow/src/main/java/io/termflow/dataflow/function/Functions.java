@@ -63,6 +63,10 @@ public final class Functions {
     StringFunctions.defineOverloads(name, functions);
     PatternFunctions.defineOverloads(name, functions);
     JsonFunctions.defineOverloads(name, functions);
+    JsonTextFunctions.defineOverloads(name, functions);
+    ArrayFunctions.defineOverloads(name, functions);
+    QuantifiedComparison.defineOverloads(name, functions);
+    ByteaFunctions.defineOverloads(name, functions);
     if (!functions.overloads.isEmpty()) {
       OVERLOADS.put(name, functions.overloads);
     }

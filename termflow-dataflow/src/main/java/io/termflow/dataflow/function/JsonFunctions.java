@@ -15,24 +15,26 @@ import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.plan.Expression.Call;
+import io.termflow.dataflow.value.ArrayValue;
 import io.termflow.dataflow.value.Json;
 import io.termflow.dataflow.value.Json.JsonArray;
 import io.termflow.dataflow.value.Json.JsonObject;
 import io.termflow.dataflow.value.Json.JsonString;
 import io.termflow.dataflow.value.Numerics;
 import io.termflow.dataflow.value.Utf8;
-import java.util.Arrays;
+import io.termflow.dataflow.value.ValueFormat;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Extraction from, tests on, and construction of jsonb. A path is the text of an array, such as
- * '{a,0}'.
- */
+/** Extraction from, tests on, and construction of jsonb. */
 final class JsonFunctions {
+  /** The types of a path: an array, or its text as in stored plans. */
+  private static final List<TypeKind> PATH_KINDS = List.of(TEXT, TypeKind.TEXT_ARRAY);
+
   private JsonFunctions() {}
 
   static void defineOverloads(String name, Functions functions) {
@@ -64,42 +66,38 @@ final class JsonFunctions {
                 });
       }
       case "#>", "#>>" ->
-          functions
-              .define(extracted, JSONB, TEXT)
-              .computeObject(
-                  row ->
-                      followPath(
-                          row, row.parseString(1, String[].class, JsonFunctions::parseArray)));
+          PATH_KINDS.forEach(
+              kind ->
+                  functions
+                      .define(extracted, JSONB, kind)
+                      .computeObject(row -> followPath(row, getPath(row))));
       case "jsonb_extract_path", "jsonb_extract_path_text" ->
           functions
               .define(extracted, JSONB, TEXT)
               .markVariadic()
               .markInfallible()
-              .computeObject(
-                  row ->
-                      followPath(
-                          row,
-                          IntStream.range(1, row.getCount())
-                              .mapToObj(row::getString)
-                              .toArray(String[]::new)));
+              .computeObject(row -> followPath(row, getVariadicPath(row)));
       case "?", "jsonb_exists" ->
           functions
               .define(BOOLEAN, JSONB, TEXT)
               .markInfallible()
               .computeBoolean(row -> hasKey(row.getJson(0), row.getString(1)));
       case "?|", "?&" ->
-          functions
-              .define(BOOLEAN, JSONB, TEXT)
-              .computeBoolean(
-                  row -> {
-                    Json document = row.getJson(0);
-                    Stream<String> keys =
-                        Arrays.stream(
-                            row.parseString(1, String[].class, JsonFunctions::parseArray));
-                    return name.equals("?|")
-                        ? keys.anyMatch(key -> hasKey(document, key))
-                        : keys.allMatch(key -> hasKey(document, key));
-                  });
+          PATH_KINDS.forEach(
+              kind ->
+                  functions
+                      .define(BOOLEAN, JSONB, kind)
+                      .computeBoolean(
+                          row -> {
+                            Json document = row.getJson(0);
+                            Stream<String> keys =
+                                getPath(row).stream()
+                                    .filter(key -> !key.isNull())
+                                    .map(Value::getString);
+                            return name.equals("?|")
+                                ? keys.anyMatch(key -> hasKey(document, key))
+                                : keys.allMatch(key -> hasKey(document, key));
+                          }));
       case "@>" ->
           functions
               .define(BOOLEAN, JSONB, JSONB)
@@ -162,41 +160,36 @@ final class JsonFunctions {
         : row.getResultType().kind() == TEXT ? slice.toTextValue() : slice.toJsonValue();
   }
 
-  private static Value followPath(Arguments row, String[] path) {
-    JsonSlice slice = getDocument(row);
-    for (int index = 0; index < path.length && slice != null; index++) {
+  private static Value followPath(Arguments row, List<Value> path) {
+    JsonSlice slice = path.contains(Value.NULL) ? null : getDocument(row);
+    for (int index = 0; index < path.size() && slice != null; index++) {
+      String step = path.get(index).getString();
       slice =
-          slice.isArray() && path[index].matches(" *[+-]?\\d{1,10}")
-              ? slice.findElement(Long.parseLong(path[index].trim()))
-              : slice.findMember(quoteKey(path[index]));
+          slice.isArray() && isIndex(step)
+              ? slice.findElement(Long.parseLong(step.trim()))
+              : slice.findMember(quoteKey(step));
     }
     return toResult(row, slice);
   }
 
-  /**
-   * Parses a one-dimensional array whose elements have no NULL, comma, brace, quote or backslash.
-   */
-  private static String[] parseArray(String literal) {
-    String trimmed = literal.trim();
-    if (!trimmed.startsWith("{") || !trimmed.endsWith("}")) {
-      throw new TermflowException(
-          SqlState.INVALID_TEXT_REPRESENTATION, "malformed array literal: \"" + literal + "\"");
-    }
-    String body = trimmed.substring(1, trimmed.length() - 1);
-    return body.isBlank()
-        ? new String[0]
-        : Arrays.stream(body.split(",", -1))
-            .map(String::trim)
-            .map(
-                element -> {
-                  if (!element.matches("\"[^\"\\\\]*\"|[^\"\\\\{}]+")
-                      || element.equalsIgnoreCase("null")) {
-                    throw TermflowException.createUnsupported(
-                        "element " + element + " of the array " + literal);
-                  }
-                  return element.replace("\"", "");
-                })
-            .toArray(String[]::new);
+  static boolean isIndex(String step) {
+    return step.matches(" *[+-]?\\d{1,10}");
+  }
+
+  static List<Value> getPath(Arguments row) {
+    return row.getType(1).kind().isArray()
+        ? row.getArray(1)
+        : row.parseString(
+            1,
+            ArrayValue.class,
+            text ->
+                ArrayValue.fromValue(
+                    ValueFormat.create(DataType.TEXT_ARRAY, row.getZone())
+                        .parseValue(Utf8.encode(text), false)));
+  }
+
+  static List<Value> getVariadicPath(Arguments row) {
+    return IntStream.range(1, row.getCount()).mapToObj(row::getValue).toList();
   }
 
   private static List<Json> listElements(Json node) {
@@ -251,43 +244,67 @@ final class JsonFunctions {
   private static Json buildObject(Arguments row) {
     JsonObject object = new JsonObject();
     for (int index = 0; index < row.getCount(); index += 2) {
-      if (index + 1 == row.getCount() || row.isNull(index) || row.getType(index).kind() == JSONB) {
-        throw new TermflowException(
-            SqlState.INVALID_PARAMETER_VALUE,
-            "argument "
-                + (index + 1)
-                + " of jsonb_build_object must be a scalar key that is not NULL and is followed by a value");
-      }
-      object.members().put(formatScalar(row, index), convertArgument(row, index + 1));
+      object.members().put(getKey(row, index), convertArgument(row, index + 1));
     }
     return object;
   }
 
+  /** Returns argument {@code index} as the key of an object. */
+  static String getKey(Arguments row, int index) {
+    DataType type = row.getType(index);
+    if (index + 1 == row.getCount()
+        || row.isNull(index)
+        || type.kind() == JSONB
+        || type.kind() == TypeKind.JSON
+        || type.kind().isArray()) {
+      throw new TermflowException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "argument "
+              + (index + 1)
+              + " of "
+              + row.getResultType()
+              + "_build_object must be a scalar key that is not NULL and is followed by a value");
+    }
+    return formatScalar(row.getValue(index), type, row.getZone());
+  }
+
   private static Json convertArgument(Arguments row, int index) {
-    if (row.isNull(index)) {
+    return convertValue(row.getValue(index), row.getType(index), row.getZone());
+  }
+
+  static Json convertValue(Value value, DataType type, ZoneId zone) {
+    if (value.isNull()) {
       return new Json.JsonNull();
     }
-    TypeKind category = TypeRules.getPreferredKind(row.getType(index).kind());
-    if (category == JSONB) {
-      return row.getJson(index);
+    if (type.kind().isArray()) {
+      return new JsonArray(
+          ArrayValue.fromValue(value).stream()
+              .map(element -> convertValue(element, type.getElementType(), zone))
+              .toList());
     }
-    String text = formatScalar(row, index);
+    TypeKind category = TypeRules.getPreferredKind(type.kind());
+    if (category == JSONB || category == TypeKind.JSON) {
+      return Json.parse(value.getBytes(), 0, value.getBytes().length);
+    }
+    String text = formatScalar(value, type, zone);
     return category == BOOLEAN
-        ? new Json.JsonBoolean(row.getLong(index) != 0)
+        ? new Json.JsonBoolean(value.getLong() != 0)
         : category == DOUBLE && !text.matches("NaN|-?Infinity")
             ? new Json.JsonNumber(Numerics.parseDecimal(text))
             : new JsonString(text);
   }
 
   /** Timestamps are in ISO 8601 form, with a T and a full offset. */
-  private static String formatScalar(Arguments row, int index) {
-    return switch (row.getType(index).kind()) {
-      case BOOLEAN -> Boolean.toString(row.getLong(index) != 0);
+  static String formatScalar(Value value, DataType type, ZoneId zone) {
+    return switch (type.kind()) {
+      case TEXT -> value.getString();
+      case BOOLEAN -> Boolean.toString(value.getLong() != 0);
       case TIMESTAMP, TIMESTAMPTZ ->
-          row.formatArgument(index)
+          ValueFormat.create(type, zone)
+              .formatValue(value)
               .replaceFirst(" ", "T")
               .replaceFirst("([+-]\\d\\d)( BC)?$", "$1:00$2");
-      default -> row.formatArgument(index);
+      default -> ValueFormat.create(type, zone).formatValue(value);
     };
   }
 }

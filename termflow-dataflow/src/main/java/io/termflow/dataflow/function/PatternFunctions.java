@@ -3,6 +3,7 @@ package io.termflow.dataflow.function;
 import static io.termflow.core.type.TypeKind.BOOLEAN;
 import static io.termflow.core.type.TypeKind.INTEGER;
 import static io.termflow.core.type.TypeKind.TEXT;
+import static io.termflow.core.type.TypeKind.TEXT_ARRAY;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
@@ -12,6 +13,8 @@ import io.termflow.dataflow.plan.Expression.Call;
 import io.termflow.dataflow.plan.Expression.Literal;
 import io.termflow.dataflow.value.Utf8;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** LIKE, SIMILAR TO and regular expressions. */
 final class PatternFunctions {
@@ -68,6 +71,22 @@ final class PatternFunctions {
               .define(INTEGER, TEXT, TEXT)
               .markExpensive()
               .computeLong(row -> getRegex(row, "").countMatches(row.getString(0)));
+      case "regexp_match", "regexp_split_to_array" -> {
+        Function<Arguments, @Nullable Object> kernel =
+            row -> {
+              if (row.getCount() > 2 && row.getString(2).contains("g")) {
+                throw new TermflowException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    name + "() does not support the \"global\" option");
+              }
+              Regex regex = row.getCount() > 2 ? getRegexWithFlags(row, 2) : getRegex(row, "");
+              return name.equals("regexp_match")
+                  ? regex.findGroups(row.getString(0))
+                  : regex.splitText(row.getString(0));
+            };
+        functions.define(TEXT_ARRAY, TEXT, TEXT).markExpensive().computeObject(kernel);
+        functions.define(TEXT_ARRAY, TEXT, TEXT, TEXT).markExpensive().computeObject(kernel);
+      }
       case "regexp_like" -> {
         functions
             .define(BOOLEAN, TEXT, TEXT)

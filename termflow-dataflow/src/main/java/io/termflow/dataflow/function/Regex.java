@@ -7,6 +7,9 @@ import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Value;
+import io.termflow.core.type.DataType;
+import io.termflow.dataflow.value.ArrayValue;
 import io.termflow.dataflow.value.Limits;
 import java.util.Arrays;
 import java.util.Map;
@@ -67,6 +70,36 @@ final class Regex {
     return matcher.find()
         ? matcher.group(prefersGroup ? Math.min(1, matcher.groupCount()) : 0)
         : null;
+  }
+
+  /** Returns an array of the first match's groups, or of that match if the pattern has none. */
+  Value findGroups(String text) {
+    Matcher matcher = pattern.matcher(text);
+    if (!matcher.find()) {
+      return Value.NULL;
+    }
+    ArrayValue.Builder groups = new ArrayValue.Builder(DataType.TEXT);
+    for (int group = Math.min(1, matcher.groupCount()); group <= matcher.groupCount(); group++) {
+      groups.addElement(Value.of(matcher.group(group)));
+    }
+    return groups.build();
+  }
+
+  /** Returns an array. An empty match at either end, or after another match, does not split. */
+  Value splitText(String text) {
+    Matcher matcher = pattern.matcher(text);
+    ArrayValue.Builder fields = new ArrayValue.Builder(DataType.TEXT);
+    int fieldStart = 0;
+    for (int start = 0;
+        start <= text.length() && matcher.find(start);
+        start = findNextStart(matcher, text)) {
+      if (matcher.start() < text.length() && matcher.end() > fieldStart) {
+        fields.addElement(Value.of(text.substring(fieldStart, matcher.start())));
+        fieldStart = matcher.end();
+      }
+    }
+    fields.addElement(Value.of(text.substring(fieldStart)));
+    return fields.build();
   }
 
   long countMatches(String text) {

@@ -5,13 +5,16 @@ import static io.termflow.core.type.TypeKind.DOUBLE;
 import static io.termflow.core.type.TypeKind.INTERVAL;
 import static io.termflow.core.type.TypeKind.NUMERIC;
 import static io.termflow.core.type.TypeKind.TEXT;
+import static io.termflow.core.type.TypeKind.TIME;
 import static io.termflow.core.type.TypeKind.TIMESTAMP;
 import static io.termflow.core.type.TypeKind.TIMESTAMPTZ;
 import static io.termflow.dataflow.value.DateTimes.MICROS_PER_DAY;
 import static io.termflow.dataflow.value.DateTimes.MICROS_PER_HOUR;
 import static io.termflow.dataflow.value.DateTimes.MICROS_PER_MINUTE;
 import static io.termflow.dataflow.value.DateTimes.MICROS_PER_SECOND;
+import static java.util.Objects.requireNonNull;
 
+import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
@@ -21,6 +24,7 @@ import io.termflow.dataflow.plan.Expression.Call;
 import io.termflow.dataflow.plan.Expression.Literal;
 import io.termflow.dataflow.value.DateTimes;
 import io.termflow.dataflow.value.Interval;
+import io.termflow.dataflow.value.Numerics;
 import io.termflow.dataflow.value.TimeField;
 import java.math.BigDecimal;
 import java.time.LocalDate;
@@ -35,16 +39,12 @@ final class TimeExtraction {
   static void defineOverloads(String name, Functions functions) {
     switch (name) {
       case "extract" -> {
-        for (TypeKind kind : List.of(DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL)) {
+        for (TypeKind kind : List.of(DATE, TIMESTAMP, TIMESTAMPTZ, TIME, INTERVAL)) {
           functions
               .define(NUMERIC, TEXT, kind)
               .deriveType(TimeExtraction::deriveType)
-              .markInfallibleIf(TimeExtraction::hasValidField)
-              .computeVector(
-                  arguments ->
-                      arguments.getResultType().isLong()
-                          ? RowKernels.computeLongs(arguments, TimeExtraction::extractField)
-                          : RowKernels.computeObjects(arguments, TimeExtraction::extractDecimal));
+              .markInfallibleIf(call -> hasValidField(call) && !canBeInfinite(call))
+              .appendRows((row, builder) -> builder.appendValue(extractValue(row)));
         }
       }
       case "date_part" -> {
@@ -57,11 +57,11 @@ final class TimeExtraction {
                         DataType.DOUBLE,
                         operands.get(0),
                         Expressions.createCast(operands.get(1), DataType.TIMESTAMP)));
-        for (TypeKind kind : List.of(TIMESTAMP, TIMESTAMPTZ, INTERVAL)) {
+        for (TypeKind kind : List.of(TIMESTAMP, TIMESTAMPTZ, TIME, INTERVAL)) {
           functions
               .define(DOUBLE, TEXT, kind)
               .markInfallibleIf(TimeExtraction::hasValidField)
-              .computeDouble(row -> extractDecimal(row).doubleValue());
+              .appendRows((row, builder) -> builder.appendValue(extractValue(row)));
         }
       }
       default -> {}
@@ -96,11 +96,50 @@ final class TimeExtraction {
   }
 
   private static boolean hasField(TypeKind kind, TimeField field) {
+    if (kind == TIME) {
+      return field.isShorterThanDay() || field == TimeField.EPOCH;
+    }
     return switch (field) {
       case TIMEZONE, TIMEZONE_HOUR, TIMEZONE_MINUTE -> kind == TIMESTAMPTZ;
       case WEEK, DOW, ISODOW, DOY, ISOYEAR -> kind != INTERVAL;
       default -> kind != DATE || !field.isShorterThanDay();
     };
+  }
+
+  private static boolean canBeInfinite(Call call) {
+    Expression time = call.arguments().get(1);
+    return isMonotonic(requireNonNull(findLiteralField(call.arguments())))
+        && TypeRules.getPreferredKind(time.type().kind()) == TIMESTAMPTZ
+        && !(time instanceof Expression.Now);
+  }
+
+  /** Such a field of an infinite value is infinite, and any other field is NULL. */
+  private static boolean isMonotonic(TimeField field) {
+    return field.getMonths() >= 12 || field == TimeField.EPOCH || field == TimeField.ISOYEAR;
+  }
+
+  private static Value extractValue(Arguments row) {
+    DataType type = row.getResultType();
+    if (!Infinities.isInfinite(row, 1)) {
+      return type.kind() == DOUBLE
+          ? Value.of(Double.doubleToRawLongBits(extractDecimal(row).doubleValue()))
+          : type.isLong()
+              ? Value.of(extractField(row))
+              : Numerics.toValue(extractDecimal(row), type);
+    }
+    TimeField field = TimeTruncation.getField(row);
+    if (row.getType(1).kind() == DATE && !hasField(DATE, field)) {
+      throw TimeTruncation.createUnsupportedField(field, row.getType(1));
+    }
+    if (!isMonotonic(field)) {
+      return Value.NULL;
+    }
+    double infinity = (double) row.getLong(1) * Double.POSITIVE_INFINITY;
+    if (type.kind() != DOUBLE) {
+      throw TermflowException.createUnsupported(
+          "numeric value " + infinity + " as the result of extract, unlike that of date_part,");
+    }
+    return Value.of(Double.doubleToRawLongBits(infinity));
   }
 
   private static BigDecimal extractDecimal(Arguments row) {
@@ -135,7 +174,7 @@ final class TimeExtraction {
       case TIMEZONE_MINUTE -> offset / MICROS_PER_MINUTE % 60;
       default ->
           field.isShorterThanDay()
-              ? extractTimeField(field, Math.floorMod(local, MICROS_PER_DAY))
+              ? extractTimeField(field, kind == TIME ? value : Math.floorMod(local, MICROS_PER_DAY))
               : extractDateField(field, DateTimes.toDate(local));
     };
   }

@@ -42,7 +42,7 @@ final class TimeFunctions {
               .define(TIMESTAMP, zoneKind, TIMESTAMPTZ)
               .computeLong(
                   row ->
-                      DateTimes.checkTimestamp(DateTimes.toLocal(row.getLong(1), getZone(row, 0))));
+                      DateTimes.checkConverted(DateTimes.toLocal(row.getLong(1), getZone(row, 0))));
           functions
               .define(TIMESTAMPTZ, zoneKind, TIMESTAMP)
               .computeLong(row -> toUtc(row.getLong(1), getZone(row, 0)));
@@ -50,10 +50,7 @@ final class TimeFunctions {
       }
       case "age" -> {
         for (TypeKind kind : TimeOperators.TIMESTAMP_KINDS) {
-          functions
-              .define(INTERVAL, kind, kind)
-              .markInfallible()
-              .computeObject(TimeFunctions::computeAge);
+          functions.define(INTERVAL, kind, kind).computeObject(TimeFunctions::computeAge);
           functions
               .define(INTERVAL, kind)
               .expandTo(
@@ -89,7 +86,7 @@ final class TimeFunctions {
                     .define(TEXT, kind, TEXT)
                     .computeObject(
                         row ->
-                            row.getStart(1) == row.getEnd(1)
+                            row.getStart(1) == row.getEnd(1) || Infinities.isInfinite(row, 0)
                                 ? null
                                 : getTemplate(row)
                                     .formatTimestamp(
@@ -127,9 +124,16 @@ final class TimeFunctions {
           List.of(DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL)
               .forEach(
                   kind ->
-                      functions.define(BOOLEAN, kind).markInfallible().computeBoolean(_ -> true));
+                      functions
+                          .define(BOOLEAN, kind)
+                          .markInfallible()
+                          .computeBoolean(row -> !Infinities.isInfinite(row, 0)));
       case "make_date" ->
           functions.define(DATE, INTEGER, INTEGER, INTEGER).computeLong(TimeFunctions::makeDate);
+      case "make_time" ->
+          functions
+              .define(TypeKind.TIME, INTEGER, INTEGER, DOUBLE)
+              .computeLong(row -> makeTime(row, 0));
       case "make_timestamp" ->
           functions
               .define(TIMESTAMP, INTEGER, INTEGER, INTEGER, INTEGER, INTEGER, DOUBLE)
@@ -187,6 +191,9 @@ final class TimeFunctions {
 
   /** Subtracts field by field, and borrows days from the month of the earlier time. */
   private static Interval computeAge(Arguments row) {
+    if (Infinities.isInfinite(row, 0) || Infinities.isInfinite(row, 1)) {
+      throw DateTimes.createOverflow("timestamp");
+    }
     ZoneId zone = TimeOperators.getCalendarZone(row, 0);
     long later = DateTimes.toLocal(Math.max(row.getLong(0), row.getLong(1)), zone);
     long earlier = DateTimes.toLocal(Math.min(row.getLong(0), row.getLong(1)), zone);
@@ -205,6 +212,9 @@ final class TimeFunctions {
 
   /** Rounds relative to 2000-01-01, as PostgreSQL does. */
   private static long convertEpochSeconds(double seconds) {
+    if (Double.isInfinite(seconds)) {
+      return seconds < 0 ? -DateTimes.INFINITE_MICROS : DateTimes.INFINITE_MICROS;
+    }
     if (!(Math.abs(seconds) < 9e12)) {
       throw DateTimes.createOverflow("timestamp");
     }
@@ -224,10 +234,14 @@ final class TimeFunctions {
   }
 
   private static long makeTimestamp(Arguments row) {
-    long day = makeDate(row);
-    long hour = row.getLong(3);
-    long minute = row.getLong(4);
-    double seconds = row.getDouble(5);
+    return makeDate(row) * MICROS_PER_DAY + makeTime(row, 3);
+  }
+
+  /** The hour, minute and seconds are the arguments from {@code firstIndex} on. */
+  private static long makeTime(Arguments row, int firstIndex) {
+    long hour = row.getLong(firstIndex);
+    long minute = row.getLong(firstIndex + 1);
+    double seconds = row.getDouble(firstIndex + 2);
     long micros =
         hour * MICROS_PER_HOUR + minute * MICROS_PER_MINUTE + (long) Math.rint(seconds * 1e6);
     if (hour < 0
@@ -237,11 +251,11 @@ final class TimeFunctions {
         || micros > MICROS_PER_DAY) {
       throw DateTimes.createOverflow("time field value " + hour + ":" + minute + ":" + seconds);
     }
-    return day * MICROS_PER_DAY + micros;
+    return micros;
   }
 
   private static long toUtc(long localMicros, ZoneId zone) {
-    return DateTimes.checkTimestamp(DateTimes.toUtc(localMicros, zone));
+    return DateTimes.checkConverted(DateTimes.toUtc(localMicros, zone));
   }
 
   /**

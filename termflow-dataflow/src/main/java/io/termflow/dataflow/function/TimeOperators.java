@@ -4,6 +4,7 @@ import static io.termflow.core.type.TypeKind.DATE;
 import static io.termflow.core.type.TypeKind.DOUBLE;
 import static io.termflow.core.type.TypeKind.INTEGER;
 import static io.termflow.core.type.TypeKind.INTERVAL;
+import static io.termflow.core.type.TypeKind.TIME;
 import static io.termflow.core.type.TypeKind.TIMESTAMP;
 import static io.termflow.core.type.TypeKind.TIMESTAMPTZ;
 import static io.termflow.dataflow.value.DateTimes.MICROS_PER_DAY;
@@ -47,7 +48,21 @@ final class TimeOperators {
           functions
               .define(TIMESTAMP)
               .expandTo(_ -> Expressions.createCast(new Now(), DataType.TIMESTAMP));
+      case "localtime" ->
+          functions.define(TIME).expandTo(_ -> Expressions.createCast(new Now(), DataType.TIME));
       case "+" -> {
+        functions
+            .define(TIME, INTERVAL, TIME)
+            .expandTo(operands -> new Call(name, List.copyOf(operands.reversed()), DataType.TIME));
+        functions
+            .define(TIMESTAMP, DATE, TIME)
+            .expandTo(
+                operands ->
+                    createShift(
+                        name,
+                        operands.get(0),
+                        Expressions.createCast(operands.get(1), DataType.INTERVAL)));
+
         defineAddition(name, 1, functions);
         functions
             .define(DATE, INTEGER, DATE)
@@ -61,40 +76,45 @@ final class TimeOperators {
       case "-" -> {
         defineAddition(name, -1, functions);
         functions
+            .define(INTERVAL, TIME, TIME)
+            .markInfallible()
+            .computeObject(row -> new Interval(0, 0, row.getLong(0) - row.getLong(1)));
+        functions
             .define(INTERVAL, INTERVAL)
             .computeObject(row -> IntervalMath.negate(row.getInterval(0)));
         functions
             .define(INTEGER, DATE, DATE)
             .markCheap()
-            .markInfallible()
-            .computeVector(
-                arguments -> new LongVector(LongKernels.combineLinear(arguments, 1, -1), null));
+            .computeVector(arguments -> new LongVector(Infinities.subtractFinite(arguments), null));
         TIMESTAMP_KINDS.forEach(
             kind ->
                 functions
                     .define(INTERVAL, kind, kind)
-                    .markInfallible()
                     .computeVector(
-                        arguments -> createIntervals(LongKernels.combineLinear(arguments, 1, -1))));
+                        arguments -> createIntervals(Infinities.subtractFinite(arguments))));
       }
-      case Expressions.MICROSECONDS_BETWEEN ->
-          TIMESTAMP_KINDS.forEach(
-              kind ->
-                  functions
-                      .define(TypeKind.BIGINT, kind, kind)
-                      .markCheap()
-                      .markInfallible()
-                      .computeVector(
-                          arguments ->
-                              new LongVector(LongKernels.combineLinear(arguments, 1, -1), null)));
+      case Expressions.MICROSECONDS_BETWEEN -> {
+        for (TypeKind kind : TIMESTAMP_KINDS) {
+          functions
+              .define(TypeKind.BIGINT, kind, kind)
+              .markCheap()
+              .computeVector(
+                  arguments -> new LongVector(Infinities.subtractFinite(arguments), null));
+          functions
+              .define(TypeKind.BIGINT, kind, kind, TypeKind.BIGINT)
+              .markCheap()
+              .markInfallible()
+              .computeVector(Infinities::subtractOrMark);
+        }
+      }
       case Expressions.MICROSECONDS_TO_INTERVAL ->
           functions
               .define(INTERVAL, TypeKind.BIGINT)
-              .markInfallible()
               .computeVector(
                   arguments ->
                       createIntervals(
-                          Arrays.copyOf(arguments.getLongs(0), arguments.getRowCount())));
+                          Infinities.checkUnmarked(
+                              Arrays.copyOf(arguments.getLongs(0), arguments.getRowCount()))));
       case "*" -> {
         functions
             .define(INTERVAL, INTERVAL, DOUBLE)
@@ -131,9 +151,21 @@ final class TimeOperators {
 
   private static void defineAddition(String name, long sign, Functions functions) {
     functions
+        .define(TIME, TIME, INTERVAL)
+        .markInfallible()
+        .computeLong(
+            row ->
+                Math.floorMod(
+                    row.getLong(0) + sign * (row.getInterval(1).micros() % MICROS_PER_DAY),
+                    MICROS_PER_DAY));
+    functions
         .define(DATE, DATE, INTEGER)
         .markCheap()
-        .computeLong(row -> DateTimes.checkDate(row.getLong(0) + sign * row.getLong(1)));
+        .computeLong(
+            row ->
+                Infinities.isInfinite(row, 0)
+                    ? row.getLong(0)
+                    : DateTimes.checkDate(row.getLong(0) + sign * row.getLong(1)));
     functions
         .define(INTERVAL, INTERVAL, INTERVAL)
         .computeObject(row -> IntervalMath.add(row.getInterval(0), row.getInterval(1), sign));
@@ -171,6 +203,7 @@ final class TimeOperators {
     Interval constant = arguments.isConstant(1) ? arguments.getInterval(1) : null;
     if (constant != null
         && constant.months() == 0
+        && Math.abs(constant.micros() / MICROS_PER_DAY) < SAFE_DAYS
         && (constant.days() == 0
             || (zone instanceof ZoneOffset && Math.abs((long) constant.days()) < SAFE_DAYS))) {
       long[] result =
@@ -179,11 +212,10 @@ final class TimeOperators {
               1,
               sign * (constant.days() * MICROS_PER_DAY + constant.micros()),
               arguments.getRowCount());
-      if (!LongKernels.isWithin(
-          result, result.length, DateTimes.MIN_MICROS, DateTimes.MAX_MICROS)) {
-        throw DateTimes.createOverflow("timestamp");
+      // Infinity and overflow take the general path.
+      if (LongKernels.isWithin(result, result.length, DateTimes.MIN_MICROS, DateTimes.MAX_MICROS)) {
+        return new LongVector(result, null);
       }
-      return new LongVector(result, null);
     }
     return RowKernels.computeLongs(
         arguments,

@@ -7,7 +7,6 @@ import static io.termflow.dataflow.value.DateTimes.MICROS_PER_DAY;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
-import io.termflow.core.batch.LongVector;
 import io.termflow.core.batch.Value;
 import io.termflow.core.batch.Vector;
 import io.termflow.core.type.DataType;
@@ -64,7 +63,10 @@ final class TimeTruncation {
                           call ->
                               call.arguments().getFirst()
                                       instanceof Literal(Value.BytesValue stride, _)
-                                  && isFastStride(Intervals.fromValue(stride)))
+                                  && isFastStride(Intervals.fromValue(stride))
+                                  && call.arguments().getLast()
+                                      instanceof Literal(Value.LongValue(long origin), _)
+                                  && !DateTimes.isInfinite(origin))
                       .computeVector(TimeTruncation::binVector));
       default -> {}
     }
@@ -122,6 +124,9 @@ final class TimeTruncation {
 
   /** A unit shorter than a day keeps the offset of the input; a longer one has its own. */
   private static long truncateTimestamp(TimeField unit, long micros, ZoneId zone) {
+    if (DateTimes.isInfinite(micros)) {
+      return micros;
+    }
     long local = DateTimes.toLocal(micros, zone);
     if (unit.getMicros() > 0) {
       long excess = Math.floorMod(local - FIRST_MONDAY_MICROS, unit.getMicros());
@@ -174,26 +179,33 @@ final class TimeTruncation {
   }
 
   private static Vector binVector(Arguments arguments) {
-    if (arguments.isConstant(0) && arguments.isConstant(2)) {
+    if (arguments.isConstant(0)
+        && arguments.isConstant(2)
+        && !Infinities.isInfinite(arguments, 2)) {
       return floorVector(
           arguments, arguments.getLong(2), getStrideMicros(arguments.getInterval(0)));
     }
-    return RowKernels.computeLongs(
-        arguments,
-        row ->
-            row.getLong(1)
-                - Math.floorMod(
-                    row.getLong(1) - row.getLong(2), getStrideMicros(row.getInterval(0))));
+    return RowKernels.computeLongs(arguments, TimeTruncation::binTimestamp);
+  }
+
+  private static long binTimestamp(Arguments row) {
+    if (Infinities.isInfinite(row, 1)) {
+      return row.getLong(1);
+    }
+    if (Infinities.isInfinite(row, 2)) {
+      throw DateTimes.createOverflow("origin");
+    }
+    return row.getLong(1)
+        - Math.floorMod(row.getLong(1) - row.getLong(2), getStrideMicros(row.getInterval(0)));
   }
 
   private static Vector floorVector(Arguments arguments, long origin, long stride) {
     long bound = 4 * DateTimes.MIN_MICROS;
-    return new LongVector(
+    long[] micros = arguments.getLongs(1);
+    return Infinities.copyInfinities(
+        micros,
         LongKernels.floorToStride(
-            arguments.getLongs(1),
-            bound + Math.floorMod(origin - bound, stride),
-            stride,
-            arguments.getRowCount()),
-        null);
+            micros, bound + Math.floorMod(origin - bound, stride), stride, arguments.getRowCount()),
+        DateTimes.INFINITE_MICROS);
   }
 }

@@ -5,11 +5,14 @@ import static io.termflow.core.type.TypeKind.BOOLEAN;
 import static io.termflow.core.type.TypeKind.DATE;
 import static io.termflow.core.type.TypeKind.DOUBLE;
 import static io.termflow.core.type.TypeKind.INTEGER;
+import static io.termflow.core.type.TypeKind.INTERVAL;
+import static io.termflow.core.type.TypeKind.JSON;
 import static io.termflow.core.type.TypeKind.JSONB;
 import static io.termflow.core.type.TypeKind.NUMERIC;
 import static io.termflow.core.type.TypeKind.REAL;
 import static io.termflow.core.type.TypeKind.SMALLINT;
 import static io.termflow.core.type.TypeKind.TEXT;
+import static io.termflow.core.type.TypeKind.TIME;
 import static io.termflow.core.type.TypeKind.TIMESTAMP;
 import static io.termflow.core.type.TypeKind.TIMESTAMPTZ;
 import static io.termflow.core.type.TypeKind.UNKNOWN;
@@ -53,6 +56,9 @@ final class TypeRules {
 
   /** Returns the preferred type of the category of {@code kind}, which identifies the category. */
   static TypeKind getPreferredKind(TypeKind kind) {
+    if (kind.isArray()) {
+      return getPreferredKind(kind.getElementKind()).getArrayKind();
+    }
     return NUMBER_KINDS.contains(kind)
         ? DOUBLE
         : TIME_KINDS.contains(kind) ? TIMESTAMPTZ : isString(kind) ? TEXT : kind;
@@ -68,11 +74,20 @@ final class TypeRules {
     if (source == UNKNOWN || source == target) {
       return true;
     }
+    if (source.isArray() && target.isArray()) {
+      return canCast(source.getElementKind(), target.getElementKind(), context);
+    }
+    if (source == TIME && target == INTERVAL) {
+      return true;
+    }
     if (sourceCategory == targetCategory) {
       List<TypeKind> order = sourceCategory == DOUBLE ? NUMBER_KINDS : TIME_KINDS;
       return context != CastContext.IMPLICIT || order.indexOf(source) <= order.indexOf(target);
     }
-    if (targetCategory == TEXT) {
+    if (targetCategory == TEXT
+        || (target == TIME && (source == INTERVAL || source == TIMESTAMP || source == TIMESTAMPTZ))
+        || (source == JSON && target == JSONB)
+        || (source == JSONB && target == JSON)) {
       return context != CastContext.IMPLICIT;
     }
     return context == CastContext.EXPLICIT

@@ -11,6 +11,7 @@ import io.termflow.core.batch.Vector;
 import io.termflow.core.batch.VectorBuilder;
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
+import io.termflow.dataflow.value.ArrayValue;
 import io.termflow.dataflow.value.DateTimes;
 import io.termflow.dataflow.value.Interval;
 import io.termflow.dataflow.value.Intervals;
@@ -51,6 +52,10 @@ interface Series {
         starts.isNull(row) || stops.isNull(row) || steps.isNull(row)
             ? _ -> false
             : factory.apply(row);
+  }
+
+  static Series expandArray(Value array) {
+    return array.isNull() ? _ -> false : fromValues(ArrayValue.fromValue(array).iterator());
   }
 
   /** Returns [key, value] for each member of a jsonb object, or [element] for those of an array. */

@@ -51,6 +51,9 @@ public final class TableFunctionOperator implements Operator {
       List<DataType> types = ColumnLists.selectItems(function.input().getOutputTypes(), arguments);
       seriesFactory =
           Series.createFactory(batch.selectColumns(arguments), types, function.type(), zone);
+    } else if (function.kind() == PlanNode.TableFunction.Kind.ARRAY_ELEMENTS) {
+      Vector arrays = batch.getColumn(function.argumentColumns().getFirst());
+      seriesFactory = index -> Series.expandArray(arrays.getValue(index));
     } else if (function.kind() != PlanNode.TableFunction.Kind.UNNEST) {
       Vector documents = batch.getColumn(function.argumentColumns().getFirst());
       seriesFactory =

@@ -318,6 +318,8 @@ public sealed interface PlanNode {
       GENERATE_SERIES,
       /** Yields each argument in turn. */
       UNNEST,
+      /** Yields each element of an array. */
+      ARRAY_ELEMENTS,
       /** Yields each element of a jsonb array, in an array of its own. */
       JSONB_ARRAY_ELEMENTS,
       /** Yields an array of the key and the value for each member of a jsonb object. */

@@ -30,6 +30,8 @@ public record WindowCall(Kind kind, List<Integer> argumentColumns, Frame frame, 
     MIN,
     MAX,
     STRING_AGG,
+    /** Keeps NULLs, and ignores the rows whose second argument is NULL. */
+    ARRAY_AGG,
     BIT_AND,
     BIT_OR,
     BIT_XOR,

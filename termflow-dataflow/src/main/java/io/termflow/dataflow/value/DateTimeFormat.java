@@ -1,6 +1,7 @@
 package io.termflow.dataflow.value;
 
 import io.termflow.core.batch.LongVectorBuilder;
+import io.termflow.core.batch.Value;
 import io.termflow.core.batch.Vector;
 import io.termflow.core.batch.VectorBuilder;
 import io.termflow.core.codec.ByteWriter;
@@ -26,9 +27,16 @@ final class DateTimeFormat extends ValueFormat {
   private final boolean hasZone;
   private final ZoneId zone;
 
+  /** The physical value of 'infinity', and that of the binary format. */
+  private final long infinity;
+
+  private final long binaryInfinity;
+
   DateTimeFormat(DataType type, ZoneId sessionZone) {
     super(type);
     isDate = type.kind() == TypeKind.DATE;
+    infinity = isDate ? DateTimes.INFINITE_DAY : DateTimes.INFINITE_MICROS;
+    binaryInfinity = isDate ? Integer.MAX_VALUE : Long.MAX_VALUE;
     hasZone = type.kind() == TypeKind.TIMESTAMPTZ;
     zone = hasZone ? sessionZone.normalized() : ZoneOffset.UTC;
   }
@@ -36,23 +44,34 @@ final class DateTimeFormat extends ValueFormat {
   @Override
   public void parseText(byte[] source, int start, int end, VectorBuilder builder) {
     long value = parseIso(source, start, end);
-    appendChecked(
-        value != NOT_ISO
-            ? value
-            : DateTimeParser.parse(Utf8.decode(source, start, end), type.kind(), zone),
-        builder);
+    if (value == NOT_ISO) {
+      value = DateTimeParser.parse(Utf8.decode(source, start, end), type.kind(), zone);
+      if (Math.abs(value) == infinity) {
+        builder.appendValue(Value.of(value));
+        return;
+      }
+    }
+    appendChecked(value, builder);
   }
 
   @Override
   public void parseBinary(byte[] source, int start, int end, VectorBuilder builder) {
     long value =
         BigEndian.readInteger(source, start, end, isDate ? Integer.BYTES : Long.BYTES, type);
+    if (value == binaryInfinity || value == ~binaryInfinity) {
+      builder.appendValue(Value.of(Long.signum(value) * infinity));
+      return;
+    }
     appendChecked(value + (isDate ? DateTimes.POSTGRES_EPOCH_DAY : EPOCH_SHIFT_MICROS), builder);
   }
 
   @Override
   public void formatText(Vector vector, int row, ByteWriter output) {
     long value = getLong(vector, row);
+    if (Math.abs(value) == infinity) {
+      Utf8.write(value < 0 ? "-infinity" : "infinity", output);
+      return;
+    }
     long local = isDate ? value * DateTimes.MICROS_PER_DAY : DateTimes.toLocal(value, zone);
     LocalDate date = DateTimes.toDate(local);
     writeDigits(date.getYear() > 0 ? date.getYear() : 1 - date.getYear(), 4, output);
@@ -80,8 +99,13 @@ final class DateTimeFormat extends ValueFormat {
 
   @Override
   public void formatBinary(Vector vector, int row, ByteWriter output) {
+    long value = getLong(vector, row);
     BigEndian.writeInteger(
-        getLong(vector, row) - (isDate ? DateTimes.POSTGRES_EPOCH_DAY : EPOCH_SHIFT_MICROS),
+        value == infinity
+            ? binaryInfinity
+            : value == -infinity
+                ? ~binaryInfinity
+                : value - (isDate ? DateTimes.POSTGRES_EPOCH_DAY : EPOCH_SHIFT_MICROS),
         isDate ? Integer.BYTES : Long.BYTES,
         output);
   }

@@ -5,6 +5,7 @@ import io.termflow.core.TermflowException;
 import io.termflow.core.type.TypeKind;
 import java.time.Month;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
@@ -16,7 +17,7 @@ final class DateTimeParser {
   private static final String WEEKDAY =
       "(?:(?:sun(?:day)?|mon(?:day)?|tue(?:s|sday)?|wed(?:s|nesday)?|thu(?:r|rs|rsday)?|fri(?:day)?|sat(?:urday)?),? +)?";
   private static final String TIME =
-      "(?<hour>\\d\\d?):(?<minute>\\d\\d?)(?::(?<second>\\d\\d?)(?<fraction>\\.\\d*)?)?(?: *(?<meridiem>[ap]m))?";
+      "(?<hour>\\d\\d?):(?<minute>\\d\\d?)(?::(?<second>\\d\\d?)(?<fraction>\\.\\d*)?)?(?: *(?<meridiem>[ap]m)(?![a-z]))?";
   private static final String COMPACT_TIME =
       "(?<hour>\\d\\d)(?<minute>\\d\\d)(?:(?<second>\\d\\d)(?<fraction>\\.\\d*)?)?(?<meridiem>)";
   private static final String SUFFIX =
@@ -40,6 +41,12 @@ final class DateTimeParser {
           compileSpelling(YEAR + " +" + MONTH_NAME + " +" + DAY, TIME),
           Pattern.compile(WEEKDAY + MONTH_NAME + " +" + DAY + " +" + TIME + " +" + YEAR + SUFFIX));
 
+  private static final List<Pattern> TIME_SPELLINGS =
+      List.of(
+          Pattern.compile("t?" + TIME + SUFFIX),
+          Pattern.compile("t?" + COMPACT_TIME + SUFFIX),
+          Pattern.compile(ISO_DATE + " +" + TIME + SUFFIX));
+
   private final String text;
   private final TypeKind kind;
 
@@ -59,11 +66,18 @@ final class DateTimeParser {
 
   private long parseText(ZoneId zone) {
     String normalized = text.trim().toLowerCase(Locale.ROOT);
+    if (kind == TypeKind.TIME && !normalized.equals("now")) {
+      return parseTimeOfDay(normalized.equals("allballs") ? "00:00" : normalized);
+    }
     switch (normalized) {
       case "epoch" -> {
         return 0;
       }
-      case "infinity", "-infinity", "now", "today", "tomorrow", "yesterday" ->
+      case "infinity", "-infinity" -> {
+        return (normalized.startsWith("-") ? -1 : 1)
+            * (kind == TypeKind.DATE ? DateTimes.INFINITE_DAY : DateTimes.INFINITE_MICROS);
+      }
+      case "now", "today", "tomorrow", "yesterday" ->
           throw TermflowException.createUnsupported(
               kind.getSqlName() + " value \"" + normalized + "\"");
       default -> {}
@@ -77,6 +91,21 @@ final class DateTimeParser {
         return kind == TypeKind.DATE
             ? day
             : kind == TypeKind.TIMESTAMP ? local : DateTimes.toUtc(local, inputZone);
+      }
+    }
+    throw createSyntaxError("");
+  }
+
+  /** A date and a zone are checked, and then ignored. */
+  private long parseTimeOfDay(String normalized) {
+    for (Pattern spelling : TIME_SPELLINGS) {
+      Matcher fields = spelling.matcher(normalized);
+      if (normalized.length() <= MAX_LENGTH && fields.matches()) {
+        if (spelling.namedGroups().containsKey("year")) {
+          parseDate(fields);
+        }
+        parseZone(fields, ZoneOffset.UTC);
+        return parseTime(fields);
       }
     }
     throw createSyntaxError("");

@@ -27,7 +27,28 @@ public final class DateTimes {
   /** 2000-01-01, the origin of PostgreSQL's binary formats and of its rounding. */
   public static final long POSTGRES_EPOCH_DAY = 10_957;
 
+  /**
+   * The date 'infinity', whose negation is '-infinity'. Comparisons and expiry need no special
+   * case, and the difference of any two values fits a long.
+   */
+  public static final long INFINITE_DAY = 50_000_000;
+
+  public static final long INFINITE_MICROS = INFINITE_DAY * MICROS_PER_DAY;
+
   private DateTimes() {}
+
+  public static boolean isInfinite(long micros) {
+    return Math.abs(micros) == INFINITE_MICROS;
+  }
+
+  public static boolean isInfiniteDay(long day) {
+    return Math.abs(day) == INFINITE_DAY;
+  }
+
+  /** Like {@link #checkTimestamp}, for the result of a conversion that preserves infinity. */
+  public static long checkConverted(long micros) {
+    return isInfinite(micros) ? micros : checkTimestamp(micros);
+  }
 
   public static long checkDate(long day) {
     if (day < MIN_DAY || day > MAX_DAY) {
@@ -92,11 +113,14 @@ public final class DateTimes {
   }
 
   public static long toLocal(long utcMicros, ZoneId zone) {
-    return utcMicros + getOffset(utcMicros, zone);
+    return isInfinite(utcMicros) ? utcMicros : utcMicros + getOffset(utcMicros, zone);
   }
 
   /** A skipped local time takes the offset before the transition; a repeated one, that after it. */
   public static long toUtc(long localMicros, ZoneId zone) {
+    if (isInfinite(localMicros)) {
+      return localMicros;
+    }
     if (zone instanceof ZoneOffset fixed) {
       return localMicros - fixed.getTotalSeconds() * MICROS_PER_SECOND;
     }
@@ -113,6 +137,9 @@ public final class DateTimes {
 
   /** Adds the months and then the days on the calendar of {@code zone}, and then the time. */
   public static long addInterval(long utcMicros, Interval interval, ZoneId zone) {
+    if (isInfinite(utcMicros)) {
+      return utcMicros;
+    }
     long result = utcMicros;
     if (interval.months() != 0) {
       long local = toLocal(result, zone);
@@ -130,12 +157,16 @@ public final class DateTimes {
 
   /** Rounds to {@code precision} fraction digits; a negative precision keeps all. */
   public static long roundTimestamp(long micros, int precision) {
+    long origin = POSTGRES_EPOCH_DAY * MICROS_PER_DAY;
+    return roundTime(micros - origin, precision) + origin;
+  }
+
+  /** Rounds half away from zero. */
+  public static long roundTime(long micros, int precision) {
     if (precision < 0 || precision >= 6) {
       return micros;
     }
     long unit = Numerics.getPowerOfTen(6 - precision);
-    long relative = micros - POSTGRES_EPOCH_DAY * MICROS_PER_DAY;
-    return (relative + Long.signum(relative) * (unit / 2)) / unit * unit
-        + POSTGRES_EPOCH_DAY * MICROS_PER_DAY;
+    return (micros + Long.signum(micros) * (unit / 2)) / unit * unit;
   }
 }

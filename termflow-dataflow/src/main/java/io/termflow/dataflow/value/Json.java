@@ -1,14 +1,10 @@
 package io.termflow.dataflow.value;
 
-import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.core.StreamReadConstraints;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -49,32 +45,7 @@ public sealed interface Json {
 
   /** Parses valid UTF-8. The last of duplicate keys wins. */
   static Json parse(byte[] source, int start, int end) {
-    final class Holder {
-      static final JsonFactory FACTORY =
-          JsonFactory.builder()
-              .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
-              .streamReadConstraints(
-                  StreamReadConstraints.builder()
-                      .maxNestingDepth(MAX_DEPTH)
-                      .maxNumberLength(4 * Numerics.MAX_DIGITS)
-                      .build())
-              .build();
-    }
-    String text = Utf8.decode(source, start, end);
-    try (JsonParser parser = Holder.FACTORY.createParser(text)) {
-      if (parser.nextToken() == null) {
-        throw createSyntaxError(text, "the input is empty");
-      }
-      Json document = readNode(parser);
-      if (parser.nextToken() != null) {
-        throw createSyntaxError(text, "expected the end of the input");
-      }
-      return document;
-    } catch (JsonProcessingException e) {
-      throw createSyntaxError(text, String.valueOf(e.getOriginalMessage()));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return JsonText.readDocument(Utf8.decode(source, start, end), Json::readNode);
   }
 
   static String format(Json document) {
@@ -187,7 +158,7 @@ public sealed interface Json {
         .anyMatch(
             codePoint ->
                 codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE)) {
-      throw createSyntaxError(text, "unpaired Unicode surrogate");
+      throw JsonText.createSyntaxError(text, "unpaired Unicode surrogate");
     }
     return text;
   }
@@ -232,11 +203,5 @@ public sealed interface Json {
       }
     }
     text.append('"');
-  }
-
-  private static TermflowException createSyntaxError(String text, String cause) {
-    return new TermflowException(
-        SqlState.INVALID_TEXT_REPRESENTATION,
-        "invalid input syntax for type json: " + ValueFormat.quoteInput(text) + ": " + cause);
   }
 }

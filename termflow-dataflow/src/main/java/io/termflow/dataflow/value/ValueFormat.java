@@ -41,6 +41,9 @@ public abstract class ValueFormat {
       case BYTEA -> new ByteaFormat();
       case UUID -> new UuidFormat();
       case JSONB -> new JsonbFormat();
+      case JSON -> new JsonFormat();
+      case TIME -> new TimeFormat(type);
+      default -> new ArrayFormat(type, zone);
     };
   }
 

@@ -24,7 +24,9 @@ public enum ValueOrder {
   /** Unsigned bytes without the split into months, days and time. */
   INTERVAL,
   /** PostgreSQL's order of JSON documents, which is not a byte order. */
-  JSONB;
+  JSONB,
+  /** By the first unequal elements, and then by length. */
+  ARRAY;
 
   public static ValueOrder of(DataType type) {
     return switch (type.kind()) {
@@ -33,8 +35,9 @@ public enum ValueOrder {
       case INTERVAL -> INTERVAL;
       case JSONB -> JSONB;
       case CHAR -> PADDED;
-      case TEXT, VARCHAR, UUID, BYTEA, UNKNOWN -> BYTES;
-      case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ -> INTEGER;
+      case TEXT, VARCHAR, UUID, BYTEA, JSON, UNKNOWN -> BYTES;
+      case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ, TIME -> INTEGER;
+      default -> ARRAY;
     };
   }
 
@@ -45,6 +48,7 @@ public enum ValueOrder {
       case NUMERIC -> type.scale() >= 0;
       case PADDED -> type.precision() >= 0;
       case FLOAT, INTERVAL, JSONB -> false;
+      case ARRAY -> isCanonical(type.getElementType());
     };
   }
 
@@ -63,7 +67,7 @@ public enum ValueOrder {
   }
 
   /**
-   * Compares BYTES values. Except for JSONB and PADDED, the unsigned order of the whole byte
+   * Compares BYTES values. Except for JSONB, ARRAY and PADDED, the unsigned order of the whole byte
    * strings is this order with its ties broken.
    */
   public int compareBytes(
@@ -71,6 +75,9 @@ public enum ValueOrder {
     if (this == JSONB) {
       return Json.compareDocuments(
           Json.parse(left, leftStart, leftEnd), Json.parse(right, rightStart, rightEnd));
+    }
+    if (this == ARRAY) {
+      return new ArrayValue(left, leftStart).compareArrays(new ArrayValue(right, rightStart));
     }
     if (this == PADDED) {
       return Arrays.compareUnsigned(
@@ -89,7 +96,7 @@ public enum ValueOrder {
   /** Maps a BYTES value to a key that is less than another value's only if the value is. */
   public long toPrefixKey(byte[] data, int start, int end) {
     int prefixEnd =
-        this == JSONB
+        this == JSONB || this == ARRAY
             ? start
             : this == PADDED ? Utf8.findTrimmedEnd(data, start, end) : end - getSuffixLength();
     long prefix = 0;

@@ -6,6 +6,7 @@ import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.plan.WindowCall;
+import io.termflow.dataflow.value.ArrayValue;
 import io.termflow.dataflow.value.Interval;
 import io.termflow.dataflow.value.Intervals;
 import io.termflow.dataflow.value.Limits;
@@ -44,6 +45,7 @@ final class FrameAggregates {
       case BIT_OR -> frames.reduceLongs((first, second) -> first | second);
       case BIT_XOR -> frames.reduceLongs((first, second) -> first ^ second);
       case STRING_AGG -> frames::concatenateValues;
+      case ARRAY_AGG -> frames::collectValues;
       default ->
           throw new IllegalArgumentException(call.kind() + " is not an aggregate over a frame");
     };
@@ -165,5 +167,21 @@ final class FrameAggregates {
       }
     }
     return text == null ? Value.NULL : Value.of(text.toByteArray());
+  }
+
+  private Value collectValues(int currentPosition) {
+    rows.findFrame(call.frame(), currentPosition, ranges);
+    int column = call.argumentColumns().getFirst();
+    ArrayValue.Builder array = new ArrayValue.Builder(rows.getType(column));
+    boolean hasRows = false;
+    for (int range = 0; range < ranges.length; range += 2) {
+      for (int position = ranges[range]; position < ranges[range + 1]; position++) {
+        if (!rows.isNull(call.argumentColumns().getLast(), position)) {
+          array.addElement(rows.getValue(column, position));
+          hasRows = true;
+        }
+      }
+    }
+    return hasRows ? array.build() : Value.NULL;
   }
 }

@@ -9,6 +9,7 @@ import io.termflow.dataflow.expression.ExpressionCompiler;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.WindowCall;
+import io.termflow.dataflow.value.ArrayValue;
 import java.time.ZoneOffset;
 
 /** Evaluates percentile_cont, percentile_disc and mode on rows sorted by their first argument. */
@@ -41,8 +42,19 @@ final class OrderedSetAggregates {
   }
 
   static Value computePercentile(WindowCall call, long valueCount, SortedValues rows) {
-    int column = call.argumentColumns().getFirst();
     Value argument = rows.getValue(call.argumentColumns().getLast(), 0);
+    return argument instanceof Value.BytesValue
+        ? ArrayValue.toValue(
+            ArrayValue.fromValue(argument).stream()
+                .map(fraction -> computePercentile(call, valueCount, rows, fraction))
+                .toList(),
+            call.type())
+        : computePercentile(call, valueCount, rows, argument);
+  }
+
+  private static Value computePercentile(
+      WindowCall call, long valueCount, SortedValues rows, Value argument) {
+    int column = call.argumentColumns().getFirst();
     if (argument.isNull()) {
       return argument;
     }
@@ -65,7 +77,7 @@ final class OrderedSetAggregates {
             lower,
             rows.getValue(column, (long) lowerOffset + 1),
             offset - lowerOffset,
-            call.type());
+            call.type().getElementType());
   }
 
   private static int findMode(SortedRows rows, int start, int end) {

@@ -30,7 +30,7 @@ final class WindowFunctions {
       case LEAD -> position -> findShiftedValue(call, rows, position, 1);
       case FIRST_VALUE, LAST_VALUE, NTH_VALUE ->
           position -> findFrameValue(call, rows, position, ranges);
-      case COUNT, SUM, MIN, MAX, BIT_AND, BIT_OR, BIT_XOR, STRING_AGG ->
+      case COUNT, SUM, MIN, MAX, BIT_AND, BIT_OR, BIT_XOR, STRING_AGG, ARRAY_AGG ->
           FrameAggregates.createEvaluator(call, rows);
       case PERCENTILE_CONT, PERCENTILE_DISC, MODE ->
           _ -> OrderedSetAggregates.evaluateCall(call, rows);

@@ -51,11 +51,11 @@ final class Execution {
     this.session = session;
     this.cluster = session.services.cluster();
     this.cancellation = session.getCancellation();
-    plan = unboundPlan.bindArrays(statement, rawParameters, session.getSettings());
     parameters = unboundPlan.parseParameters(rawParameters);
+    plan = unboundPlan.bindArrays(statement, parameters, session.getSettings());
     isPlanShared =
         statement.parsed.isShort
-            && unboundPlan.binding().arrayIndexes().isEmpty()
+            && unboundPlan.binding().inlinedIndexes().isEmpty()
             && !plan.binding().usesSessionFunctions();
     this.nowMicros = nowMicros;
     this.memory = memory;

@@ -35,10 +35,7 @@ public final class PreparedStatement {
         && declaredOids.get(index) != TypeKind.UNKNOWN.getOid()) {
       return declaredOids.get(index);
     }
-    DataType type = getParameterTypes().get(index);
-    return plan != null && plan.binding().arrayIndexes().contains(index)
-        ? PostgresTypes.getArrayOid(type.kind())
-        : PostgresTypes.getOid(type);
+    return PostgresTypes.getOid(getParameterTypes().get(index));
   }
 
   public List<DataType> getParameterTypes() {

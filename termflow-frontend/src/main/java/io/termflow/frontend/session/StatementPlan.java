@@ -7,9 +7,10 @@ import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.value.ArrayValue;
 import io.termflow.dataflow.value.ValueFormat;
 import io.termflow.frontend.cluster.CatalogVersion;
-import io.termflow.frontend.system.PostgresTypes;
+import io.termflow.frontend.limits.Limits;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.ast.StatementNode;
 import io.termflow.sql.binder.Binder;
@@ -22,7 +23,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -56,12 +56,12 @@ record StatementPlan(
   private static StatementPlan create(
       StatementNode node,
       List<DataType> declaredTypes,
-      Map<Integer, Optional<List<Value>>> arrayValues,
+      Map<Integer, Value> inlinedValues,
       CatalogVersion catalog,
       Settings settings) {
     SessionCatalog names = new SessionCatalog(catalog, settings);
     ZoneId zone = settings.getZone();
-    Binding binding = Binder.bindStatement(node, declaredTypes, arrayValues, names, zone);
+    Binding binding = Binder.bindStatement(node, declaredTypes, inlinedValues, names, zone);
     BoundStatement.Query query =
         switch (binding.statement()) {
           case BoundStatement.Query select -> select;
@@ -87,29 +87,31 @@ record StatementPlan(
   }
 
   /** Returns the plan for one execution, in which the elements of array parameters are literals. */
-  StatementPlan bindArrays(
-      PreparedStatement statement, List<RawParameter> parameters, Settings settings) {
-    for (int index = 0; index < statement.declaredOids.size(); index++) {
-      if (PostgresTypes.isArrayOid(statement.declaredOids.get(index))
-          && !binding.arrayIndexes().contains(index)) {
-        throw TermflowException.createUnsupported(
-            "using the array parameter $" + (index + 1) + " outside ANY, ALL and unnest");
-      }
-    }
-    if (binding.arrayIndexes().isEmpty() || parameters.size() < binding.parameterTypes().size()) {
+  StatementPlan bindArrays(PreparedStatement statement, List<Value> parameters, Settings settings) {
+
+    if (binding.inlinedIndexes().isEmpty()) {
       return this;
     }
-    Map<Integer, Optional<List<Value>>> arrayValues = new HashMap<>();
-    for (int index : binding.arrayIndexes()) {
-      arrayValues.put(
-          index,
-          ArrayParameters.parseArray(
-              parameters.get(index), binding.parameterTypes().get(index), zone));
+    Map<Integer, Value> inlinedValues = new HashMap<>();
+    for (int index : binding.inlinedIndexes()) {
+      Value value = parameters.get(index);
+      if (binding.parameterTypes().get(index).kind().isArray()
+          && !value.isNull()
+          && ArrayValue.fromValue(value).size() > Limits.MAX_ARRAY_ELEMENTS) {
+        throw new TermflowException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "array parameter $"
+                + (index + 1)
+                + " of ANY or ALL exceeds the limit of "
+                + Limits.MAX_ARRAY_ELEMENTS
+                + " elements");
+      }
+      inlinedValues.put(index, value);
     }
     return create(
         requireNonNull(statement.parsed.node),
         binding.parameterTypes(),
-        arrayValues,
+        inlinedValues,
         catalog,
         settings);
   }
@@ -124,7 +126,7 @@ record StatementPlan(
     for (int index = 0; index < types.size(); index++) {
       byte[] bytes = parameters.get(index).bytes();
       values.add(
-          bytes == null || binding.arrayIndexes().contains(index)
+          bytes == null
               ? Value.NULL
               : ValueFormat.create(types.get(index), zone)
                   .parseValue(bytes, parameters.get(index).isBinary()));

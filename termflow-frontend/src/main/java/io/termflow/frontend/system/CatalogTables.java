@@ -79,7 +79,7 @@ final class CatalogTables {
               PG_CATALOG,
               "pg_type",
               "oid bigint, typname, typnamespace bigint, typlen smallint, typtype, typrelid bigint, typbasetype bigint, typelem bigint, typarray bigint, typdelim",
-              _ -> Arrays.stream(TypeKind.values()).flatMap(CatalogTables::createTypeRows)),
+              _ -> Arrays.stream(TypeKind.values()).map(CatalogTables::describeType)),
           define(
               PG_CATALOG,
               "pg_database",
@@ -302,34 +302,18 @@ final class CatalogTables {
         isNumeric ? type.scale() : null);
   }
 
-  /** Returns the type and its array type, which drivers look up to send an array parameter. */
-  private static Stream<List<?>> createTypeRows(TypeKind kind) {
-    String name = PostgresTypes.getInternalName(kind);
-    int arrayOid = kind == TypeKind.UNKNOWN ? 0 : PostgresTypes.getArrayOid(kind);
-    return Stream.of(
-            createRow(
-                kind.getOid(),
-                name,
-                getSchemaOid(PG_CATALOG),
-                PostgresTypes.getLength(DataType.of(kind)),
-                "b",
-                0,
-                0,
-                0,
-                arrayOid,
-                ","),
-            createRow(
-                arrayOid,
-                "_" + name,
-                getSchemaOid(PG_CATALOG),
-                -1,
-                "b",
-                0,
-                0,
-                kind.getOid(),
-                0,
-                ","))
-        .limit(arrayOid == 0 ? 1 : 2);
+  private static List<?> describeType(TypeKind kind) {
+    return createRow(
+        kind.getOid(),
+        PostgresTypes.getInternalName(kind),
+        getSchemaOid(PG_CATALOG),
+        PostgresTypes.getLength(DataType.of(kind)),
+        "b",
+        0,
+        0,
+        kind.isArray() ? kind.getElementKind().getOid() : 0,
+        kind.isArray() || kind == TypeKind.UNKNOWN ? 0 : kind.getArrayKind().getOid(),
+        ",");
   }
 
   private static @Nullable String formatDefault(RelationColumn column) {

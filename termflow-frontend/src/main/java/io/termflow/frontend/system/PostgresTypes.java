@@ -3,7 +3,6 @@ package io.termflow.frontend.system;
 import io.termflow.core.TermflowException;
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
-import java.util.Arrays;
 import java.util.Locale;
 import java.util.UUID;
 
@@ -17,24 +16,19 @@ public final class PostgresTypes {
 
   private static final int MODIFIER_OFFSET = 4;
 
-  private static final int[] ARRAY_OIDS =
-      Arrays.stream(TypeKind.values()).mapToInt(PostgresTypes::getArrayOid).sorted().toArray();
-
   private PostgresTypes() {}
 
-  /**
-   * Returns the type of a parameter that a client declared, or of its elements; UNKNOWN for the OID
-   * 0.
-   */
+  /** Returns the type of a parameter that a client declared; UNKNOWN for the OID 0. */
   public static DataType findType(int oid) {
     for (TypeKind kind : TypeKind.values()) {
-      if (kind.getOid() == oid || getArrayOid(kind) == oid) {
+      if (kind.getOid() == oid) {
         return DataType.of(kind);
       }
     }
     return switch (oid) {
       case 0 -> DataType.UNKNOWN;
-      case OID_OID, OID_ARRAY_OID -> DataType.INTEGER;
+      case OID_OID -> DataType.INTEGER;
+      case OID_ARRAY_OID -> DataType.INTEGER.getArrayType();
       case NAME_OID -> DataType.TEXT;
       default ->
           throw TermflowException.createUnsupported("a parameter of the type with OID " + oid);
@@ -43,33 +37,6 @@ public final class PostgresTypes {
 
   public static int getOid(DataType type) {
     return (type.kind() == TypeKind.UNKNOWN ? TypeKind.TEXT : type.kind()).getOid();
-  }
-
-  public static boolean isArrayOid(int oid) {
-    return Arrays.binarySearch(ARRAY_OIDS, oid) >= 0;
-  }
-
-  /** Returns pg_type.typarray. */
-  public static int getArrayOid(TypeKind kind) {
-    return switch (kind) {
-      case BOOLEAN -> 1000;
-      case SMALLINT -> 1005;
-      case INTEGER -> 1007;
-      case BIGINT -> 1016;
-      case REAL -> 1021;
-      case DOUBLE -> 1022;
-      case NUMERIC -> 1231;
-      case TEXT, UNKNOWN -> 1009;
-      case VARCHAR -> 1015;
-      case CHAR -> 1014;
-      case DATE -> 1182;
-      case TIMESTAMP -> 1115;
-      case TIMESTAMPTZ -> 1185;
-      case INTERVAL -> 1187;
-      case UUID -> 2951;
-      case BYTEA -> 1001;
-      case JSONB -> 3807;
-    };
   }
 
   /** Returns pg_type.typname. */
@@ -82,18 +49,10 @@ public final class PostgresTypes {
       case REAL -> "float4";
       case DOUBLE -> "float8";
       case CHAR -> "bpchar";
-      case NUMERIC,
-          TEXT,
-          VARCHAR,
-          DATE,
-          TIMESTAMP,
-          TIMESTAMPTZ,
-          INTERVAL,
-          UUID,
-          JSONB,
-          BYTEA,
-          UNKNOWN ->
-          kind.name().toLowerCase(Locale.ROOT);
+      default ->
+          kind.isArray()
+              ? "_" + getInternalName(kind.getElementKind())
+              : kind.name().toLowerCase(Locale.ROOT);
     };
   }
 
@@ -103,9 +62,9 @@ public final class PostgresTypes {
       case BOOLEAN -> 1;
       case SMALLINT -> 2;
       case INTEGER, REAL, DATE -> 4;
-      case BIGINT, DOUBLE, TIMESTAMP, TIMESTAMPTZ -> 8;
+      case BIGINT, DOUBLE, TIMESTAMP, TIMESTAMPTZ, TIME -> 8;
       case INTERVAL, UUID -> 16;
-      case NUMERIC, TEXT, VARCHAR, CHAR, JSONB, BYTEA, UNKNOWN -> -1;
+      default -> -1;
     };
   }
 

@@ -70,7 +70,7 @@ final class BackupFormatTest {
             new BackupRecord.SavedKafkaErrors(
                 1, Batch.fromRows(List.of(DataType.TEXT), List.of(List.of(Value.of("GAP"))))),
             new BackupRecord.SavedProducers(
-                List.of(new ProducerPosition(1, "loader", 7, 2, List.of(2L, 0L)))),
+                List.of(new ProducerPosition(1, "loader", 7, 2, List.of()))),
             new BackupRecord.SavedView(
                 "notes", columns, "TABLE events", "Z", true, 0, List.of(), List.of(), false, 0),
             new BackupRecord.SavedRole(

@@ -94,7 +94,7 @@ tableSuffix : (IDENTIFIER | 'PARTITION' | 'USING' | 'ON') {refuse("CREATE TABLE 
 targetTable : 'ONLY'? qualifiedName ('AS'? identifier)? ;
 returning : 'RETURNING' {refuseReturning();} ;
 assignments : assignment (',' assignment)* ;
-assignment : (identifier | identifierList) '=' expression ;
+assignment : (identifier ('[' {refuse("assignment to a subscript");})? | identifierList) '=' expression ;
 
 schemaAction
     : 'ADD' 'COLUMN'? ifNotExists? tableElement                                # addColumn
@@ -251,7 +251,7 @@ expression
 operand
     : primary                                                                   # plainPrimary
     | operand '::' typeName                                                     # postfixCast
-    | operand '[' {refuse("a subscript");}                                       # subscript
+    | operand '[' (lower=expression | lower=expression? slice=':' upper=expression?) ']' # subscript
     | operator=('+' | '-') operand                                              # sign
     | operand 'COLLATE' qualifiedName                                           # collate
     | operand 'AT' 'TIME' 'ZONE' operand                                        # atTimeZone
@@ -276,7 +276,8 @@ primary
     | 'CASE' subject=expression? whenClause+ ('ELSE' otherwise=expression)? 'END' # case
     | 'CAST' '(' expression 'AS' typeName ')'                                   # cast
     | 'EXISTS' '(' query ')'                                                    # exists
-    | 'ARRAY' ('[' expressionList? ']' | '(' {refuse("ARRAY(subquery)");})      # array
+    | 'ARRAY' '[' ('[' {refuse("a multidimensional array");} | expressionList? ']') # array
+    | 'ARRAY' '(' query ')'                                                     # arraySubquery
     | 'ROW' '(' expressionList? ')'                                             # row
     | 'EXTRACT' '(' (label | STRING) 'FROM' expression ')'                      # extract
     | 'POSITION' '(' operand 'IN' operand ')'                                   # position
@@ -296,7 +297,7 @@ primary
     | '(' expressionList ')' ('.' {refuse("field selection");})?                # parenthesized
     ;
 
-argument : (identifier '=>')? expression ;
+argument : ('VARIADIC' {refuse("VARIADIC");} | identifier ('=>' | ':' '='))? expression ;
 whenClause : 'WHEN' expression 'THEN' expression ;
 withinGroup : 'WITHIN' 'GROUP' '(' orderBy ')' ;
 
@@ -349,5 +350,5 @@ reserved
     | 'NATURAL' | 'NOT' | 'NOTNULL' | 'NULL' | 'OFFSET' | 'ON' | 'ONLY' | 'OR' | 'ORDER' | 'OUTER'
     | 'OVERLAPS' | 'PLACING' | 'PRIMARY' | 'REFERENCES' | 'RETURNING' | 'RIGHT' | 'SELECT' | 'SESSION_USER'
     | 'SIMILAR' | 'SOME' | 'SYMMETRIC' | 'TABLE' | 'TABLESAMPLE' | 'THEN' | 'TO' | 'TRAILING' | 'TRUE'
-    | 'UNION' | 'UNIQUE' | 'USER' | 'USING' | 'VERBOSE' | 'WHEN' | 'WHERE' | 'WINDOW' | 'WITH'
+    | 'UNION' | 'UNIQUE' | 'USER' | 'USING' | 'VARIADIC' | 'VERBOSE' | 'WHEN' | 'WHERE' | 'WINDOW' | 'WITH'
     ;

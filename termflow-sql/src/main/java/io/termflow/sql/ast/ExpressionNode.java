@@ -63,6 +63,20 @@ public sealed interface ExpressionNode {
 
   record ArrayConstructor(List<ExpressionNode> elements) implements ExpressionNode {}
 
+  record ArraySubquery(QueryNode query) implements ExpressionNode {}
+
+  /**
+   * A subscript, or with {@code upper} a slice.
+   *
+   * @param isChained whether it directly follows another subscript
+   */
+  record Subscript(
+      ExpressionNode operand,
+      ExpressionNode lower,
+      @Nullable ExpressionNode upper,
+      boolean isChained)
+      implements ExpressionNode {}
+
   record Case(
       @Nullable ExpressionNode subject, List<When> branches, @Nullable ExpressionNode otherwise)
       implements ExpressionNode {}

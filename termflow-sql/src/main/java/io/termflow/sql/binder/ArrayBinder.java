@@ -1,24 +1,18 @@
 package io.termflow.sql.binder;
 
-import static io.termflow.sql.binder.Errors.createError;
-
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
+import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.function.CastContext;
 import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.value.ArrayValue;
 import io.termflow.sql.ast.ExpressionNode;
-import io.termflow.sql.ast.ExpressionNode.ArrayConstructor;
-import io.termflow.sql.ast.ExpressionNode.Cast;
-import io.termflow.sql.ast.ExpressionNode.StringConstant;
-import io.termflow.sql.ast.TypeName;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Binds the elements of an array that is written in the statement or is a parameter. There are no
- * array values.
- */
+/** Binds array constructors and subscripts. */
 final class ArrayBinder {
   private final ExpressionBinder binder;
   private final BindContext context;
@@ -28,53 +22,76 @@ final class ArrayBinder {
     this.context = binder.getContext();
   }
 
-  /** Returns the element type of an array that is empty or NULL. */
-  DataType getEmptyArrayType(ExpressionNode node) {
-    return switch (node) {
-      case Cast(_, TypeName name) ->
-          TypeBinder.bindType(new TypeName(name.name(), name.modifiers(), false));
-      case ExpressionNode.ParameterReference(int number) ->
-          context.getParameters().getParameterTypes().get(number - 1);
-      default -> DataType.TEXT;
-    };
+  static Expression createEmptyArray(DataType arrayType) {
+    return new Expression.Literal(ArrayValue.toValue(List.of(), arrayType), arrayType);
   }
 
-  /** Returns the elements, or null for NULL. Those of a string constant are untyped. */
-  @Nullable List<Expression> bindElements(ExpressionNode node) {
-    return switch (node) {
-      case ArrayConstructor(List<ExpressionNode> nodes) -> {
-        if (nodes.isEmpty()) {
-          throw createError(
-              SqlState.INDETERMINATE_DATATYPE, "cannot determine type of empty array");
-        }
-        List<Expression> elements = binder.bindAll(nodes);
-        DataType type = BindContext.findCommonType("ARRAY", elements);
-        yield elements.stream()
-            .map(element -> context.coerceTo(element, type, CastContext.IMPLICIT))
-            .toList();
-      }
-      case StringConstant(String text) ->
-          text == null
-              ? null
-              : binder.bindAll(
-                  ArrayText.parseElements(text).stream()
-                      .<ExpressionNode>map(StringConstant::new)
-                      .toList());
-      case ExpressionNode.ParameterReference(int number) ->
-          context.getParameters().createArrayElements(number);
-      case Cast(ExpressionNode operand, TypeName name) when name.isArray() -> {
-        DataType type = TypeBinder.bindType(new TypeName(name.name(), name.modifiers(), false));
-        List<Expression> elements =
-            operand instanceof ArrayConstructor(List<ExpressionNode> nodes)
-                ? binder.bindAll(nodes)
-                : bindElements(operand);
-        yield elements == null
-            ? null
-            : elements.stream().map(element -> context.resolveCast(element, type)).toList();
-      }
-      default ->
-          throw TermflowException.createUnsupported(
-              "an array that is not ARRAY[...], a string constant or a parameter");
-    };
+  /** {@code castType} is the element type of a cast that encloses the constructor. */
+  Expression bindConstructor(ExpressionNode.ArrayConstructor node, @Nullable DataType castType) {
+    List<Expression> elements = binder.bindAll(node.elements());
+    if (elements.isEmpty() && castType == null) {
+      throw Errors.createError(
+          SqlState.INDETERMINATE_DATATYPE, "cannot determine type of empty array");
+    }
+    if (elements.stream().anyMatch(element -> element.type().kind().isArray())) {
+      throw TermflowException.createUnsupported("a multidimensional array");
+    }
+    DataType type = castType == null ? BindContext.findCommonType("ARRAY", elements) : castType;
+    CastContext castContext = castType == null ? CastContext.IMPLICIT : CastContext.EXPLICIT;
+    return elements.isEmpty()
+        ? createEmptyArray(type.getArrayType())
+        : new Expression.Call(
+            Expressions.ARRAY,
+            elements.stream().map(element -> context.coerceTo(element, type, castContext)).toList(),
+            type.getArrayType());
+  }
+
+  Expression bindSubscript(ExpressionNode.Subscript node) {
+    Expression operand = binder.bindExpression(node.operand());
+    Expression lower = binder.bindExpression(node.lower());
+    DataType type = operand.type();
+    if (type.equals(DataType.JSONB) && node.upper() == null) {
+      return context.resolveCall(
+          "jsonb_extract_path", operand, context.resolveCast(lower, DataType.TEXT));
+    }
+    if (node.isChained()) {
+      throw TermflowException.createUnsupported("a subscript for a multidimensional array");
+    }
+    if (!type.kind().isArray()) {
+      throw Errors.createError(
+          SqlState.DATATYPE_MISMATCH, "type " + type + " does not support this subscript");
+    }
+    return node.upper() == null
+        ? Expressions.createCall(
+            Expressions.SUBSCRIPT, type.getElementType(), operand, coerceSubscript(lower))
+        : Expressions.createCall(
+            Expressions.SUBSCRIPT,
+            type,
+            operand,
+            coerceSubscript(lower),
+            coerceSubscript(binder.bindExpression(node.upper())));
+  }
+
+  /** Returns the elements of a constructor or a constant, and null for any other array. */
+  static @Nullable List<Expression> findElements(Expression array) {
+    if (array instanceof Expression.Literal(Value.BytesValue value, DataType type)) {
+      return ArrayValue.fromValue(value).stream()
+          .<Expression>map(element -> new Expression.Literal(element, type.getElementType()))
+          .toList();
+    }
+    if (Expressions.isCall(array, Expressions.CAST) && array.type().precision() < 0) {
+      Expression operand = Expressions.getArguments(array).getFirst();
+      List<Expression> elements = operand.type().kind().isArray() ? findElements(operand) : null;
+      return elements == null
+          ? null
+          : elements.stream()
+              .map(element -> Expressions.createCast(element, array.type().getElementType()))
+              .toList();
+    }
+    return Expressions.isCall(array, Expressions.ARRAY) ? Expressions.getArguments(array) : null;
+  }
+
+  private Expression coerceSubscript(Expression subscript) {
+    return context.coerceArgument(subscript, DataType.INTEGER, "an array subscript");
   }
 }

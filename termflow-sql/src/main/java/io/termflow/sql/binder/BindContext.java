@@ -316,4 +316,8 @@ final class BindContext {
   static boolean isUntyped(Expression expression) {
     return expression.type().kind() == TypeKind.UNKNOWN;
   }
+
+  static void checkComparable(List<? extends Expression> keys) {
+    keys.forEach(key -> FunctionResolver.checkComparable(key.type()));
+  }
 }

@@ -15,7 +15,6 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 
 /** Resolves the names and types of statements by PostgreSQL's rules. */
@@ -41,21 +40,21 @@ public final class Binder {
   /**
    * Binds a statement for one execution with array parameters.
    *
-   * @param arrayValues the elements for each of {@link Binding#arrayIndexes}; empty for NULL
+   * @param inlinedValues the value for each of {@link Binding#inlinedIndexes}
    */
   public static Binding bindStatement(
       StatementNode statement,
       List<DataType> parameterTypes,
-      Map<Integer, Optional<List<Value>>> arrayValues,
+      Map<Integer, Value> inlinedValues,
       Catalog catalog,
       ZoneId zone) {
-    return bindStatement(statement, parameterTypes, arrayValues, List.of(), catalog, zone);
+    return bindStatement(statement, parameterTypes, inlinedValues, List.of(), catalog, zone);
   }
 
   static Binding bindStatement(
       StatementNode statement,
       List<DataType> parameterTypes,
-      Map<Integer, Optional<List<Value>>> arrayValues,
+      Map<Integer, Value> inlinedValues,
       List<InputBinding> inputBindings,
       Catalog catalog,
       ZoneId zone) {
@@ -65,7 +64,7 @@ public final class Binder {
         new BindContext(
             catalog,
             zone,
-            new StatementParameters(parameterTypes, arrayValues),
+            new StatementParameters(parameterTypes, inlinedValues),
             sharedTables,
             viewQueries);
     BoundStatement bound = new Binder(context, inputBindings).bindNode(statement);
@@ -75,7 +74,7 @@ public final class Binder {
           new BindContext(
               catalog,
               zone,
-              new StatementParameters(context.getParameters().getParameterTypes(), arrayValues),
+              new StatementParameters(context.getParameters().getParameterTypes(), inlinedValues),
               sharedTables,
               viewQueries);
       bound = new Binder(context, inputBindings).bindNode(statement);
@@ -83,7 +82,7 @@ public final class Binder {
     return new Binding(
         bound,
         context.getParameters().getParameterTypes(),
-        context.getParameters().getArrayIndexes(),
+        context.getParameters().getInlinedIndexes(),
         context.getSessionFunction() != null,
         context.getExpandedLength());
   }

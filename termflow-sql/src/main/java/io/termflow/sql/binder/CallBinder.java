@@ -32,6 +32,12 @@ final class CallBinder {
           Expressions.NOT,
           Expressions.CASE,
           Expressions.IN,
+          Expressions.ARRAY,
+          Expressions.SUBSCRIPT,
+          Expressions.ANY_ELEMENT,
+          Expressions.ALL_ELEMENTS,
+          Expressions.JSON_ELEMENTS,
+          Expressions.JSON_MEMBERS,
           Expressions.IS_NULL,
           Expressions.IS_NOT_DISTINCT,
           Expressions.SQRT_AT_SCALE,
@@ -118,12 +124,11 @@ final class CallBinder {
               () -> {
                 SetFunction function = SetFunction.bindCall(name, call.arguments(), binder);
                 Column column = context.createColumn(function.type());
-                List<Expression> values = JsonSetFunctions.listValues(name, column, context);
+                List<Expression> values = function.projection().apply(column);
                 if (values.size() > 1) {
                   throw TermflowException.createUnsupported(name + " outside FROM");
                 }
-                clause.addSetFunction(
-                    JsonSetFunctions.getSourceName(name), function.arguments(), column);
+                clause.addSetFunction(function.sourceName(), function.arguments(), column);
                 return new Clause.Subquery(values.getFirst(), name);
               })
           .value();
@@ -136,7 +141,7 @@ final class CallBinder {
     if (arguments.size() == 1 && TypeBinder.isTypeFunction(name)) {
       return context.resolveCast(arguments.getFirst(), TypeBinder.bindType(TypeName.of(name)));
     }
-    if (name.equals("current_time") || name.equals("localtime")) {
+    if (name.equals("current_time")) {
       throw TermflowException.createUnsupported(name.toUpperCase(Locale.ROOT));
     }
     return context.resolveCall(name, arguments);
@@ -164,6 +169,9 @@ final class CallBinder {
       throw createError(
           SqlState.INVALID_COLUMN_REFERENCE,
           "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
+    }
+    if (modifiers.isDistinct()) {
+      BindContext.checkComparable(arguments);
     }
     int directCount = arguments.size();
     if (modifiers.isWithinGroup()) {

@@ -37,6 +37,8 @@ final class ColumnNames {
       case ColumnReference column -> column.name().getName();
       case FunctionCall call -> call.name().getName();
       case Exists _ -> "exists";
+      case ExpressionNode.ArrayConstructor _, ExpressionNode.ArraySubquery _ -> "array";
+      case ExpressionNode.Subscript subscript -> findStrongName(subscript.operand(), subqueryNames);
       case ScalarSubquery subquery -> subqueryNames.apply(subquery);
       case Cast cast -> findStrongName(cast.operand(), subqueryNames);
       case Collate collate -> findStrongName(collate.operand(), subqueryNames);

@@ -6,6 +6,7 @@ import static io.termflow.sql.binder.Errors.createSyntaxError;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.type.DataType;
+import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.sql.ast.ExpressionNode;
@@ -116,14 +117,25 @@ final class ComparisonBinder {
 
   Expression bindArrayComparison(ArrayComparison comparison) {
     Expression left = binder.bindExpression(comparison.left());
-    List<Expression> elements = new ArrayBinder(binder).bindElements(comparison.array());
-    if (elements == null) {
-      return Expressions.createNull(DataType.BOOLEAN);
+    Expression array = bindComparedArray(comparison, left.type());
+    List<Expression> elements = ArrayBinder.findElements(array);
+    if (elements == null || elements.isEmpty()) {
+      Expression element = Expressions.createNull(array.type().getElementType());
+      Expression value =
+          BindContext.isUntyped(left) ? context.resolveCast(left, element.type()) : left;
+      compareValues(comparison.symbol(), value, element);
+      return elements != null
+          ? joinConditions(comparison.isAll(), elements)
+          : Expressions.createCall(
+              comparison.isAll() ? Expressions.ALL_ELEMENTS : Expressions.ANY_ELEMENT,
+              DataType.BOOLEAN,
+              value,
+              array,
+              Expressions.createText(comparison.symbol()));
     }
-    if (!elements.isEmpty()
-        && comparison
-            .symbol()
-            .equals(comparison.isAll() ? Expressions.NOT_EQUAL : Expressions.EQUAL)) {
+    if (comparison
+        .symbol()
+        .equals(comparison.isAll() ? Expressions.NOT_EQUAL : Expressions.EQUAL)) {
       Expression in = resolveIn(left, elements);
       return comparison.isAll() ? Expressions.createNot(in) : in;
     }
@@ -133,6 +145,35 @@ final class ComparisonBinder {
       conditions.add(compareValues(comparison.symbol(), left, element));
     }
     return joinConditions(comparison.isAll(), conditions);
+  }
+
+  /** An untyped array takes the element type that the operator expects. */
+  private Expression bindComparedArray(ArrayComparison comparison, DataType leftType) {
+    ExpressionNode node = comparison.array();
+    if ((node instanceof ExpressionNode.Cast cast ? cast.operand() : node)
+        instanceof ExpressionNode.ParameterReference(int number)) {
+      context.getParameters().markInlined(number);
+    }
+    Expression array = binder.bindExpression(node);
+    if (BindContext.isUntyped(array)) {
+      DataType elementType =
+          Expressions.isComparison(comparison.symbol()) && leftType.kind() != TypeKind.VARCHAR
+              ? leftType
+              : Expressions.getArguments(
+                      compareValues(
+                          comparison.symbol(),
+                          Expressions.createNull(leftType),
+                          Expressions.createNull(DataType.UNKNOWN)))
+                  .getLast()
+                  .type();
+      return context.resolveCast(array, elementType.getArrayType());
+    }
+    if (!array.type().kind().isArray()) {
+      throw createError(
+          SqlState.WRONG_OBJECT_TYPE,
+          "ANY and ALL require an array or a subquery, not type " + array.type());
+    }
+    return array;
   }
 
   private Expression resolveIn(Expression value, List<Expression> items) {

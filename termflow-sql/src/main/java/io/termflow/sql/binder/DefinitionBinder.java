@@ -7,6 +7,7 @@ import static io.termflow.sql.binder.Errors.quoteName;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.type.DataType;
+import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.value.Interval;
 import io.termflow.dataflow.value.Intervals;
@@ -248,6 +249,15 @@ final class DefinitionBinder {
 
   ColumnDefinition bindColumn(StatementNode.ColumnNode column, boolean isKey) {
     DataType type = TypeBinder.bindType(column.type());
+    if (isKey && type.kind().getElementKind() == TypeKind.JSON) {
+      throw createError(
+          SqlState.UNDEFINED_OBJECT,
+          "key column "
+              + quoteName(column.name())
+              + " has the type "
+              + type
+              + ", which has no equality operator; use jsonb");
+    }
     if (column.collation() != null) {
       TypeBinder.checkCollation(column.collation(), type);
     }

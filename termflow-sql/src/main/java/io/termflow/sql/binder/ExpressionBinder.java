@@ -6,6 +6,7 @@ import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.function.FunctionResolver;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.dataflow.plan.Expression.Literal;
@@ -38,10 +39,12 @@ import io.termflow.sql.ast.ExpressionNode.SubqueryComparison;
 import io.termflow.sql.ast.ExpressionNode.When;
 import io.termflow.sql.ast.QualifiedName;
 import io.termflow.sql.ast.QueryNode;
+import io.termflow.sql.logical.AggregateFunction;
 import io.termflow.sql.logical.LogicalPlan;
 import io.termflow.sql.logical.OrderKey;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Binds the expressions of one clause. A result names the columns of the FROM clause, even after
@@ -92,6 +95,13 @@ final class ExpressionBinder {
     return context.resolveUnknown(bindExpression(node));
   }
 
+  /** Binds an expression by which rows are sorted or partitioned. */
+  Expression bindKey(ExpressionNode node) {
+    Expression key = bindTyped(node);
+    FunctionResolver.checkComparable(key.type());
+    return key;
+  }
+
   Expression bindCondition(ExpressionNode node, String construct) {
     return context.coerceArgument(bindExpression(node), DataType.BOOLEAN, construct);
   }
@@ -109,8 +119,7 @@ final class ExpressionBinder {
     return items.stream()
         .map(
             item ->
-                new OrderKey(
-                    bindTyped(item.expression()), item.isDescending(), item.areNullsFirst()))
+                new OrderKey(bindKey(item.expression()), item.isDescending(), item.areNullsFirst()))
         .toList();
   }
 
@@ -162,8 +171,13 @@ final class ExpressionBinder {
       case Star _ -> throw TermflowException.createUnsupported("a whole-row reference");
       case RowConstructor _ ->
           throw TermflowException.createUnsupported("a row value outside a comparison");
-      case ArrayConstructor _ ->
-          throw TermflowException.createUnsupported("an array outside ANY, ALL and unnest");
+      case ArrayConstructor array -> new ArrayBinder(this).bindConstructor(array, null);
+      case ExpressionNode.ArraySubquery array -> {
+        Expression elements = clause.getSubquery(node, () -> bindArraySubquery(array)).value();
+        yield context.resolveCall(
+            Expressions.COALESCE, elements, ArrayBinder.createEmptyArray(elements.type()));
+      }
+      case ExpressionNode.Subscript subscript -> new ArrayBinder(this).bindSubscript(subscript);
       case StringConstant _, NumberConstant _, BooleanConstant _, ParameterReference _ ->
           bindExpression(node);
     };
@@ -178,7 +192,11 @@ final class ExpressionBinder {
       }
     }
     DataType type = TypeBinder.bindType(cast.type());
-    return context.resolveCast(bindExpression(cast.operand()), type);
+    return context.resolveCast(
+        cast.operand() instanceof ArrayConstructor array && type.kind().isArray()
+            ? new ArrayBinder(this).bindConstructor(array, type.getElementType())
+            : bindExpression(cast.operand()),
+        type);
   }
 
   private Expression bindBooleanTest(BooleanTest test) {
@@ -214,12 +232,31 @@ final class ExpressionBinder {
     return QueryBinder.bindQuery(query, clause.enterSubquery());
   }
 
-  private Clause.Subquery bindScalarSubquery(ScalarSubquery subquery) {
-    BoundRelation relation = bindSubquery(subquery.query());
+  private BoundRelation bindSingleColumn(QueryNode query) {
+    BoundRelation relation = bindSubquery(query);
     if (relation.names().size() != 1) {
       throw createSyntaxError("subquery must return only one column");
     }
-    return addApply(LogicalPlan.Apply.Kind.SCALAR, relation, Expressions.TRUE);
+    return relation;
+  }
+
+  private Clause.Subquery bindScalarSubquery(ScalarSubquery subquery) {
+    return addApply(
+        LogicalPlan.Apply.Kind.SCALAR, bindSingleColumn(subquery.query()), Expressions.TRUE);
+  }
+
+  /** The planner gives the aggregate the order of the subquery. */
+  private Clause.Subquery bindArraySubquery(ExpressionNode.ArraySubquery subquery) {
+    BoundRelation relation = bindSingleColumn(subquery.query());
+    Column element = relation.plan().getColumns().getFirst();
+    AggregateFunction function =
+        new AggregateFunction(
+            context.createColumn(element.type().getArrayType()), "array_agg", List.of(element));
+    LogicalPlan plan = new LogicalPlan.Aggregate(relation.plan(), List.of(), List.of(function));
+    return addApply(
+        LogicalPlan.Apply.Kind.SCALAR,
+        new BoundRelation(plan, relation.names(), Map.of()),
+        Expressions.TRUE);
   }
 
   /** Binds ANY, or the negation of ALL. */

@@ -148,12 +148,13 @@ final class FromBinder {
       LogicalPlan plan =
           new LogicalPlan.TableFunction(
               clause.attachSteps(LogicalPlan.SINGLE_ROW),
-              JsonSetFunctions.getSourceName(name),
+              call.sourceName(),
               call.arguments(),
               column,
               ordinality);
-      List<Expression> values = new ArrayList<>(JsonSetFunctions.listValues(name, column, context));
-      List<String> names = new ArrayList<>(JsonSetFunctions.listColumnNames(name, alias.name()));
+      List<Expression> values = new ArrayList<>(call.projection().apply(column));
+      List<String> names =
+          new ArrayList<>(JsonSetFunctions.listColumnNames(name, alias.name(), values.size()));
       if (ordinality != null) {
         values.add(ordinality);
         names.add("ordinality");

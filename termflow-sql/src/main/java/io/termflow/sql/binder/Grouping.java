@@ -74,6 +74,7 @@ final class Grouping {
 
   /** Sets the grouping sets; HAVING without GROUP BY has one that is empty. */
   void defineSets(List<List<Expression>> keySets, boolean isDistinct) {
+    keySets.forEach(BindContext::checkComparable);
     isExplicit = true;
     for (List<Expression> keySet : keySets) {
       keySet.forEach(this::addKey);

@@ -9,6 +9,7 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.function.CastContext;
+import io.termflow.dataflow.function.FunctionResolver;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.sql.ast.ExpressionNode;
 import io.termflow.sql.ast.QueryNode;
@@ -175,6 +176,9 @@ final class QueryBinder {
                     BindContext.findCommonType(
                         construct, values.stream().map(row -> row.get(column)).toList()))
             .toList();
+    if (!(construct.equals("UNION") && operation.isAll())) {
+      types.forEach(FunctionResolver::checkComparable);
+    }
     List<LogicalPlan> plans = new ArrayList<>();
     for (List<Expression> row : values) {
       LogicalPlan input = inputs.get(plans.size()).plan();

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds one SELECT together with the ORDER BY, OFFSET and LIMIT of its query. */
@@ -110,6 +111,12 @@ final class SelectBinder {
     List<Integer> distinctOutputs =
         select.distinctOn().stream().map(node -> bindOutputReference(node, "DISTINCT ON")).toList();
     checkDistinct(sortOutputs, distinctOutputs);
+    BindContext.checkComparable(
+        select.isDistinct() && distinctOutputs.isEmpty()
+            ? outputs
+            : Stream.concat(sortOutputs.stream(), distinctOutputs.stream())
+                .map(outputs::get)
+                .toList());
 
     Map<Integer, Expression> untypedValues = new HashMap<>();
     LogicalPlan plan = createOutputPlan(input, untypedValues);

@@ -13,45 +13,102 @@ import io.termflow.dataflow.plan.Expression;
 import io.termflow.sql.ast.ExpressionNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * A call of a set-returning function, with the arguments that {@link LogicalPlan.TableFunction}
- * takes.
+ * A call of a set-returning function, as a {@link LogicalPlan.TableFunction} and a projection.
+ *
+ * @param sourceName the name of that table function
+ * @param projection computes the result columns from the table function's column of {@code type}
  */
-record SetFunction(List<Expression> arguments, DataType type) {
+record SetFunction(
+    String sourceName,
+    List<Expression> arguments,
+    DataType type,
+    Function<Expression, List<Expression>> projection) {
+  /** The functions that yield the elements of another function's array. */
+  private static final Map<String, String> ARRAY_FUNCTIONS =
+      Map.of(
+          "string_to_table", "string_to_array", "regexp_split_to_table", "regexp_split_to_array");
+
   static boolean isSetFunction(String name) {
-    return name.equals("generate_series")
-        || name.equals("unnest")
+    return Set.of("generate_series", "generate_subscripts", "unnest").contains(name)
+        || ARRAY_FUNCTIONS.containsKey(name)
         || JsonSetFunctions.isDefined(name);
   }
 
   static SetFunction bindCall(String name, List<ExpressionNode> nodes, ExpressionBinder binder) {
-    if (JsonSetFunctions.isDefined(name)) {
-      return JsonSetFunctions.bindCall(name, binder.bindAll(nodes), binder.getContext());
+    List<Expression> arguments = binder.bindAll(nodes);
+    BindContext context = binder.getContext();
+    String arrayFunction = ARRAY_FUNCTIONS.get(name);
+    if (arrayFunction != null) {
+      return expandArray(context.resolveCall(arrayFunction, arguments));
     }
-    return name.equals("unnest")
-        ? bindUnnest(nodes, binder)
-        : bindSeries(binder.bindAll(nodes), binder.getContext());
+    return switch (name) {
+      case "generate_series" -> bindSeries(arguments, context);
+      case "generate_subscripts" -> bindSubscripts(arguments, context);
+      case "unnest" -> bindUnnest(arguments, context);
+      default -> JsonSetFunctions.bindCall(name, arguments, context);
+    };
   }
 
-  private static SetFunction bindUnnest(List<ExpressionNode> nodes, ExpressionBinder binder) {
-    if (nodes.size() != 1) {
-      throw TermflowException.createUnsupported("unnest of anything but one array");
+  static SetFunction expandArray(Expression array) {
+    List<Expression> elements = Expressions.getArguments(array);
+    return Expressions.isCall(array, Expressions.ARRAY)
+        ? new SetFunction("unnest", elements, elements.getFirst().type(), List::of)
+        : new SetFunction(
+            "array_elements", List.of(array), array.type().getElementType(), List::of);
+  }
+
+  SetFunction withProjection(Function<Expression, List<Expression>> newProjection) {
+    return new SetFunction(sourceName, arguments, type, newProjection);
+  }
+
+  private static SetFunction bindSubscripts(List<Expression> arguments, BindContext context) {
+    if (arguments.size() == 3) {
+      throw TermflowException.createUnsupported("generate_subscripts with three arguments");
     }
-    ArrayBinder array = new ArrayBinder(binder);
-    List<Expression> elements = array.bindElements(nodes.getFirst());
-    if (elements == null || elements.isEmpty()) {
-      return new SetFunction(List.of(), array.getEmptyArrayType(nodes.getFirst()));
+    return bindSeries(
+        List.of(Expressions.createNumber("1"), context.resolveCall("array_upper", arguments)),
+        context);
+  }
+
+  /** Several arrays are padded with NULLs to the length of the longest. */
+  private static SetFunction bindUnnest(List<Expression> arrays, BindContext context) {
+    if (arrays.stream().anyMatch(BindContext::isUntyped)) {
+      return bindUnnest(
+          arrays.stream()
+              .map(
+                  array ->
+                      BindContext.isUntyped(array)
+                          ? context.resolveCast(array, DataType.TEXT_ARRAY)
+                          : array)
+              .toList(),
+          context);
     }
-    DataType type = BindContext.findCommonType("unnest", elements);
-    return new SetFunction(
-        elements.stream()
-            .map(element -> binder.getContext().coerceTo(element, type, CastContext.IMPLICIT))
-            .toList(),
-        type);
+    if (arrays.isEmpty() || !arrays.stream().allMatch(array -> array.type().kind().isArray())) {
+      throw createUndefined("unnest", arrays);
+    }
+    if (arrays.size() == 1) {
+      return expandArray(arrays.getFirst());
+    }
+    Expression length =
+        context.resolveCall(
+            Expressions.GREATEST,
+            arrays.stream().map(array -> context.resolveCall("cardinality", array)).toList());
+    return bindSeries(List.of(Expressions.createNumber("1"), length), context)
+        .withProjection(
+            index ->
+                arrays.stream()
+                    .<Expression>map(
+                        array ->
+                            Expressions.createCall(
+                                Expressions.SUBSCRIPT, array.type().getElementType(), array, index))
+                    .toList());
   }
 
   private static SetFunction bindSeries(List<Expression> given, BindContext context) {
@@ -82,12 +139,14 @@ record SetFunction(List<Expression> arguments, DataType type) {
       throw createUndefined("generate_series", given);
     }
     return new SetFunction(
+        "generate_series",
         IntStream.range(0, 3)
             .mapToObj(
                 index ->
                     context.coerceTo(arguments.get(index), types.get(index), CastContext.IMPLICIT))
             .toList(),
-        type);
+        type,
+        List::of);
   }
 
   static TermflowException createUndefined(String name, List<Expression> arguments) {

@@ -1,6 +1,5 @@
 package io.termflow.sql.binder;
 
-import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
@@ -10,24 +9,21 @@ import io.termflow.dataflow.plan.Expression.Parameter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 
 /** The parameters that a statement references, and the types that are inferred for them. */
 final class StatementParameters {
   private final List<DataType> parameterTypes;
-  private final Map<Integer, Optional<List<Value>>> arrayValues;
-  private final Set<Integer> arrayIndexes = new TreeSet<>();
-  private final Set<Integer> scalarIndexes = new TreeSet<>();
+  private final Map<Integer, Value> inlinedValues;
+  private final Set<Integer> inlinedIndexes = new TreeSet<>();
+
   private boolean hasUntypedParameter;
   private boolean hasParameter;
 
-  StatementParameters(
-      List<DataType> parameterTypes, Map<Integer, Optional<List<Value>>> arrayValues) {
+  StatementParameters(List<DataType> parameterTypes, Map<Integer, Value> inlinedValues) {
     this.parameterTypes = new ArrayList<>(parameterTypes);
-    this.arrayValues = arrayValues;
+    this.inlinedValues = inlinedValues;
   }
 
   /** Returns whether a parameter was referenced before its type was known. */
@@ -39,47 +35,24 @@ final class StatementParameters {
     return hasParameter;
   }
 
-  /**
-   * Returns the elements of an array parameter, or null for NULL. Until its value is known, the
-   * parameter stands for its only element, so that it takes the type of the elements.
-   */
-  @Nullable List<Expression> createArrayElements(int number) {
-    arrayIndexes.add(number - 1);
-    Parameter parameter = createReference(number);
-    Optional<List<Value>> elements = arrayValues.get(number - 1);
-    if (elements == null) {
-      return List.of(parameter);
-    }
-    return elements
-        .map(
-            values ->
-                values.stream()
-                    .<Expression>map(value -> new Expression.Literal(value, parameter.type()))
-                    .toList())
-        .orElse(null);
+  /** Makes the parameter a literal once its value is known, so that the planner can use it. */
+  void markInlined(int number) {
+    inlinedIndexes.add(number - 1);
   }
 
-  List<Integer> getArrayIndexes() {
-    return List.copyOf(arrayIndexes);
+  List<Integer> getInlinedIndexes() {
+    return List.copyOf(inlinedIndexes);
   }
 
-  Parameter createParameter(int number) {
-    scalarIndexes.add(number - 1);
-    return createReference(number);
-  }
-
-  private Parameter createReference(int number) {
-    if (arrayIndexes.contains(number - 1) && scalarIndexes.contains(number - 1)) {
-      throw TermflowException.createUnsupported(
-          "using the array parameter $" + number + " outside ANY, ALL and unnest");
-    }
+  Expression createParameter(int number) {
     while (parameterTypes.size() < number) {
       parameterTypes.add(DataType.UNKNOWN);
     }
     Parameter parameter = new Parameter(number - 1, parameterTypes.get(number - 1));
     hasParameter = true;
     hasUntypedParameter |= BindContext.isUntyped(parameter);
-    return parameter;
+    Value value = inlinedValues.get(number - 1);
+    return value == null ? parameter : new Expression.Literal(value, parameter.type());
   }
 
   /** Returns the parameter types; text for those that no context has decided. */

@@ -40,6 +40,8 @@ final class TypeBinder {
           Map.entry("uuid", DataType.UUID),
           Map.entry("bytea", DataType.of(TypeKind.BYTEA)),
           Map.entry("jsonb", DataType.JSONB),
+          Map.entry("json", DataType.JSON),
+          Map.entry("time", DataType.TIME),
           Map.entry("name", DataType.TEXT),
           Map.entry("char", DataType.TEXT),
           Map.entry("oid", DataType.BIGINT));
@@ -57,7 +59,6 @@ final class TypeBinder {
           "inet",
           "int4range",
           "int8range",
-          "json",
           "jsonpath",
           "line",
           "lseg",
@@ -74,7 +75,6 @@ final class TypeBinder {
           "serial4",
           "serial8",
           "smallserial",
-          "time",
           "timetz",
           "tsquery",
           "tsrange",
@@ -94,11 +94,14 @@ final class TypeBinder {
       throw createError(
           SqlState.UNDEFINED_OBJECT, "type " + quoteName(name.name()) + " does not exist");
     }
-    if (type == null || name.isArray()) {
+    if (type == null) {
       throw TermflowException.createUnsupported(
           "type " + name.name() + (name.isArray() ? "[]" : ""));
     }
-    return name.modifiers().isEmpty() ? type : applyModifiers(type, name.modifiers());
+    DataType modified = name.modifiers().isEmpty() ? type : applyModifiers(type, name.modifiers());
+    return name.isArray()
+        ? new DataType(type.kind().getArrayKind(), modified.precision(), modified.scale())
+        : modified;
   }
 
   static boolean isObjectIdentifierType(TypeName name) {
@@ -144,6 +147,7 @@ final class TypeBinder {
     if (modifiers.size() == 1
         && (type.kind() == TypeKind.TIMESTAMP
             || type.kind() == TypeKind.TIMESTAMPTZ
+            || type.kind() == TypeKind.TIME
             || type.kind() == TypeKind.INTERVAL)) {
       if (precision < 0
           || (precision < MICROSECOND_PRECISION && type.kind() == TypeKind.INTERVAL)) {

@@ -103,7 +103,7 @@ final class WindowBinder {
             name,
             CallBinder.coerceArguments(context, arguments, signature),
             modifiers.filter() == null ? null : binder.bindCondition(modifiers.filter(), "FILTER"),
-            window.partition().stream().map(binder::bindTyped).toList(),
+            window.partition().stream().map(binder::bindKey).toList(),
             order,
             bindFrame(window.frame(), order));
     isInCall = false;

@@ -33,7 +33,8 @@ public final class AggregateSignatures {
           "regr_r2");
 
   /** The aggregates that also keep NULL arguments. */
-  public static final Set<String> JSON_AGGREGATES = Set.of("jsonb_agg", "jsonb_object_agg");
+  public static final Set<String> JSON_AGGREGATES =
+      Set.of("array_agg", "json_agg", "json_object_agg", "jsonb_agg", "jsonb_object_agg");
 
   private static final Set<String> ORDERED_SETS =
       Set.of("percentile_cont", "percentile_disc", "mode");
@@ -51,8 +52,7 @@ public final class AggregateSignatures {
           "bit_and",
           "bit_or",
           "bit_xor");
-  private static final Set<String> UNSUPPORTED_AGGREGATES =
-      Set.of("array_agg", "json_agg", "json_object_agg", "xmlagg", "range_agg");
+  private static final Set<String> UNSUPPORTED_AGGREGATES = Set.of("xmlagg", "range_agg");
 
   private static final Set<String> WINDOW_FUNCTIONS =
       Set.of(
@@ -174,10 +174,12 @@ public final class AggregateSignatures {
     return switch (name) {
       case "count" -> createSignature(DataType.BIGINT, type);
       case "jsonb_agg" -> createSignature(DataType.JSONB, type);
+      case "json_agg" -> createSignature(DataType.JSON, type);
+      case "array_agg" -> createSignature(type.getArrayType(), type);
       case "mode" -> createSignature(type, type);
       case "min", "max" ->
           switch (kind) {
-            case BOOLEAN, UUID, BYTEA, JSONB -> null;
+            case BOOLEAN, UUID, BYTEA, JSONB, JSON, JSON_ARRAY -> null;
             case VARCHAR -> createSignature(DataType.TEXT, DataType.TEXT);
             default -> createSignature(type, type);
           };
@@ -186,13 +188,14 @@ public final class AggregateSignatures {
             case SMALLINT, INTEGER -> createSignature(DataType.BIGINT, type);
             case BIGINT, NUMERIC -> createSignature(DataType.NUMERIC, type);
             case REAL, DOUBLE, INTERVAL -> createSignature(type, type);
+            case TIME -> createSignature(DataType.INTERVAL, DataType.INTERVAL);
             default -> null;
           };
       case "avg" ->
           switch (kind) {
             case SMALLINT, INTEGER, BIGINT, NUMERIC -> createSignature(DataType.NUMERIC, type);
             case REAL, DOUBLE -> createSignature(DataType.DOUBLE, DataType.DOUBLE);
-            case INTERVAL -> createSignature(type, type);
+            case INTERVAL, TIME -> createSignature(DataType.INTERVAL, DataType.INTERVAL);
             default -> null;
           };
       case "bool_and", "bool_or", "every" ->
@@ -213,13 +216,25 @@ public final class AggregateSignatures {
               DataType.DOUBLE)
           : null;
     }
-    if (name.equals("jsonb_object_agg")) {
-      return createSignature(DataType.JSONB, resolveUnknown(first), resolveUnknown(second));
+    if (name.endsWith("_object_agg")) {
+      return createSignature(
+          name.startsWith("jsonb") ? DataType.JSONB : DataType.JSON,
+          resolveUnknown(first),
+          resolveUnknown(second));
     }
     if (name.equals("string_agg")) {
       return isText(first) && isText(second)
           ? createSignature(DataType.TEXT, DataType.TEXT, DataType.TEXT)
           : null;
+    }
+    if (name.startsWith("percentile_") && first.kind().isArray()) {
+      Signature single = resolveBinary(name, first.getElementType(), DataType.of(second.kind()));
+      return single == null
+          ? null
+          : createSignature(
+              single.resultType().getArrayType(),
+              DataType.DOUBLE.getArrayType(),
+              single.argumentTypes().getLast());
     }
     if (name.equals("percentile_disc") && isNumber(first)) {
       return createSignature(resolveUnknown(second), DataType.DOUBLE, resolveUnknown(second));

@@ -5,6 +5,7 @@ import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.value.DateTimes;
 import io.termflow.sql.logical.AggregateSignatures;
 import java.util.BitSet;
 import java.util.List;
@@ -58,8 +59,11 @@ final class AggregateReducer {
           case "bool_and", "every" -> sink.addCall("min", arguments, type);
           case "bool_or" -> sink.addCall("max", arguments, type);
           case "min", "max" -> reduceExtreme(name, arguments.getFirst(), type);
-          case "jsonb_agg" -> reduceDocument("jsonb_build_array", arguments, "[", "]");
-          case "jsonb_object_agg" -> reduceDocument("jsonb_build_object", arguments, "{", "}");
+          case "jsonb_agg" -> reduceDocument("jsonb_build_array", arguments, "[", ",", "]");
+          case "jsonb_object_agg" -> reduceDocument("jsonb_build_object", arguments, "{", ",", "}");
+          case "json_agg" -> reduceDocument("json_build_array", arguments, "[", ", ", "]");
+          case "json_object_agg" ->
+              reduceDocument("json_build_object", arguments, "{ ", ", ", " }");
           case "avg" -> reduceAverage(arguments.getFirst(), type);
           case String _ when AggregateSignatures.VARIANCES.contains(name) ->
               reduceVariance(name, arguments.getFirst());
@@ -72,7 +76,7 @@ final class AggregateReducer {
 
   /** Joins the contents of the documents that {@code builder} creates from the marked rows. */
   private Expression reduceDocument(
-      String builder, List<Expression> arguments, String prefix, String suffix) {
+      String builder, List<Expression> arguments, String prefix, String separator, String suffix) {
     Expression document =
         context
             .resolver()
@@ -82,19 +86,22 @@ final class AggregateReducer {
     Expression minusOne = Expressions.createNumber("-1");
     Expression content =
         context.createCall("left", context.createCall("right", document, minusOne), minusOne);
+    Expression delimiter = Expressions.createText(separator);
+    if (builder.equals("json_build_array") && arguments.getFirst().type().kind().isArray()) {
+      // PostgreSQL starts a new line for each array after the first value.
+      delimiter =
+          Expressions.createIf(
+              Expressions.createIsNull(arguments.getFirst()),
+              delimiter,
+              Expressions.createText(separator + "\n "));
+    }
     Expression joined =
         sink.addCall(
-            "string_agg",
-            List.of(keepIf(arguments.getLast(), content), Expressions.createText(",")),
-            DataType.TEXT);
-    return context
-        .resolver()
-        .resolveCast(
-            context.createCall(
-                "||",
-                context.createCall("||", Expressions.createText(prefix), joined),
-                Expressions.createText(suffix)),
-            DataType.JSONB);
+            "string_agg", List.of(keepIf(arguments.getLast(), content), delimiter), DataType.TEXT);
+    return context.createCall(
+        "||",
+        context.createCall("||", Expressions.createText(prefix), joined),
+        Expressions.createText(suffix));
   }
 
   private Expression addCount(Expression argument) {
@@ -118,11 +125,22 @@ final class AggregateReducer {
     List<Expression> operands = Expressions.getArguments(argument);
     if (type.kind() != TypeKind.INTERVAL
         || !Expressions.isCall(argument, "-")
-        || !operands.getFirst().type().isLong()) {
+        || !operands.getFirst().type().isLong()
+        || operands.getFirst().type().kind() == TypeKind.TIME) {
       return sink.addCall(name, List.of(argument), type);
     }
+    // An infinite operand yields a mark that becomes the extreme, and fails only in the result. The
+    // argument can then be aggregated before a join that may discard its row.
+    Expression mark =
+        Expressions.createBigint(
+            name.equals("min") ? -DateTimes.INFINITE_MICROS : DateTimes.INFINITE_MICROS);
     Expression micros =
-        new Expression.Call(Expressions.MICROSECONDS_BETWEEN, operands, DataType.BIGINT);
+        Expressions.createCall(
+            Expressions.MICROSECONDS_BETWEEN,
+            DataType.BIGINT,
+            operands.getFirst(),
+            operands.getLast(),
+            mark);
     return Expressions.createCall(
         Expressions.MICROSECONDS_TO_INTERVAL,
         type,

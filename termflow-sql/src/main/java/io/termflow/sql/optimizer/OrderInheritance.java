@@ -1,5 +1,7 @@
 package io.termflow.sql.optimizer;
 
+import io.termflow.core.type.DataType;
+import io.termflow.dataflow.plan.Expression;
 import io.termflow.sql.logical.AggregateFunction;
 import io.termflow.sql.logical.AggregateSignatures;
 import io.termflow.sql.logical.Assignment;
@@ -13,6 +15,7 @@ import io.termflow.sql.logical.LogicalPlan.Window;
 import io.termflow.sql.logical.OrderKey;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +47,7 @@ final class OrderInheritance {
     while (top instanceof Project project) {
       top = project.input();
     }
-    return top instanceof Filter && findOrder(top) != null
+    return top instanceof Filter && findOrder(top, false) != null
         ? rewriteNode(new Sort(plan, List.of(), null, null, false))
         : plan;
   }
@@ -58,7 +61,8 @@ final class OrderInheritance {
               aggregate.functions().stream().anyMatch(OrderInheritance::needsOrder);
           default -> false;
         };
-    Ordered input = needsOrder ? findOrder(Plans.getInputs(node).getFirst()) : null;
+    Ordered input =
+        needsOrder ? findOrder(Plans.getInputs(node).getFirst(), !(node instanceof Sort)) : null;
     if (input == null) {
       return node;
     }
@@ -94,13 +98,25 @@ final class OrderInheritance {
     return new Project(ordered, Assignment.createIdentities(node.getColumns()));
   }
 
-  private @Nullable Ordered findOrder(LogicalPlan plan) {
+  /** With {@code usesPositions}, the rows of one call of a set-returning function are ordered. */
+  private @Nullable Ordered findOrder(LogicalPlan plan, boolean usesPositions) {
+    if (usesPositions
+        && plan instanceof LogicalPlan.TableFunction function
+        && function.input().equals(LogicalPlan.SINGLE_ROW)) {
+      Expression.Column position =
+          Objects.requireNonNullElseGet(
+              function.ordinality(), () -> allocator.createColumn(DataType.BIGINT));
+      return new Ordered(
+          new LogicalPlan.TableFunction(
+              function.input(), function.name(), function.arguments(), function.column(), position),
+          List.of(new OrderKey(position, false, false)));
+    }
     if (plan instanceof Sort sort) {
       return sort.order().isEmpty() ? null : new Ordered(sort, sort.order());
     }
     Ordered input =
         plan instanceof Project || plan instanceof Filter
-            ? findOrder(Plans.getInputs(plan).getFirst())
+            ? findOrder(Plans.getInputs(plan).getFirst(), usesPositions)
             : null;
     if (input == null || !(plan instanceof Project project)) {
       return input == null

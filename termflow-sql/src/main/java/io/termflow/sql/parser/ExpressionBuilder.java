@@ -36,6 +36,7 @@ import io.termflow.sql.ast.ExpressionNode.SubqueryComparison;
 import io.termflow.sql.ast.ExpressionNode.When;
 import io.termflow.sql.ast.TypeName;
 import io.termflow.sql.ast.WindowNode;
+import io.termflow.sql.grammar.PostgresParser;
 import io.termflow.sql.grammar.PostgresParser.ArgumentContext;
 import io.termflow.sql.grammar.PostgresParser.ArithmeticContext;
 import io.termflow.sql.grammar.PostgresParser.ArrayContext;
@@ -246,6 +247,7 @@ final class ExpressionBuilder {
           new Operation(arithmetic.operator.getText(), buildAll(arithmetic.operand()));
       case PostfixCastContext cast ->
           new Cast(buildExpression(cast.operand()), buildType(cast.typeName()));
+      case PostgresParser.SubscriptContext subscript -> buildSubscript(subscript);
       case SignContext sign -> {
         ExpressionNode operand = buildExpression(sign.operand());
         if (hasText(sign.operator, "-") && operand instanceof NumberConstant(String text)) {
@@ -266,6 +268,16 @@ final class ExpressionBuilder {
           new Operation(buildSymbol(infix.otherOperator()), buildAll(infix.operand()));
       default -> throw createUnexpected(context);
     };
+  }
+
+  private ExpressionNode buildSubscript(PostgresParser.SubscriptContext context) {
+    return new ExpressionNode.Subscript(
+        buildExpression(context.operand()),
+        context.lower == null ? new NumberConstant("1") : buildExpression(context.lower),
+        context.slice != null && context.upper == null
+            ? new NumberConstant(Integer.toString(Integer.MAX_VALUE))
+            : buildOptional(context.upper),
+        context.operand() instanceof PostgresParser.SubscriptContext);
   }
 
   private static String buildSymbol(OtherOperatorContext context) {
@@ -312,6 +324,8 @@ final class ExpressionBuilder {
       case ScalarSubqueryContext subquery ->
           new ScalarSubquery(queries.buildQuery(subquery.query()));
       case ArrayContext array -> new ArrayConstructor(buildList(array.expressionList()));
+      case PostgresParser.ArraySubqueryContext array ->
+          new ExpressionNode.ArraySubquery(queries.buildQuery(array.query()));
       case RowContext row -> new RowConstructor(buildList(row.expressionList()));
       case ExtractContext extract ->
           FunctionCall.of(

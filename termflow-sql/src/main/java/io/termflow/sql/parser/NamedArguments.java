@@ -19,6 +19,8 @@ final class NamedArguments {
           List.of("years", "months", "weeks", "days", "hours", "mins", "secs"),
           "make_date",
           List.of("year", "month", "day"),
+          "make_time",
+          List.of("hour", "min", "sec"),
           "make_timestamp",
           List.of("year", "month", "mday", "hour", "min", "sec"),
           "make_timestamptz",

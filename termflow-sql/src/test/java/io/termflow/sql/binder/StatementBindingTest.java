@@ -263,7 +263,7 @@ class StatementBindingTest {
     FOR UPDATE: SELECT * FROM k FOR UPDATE
     WITH RECURSIVE: WITH RECURSIVE p AS (SELECT 1 UNION SELECT * FROM p) SELECT * FROM p
     TABLESAMPLE: SELECT * FROM t TABLESAMPLE system (1)
-    array: SELECT ARRAY[1]
+    array: SELECT ARRAY[ARRAY[1]]
     en_US: SELECT 'a' COLLATE "en_US"
     server file: COPY t FROM 'rows.csv'
     parameter: CREATE MATERIALIZED VIEW n AS SELECT $1::int

@@ -1,0 +1,107 @@
+package io.termflow.dataflow.value;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads JSON text, and keeps its spacing, key order and duplicate keys. */
+public final class JsonText {
+  /** A member of an object or, without {@code key}, an element of an array. */
+  public record Child(@Nullable String key, String text) {}
+
+  /** Reads the value that starts at the parser's current token. */
+  interface Reader<T> {
+    T readValue(JsonParser parser) throws IOException;
+  }
+
+  private static final JsonFactory FACTORY =
+      JsonFactory.builder()
+          .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+          .streamReadConstraints(
+              StreamReadConstraints.builder()
+                  .maxNestingDepth(Json.MAX_DEPTH)
+                  .maxNumberLength(4 * Numerics.MAX_DIGITS)
+                  .build())
+          .build();
+
+  private JsonText() {}
+
+  static <T> T readDocument(String text, Reader<T> reader) {
+    try (JsonParser parser = FACTORY.createParser(text.toCharArray())) {
+      if (parser.nextToken() == null) {
+        throw createSyntaxError(text, "the input is empty");
+      }
+      T document = reader.readValue(parser);
+      if (parser.nextToken() != null) {
+        throw createSyntaxError(text, "expected the end of the input");
+      }
+      return document;
+    } catch (JsonProcessingException e) {
+      throw createSyntaxError(text, String.valueOf(e.getOriginalMessage()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static void checkSyntax(String text) {
+    readDocument(text, parser -> parser.skipChildren().currentToken());
+  }
+
+  /** Returns the name that json_typeof reports for the valid document {@code text}. */
+  public static String getTypeName(String text) {
+    return switch (text.stripLeading().charAt(0)) {
+      case '{' -> "object";
+      case '[' -> "array";
+      case '"' -> "string";
+      case 't', 'f' -> "boolean";
+      case 'n' -> "null";
+      default -> "number";
+    };
+  }
+
+  /** Returns the members or elements of {@code text}; none for a scalar. */
+  public static List<Child> listChildren(String text) {
+    return readDocument(
+        text,
+        parser -> {
+          List<Child> children = new ArrayList<>();
+          boolean isContainer = parser.currentToken().isStructStart();
+          while (isContainer && !parser.nextValue().isStructEnd()) {
+            String key = parser.currentName();
+            int start = (int) parser.currentTokenLocation().getCharOffset();
+            JsonToken token = parser.currentToken();
+            parser.skipChildren().finishToken();
+            int end =
+                token.isStructStart() || token == JsonToken.VALUE_STRING
+                    ? (int) parser.currentLocation().getCharOffset()
+                    : start + parser.getTextLength();
+            children.add(new Child(key, text.substring(start, end)));
+          }
+          return children;
+        });
+  }
+
+  /** Returns a string without its quotes, null for null, and the text of any other value. */
+  public static @Nullable String unquoteValue(String text) {
+    if (!text.startsWith("\"")) {
+      return text.equals("null") ? null : text;
+    }
+    byte[] bytes = Utf8.encode(text);
+    return ((Json.JsonString) Json.parse(bytes, 0, bytes.length)).value();
+  }
+
+  static TermflowException createSyntaxError(String text, String cause) {
+    return new TermflowException(
+        SqlState.INVALID_TEXT_REPRESENTATION,
+        "invalid input syntax for type json: " + ValueFormat.quoteInput(text) + ": " + cause);
+  }
+}
