@@ -33,7 +33,7 @@ class LogFaultTest {
                     1
                         + random.nextInt(
                             random.nextInt(100) == 0 ? 20_000 : random.nextInt(4) == 0 ? 500 : 5))
-            .runAndCheck(new FaultInjector(log, random)::runFault);
+            .runAndCheck(new FaultInjector(log, random)::runFault, 3_000);
       } catch (AssertionError | RuntimeException failure) {
         throw new AssertionError("seed " + seed, failure);
       }

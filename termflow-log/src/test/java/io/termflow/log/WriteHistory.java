@@ -1,5 +1,6 @@
 package io.termflow.log;
 
+import java.util.Arrays;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -42,8 +43,8 @@ final class WriteHistory {
     this.rowCounts = rowCounts;
   }
 
-  /** {@code faultRunner} runs the simulation through one fault and its end. */
-  void runAndCheck(Runnable faultRunner) {
+  /** {@code faultRunner} runs the simulation through one fault and its end. The reader must have all rows {@code readTimeoutMillis} after the last write. */
+  void runAndCheck(Runnable faultRunner, long readTimeoutMillis) {
     for (; activeWriterCount < 4; activeWriterCount++) {
       writeNext(
           activeWriterCount < 2 ? log.client : log.createClient(),
@@ -57,7 +58,7 @@ final class WriteHistory {
     }
     isStopping = true;
     log.cluster.runUntil(() -> activeWriterCount == 0, SimulatedLog.TIMEOUT_MILLIS);
-    log.cluster.runFor(3_000);
+    log.cluster.runFor(readTimeoutMillis);
     assertEquals(List.of(), failures);
     assertTrue(writes.size() > 50, "only " + writes.size() + " writes");
     log.restartAfterPowerLoss();
@@ -85,7 +86,7 @@ final class WriteHistory {
     }
     assertTrue(
         expected.equals(readRows.get(partition)),
-        "the rows that were read during the faults differ");
+        () -> "the " + readRows.get(partition).size() + " rows that were read during the faults differ from the " + expected.size() + " expected ones at index " + Arrays.mismatch(expected.toArray(), readRows.get(partition).toArray()));
     assertTrue(
         expected.equals(SimulatedLog.listRows(log.fetchPartition(TABLE, partition))),
         "the rows after a restart differ");
