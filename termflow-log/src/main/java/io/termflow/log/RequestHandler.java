@@ -17,10 +17,11 @@ import io.termflow.protocol.message.LogMessage.GetLogPositions;
 import io.termflow.protocol.message.LogMessage.GetLogProgress;
 import io.termflow.protocol.message.LogMessage.GetRecoveryTarget;
 import io.termflow.protocol.message.LogMessage.GetSequences;
+import io.termflow.protocol.message.LogMessage.MoveProducer;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
 import io.termflow.protocol.message.LogMessage.StoreBlock;
 import io.termflow.protocol.message.LogMessage.UploadPiece;
-import io.termflow.protocol.message.LogMessage.WriteResult;
+import io.termflow.protocol.message.LogMessage.WriteResponse;
 import io.termflow.protocol.message.LogMessage.WriteStatement;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.ReconfigurationMessage.AdoptPartition;
@@ -76,6 +77,7 @@ final class RequestHandler implements Connection.Handler {
                         fetched.partitions(), replica.getReadPenaltyMillis());
                   });
       case WriteStatement write -> writeStatement(connection, write);
+      case MoveProducer move -> replica.callLeader(loop, leader -> leader.moveProducer(move));
       case UploadPiece piece -> {
         uploads.addPiece(connection, piece.uploadId(), piece.rows());
         yield CompletableFuture.completedFuture(Message.DONE);
@@ -138,7 +140,7 @@ final class RequestHandler implements Connection.Handler {
     }
   }
 
-  private CompletableFuture<WriteResult> writeStatement(
+  private CompletableFuture<WriteResponse> writeStatement(
       Connection connection, WriteStatement request) {
     UploadBuffer.Upload upload =
         uploads.finishUpload(connection, request.uploadId(), request.lastRows());
@@ -148,7 +150,7 @@ final class RequestHandler implements Connection.Handler {
         .whenComplete((_, _) -> upload.memory().close());
   }
 
-  private CompletableFuture<WriteResult> submitStatement(Statement statement) {
+  private CompletableFuture<WriteResponse> submitStatement(Statement statement) {
 
     return replica.callLeader(loop, leader -> leader.writeStatement(statement));
   }

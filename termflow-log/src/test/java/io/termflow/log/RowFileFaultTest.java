@@ -84,7 +84,7 @@ class RowFileFaultTest {
     for (long seed = 0; seed < SEED_COUNT; seed++) {
       SimulatedLog log = new SimulatedLog(seed, seed % 4 == 3 ? 5 : 3);
       RandomGenerator random = new SplittableRandom(seed);
-      
+
       WriteHistory history =
           new WriteHistory(
               log, random, () -> 1 + random.nextInt(random.nextInt(12) == 0 ? 30_000 : 1_500));
@@ -94,15 +94,17 @@ class RowFileFaultTest {
               history.runAndCheck(
                   () -> {
                     // On slow links, a fault is likely to interrupt a statement.
-limitLinks(log, 1 << 20);
-switch (random.nextInt(4)) {
+                    limitLinks(log, 1 << 20);
+                    switch (random.nextInt(4)) {
                       case 0 -> faults.runFault();
                       case 1 -> fillDisk(log, random);
                       default -> loseLeader(log, history, random);
                     }
                     limitLinks(log, 0);
-log.servers.forEach(server -> waitForRecovery(log, server));
-                    history.waitForWrites(); }, 60_000),
+                    log.servers.forEach(server -> waitForRecovery(log, server));
+                    history.waitForWrites();
+                  },
+                  60_000),
           "seed " + seed);
     }
   }
@@ -123,10 +125,11 @@ log.servers.forEach(server -> waitForRecovery(log, server));
   }
 
   private static void limitLinks(SimulatedLog log, long bytesPerSecond) {
-log.servers.forEach(server -> log.cluster.getNetwork().setLinkBytesPerSecond(server.getName(), bytesPerSecond));
-}
+    log.servers.forEach(
+        server -> log.cluster.getNetwork().setLinkBytesPerSecond(server.getName(), bytesPerSecond));
+  }
 
-private static void fillDisk(SimulatedLog log, RandomGenerator random) {
+  private static void fillDisk(SimulatedLog log, RandomGenerator random) {
     SimulatedDisk disk = log.servers.get(random.nextInt(log.servers.size())).getDisk();
     disk.listFiles("rows").forEach(name -> disk.setFullPath("rows/" + name));
     log.cluster.runFor(random.nextInt(1_000));

@@ -1,6 +1,5 @@
 package io.termflow.log;
 
-import java.util.Arrays;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -11,6 +10,7 @@ import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.message.LogMessage.WriteResult;
 import io.termflow.protocol.model.Relation;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -43,7 +43,10 @@ final class WriteHistory {
     this.rowCounts = rowCounts;
   }
 
-  /** {@code faultRunner} runs the simulation through one fault and its end. The reader must have all rows {@code readTimeoutMillis} after the last write. */
+  /**
+   * {@code faultRunner} runs the simulation through one fault and its end. The reader must have all
+   * rows {@code readTimeoutMillis} after the last write.
+   */
   void runAndCheck(Runnable faultRunner, long readTimeoutMillis) {
     for (; activeWriterCount < 4; activeWriterCount++) {
       writeNext(
@@ -86,7 +89,13 @@ final class WriteHistory {
     }
     assertTrue(
         expected.equals(readRows.get(partition)),
-        () -> "the " + readRows.get(partition).size() + " rows that were read during the faults differ from the " + expected.size() + " expected ones at index " + Arrays.mismatch(expected.toArray(), readRows.get(partition).toArray()));
+        () ->
+            "the "
+                + readRows.get(partition).size()
+                + " rows that were read during the faults differ from the "
+                + expected.size()
+                + " expected ones at index "
+                + Arrays.mismatch(expected.toArray(), readRows.get(partition).toArray()));
     assertTrue(
         expected.equals(SimulatedLog.listRows(log.fetchPartition(TABLE, partition))),
         "the rows after a restart differ");

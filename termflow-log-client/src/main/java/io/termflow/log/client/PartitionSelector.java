@@ -1,15 +1,14 @@
 package io.termflow.log.client;
 
-import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.message.MembershipMessage.LogServers;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.runtime.EventLoop;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the partition of each write. Writes without an id rotate over the partitions, and skip
+ * Chooses partitions for writes without an id and for producers that move. They rotate, and skip
  * those of a group that is much slower than the table's fastest. Each group has its own window, so
  * a slow one delays no write to another.
  */
@@ -25,34 +24,35 @@ final class PartitionSelector {
     this.loop = loop;
   }
 
-  int selectPartition(Relation.Table table, @Nullable WriteId writeId, LogServers layout) {
-    int partitionCount = table.partitionCount();
-    if (writeId != null) {
-      return writeId.continuation() != null
-          ? writeId.continuation().partition()
-          : Math.floorMod(writeId.producer().hashCode(), partitionCount);
-    }
+  /** Returns whether a group's latency is much higher than {@code referenceMillis}. */
+  static boolean isSlow(long latencyMillis, long referenceMillis) {
+    return latencyMillis > SLOW_LATENCY_FACTOR * referenceMillis + SLOW_LATENCY_MARGIN_MILLIS;
+  }
+
+  int selectPartition(LogServers layout, Relation.Table table) {
+    long[] latencyMillis = new long[table.partitionCount()];
+    Arrays.setAll(
+        latencyMillis,
+        partition -> getWindow(layout.getGroup(table.id(), partition)).estimateLatencyMillis());
+    return selectPartition(table, latencyMillis);
+  }
+
+  /** Returns the next partition that is not slow. {@code latencyMillis} has one value for each. */
+  int selectPartition(Relation.Table table, long[] latencyMillis) {
+    long minMillis = Arrays.stream(latencyMillis).min().orElseThrow();
     Integer lastPartition = lastPartitions.get(table.id());
     int partition =
         lastPartition == null
-            ? loop.getRandom().nextInt(partitionCount)
-            : (lastPartition + 1) % partitionCount;
-    long[] latencyMillis = new long[partitionCount];
-    long minMillis = Long.MAX_VALUE;
-    for (int index = 0; index < latencyMillis.length; index++) {
-      latencyMillis[index] = getWindow(table, index, layout).estimateLatencyMillis();
-      minMillis = Math.min(minMillis, latencyMillis[index]);
-    }
-    while (latencyMillis[partition]
-        > SLOW_LATENCY_FACTOR * minMillis + SLOW_LATENCY_MARGIN_MILLIS) {
-      partition = (partition + 1) % partitionCount;
+            ? loop.getRandom().nextInt(latencyMillis.length)
+            : (lastPartition + 1) % latencyMillis.length;
+    while (isSlow(latencyMillis[partition], minMillis)) {
+      partition = (partition + 1) % latencyMillis.length;
     }
     lastPartitions.put(table.id(), partition);
     return partition;
   }
 
-  WriteWindow getWindow(Relation.Table table, int partition, LogServers layout) {
-    return windowsByGroup.computeIfAbsent(
-        layout.getGroup(table.id(), partition), _ -> new WriteWindow(loop));
+  WriteWindow getWindow(int group) {
+    return windowsByGroup.computeIfAbsent(group, _ -> new WriteWindow(loop));
   }
 }

@@ -19,8 +19,10 @@ import io.termflow.protocol.message.LogMessage.Mutation;
 import io.termflow.protocol.message.LogMessage.MutationSequence;
 import io.termflow.protocol.message.LogMessage.PartitionData;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
+import io.termflow.protocol.message.LogMessage.ProducerHandover;
 import io.termflow.protocol.message.LogMessage.ProducerPosition;
 import io.termflow.protocol.message.LogMessage.WriteId;
+import io.termflow.protocol.message.LogMessage.WriteResponse;
 import io.termflow.protocol.message.LogMessage.WriteResult;
 import io.termflow.protocol.message.MembershipMessage.GetLogServers;
 import io.termflow.protocol.message.MembershipMessage.LogServers;
@@ -51,9 +53,13 @@ public final class RemoteLogClient implements LogClient {
   /** The limit on the encoded rows of one statement. */
   public static final int MAX_STATEMENT_BYTES = 256 << 20;
 
+  private record Write(
+      LogServers layout, Relation.Table table, Mutation withoutRows, List<EncodedBatch> payload) {}
+
   private final EventLoop loop;
   private final GroupRouter router;
   private final PartitionSelector selector;
+  private final ProducerRouter producers;
 
   /**
    * The next id of each generated producer that has no write in progress. There are only as many
@@ -70,6 +76,7 @@ public final class RemoteLogClient implements LogClient {
     this.loop = loop;
     router = new GroupRouter(loop, serverLookup);
     selector = new PartitionSelector(loop);
+    producers = new ProducerRouter(loop, router, selector);
   }
 
   @Override
@@ -102,12 +109,12 @@ public final class RemoteLogClient implements LogClient {
         .findLayout(List.of(table))
         .thenCompose(
             layout -> {
-              int partition = selector.selectPartition(table, writeId, layout);
-              return selector
-                  .getWindow(table, partition, layout)
-                  .submitWrite(
-                      payloadBytes,
-                      () -> startWrite(table, partition, removeRows(mutation), payload, writeId));
+              var write = new Write(layout, table, removeRows(mutation), payload);
+              return writeId == null
+                  ? writeWithGeneratedId(write)
+                  : producers
+                      .prepareWrite(layout, table, writeId)
+                      .thenCompose(_ -> writeAtOwner(write, writeId, null));
             });
   }
 
@@ -121,24 +128,57 @@ public final class RemoteLogClient implements LogClient {
     };
   }
 
-  private CompletableFuture<WriteResult> startWrite(
-      Relation.Table table,
-      int partition,
-      Mutation withoutRows,
-      List<EncodedBatch> payload,
-      @Nullable WriteId writeId) {
-    Supplier<ServerDirectory> servers = () -> router.getGroup(table.id(), partition);
-    if (writeId != null) {
-      return new WriteCall(loop, servers, table, partition, writeId, false, withoutRows, payload)
-          .runAttempts();
-    }
-    WriteId generated = idleProducers.isEmpty() ? createProducer() : idleProducers.pop();
+  private CompletableFuture<WriteResult> writeAtOwner(
+      Write write, WriteId writeId, @Nullable WriteCall redirected) {
+    int partition = producers.getPartition(write.table(), writeId);
+    WriteCall call = createCall(write, partition, writeId, false);
+    call.setHandover(producers.getHandover(write.table(), writeId), redirected);
+    return submitWrite(write, partition, call::runAttempts)
+        .thenCompose(
+            response ->
+                switch (response) {
+                  case WriteResult result -> CompletableFuture.completedFuture(result);
+                  case ProducerHandover handover -> {
+                    producers.recordHandover(write.table(), writeId, handover);
+                    yield writeAtOwner(write, writeId, call);
+                  }
+                });
+  }
 
-    return new WriteCall(loop, servers, table, partition, generated, true, withoutRows, payload)
-        .runAttempts()
-        .whenComplete(
-            (_, _) ->
-                idleProducers.push(new WriteId(generated.producer(), generated.sequence() + 1)));
+  private CompletableFuture<WriteResult> writeWithGeneratedId(Write write) {
+    int partition = selector.selectPartition(write.layout(), write.table());
+    return submitWrite(
+            write,
+            partition,
+            () -> {
+              WriteId generated = idleProducers.isEmpty() ? createProducer() : idleProducers.pop();
+              return createCall(write, partition, generated, true)
+                  .runAttempts()
+                  .whenComplete(
+                      (_, _) ->
+                          idleProducers.push(
+                              new WriteId(generated.producer(), generated.sequence() + 1)));
+            })
+        .thenApply(WriteResult.class::cast);
+  }
+
+  private WriteCall createCall(Write write, int partition, WriteId writeId, boolean isGeneratedId) {
+    return new WriteCall(
+        loop,
+        () -> router.getGroup(write.table().id(), partition),
+        write.table(),
+        partition,
+        writeId,
+        isGeneratedId,
+        write.withoutRows(),
+        write.payload());
+  }
+
+  private CompletableFuture<WriteResponse> submitWrite(
+      Write write, int partition, Supplier<CompletableFuture<WriteResponse>> call) {
+    return selector
+        .getWindow(write.layout().getGroup(write.table().id(), partition))
+        .submitWrite(EncodedBatches.countBytes(write.payload()), call);
   }
 
   @Override
@@ -172,6 +212,24 @@ public final class RemoteLogClient implements LogClient {
 
   @Override
   public CompletableFuture<LogPositions> getPositions(List<Relation.Table> tables) {
+    return getStablePositions(tables, 0);
+  }
+
+  /**
+   * The groups answer at different times. If a producer moved meanwhile, the ranges could contain
+   * its latest write without an earlier one, so the query is repeated until none has moved.
+   */
+  private CompletableFuture<LogPositions> getStablePositions(
+      List<Relation.Table> tables, long previousMoveCount) {
+    return queryPositions(tables)
+        .thenCompose(
+            positions ->
+                positions.moveCount() == previousMoveCount
+                    ? CompletableFuture.completedFuture(positions)
+                    : getStablePositions(tables, positions.moveCount()));
+  }
+
+  private CompletableFuture<LogPositions> queryPositions(List<Relation.Table> tables) {
     return routeQuery(
         tables,
         layout ->
@@ -186,7 +244,8 @@ public final class RemoteLogClient implements LogClient {
                                 tables,
                                 layout,
                                 group -> requireNonNull(responses.get(group)).ranges()),
-                            mergeProducers(responses.values()))));
+                            mergeProducers(responses.values()),
+                            responses.values().stream().mapToLong(LogPositions::moveCount).sum())));
   }
 
   /** A group keeps the older writes of the partitions that have left it. */

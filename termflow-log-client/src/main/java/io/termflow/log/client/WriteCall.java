@@ -4,9 +4,10 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import io.termflow.protocol.message.LogMessage.Mutation;
+import io.termflow.protocol.message.LogMessage.ProducerHandover;
 import io.termflow.protocol.message.LogMessage.UploadPiece;
 import io.termflow.protocol.message.LogMessage.WriteId;
-import io.termflow.protocol.message.LogMessage.WriteResult;
+import io.termflow.protocol.message.LogMessage.WriteResponse;
 import io.termflow.protocol.message.LogMessage.WriteStatement;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.runtime.Connection;
@@ -14,9 +15,10 @@ import io.termflow.protocol.runtime.EventLoop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A write, whose every attempt carries the same write id. */
-final class WriteCall extends RetriedCall<WriteResult> {
+final class WriteCall extends RetriedCall<WriteResponse> {
 
   private final Relation.Table table;
   private final Supplier<ServerDirectory> group;
@@ -25,6 +27,7 @@ final class WriteCall extends RetriedCall<WriteResult> {
   private final boolean isGeneratedId;
   private final Mutation mutation;
   private final List<EncodedBatch> payload;
+  private @Nullable ProducerHandover handover;
   private boolean isOutcomeUnknown;
 
   WriteCall(
@@ -46,15 +49,21 @@ final class WriteCall extends RetriedCall<WriteResult> {
     this.payload = payload;
   }
 
+  /** {@code redirected} is the call for the same statement that preceded this one, if any. */
+  void setHandover(@Nullable ProducerHandover newHandover, @Nullable WriteCall redirected) {
+    handover = newHandover;
+    isOutcomeUnknown = redirected != null && redirected.isOutcomeUnknown;
+  }
+
   @Override
-  CompletableFuture<WriteResult> startAttempt() {
+  CompletableFuture<WriteResponse> startAttempt() {
     servers = group.get();
     return servers
         .findLeader()
         .thenCompose(leader -> sendPieces(leader, loop.getRandom().nextLong(), 0));
   }
 
-  private CompletableFuture<WriteResult> sendPieces(Connection leader, long uploadId, int index) {
+  private CompletableFuture<WriteResponse> sendPieces(Connection leader, long uploadId, int index) {
     if (index < payload.size() - 1) {
       return callLeader(leader, new UploadPiece(uploadId, payload.get(index)))
           .thenCompose(_ -> sendPieces(leader, uploadId, index + 1));
@@ -69,7 +78,8 @@ final class WriteCall extends RetriedCall<WriteResult> {
                 isOutcomeUnknown,
                 mutation,
                 uploadId,
-                payload.subList(index, payload.size())))
+                payload.subList(index, payload.size()),
+                handover))
         .whenComplete(
             (_, failure) -> {
               if (failure != null) {

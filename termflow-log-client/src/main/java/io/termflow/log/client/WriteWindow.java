@@ -1,6 +1,6 @@
 package io.termflow.log.client;
 
-import io.termflow.protocol.message.LogMessage.WriteResult;
+import io.termflow.protocol.message.LogMessage.WriteResponse;
 import io.termflow.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -35,15 +35,16 @@ final class WriteWindow {
   private long lastLatencyMillis;
   private long previousLatencyMillis;
   private long lastFinishMillis;
+  private long lastResponseMillis = Long.MIN_VALUE;
 
   WriteWindow(EventLoop loop) {
     this.loop = loop;
   }
 
-  CompletableFuture<WriteResult> submitWrite(
-      long payloadBytes, Supplier<CompletableFuture<WriteResult>> write) {
+  CompletableFuture<WriteResponse> submitWrite(
+      long payloadBytes, Supplier<CompletableFuture<WriteResponse>> write) {
     long writeBytes = Math.min(payloadBytes, MAX_BYTES_PER_WRITE);
-    CompletableFuture<WriteResult> result = new CompletableFuture<>();
+    CompletableFuture<WriteResponse> result = new CompletableFuture<>();
     submissionMillis.put(result, loop.getMonotonicMillis());
     waiting.add(
         () -> {
@@ -65,7 +66,10 @@ final class WriteWindow {
                           loop.execute(this::startWrites);
                         }
                       }),
-              result::complete,
+              response -> {
+                lastResponseMillis = loop.getMonotonicMillis();
+                result.complete(response);
+              },
               result::completeExceptionally);
         });
     startWrites();
@@ -86,6 +90,11 @@ final class WriteWindow {
             Math.min(recentMillis, MAX_REMEMBERED_MILLIS)
                 - (nowMillis - lastFinishMillis) / DECAY_DIVISOR)
         : Math.max(recentMillis, nowMillis - submissionMillis.firstEntry().getValue());
+  }
+
+  /** Returns when a write last succeeded. */
+  long getLastResponseMillis() {
+    return lastResponseMillis;
   }
 
   private void startWrites() {

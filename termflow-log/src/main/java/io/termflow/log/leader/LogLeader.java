@@ -13,8 +13,10 @@ import io.termflow.protocol.message.LogMessage.GetLogOffsets;
 import io.termflow.protocol.message.LogMessage.LogOffsets;
 import io.termflow.protocol.message.LogMessage.LogPositions;
 import io.termflow.protocol.message.LogMessage.LogProgress;
+import io.termflow.protocol.message.LogMessage.MoveProducer;
+import io.termflow.protocol.message.LogMessage.ProducerLocation;
 import io.termflow.protocol.message.LogMessage.Sequences;
-import io.termflow.protocol.message.LogMessage.WriteResult;
+import io.termflow.protocol.message.LogMessage.WriteResponse;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Message.Done;
 import io.termflow.protocol.model.PartitionRange;
@@ -40,6 +42,7 @@ public final class LogLeader {
   private final BlockReplicator replicator;
   private final CompletableFuture<BlockAllocator> allocator;
   private final StatementWriter writer;
+  private final ProducerSequencer producers;
   private final RetentionPlanner retention;
   private boolean isStopped;
 
@@ -68,13 +71,14 @@ public final class LogLeader {
     writer =
         new StatementWriter(
             loop, state, appender, allocator, replicator, diskSpace, pageCache, limits);
+    producers = new ProducerSequencer(loop, state, appender);
     retention = new RetentionPlanner(loop, state, coordinator, diskSpace);
 
     loop.schedule(limits.retentionIntervalMillis(), this::applyRetention);
   }
 
   public PartitionHandover getHandover() {
-    return new PartitionHandover(state, appender, writer);
+    return new PartitionHandover(state, appender, writer, producers);
   }
 
   public void stopLeading() {
@@ -83,8 +87,12 @@ public final class LogLeader {
     writer.removeTables();
   }
 
-  public CompletableFuture<WriteResult> writeStatement(Statement statement) {
-    return writer.writeStatement(statement);
+  public CompletableFuture<WriteResponse> writeStatement(Statement statement) {
+    return producers.runStatement(statement, () -> writer.writeStatement(statement));
+  }
+
+  public CompletableFuture<ProducerLocation> moveProducer(MoveProducer request) {
+    return producers.moveProducer(request);
   }
 
   /**
@@ -99,7 +107,7 @@ public final class LogLeader {
   }
 
   public CompletableFuture<LogProgress> getRecoveryTarget() {
-    return writer.awaitStatements().thenCompose(_ -> getProgress());
+    return producers.awaitStatements().thenCompose(_ -> getProgress());
   }
 
   public CompletableFuture<LogOffsets> getOffsets(GetLogOffsets request) {
@@ -112,7 +120,8 @@ public final class LogLeader {
             _ ->
                 new LogPositions(
                     listRanges(tables),
-                    state.getProducers().listPositions(Set.copyOf(tables.tableIds()))));
+                    state.getProducers().listPositions(Set.copyOf(tables.tableIds())),
+                    state.getProducers().countMoves(Set.copyOf(tables.tableIds()))));
   }
 
   private List<PartitionRange> listRanges(GetLogOffsets request) {

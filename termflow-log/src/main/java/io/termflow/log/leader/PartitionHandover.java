@@ -26,17 +26,23 @@ public final class PartitionHandover {
   private final LogState state;
   private final CommandAppender appender;
   private final StatementWriter writer;
+  private final ProducerSequencer producers;
 
-  PartitionHandover(LogState state, CommandAppender appender, StatementWriter writer) {
+  PartitionHandover(
+      LogState state,
+      CommandAppender appender,
+      StatementWriter writer,
+      ProducerSequencer producers) {
     this.state = state;
     this.appender = appender;
+    this.producers = producers;
     this.writer = writer;
   }
 
   /** Statements from the partition's previous time in this group must end before it returns. */
   public CompletableFuture<Done> expectPartition(PartitionGeneration moved) {
     return submitSeal(moved)
-        .thenCompose(_ -> writer.awaitStatements())
+        .thenCompose(_ -> producers.awaitStatements())
         .thenApply(_ -> Message.DONE);
   }
 

@@ -5,7 +5,6 @@ import io.termflow.core.TermflowException;
 import io.termflow.log.client.EncodedBatches;
 import io.termflow.log.limits.LogLimits;
 import io.termflow.log.state.LogCommand;
-import io.termflow.log.state.LogCommand.ProducerKey;
 import io.termflow.log.state.LogState;
 import io.termflow.log.state.ProducerTable;
 import io.termflow.log.table.KeyedTable;
@@ -55,7 +54,7 @@ final class StatementWriter {
   private final DiskSpace diskSpace;
   private final PageCache pageCache;
   private final LogLimits limits;
-  private final Map<ProducerKey, CompletableFuture<Done>> writesInProgress = new HashMap<>();
+
   private final Map<Long, TableQueue> tableQueues = new HashMap<>();
 
   StatementWriter(
@@ -78,22 +77,9 @@ final class StatementWriter {
   }
 
   CompletableFuture<WriteResult> writeStatement(Statement statement) {
-    ProducerKey producer = statement.getProducer();
-    CompletableFuture<Done> previous = writesInProgress.get(producer);
-    CompletableFuture<Done> finished = new CompletableFuture<>();
-    writesInProgress.put(producer, finished);
-    // The hop through the loop keeps the stack flat when many repeats wait behind one write.
-    CompletableFuture<WriteResult> result =
-        previous == null
-            ? CompletableFuture.completedFuture(statement).thenCompose(this::startStatement)
-            : previous.thenComposeAsync(_ -> startStatement(statement), loop);
-    return result
-        .exceptionallyCompose(failure -> recordRefusal(statement, TermflowException.from(failure)))
-        .whenComplete(
-            (_, _) -> {
-              writesInProgress.remove(producer, finished);
-              finished.complete(Message.DONE);
-            });
+    return CompletableFuture.completedFuture(statement)
+        .thenCompose(this::startStatement)
+        .exceptionallyCompose(failure -> recordRefusal(statement, TermflowException.from(failure)));
   }
 
   void removeTable(long tableId) {
@@ -107,11 +93,6 @@ final class StatementWriter {
                 }
               });
     }
-  }
-
-  /** Completes when the statements that are in progress now have ended. */
-  CompletableFuture<?> awaitStatements() {
-    return CompletableFuture.allOf(writesInProgress.values().toArray(CompletableFuture<?>[]::new));
   }
 
   void removeTables() {
@@ -235,7 +216,8 @@ final class StatementWriter {
                     request.writeId().sequence(),
                     null,
                     refusal,
-                    List.of())))
+                    List.of(),
+                    null)))
         .thenCompose(_ -> CompletableFuture.failedFuture(failure));
   }
 

@@ -1,6 +1,8 @@
 package io.termflow.log.scan;
 
 import io.termflow.core.batch.Batch;
+import io.termflow.log.block.BlockScanner;
+import io.termflow.log.block.FilterRegistry;
 import io.termflow.log.state.BacklogCache;
 import io.termflow.log.state.LogState;
 import io.termflow.log.state.ReadPlan;
@@ -121,7 +123,7 @@ public final class FetchService {
           Math.max((long) (share * responseBytes), isSmall ? responseBytes / plans.size() : 0);
       partitions.add(
           scanner.scanBlocks(
-              plan,
+              plan.getRange(),
               backlog.loadBlocks(
                   getPartitionId(reads.get(index)), plan, (long) (share * MAX_DISK_BYTES)),
               reads.get(index),

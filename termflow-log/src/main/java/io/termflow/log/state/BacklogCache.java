@@ -2,6 +2,7 @@ package io.termflow.log.state;
 
 import static java.util.Objects.requireNonNull;
 
+import io.termflow.log.block.Block;
 import io.termflow.log.storage.PartitionId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

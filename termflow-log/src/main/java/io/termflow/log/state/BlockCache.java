@@ -1,5 +1,6 @@
 package io.termflow.log.state;
 
+import io.termflow.log.block.Block;
 import io.termflow.log.client.EncodedBatches;
 import io.termflow.log.storage.SegmentStores;
 import io.termflow.protocol.message.LogMessage.BlockAddress;

@@ -64,6 +64,14 @@ public sealed interface LogCommand {
   @StoredName("RefuseWrite")
   record RefuseWrite(ProducerTable.LastWrite refusal) implements LogCommand {}
 
+  /**
+   * Records a named producer's move, at its previous or next {@code partition}, unless that is
+   * sealed.
+   */
+  @StoredName("MergeProducer")
+  record MergeProducer(PartitionId partition, ProducerTable.LastWrite write)
+      implements LogCommand {}
+
   @StoredName("TrimPartition")
   record TrimPartition(PartitionId partition, long floorOffset, long startOffset)
       implements LogCommand {}

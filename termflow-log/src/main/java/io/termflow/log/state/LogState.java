@@ -138,6 +138,11 @@ public final class LogState {
               timeMicros);
       case LogCommand.ReleaseRowFiles release -> releaseRowFiles(release);
       case LogCommand.RefuseWrite refuse -> producers.recordWrite(refuse.refusal());
+      case LogCommand.MergeProducer(PartitionId partition, ProducerTable.LastWrite write) -> {
+        if (!isDropped(partition.tableId()) && !seals.isSealed(partition)) {
+          producers.mergeWrite(write);
+        }
+      }
       case TrimPartition trim -> trimPartition(trim);
       case DropTable drop -> dropTable(drop.tableId());
       case LogCommand.SealGeneration seal -> sealGeneration(seal);
@@ -272,7 +277,8 @@ public final class LogState {
               commit.sequence(),
               new WriteResult(commit.partition().partition(), endOffset, commit.tagRowCount()),
               null,
-              commit.stepRowCounts()));
+              commit.stepRowCounts(),
+              producers.getOwner(commit.producer())));
     }
   }
 

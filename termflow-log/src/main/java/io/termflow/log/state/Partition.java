@@ -3,6 +3,7 @@ package io.termflow.log.state;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
+import io.termflow.log.block.Block;
 import io.termflow.log.client.EncodedBatches;
 import io.termflow.log.storage.PartitionId;
 import io.termflow.log.storage.SegmentStore;

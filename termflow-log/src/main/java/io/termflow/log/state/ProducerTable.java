@@ -4,9 +4,12 @@ import io.termflow.core.SqlState;
 import io.termflow.core.schema.Added;
 import io.termflow.log.state.LogCommand.ProducerKey;
 import io.termflow.log.storage.PartitionId;
+import io.termflow.protocol.message.LogMessage.ProducerHandover;
+import io.termflow.protocol.message.LogMessage.ProducerOwner;
 import io.termflow.protocol.message.LogMessage.ProducerPosition;
 import io.termflow.protocol.message.LogMessage.WriteResult;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,13 +22,31 @@ public final class ProducerTable {
   /** A generated producer is evicted after this many others have written. */
   static final int MAX_GENERATED_COUNT = 1 << 15;
 
-  /** It has either a {@code result} or a {@code refusal}. */
+  /**
+   * It has either a {@code result} or a {@code refusal}. {@code owner} is null until the producer
+   * first moves.
+   */
   public record LastWrite(
       ProducerKey producer,
       long sequence,
       @Nullable WriteResult result,
       @Nullable Refusal refusal,
-      @Added List<Long> stepRowCounts) {}
+      @Added List<Long> stepRowCounts,
+      @Added @Nullable ProducerOwner owner) {
+    public long getMoveCount() {
+      return owner == null ? 0 : owner.moveCount();
+    }
+
+    public LastWrite withOwner(ProducerOwner newOwner) {
+      return new LastWrite(producer, sequence, result, refusal, stepRowCounts, newOwner);
+    }
+
+    public @Nullable ProducerHandover toHandover() {
+      return owner == null
+          ? null
+          : new ProducerHandover(owner, sequence, Objects.requireNonNull(result), stepRowCounts);
+    }
+  }
 
   public record Refusal(SqlState sqlState, String message) {}
 
@@ -60,6 +81,30 @@ public final class ProducerTable {
         .toList();
   }
 
+  public long countMoves(Set<Long> tableIds) {
+    return named.values().stream()
+        .filter(write -> tableIds.contains(write.producer().tableId()))
+        .mapToLong(LastWrite::getMoveCount)
+        .sum();
+  }
+
+  @Nullable ProducerOwner getOwner(ProducerKey producer) {
+    LastWrite last = named.get(producer);
+    return last == null ? null : last.owner();
+  }
+
+  /** Records {@code write}, which may come from another group, unless a later one is known. */
+  void mergeWrite(LastWrite write) {
+    LastWrite known = getLastWrite(write.producer());
+    if (known == null
+        || Comparator.comparingLong(LastWrite::getMoveCount)
+                .thenComparingLong(LastWrite::sequence)
+                .compare(known, write)
+            < 0) {
+      recordWrite(write);
+    }
+  }
+
   void recordWrite(LastWrite write) {
     if (write.producer().tableId() != ProducerKey.GENERATED) {
       named.put(write.producer(), write);
@@ -83,13 +128,6 @@ public final class ProducerTable {
                     ? write.result() == null || write.result().partition() == id.partition()
                     : write.producer().tableId() == id.tableId())
         .toList();
-  }
-
-  void mergeWrite(LastWrite write) {
-    LastWrite known = getLastWrite(write.producer());
-    if (known == null || known.sequence() < write.sequence()) {
-      recordWrite(write);
-    }
   }
 
   void removeTable(long tableId) {

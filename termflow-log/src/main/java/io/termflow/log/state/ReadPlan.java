@@ -2,16 +2,16 @@ package io.termflow.log.state;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.log.block.Block;
+import io.termflow.log.block.ReadRange;
 import io.termflow.log.storage.PartitionId;
 import io.termflow.log.storage.SegmentStore;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The committed rows {@code [startOffset, stopOffset)} that a read may return.
+ * A {@link ReadRange}, and where this server has its rows.
  *
- * @param resumeOffset where the reader continues after {@code stopOffset}; it ends a statement
- * @param endOffset the end of the partition
  * @param cachedBlocks consecutive blocks from {@code startOffset}, possibly ending early
  * @param store not null if the first rows are only on disk
  */
@@ -44,8 +44,7 @@ public record ReadPlan(
         : store.readBlocks(startOffset, stopOffset, maxDiskBytes).stream().map(Block::new).toList();
   }
 
-  /** Returns the reader's next offset after it has consumed the rows below {@code offset}. */
-  public long getNextOffset(long offset) {
-    return offset >= stopOffset ? resumeOffset : offset;
+  public ReadRange getRange() {
+    return new ReadRange(startOffset, stopOffset, resumeOffset, endOffset);
   }
 }

@@ -35,7 +35,8 @@ public sealed interface LogMessage extends Message {
   /** To the leader; linearizable. The offsets and the producers are of the same instant. */
   record GetLogPositions(GetLogOffsets tables) implements LogMessage, Request<LogPositions> {}
 
-  record LogPositions(List<PartitionRange> ranges, List<ProducerPosition> producers)
+  /** {@code moveCount} rises whenever one of the producers leaves or enters a partition. */
+  record LogPositions(List<PartitionRange> ranges, List<ProducerPosition> producers, long moveCount)
       implements LogMessage {}
 
   /**
@@ -124,8 +125,41 @@ public sealed interface LogMessage extends Message {
    */
   record RecordWriteId(long rowCount, List<Long> stepRowCounts) implements Mutation {}
 
+  sealed interface WriteResponse extends LogMessage {}
+
   /** {@code rowCount} is the number for the command tag. */
-  record WriteResult(int partition, long endOffset, long rowCount) implements LogMessage {}
+  record WriteResult(int partition, long endOffset, long rowCount) implements WriteResponse {}
+
+  /**
+   * The only partition that accepts a named producer's writes after its first {@code moveCount}
+   * moves.
+   */
+  record ProducerOwner(int partition, long moveCount) {}
+
+  /**
+   * Proves that the previous owner has committed a producer's move to {@code owner}, and has the
+   * producer's latest write. As the response to a write, it redirects the write to that owner.
+   */
+  record ProducerHandover(
+      ProducerOwner owner, long sequence, WriteResult result, List<Long> stepRowCounts)
+      implements WriteResponse {}
+
+  /**
+   * To the leader of {@code partition}: makes {@code targetPartition} the owner of a named
+   * producer, if {@code partition} is its owner and it has written before.
+   *
+   * @param handover null for the producer's home partition, if no move is known
+   */
+  record MoveProducer(
+      long tableId,
+      String producer,
+      int partition,
+      @Nullable ProducerHandover handover,
+      int targetPartition)
+      implements LogMessage, Request<ProducerLocation> {}
+
+  /** {@code handover} is null if the producer has never moved. */
+  record ProducerLocation(@Nullable ProducerHandover handover) implements LogMessage {}
 
   /**
    * A read of one partition, through each of {@code scans}.
@@ -188,6 +222,7 @@ public sealed interface LogMessage extends Message {
    * @param hasUnansweredAttempt whether an earlier attempt can still arrive; a refusal of a
    *     generated id is then recorded, so that it is final
    * @param mutation without its rows
+   * @param handover as for {@link MoveProducer}
    */
   record WriteStatement(
       Relation.Table table,
@@ -197,8 +232,9 @@ public sealed interface LogMessage extends Message {
       boolean hasUnansweredAttempt,
       Mutation mutation,
       long uploadId,
-      List<EncodedBatch> lastRows)
-      implements LogMessage, Request<WriteResult> {}
+      List<EncodedBatch> lastRows,
+      @Nullable ProducerHandover handover)
+      implements LogMessage, Request<WriteResponse> {}
 
   /** To any replica. One that may be behind refuses with {@code CANNOT_CONNECT_NOW}. */
   record FetchPartitions(List<PartitionRead> reads)

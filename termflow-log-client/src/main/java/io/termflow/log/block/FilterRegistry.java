@@ -1,4 +1,4 @@
-package io.termflow.log.scan;
+package io.termflow.log.block;
 
 import io.termflow.dataflow.plan.Expression;
 import java.util.LinkedHashMap;

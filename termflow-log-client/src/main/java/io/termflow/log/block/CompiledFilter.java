@@ -1,4 +1,4 @@
-package io.termflow.log.scan;
+package io.termflow.log.block;
 
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Vector;
@@ -7,8 +7,6 @@ import io.termflow.dataflow.expression.CompiledPredicate;
 import io.termflow.dataflow.expression.ExpressionCompiler;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
-import io.termflow.log.state.Block;
-import io.termflow.log.state.Selection;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,4 +1,4 @@
-package io.termflow.log.scan;
+package io.termflow.log.block;
 
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.BytesVectorBuilder;
@@ -6,8 +6,6 @@ import io.termflow.core.batch.LongVector;
 import io.termflow.core.batch.Vector;
 import io.termflow.core.codec.EncodedVector;
 import io.termflow.log.client.EncodedBatches;
-import io.termflow.log.state.Block;
-import io.termflow.log.state.Selection;
 import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,4 +1,4 @@
-package io.termflow.log.state;
+package io.termflow.log.block;
 
 import io.termflow.core.codec.EncodedVector;
 import org.jspecify.annotations.Nullable;

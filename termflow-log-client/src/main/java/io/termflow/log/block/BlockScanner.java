@@ -1,9 +1,7 @@
-package io.termflow.log.scan;
+package io.termflow.log.block;
 
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.ScanSpec;
-import io.termflow.log.state.Block;
-import io.termflow.log.state.ReadPlan;
 import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import io.termflow.protocol.message.LogMessage.EncodedPartitionData;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
@@ -13,7 +11,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates scans over blocks, on one thread at a time. It keeps the filters it has compiled. */
-final class BlockScanner {
+public final class BlockScanner {
   private static final int MAX_FILTER_COUNT = 2048;
 
   private record FilterKey(@Nullable Expression filter, String timeZone) {}
@@ -23,7 +21,7 @@ final class BlockScanner {
   private final LinkedHashMap<FilterKey, CompiledFilter> filters =
       new LinkedHashMap<>(16, 0.75f, true);
 
-  BlockScanner(FilterRegistry registry) {
+  public BlockScanner(FilterRegistry registry) {
     this.registry = registry;
   }
 
@@ -31,8 +29,8 @@ final class BlockScanner {
    * Scans at least one block, and stops once it has read {@code maxRowCount} rows or produced
    * {@code maxBytes}.
    */
-  EncodedPartitionData scanBlocks(
-      ReadPlan plan, List<Block> blocks, PartitionRead read, long maxRowCount, long maxBytes) {
+  public EncodedPartitionData scanBlocks(
+      ReadRange range, List<Block> blocks, PartitionRead read, long maxRowCount, long maxBytes) {
     List<ScanSpec> scans = read.scans();
     List<CompiledFilter> scanFilters = new ArrayList<>(scans.size());
     List<ScanOutput> outputs = new ArrayList<>(scans.size());
@@ -40,12 +38,12 @@ final class BlockScanner {
       scanFilters.add(getFilter(scan));
       outputs.add(new ScanOutput(scan.columns(), buffers));
     }
-    long offset = plan.startOffset();
+    long offset = range.startOffset();
     boolean isStatementEnd = false;
     for (Block stored : blocks) {
       Block block = stored.addMissingColumns(read.missingValues());
       int startRow = (int) (offset - block.getStartOffset());
-      offset = Math.min(block.getEndOffset(), plan.stopOffset());
+      offset = Math.min(block.getEndOffset(), range.stopOffset());
       int endRow = (int) (offset - block.getStartOffset());
       isStatementEnd = block.getStored().isStatementEnd();
       long byteCount = 0;
@@ -55,7 +53,7 @@ final class BlockScanner {
             .addRows(block, scanFilters.get(scan).selectRows(block, startRow, endRow, buffers));
         byteCount += outputs.get(scan).getByteCount();
       }
-      if (byteCount >= maxBytes || offset - plan.startOffset() >= maxRowCount) {
+      if (byteCount >= maxBytes || offset - range.startOffset() >= maxRowCount) {
         break;
       }
     }
@@ -64,10 +62,10 @@ final class BlockScanner {
       batches.add(output.finishBatches());
     }
     return new EncodedPartitionData(
-        plan.startOffset(),
-        plan.getNextOffset(offset),
-        isStatementEnd || offset == plan.stopOffset(),
-        plan.endOffset(),
+        range.startOffset(),
+        range.getNextOffset(offset),
+        isStatementEnd || offset == range.stopOffset(),
+        range.endOffset(),
         batches);
   }
 

@@ -1,8 +1,7 @@
-package io.termflow.log.scan;
+package io.termflow.log.block;
 
 import io.termflow.core.codec.ByteWriter;
 import io.termflow.log.client.EncodedBatches;
-import io.termflow.log.state.Selection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -1,4 +1,4 @@
-package io.termflow.log.state;
+package io.termflow.log.block;
 
 import io.termflow.core.codec.EncodedVector;
 import io.termflow.dataflow.plan.Expression;
@@ -92,7 +92,7 @@ public final class Block implements ColumnSource {
   }
 
   /** Lets {@link #shareRows} make subsets, until {@link #releaseSubsets}. */
-  void enableSubsets() {
+  public void enableSubsets() {
     subsetRowCapacity.set(SUBSET_COPY_COUNT * getRowCount());
   }
 
@@ -100,7 +100,7 @@ public final class Block implements ColumnSource {
    * Frees the subsets, which {@link #estimateBytes} does not count. Readers that are behind get all
    * the room for selections.
    */
-  void releaseSubsets() {
+  public void releaseSubsets() {
     subsetRowCapacity.set(0);
     selections.clear();
     selectionCapacity.set(SELECTION_INDEXES_PER_ROW * getRowCount());
@@ -151,7 +151,7 @@ public final class Block implements ColumnSource {
    * Returns the memory use with as many selections as there is capacity for; dictionaries count
    * once.
    */
-  long estimateBytes() {
+  public long estimateBytes() {
     return 256
         + 64L * columns.length()
         + EncodedBatches.countBytes(stored.rows())
