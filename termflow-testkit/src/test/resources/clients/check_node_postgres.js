@@ -25,7 +25,7 @@ async function checkClient(client) {
   assert.deepEqual((await client.query('SELECT * FROM js_counts ORDER BY code')).rows,
     [{ code: 'a  ', count: '1' }, { code: 'b  ', count: '2' }]);
 
-  await assert.rejects(client.query('DELETE FROM js_items RETURNING id'), { code: '0A000', message: /RETURNING.*SELECT/ });
+  assert.deepEqual((await client.query('DELETE FROM js_items WHERE id > $1 RETURNING id', [2])).rows, [{ id: 3 }]);
   assert.deepEqual((await client.query('SELECT 1 = ANY($1) AS found, $1 AS ids', [[1]])).rows, [{ found: true, ids: [1] }]);
   await assert.rejects(client.query('SELECT 1 = ANY($1)', ['1']), { code: '22P02' });
   await assert.rejects(client.query("UPDATE js_items SET code = 'long'"), { code: '22001' });

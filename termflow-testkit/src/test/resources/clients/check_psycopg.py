@@ -71,3 +71,17 @@ with psycopg.connect() as connection:
     expect_error("25001", lambda: connection.execute("TABLE py_items"))
     connection.commit()
     assert fetch_values("SELECT count(*) FROM py_items WHERE price = 0") == [0]
+
+    connection.execute("CREATE TABLE py_arrays (ids bigint[], names text[], prices numeric[], opens time, body json)")
+    connection.commit()
+    row = ([1, None], ['a"\\,', "NULL", "", "\n"], [decimal.Decimal("1.50")], datetime.time(8, 30, 0, 5), {"a": [1]})
+    written_row = row[:-1] + (psycopg.types.json.Json(row[-1]),)
+    for placeholder in ["%t", "%b"]:
+        connection.execute(f"INSERT INTO py_arrays VALUES ({', '.join([placeholder] * 5)})", written_row)
+    for copy_format in ["text", "csv", "binary"]:
+        with connection.cursor().copy(f"COPY py_arrays TO STDOUT (FORMAT {copy_format})") as copy:
+            data = b"".join(copy)
+        with connection.cursor().copy(f"COPY py_arrays FROM STDIN (FORMAT {copy_format})") as copy:
+            copy.write(data)
+    for is_binary in [False, True]:
+        assert connection.execute("TABLE py_arrays", binary=is_binary).fetchall() == [row] * 16

@@ -80,6 +80,8 @@ public enum SqlState {
   PROGRAM_LIMIT_EXCEEDED("54000"),
   STATEMENT_TOO_COMPLEX("54001"),
   OBJECT_NOT_IN_PREREQUISITE_STATE("55000"),
+  /** A view has no first epoch, because a suspension keeps its inputs at different prefixes. */
+  INPUT_SUSPENDED("55000"),
   CANT_CHANGE_RUNTIME_PARAM("55P02"),
   QUERY_CANCELED("57014"),
   /** The node cannot serve now, for example because it is not the leader. Nothing was changed. */

@@ -10,11 +10,13 @@ import io.termflow.cli.cluster.ClusterSize;
 import io.termflow.cli.cluster.LocalCluster;
 import io.termflow.cli.cluster.NodeProcess.Signal;
 import io.termflow.cli.cluster.Ports;
+import io.termflow.cli.cluster.Waiting;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -256,9 +258,43 @@ final class DependentViewTest {
         List.of("0"),
         queryLines(
             "SELECT count(*) FROM termflow.get_epoch('silent_count') a, termflow.get_epoch('last_report') b WHERE a.epoch_time > b.epoch_time"));
+    client.execute(
+        "CREATE MATERIALIZED VIEW both_reports AS SELECT * FROM last_report, report_count");
+    assertSqlState("55000", "TABLE both_reports");
+  }
+
+  @Test
+  void viewOnSuspendedAndRunningInputsStartsWhenTheyMatch() throws Exception {
+    client.execute(
+        """
+        CREATE TABLE shares (id integer PRIMARY KEY, divisor integer);
+        INSERT INTO shares VALUES (1, 4);
+        CREATE MATERIALIZED VIEW share_sum AS SELECT sum(100 / divisor) FROM shares;
+        CREATE MATERIALIZED VIEW share_count AS SELECT count(*) FROM shares;
+        CREATE MATERIALIZED VIEW share_max AS SELECT max(id) FROM shares;
+        CREATE MATERIALIZED VIEW share_report AS SELECT sum FROM share_sum, share_count;
+        INSERT INTO shares VALUES (2, 0);
+        FLUSH;
+        CREATE OR REPLACE MATERIALIZED VIEW share_report AS SELECT * FROM share_sum, share_count;
+        CREATE MATERIALIZED VIEW share_late AS SELECT * FROM share_sum, share_max;
+        CREATE MATERIALIZED VIEW share_later AS TABLE share_late;
+        FLUSH""");
+    assertEquals(List.of("25,1"), queryLines("TABLE share_report"));
+    assertSqlState("55000", "TABLE share_later");
     assertSqlState(
         "55000",
-        "CREATE MATERIALIZED VIEW both_reports AS SELECT * FROM last_report, report_count");
+        "CREATE OR REPLACE MATERIALIZED VIEW share_report AS SELECT * FROM share_sum, share_max");
+    client.execute("UPDATE shares SET divisor = 5; FLUSH");
+    assertEquals(List.of("40,2"), queryLines("TABLE share_report"));
+    assertTrue(
+        Waiting.waitUntil(
+            Duration.ofMinutes(1),
+            Duration.ofMillis(20),
+            () ->
+                queryLines("SELECT state FROM termflow.views WHERE view_name = 'share_later'")
+                    .equals(List.of("RUNNING"))));
+    assertEquals(List.of("40,2"), queryLines("TABLE share_later"));
+    client.execute("DROP TABLE shares CASCADE");
   }
 
   @Test

@@ -135,14 +135,88 @@ final class SchemaChangeTest {
     execute(
         "UPDATE keyed SET label = 'z' WHERE id = 1; UPDATE keyed SET label = 'a' WHERE id = 1; FLUSH");
     checkResults.run();
-    String[] arguments = {
-      directory.resolve("backup").toString(),
-      "--frontend=" + cluster.getLayout().getSqlAddresses().getFirst()
-    };
-    assertEquals(0, Commands.execute(new BackupCommand(), arguments));
-    dropTables();
-    assertEquals(0, Commands.execute(new RestoreCommand(), arguments));
+    backUpAndRestore("backup");
     checkResults.run();
+  }
+
+  @Test
+  void typesAndCommentsSurviveKillAndRestore() throws Exception {
+    execute(
+        """
+        BEGIN;
+        CREATE TABLE keyed (id int[] PRIMARY KEY, opens time, body json, expiry timestamptz);
+        COMMENT ON TABLE keyed IS 'It''s "new"';
+        COMMENT ON COLUMN public.keyed.opens IS 'Local time';
+        COMMIT;
+        INSERT INTO keyed VALUES ('{1,2}', '08:00', '{"a":  1}', 'infinity'), ('{}', NULL, '1', '-infinity'), ('{2}', '09:30', '[ ]', 'infinity');
+        ALTER TABLE keyed ADD tags varchar(2)[] DEFAULT '{a}';
+        CREATE MATERIALIZED VIEW totals AS SELECT 0 AS times FROM keyed;
+        BEGIN; COMMENT ON MATERIALIZED VIEW totals IS 'View'; COMMENT ON COLUMN totals.times IS 'Column'; COMMIT;
+        BEGIN; COMMENT ON TABLE keyed IS NULL; ROLLBACK;
+        CREATE OR REPLACE MATERIALIZED VIEW totals AS
+          SELECT element, array_agg(opens ORDER BY id) AS times, json_agg(body ORDER BY id) FROM keyed, unnest(id) element WHERE expiry > now() GROUP BY 1""");
+    assertFails("22001", "UPDATE keyed SET tags = tags || 'long'::text");
+    assertFails("42809", "COMMENT ON TABLE totals IS 'x'");
+    assertFails("42703", "COMMENT ON COLUMN keyed.missing IS 'x'");
+    assertFails("0A000", "COMMENT ON SCHEMA public IS 'x'");
+    assertRows(
+        "TABLE totals", "1|{08:00:00}|[{\"a\":  1}]", "2|{08:00:00,09:30:00}|[{\"a\":  1}, [ ]]");
+    restartCluster();
+    assertRows("DELETE FROM keyed WHERE id = '{1,2}' RETURNING tags, expiry", "{a}|infinity");
+    execute("FLUSH");
+    assertRows("TABLE totals", "2|{09:30:00}|[[ ]]");
+    backUpAndRestore("types-backup");
+    assertRows("TABLE totals", "2|{09:30:00}|[[ ]]");
+    assertRows(
+        "SELECT obj_description(oid, 'pg_class'), col_description(oid, 2) FROM pg_class WHERE relname IN ('keyed', 'totals')",
+        "It's \"new\"|Local time",
+        "View|Column");
+  }
+
+  @Test
+  void returningReportsExactlyTheCommittedRows() throws Exception {
+    execute("CREATE TABLE keyed (id int PRIMARY KEY, amount int); INSERT INTO keyed VALUES (1, 0)");
+    assertRows("INSERT INTO keyed VALUES (1, 5), (2, 5) ON CONFLICT DO NOTHING RETURNING *", "2|5");
+    assertRows(
+        "INSERT INTO keyed AS k VALUES (1, 1), (2, 1), (3, 1) ON CONFLICT (id) DO UPDATE SET amount = k.amount + 1 WHERE k.id > 1 RETURNING k.*",
+        "2|6",
+        "3|1");
+    assertRows("UPDATE keyed SET amount = amount WHERE id > 1 RETURNING 'x'", "x", "x");
+    assertRows("DELETE FROM keyed WHERE id = 4 RETURNING id");
+    assertFails("22012", "DELETE FROM keyed RETURNING 1 / amount");
+    try (Connection connection = openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute("BEGIN; UPDATE keyed SET amount = 10 WHERE id = 2");
+      assertEquals(
+          "20",
+          queryValue(
+              statement, "UPDATE keyed SET amount = amount * 2 WHERE id = 2 RETURNING amount"));
+      assertEquals("1", queryValue(statement, "DELETE FROM keyed WHERE id = 3 RETURNING amount"));
+      execute("UPDATE keyed SET amount = 7 WHERE id = 3");
+      assertEquals(
+          "40001",
+          assertThrows(SQLException.class, () -> statement.execute("COMMIT")).getSQLState());
+
+      // Plain increments conflict with the dry runs of those with RETURNING.
+      var writer =
+          new FutureTask<>(
+              () -> {
+                execute("UPDATE keyed SET amount = amount + 1000 WHERE id = 1;".repeat(50));
+                return true;
+              });
+      Thread.ofPlatform().daemon().start(writer);
+      for (int expected = 1; expected <= 50; expected++) {
+        assertEquals(
+            expected,
+            Integer.parseInt(
+                    queryValue(
+                        statement,
+                        "UPDATE keyed SET amount = amount + 1 WHERE id = 1 RETURNING amount"))
+                % 1000);
+      }
+      assertTrue(writer.get());
+    }
+    assertRows("TABLE keyed", "1|50050", "2|6", "3|7");
   }
 
   @Test
@@ -371,5 +445,15 @@ final class SchemaChangeTest {
 
   private void assertRows(String sql, String... expected) {
     assertEquals(List.of(expected), QueryLines.queryLines(client, sql, "|"), sql);
+  }
+
+  private void backUpAndRestore(String backupName) {
+    String[] arguments = {
+      directory.resolve(backupName).toString(),
+      "--frontend=" + cluster.getLayout().getSqlAddresses().getFirst()
+    };
+    assertEquals(0, Commands.execute(new BackupCommand(), arguments));
+    dropTables();
+    assertEquals(0, Commands.execute(new RestoreCommand(), arguments));
   }
 }

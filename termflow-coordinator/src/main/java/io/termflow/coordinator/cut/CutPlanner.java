@@ -111,6 +111,16 @@ public final class CutPlanner {
   private void addDependent(long viewId, List<ViewRecord> inputs) {
     DependentPlanner dependent = new DependentPlanner(state, viewId, views.getFreshMicros(viewId));
     dependents.put(viewId, dependent);
+    // While an input is suspended, only the epochs that other dependents have pinned can match.
+    boolean hasSuspendedInput = ViewInputs.findSuspendedInput(state, viewId) != null;
+    for (PinnedEpoch pin : state.getRetainedEpochs().listPins()) {
+      if (hasSuspendedInput && inputs.stream().anyMatch(input -> input.viewId() == pin.viewId())) {
+        Candidate candidate = createCandidate(pin, pin.epoch().timeMicros());
+        if (candidate != null) {
+          dependent.getCandidates().addCandidate(candidate, _ -> false);
+        }
+      }
+    }
     for (ViewRecord input : inputs) {
       Candidate candidate = findCandidate(input);
       if (candidate != null) {
@@ -159,15 +169,16 @@ public final class CutPlanner {
    */
   private @Nullable Candidate findCandidate(ViewRecord view) {
     PinnedEpoch served = state.getRetainedEpochs().findServedEpoch(view);
-    if (served == null) {
-      return null;
-    }
-    Cut cut = Cut.fromEpoch(state, served.epoch(), views.getFreshMicros(view.viewId()));
+    return served == null ? null : createCandidate(served, views.getFreshMicros(view.viewId()));
+  }
+
+  private @Nullable Candidate createCandidate(PinnedEpoch pin, long freshMicros) {
+    Cut cut = Cut.fromEpoch(state, pin.epoch(), freshMicros);
     int partitionCount =
-        ViewInputs.listBaseTables(state, view.viewId()).stream()
+        ViewInputs.listBaseTables(state, pin.viewId()).stream()
             .mapToInt(Relation.Table::partitionCount)
             .sum();
-    return cut.ranges().size() == partitionCount ? new Candidate(served, cut) : null;
+    return cut.ranges().size() == partitionCount ? new Candidate(pin, cut) : null;
   }
 
   public void handleTick() {

@@ -152,8 +152,8 @@ final class DependentPlanner {
     ViewRecord suspended = ViewInputs.findSuspendedInput(state, viewId);
     if (suspended != null) {
       throw new TermflowException(
-          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "the input views have no epochs with a common prefix and time, because "
+          SqlState.INPUT_SUSPENDED,
+          "it starts once its input views have a common prefix and time, but "
               + ViewInputs.describeInputError(state, suspended));
     }
   }

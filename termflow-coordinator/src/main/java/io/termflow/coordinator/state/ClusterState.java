@@ -306,7 +306,7 @@ public final class ClusterState {
     }
     boolean isResuming = view.state() == ViewState.SUSPENDED;
     // Rejecting a dead member here saves a term that could never commit.
-    if ((isResuming && !view.isWaitingForCapacity())
+    if ((isResuming && !view.isWaitingForCapacity() && !ViewInputs.haveInputsResumed(this, view))
         || !placement.members().stream().allMatch(nodes::isAlive)) {
       return false;
     }

@@ -168,7 +168,14 @@ public final class RelationCatalog {
         getTable(table.id());
       }
     }
+    change.comments().forEach(comment -> getRelation(comment.relationId()));
     Set<Long> droppedIds = dropRelations(change.droppedIds(), false);
+    change
+        .comments()
+        .forEach(
+            comment ->
+                relations.computeIfPresent(
+                    comment.relationId(), (_, relation) -> comment.applyTo(relation)));
     droppedIds.addAll(
         dropRelations(
             change.abandonedNames().stream()
@@ -206,7 +213,10 @@ public final class RelationCatalog {
     replacementIds.forEach(
         (replacedId, replacementId) -> {
           String name = getRelation(replacedId).name();
-          Relation replacement = getRelation(replacementId);
+          Relation replacement =
+              getRelation(replacementId)
+                  .withComments(
+                      getRelation(replacedId).comment(), getRelation(replacedId).columns());
           putRelation(
               replacement instanceof Relation.View view
                   ? view.withSchema(name, view.columns(), view.indexes())

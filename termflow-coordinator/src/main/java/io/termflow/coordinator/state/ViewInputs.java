@@ -76,6 +76,12 @@ public final class ViewInputs {
         .orElse(null);
   }
 
+  /** Returns whether the view could not start while an input was suspended, and now can. */
+  public static boolean haveInputsResumed(ClusterState state, ViewRecord view) {
+    return view.errorState() == SqlState.INPUT_SUSPENDED
+        && findSuspendedInput(state, view.viewId()) == null;
+  }
+
   /** Returns the SQLSTATE that has suspended the view or one of its upstream views. */
   public static @Nullable SqlState findErrorState(ClusterState state, ViewRecord view) {
     ViewRecord suspended =

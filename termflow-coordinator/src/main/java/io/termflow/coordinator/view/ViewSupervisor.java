@@ -13,6 +13,7 @@ import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.Member;
 import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.RetainedEpochs.PinnedEpoch;
+import io.termflow.coordinator.state.ViewInputs;
 import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.core.SqlState;
 import io.termflow.protocol.message.CatalogMessage.MoveState;
@@ -115,6 +116,7 @@ final class ViewSupervisor {
     return findActiveDriver() == null
         && !isProposing
         && (getView().state() != ViewState.SUSPENDED
+            || ViewInputs.haveInputsResumed(context.state(), getView())
             || (getView().isWaitingForCapacity()
                 && context.clock().getMillis() >= nextCapacityCheckMillis));
   }
@@ -422,6 +424,10 @@ final class ViewSupervisor {
         proposePlacement(view, placer);
       }
 
+    } else if (view.state() == ViewState.SUSPENDED) {
+      resetCause = "the input views have resumed";
+      resetError = null;
+      proposePlacement(view, placer);
     } else if (loss != null && !loss.isPermanent()) {
       deferPlacement(view, loss.message());
     } else if (loss == null && isCheckpointInDoubt) {
@@ -470,7 +476,7 @@ final class ViewSupervisor {
               Math.max(parallelism, plannedMembers.size()),
               resetCause,
               resetError));
-    } else if (view.isWaitingForCapacity()) {
+    } else if (view.state() == ViewState.SUSPENDED) {
       return;
     } else if (placer.hasWorkers()) {
       suspendForCapacity(

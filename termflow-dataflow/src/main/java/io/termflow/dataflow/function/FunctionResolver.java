@@ -153,7 +153,7 @@ public final class FunctionResolver {
       return coerceTo(new Parameter(parameter.index(), DataType.of(type.kind())), type, context);
     }
     Expression cast =
-        TypeRules.getBaseKind(type) == TypeKind.TEXT
+        TypeRules.getBaseKind(type.getElementType()) == TypeKind.TEXT
                 && type.precision() >= 0
                 && context != CastContext.EXPLICIT
             ? Expressions.createCall(

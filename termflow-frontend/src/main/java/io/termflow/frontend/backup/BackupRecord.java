@@ -8,6 +8,7 @@ import io.termflow.protocol.model.InputBinding;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.SqlRole;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One record of a backup. A backup has all tables, then their rows, their producers, the views in
@@ -41,7 +42,8 @@ public sealed interface BackupRecord {
       @Added List<InputBinding> inputBindings,
       @Added List<Relation.Index> indexes,
       @Added boolean skipsFailingRows,
-      @Added long stateLimitBytes)
+      @Added long stateLimitBytes,
+      @Added @Nullable String comment)
       implements BackupRecord {}
 
   @StoredName("SavedRole")

@@ -58,7 +58,7 @@ public final class ClientQueries {
           // pgJDBC: DatabaseMetaData.
           createRule(
               "SELECT \\* FROM \\(SELECT (?:current_database\\(\\) AS current_database, )?n.nspname,c.relname,a.attname,a.atttypid,.* AND NOT a.attisdropped(.*)",
-              "SELECT * FROM (SELECT current_database() AS current_database, n.nspname, c.relname, column_name AS attname, type_oid AS atttypid, is_not_null AS attnotnull, type_modifier AS atttypmod, type_length AS attlen, -1 AS typtypmod, ordinal_position AS attnum, NULL::text AS attidentity, NULL::text AS attgenerated, column_default AS adsrc, NULL::text AS description, 0 AS typbasetype, 'b' AS typtype FROM termflow.columns JOIN pg_class c ON c.oid = relation_oid JOIN pg_namespace n ON n.oid = c.relnamespace WHERE true$1"),
+              "SELECT * FROM (SELECT current_database() AS current_database, n.nspname, c.relname, column_name AS attname, type_oid AS atttypid, is_not_null AS attnotnull, type_modifier AS atttypmod, type_length AS attlen, -1 AS typtypmod, ordinal_position AS attnum, NULL::text AS attidentity, NULL::text AS attgenerated, column_default AS adsrc, col_description(relation_oid, ordinal_position) AS description, 0 AS typbasetype, 'b' AS typtype FROM termflow.columns JOIN pg_class c ON c.oid = relation_oid JOIN pg_namespace n ON n.oid = c.relnamespace WHERE true$1"),
           createRule(
               "SELECT result.TABLE_CAT.*_pg_expandarray.*? WHERE (?:con.contype = 'p'|true)(.*?)(?: AND i.indisprimary)? ?\\) result where .*",
               match ->
@@ -153,7 +153,9 @@ public final class ClientQueries {
         + (selectList.contains("attstorage") ? ", 'p'" : "")
         + (selectList.contains("attcompression") ? ", ''" : "")
         + (selectList.contains("attstattarget") ? ", NULL::text" : "")
-        + (selectList.contains("col_description") ? ", NULL::text" : "")
+        + (selectList.contains("col_description")
+            ? ", col_description(relation_oid, ordinal_position)"
+            : "")
         + " FROM termflow.columns WHERE relation_oid = "
         + match.group(2)
         + " ORDER BY ordinal_position";

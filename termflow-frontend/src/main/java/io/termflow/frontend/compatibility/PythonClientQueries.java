@@ -34,7 +34,7 @@ final class PythonClientQueries {
               "SELECT pg_catalog.pg_attribute.attname AS name, pg_catalog.format_type.*"
                   + RELATION_FILTER,
               match ->
-                  "SELECT column_name AS name, data_type AS format_type, column_default AS \"default\", is_not_null AS not_null, relname AS table_name, NULL::text AS comment, '' AS generated, NULL::text AS identity_options"
+                  "SELECT column_name AS name, data_type AS format_type, column_default AS \"default\", is_not_null AS not_null, relname AS table_name, col_description(relation_oid, ordinal_position) AS comment, '' AS generated, NULL::text AS identity_options"
                       + (match.group().contains(" AS collation ")
                           ? ", NULL::text AS collation"
                           : "")
@@ -65,7 +65,7 @@ final class PythonClientQueries {
               "SELECT pg_catalog.pg_class.relname, pg_catalog.pg_description.description FROM .*"
                   + RELATION_FILTER,
               match ->
-                  "SELECT relname, NULL::text AS description FROM pg_catalog.pg_class "
+                  "SELECT relname, obj_description(pg_class.oid) AS description FROM pg_catalog.pg_class "
                       + match.group(1)),
           // asyncpg: the element types of arrays. It indexes the type "char" as bytes.
           createRule(

@@ -156,7 +156,8 @@ final class BackupExecutor {
                 view.inputBindings(),
                 relation instanceof Relation.View indexed ? indexed.indexes() : List.of(),
                 relation instanceof Relation.View materialized && materialized.skipsFailingRows(),
-                relation instanceof Relation.View limited ? limited.stateLimitBytes() : 0));
+                relation instanceof Relation.View limited ? limited.stateLimitBytes() : 0,
+                relation.comment()));
       }
     }
   }

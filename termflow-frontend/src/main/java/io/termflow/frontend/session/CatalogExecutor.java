@@ -325,6 +325,12 @@ final class CatalogExecutor {
         throw new TermflowException(
             SqlState.UNDEFINED_TABLE, "materialized view \"" + name + "\" was dropped");
       }
+      if (view.errorState() == SqlState.INPUT_SUSPENDED) {
+        session.client.sendWarning(
+            SqlState.WARNING,
+            "materialized view \"" + name + "\" has no result yet: " + view.lastError());
+        return;
+      }
       if (view.state() == ViewState.SUSPENDED) {
         throw new TermflowException(
             requireNonNull(view.errorState()),

@@ -2,17 +2,23 @@ package io.termflow.frontend.session;
 
 import static java.util.Objects.requireNonNull;
 
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Value;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.value.ValueOrder;
+import io.termflow.frontend.cluster.ClusterGateway;
 import io.termflow.frontend.read.TaskSelector;
+import io.termflow.protocol.message.LogMessage.CheckedMutation;
 import io.termflow.protocol.message.LogMessage.DeleteRows;
 import io.termflow.protocol.message.LogMessage.InsertRows;
 import io.termflow.protocol.message.LogMessage.Mutation;
 import io.termflow.protocol.message.LogMessage.MutationSequence;
 import io.termflow.protocol.message.LogMessage.MutationStep;
+import io.termflow.protocol.message.LogMessage.ReturnRows;
 import io.termflow.protocol.message.LogMessage.UpdateRows;
+import io.termflow.protocol.message.LogMessage.WriteResult;
 import io.termflow.protocol.model.Relation;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,7 +32,18 @@ import org.jspecify.annotations.Nullable;
  */
 final class KeySteps {
   /** {@code omittedRowCount} is the number of rows that the block's other statements affect. */
-  record DryRun(MutationSequence sequence, long omittedRowCount) {}
+  record DryRun(MutationSequence sequence, long omittedRowCount) {
+    WriteResult execute(ClusterGateway cluster, Relation.Table table) {
+      if (PendingTables.isProvisional(table)) {
+        throw new TermflowException(
+            SqlState.ACTIVE_SQL_TRANSACTION,
+            "the result of this statement depends on table \""
+                + table.name()
+                + "\", whose creation is not committed; commit first");
+      }
+      return cluster.write(table, new CheckedMutation(sequence, CheckedMutation.DRY_RUN), null);
+    }
+  }
 
   private record Entry(MutationStep step, List<Batch> rows) {}
 
@@ -36,6 +53,7 @@ final class KeySteps {
   /** Returns the only key that the statement can affect, or null. */
   static @Nullable List<Value> findKey(Relation.Table table, Mutation mutation, List<Batch> rows) {
     return switch (mutation) {
+      case ReturnRows returning -> findKey(table, returning.mutation(), rows);
       case DeleteRows delete -> findFilteredKey(table, delete.filter());
       case UpdateRows update when keepsKey(table, update.newValues()) ->
           findFilteredKey(table, update.filter());

@@ -4,6 +4,7 @@ import io.termflow.core.TermflowException;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.cluster.ClusterGateway;
 import io.termflow.protocol.message.CatalogMessage;
+import io.termflow.protocol.model.Comment;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.binder.BoundStatement;
 import java.util.List;
@@ -14,12 +15,14 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The DROP and CREATE TABLE statements of a transaction block, which its later statements see.
+ * The DROP, CREATE TABLE and COMMENT statements of a transaction block, which its later statements
+ * see.
  *
  * @param createdTables with provisional ids, which no relation of the cluster has
  */
-record PendingTables(List<Long> droppedIds, List<Relation.Table> createdTables) {
-  static final PendingTables NONE = new PendingTables(List.of(), List.of());
+record PendingTables(
+    List<Long> droppedIds, List<Relation.Table> createdTables, List<Comment> comments) {
+  static final PendingTables NONE = new PendingTables(List.of(), List.of(), List.of());
   private static final long FIRST_PROVISIONAL_ID = 1L << 30;
 
   static boolean isProvisional(Relation table) {
@@ -33,7 +36,21 @@ record PendingTables(List<Long> droppedIds, List<Relation.Table> createdTables) 
   PendingTables addTable(Relation.Table table) {
     long id = createdTables.isEmpty() ? FIRST_PROVISIONAL_ID : createdTables.getLast().id() + 1;
     return new PendingTables(
-        droppedIds, Stream.concat(createdTables.stream(), Stream.of(table.withId(id))).toList());
+        droppedIds,
+        Stream.concat(createdTables.stream(), Stream.of(table.withId(id))).toList(),
+        comments);
+  }
+
+  PendingTables addComment(Comment comment) {
+    return comment.relationId() >= FIRST_PROVISIONAL_ID
+        ? new PendingTables(
+            droppedIds,
+            createdTables.stream().map(table -> (Relation.Table) comment.applyTo(table)).toList(),
+            comments)
+        : new PendingTables(
+            droppedIds,
+            createdTables,
+            Stream.concat(comments.stream(), Stream.of(comment)).toList());
   }
 
   PendingTables dropRelations(BoundStatement.DropRelations drop, CatalogVersion catalog) {
@@ -46,14 +63,16 @@ record PendingTables(List<Long> droppedIds, List<Relation.Table> createdTables) 
     }
     return new PendingTables(
         ids.stream().filter(id -> id < FIRST_PROVISIONAL_ID).toList(),
-        createdTables.stream().filter(table -> !ids.contains(table.id())).toList());
+        createdTables.stream().filter(table -> !ids.contains(table.id())).toList(),
+        comments);
   }
 
   CatalogVersion applyTo(CatalogVersion catalog) {
     return catalog.createProvisional(
         Stream.concat(
                 catalog.getRelations().stream()
-                    .filter(relation -> !droppedIds.contains(relation.id())),
+                    .filter(relation -> !droppedIds.contains(relation.id()))
+                    .map(this::applyComments),
                 createdTables.stream())
             .toList());
   }
@@ -91,6 +110,15 @@ record PendingTables(List<Long> droppedIds, List<Relation.Table> createdTables) 
         createdTables.stream()
             .map(table -> table.withId(table.equals(writtenTable) ? writtenId : 0))
             .toList(),
-        List.of());
+        List.of(),
+        comments);
+  }
+
+  private Relation applyComments(Relation relation) {
+    Relation result = relation;
+    for (Comment comment : comments) {
+      result = comment.applyTo(result);
+    }
+    return result;
   }
 }

@@ -18,7 +18,6 @@ import io.termflow.protocol.model.Relation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The writes of a transaction block, which are all to one table and commit as one mutation. */
@@ -113,13 +112,13 @@ final class PendingWrites {
     rowCount += addedCount;
   }
 
-  /**
-   * Adds an UPDATE, DELETE or INSERT ... ON CONFLICT, and returns its row count. {@code countRows}
-   * gets a supplier of a dry run of the block so far, and returns the rows that the block would
-   * affect.
-   */
-  long addStep(
-      Mutation withoutRows, List<Batch> rows, ToLongFunction<Supplier<KeySteps.DryRun>> countRows) {
+  /** Completes a step, for which it can request a dry run of the block up to that step. */
+  interface StepResolver {
+    MutationStep resolveStep(MutationStep step, Supplier<KeySteps.DryRun> dryRun);
+  }
+
+  /** Adds an UPDATE, DELETE or INSERT ... ON CONFLICT, and returns its row count. */
+  long addStep(Mutation withoutRows, List<Batch> rows, StepResolver resolver) {
     int encodedBytes = RecordCodec.encode(Mutation.class, withoutRows).length;
     stepBytes += encodedBytes;
     checkLimit(stepBytes, MAX_STEP_BYTES, "bytes of UPDATE, DELETE and ON CONFLICT expressions");
@@ -128,9 +127,9 @@ final class PendingWrites {
     long inputRowCount = addBatches(rows);
     steps.add(new MutationStep(withoutRows, inputRowCount, CheckedMutation.DRY_RUN));
     List<Value> key = KeySteps.findKey(requireNonNull(table), withoutRows, rows);
-    long stepRowCount =
-        Math.max(0, countRows.applyAsLong(() -> createDryRun(key, rows)) - rowCount);
-    steps.set(steps.size() - 1, new MutationStep(withoutRows, inputRowCount, stepRowCount));
+    steps.set(
+        steps.size() - 1, resolver.resolveStep(steps.getLast(), () -> createDryRun(key, rows)));
+    long stepRowCount = steps.getLast().expectedRowCount();
     keySteps.addStep(key, steps.getLast(), rows);
     rowCount += stepRowCount;
     return stepRowCount;

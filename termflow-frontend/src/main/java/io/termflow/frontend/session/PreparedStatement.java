@@ -44,7 +44,7 @@ public final class PreparedStatement {
 
   /** Such a statement returns rows, but must not run when it is only described. */
   public boolean hasReturning() {
-    return parsed.node instanceof StatementNode.Insert insert && !insert.returning().isEmpty();
+    return parsed.node != null && !parsed.node.returning().isEmpty();
   }
 
   public boolean returnsRows() {

@@ -239,7 +239,8 @@ final class RestoreExecutor {
                 saved.timeZone(),
                 saved.isMaterialized(),
                 bindings)
-            .createRelation(SessionCatalog.createForRestore(getCatalog(), session.getSettings()));
+            .createRelation(SessionCatalog.createForRestore(getCatalog(), session.getSettings()))
+            .withComments(saved.comment(), saved.columns());
     if (view instanceof Relation.View materialized) {
       view =
           materialized

@@ -11,7 +11,6 @@ import io.termflow.frontend.memory.MemoryPool;
 import io.termflow.frontend.security.Privileges;
 import io.termflow.sql.ast.StatementNode;
 import io.termflow.sql.ast.UtilityStatement;
-import io.termflow.sql.binder.BoundStatement;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.stream.Stream;
@@ -134,8 +133,8 @@ public final class Session implements AutoCloseable {
       statement.describedColumns =
           statement.parsed.node instanceof StatementNode.Query
               ? requireNonNull(plan.query()).columns()
-              : plan.binding().statement() instanceof BoundStatement.Insert insert
-                  ? WriteExecutor.describeColumns(insert.returning())
+              : statement.hasReturning()
+                  ? ReturningClause.describeColumns(plan.binding().statement().returning())
                   : CatalogExecutor.EXPLAIN_COLUMNS;
     }
     return statement.describedColumns;
@@ -164,7 +163,8 @@ public final class Session implements AutoCloseable {
     try {
       Result result = bindAndDispatch(statement, parameters, memory);
       if (transaction != null
-          && Stream.of("CREATE", "ALTER", "DROP").anyMatch(result.commandTag()::startsWith)) {
+          && Stream.of("CREATE", "ALTER", "DROP", "COMMENT")
+              .anyMatch(result.commandTag()::startsWith)) {
         transaction.deferredNode = statement.parsed.node;
       }
       if (isDescribed) {
@@ -208,9 +208,10 @@ public final class Session implements AutoCloseable {
       Execution execution =
           memory.runStep(() -> binder.createExecution(statement, parameters, memory));
       authorizeStatement(node, false);
-      if (statement.hasReturning()
-          && execution.plan.binding().statement() instanceof BoundStatement.Insert insert) {
-        checkResultType(statement, WriteExecutor.describeColumns(insert.returning()));
+      if (statement.hasReturning()) {
+        checkResultType(
+            statement,
+            ReturningClause.describeColumns(execution.plan.binding().statement().returning()));
       }
       try {
         return StatementDispatcher.dispatchOrDefer(execution);

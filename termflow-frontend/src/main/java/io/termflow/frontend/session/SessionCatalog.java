@@ -9,6 +9,7 @@ import io.termflow.dataflow.function.CastContext;
 import io.termflow.dataflow.function.FunctionResolver;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.frontend.cluster.CatalogVersion;
+import io.termflow.frontend.system.Descriptions;
 import io.termflow.frontend.system.EpochTable;
 import io.termflow.frontend.system.SystemTables;
 import io.termflow.protocol.model.Relation;
@@ -104,8 +105,15 @@ final class SessionCatalog implements Catalog {
       case "pg_type_is_visible/1" -> Expressions.TRUE;
       case "pg_advisory_unlock_all/0" -> Expressions.createText("");
       case "pg_is_in_recovery/0" -> Expressions.FALSE;
-      case "obj_description/1", "obj_description/2", "col_description/2", "shobj_description/2" ->
-          Expressions.createNull(DataType.TEXT);
+      case "obj_description/1", "obj_description/2" ->
+          arguments.size() == 2
+                  && !getConstant(name, arguments.get(1)).getString().equals("pg_class")
+              ? Expressions.createNull(DataType.TEXT)
+              : Descriptions.createLookup(
+                  listRelations(), arguments.getFirst(), Expressions.createNumber("0"));
+      case "col_description/2" ->
+          Descriptions.createLookup(listRelations(), arguments.getFirst(), arguments.getLast());
+      case "shobj_description/2" -> Expressions.createNull(DataType.TEXT);
       case "pg_table_is_visible/1" ->
           new FunctionResolver(settings.getZone())
               .resolveCall(

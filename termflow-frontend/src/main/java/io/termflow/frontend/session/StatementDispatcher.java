@@ -5,6 +5,7 @@ import io.termflow.protocol.message.CatalogMessage.ResetView;
 import io.termflow.protocol.message.CatalogMessage.SetRetention;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.binder.BoundStatement;
+import java.util.List;
 
 /** Passes a bound statement to its executor. */
 final class StatementDispatcher {
@@ -32,6 +33,8 @@ final class StatementDispatcher {
         transaction.changeTables(
             command, tables -> tables.dropRelations(drop, execution.plan.catalog()));
       }
+      case BoundStatement.SetComment set ->
+          transaction.changeTables(command, tables -> tables.addComment(set.comment()));
       default -> {
         transaction.checkDeferrable(command, null, session.getSettings());
         transaction.deferStatement(command, () -> dispatchStatement(execution));
@@ -56,6 +59,12 @@ final class StatementDispatcher {
           new CatalogExecutor(execution).createPlainView(create);
       case BoundStatement.DropRelations drop -> new CatalogExecutor(execution).dropRelations(drop);
       case BoundStatement.AlterSchema alter -> new CatalogExecutor(execution).alterSchema(alter);
+      case BoundStatement.SetComment set ->
+          new CatalogExecutor(execution)
+              .applyChange(
+                  "COMMENT",
+                  new CatalogMessage.PublishTables(
+                      List.of(), List.of(), List.of(), List.of(set.comment())));
       case BoundStatement.SetRetention alter ->
           new CatalogExecutor(execution)
               .applyChange(

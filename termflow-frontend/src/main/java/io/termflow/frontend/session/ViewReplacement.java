@@ -12,9 +12,12 @@ import io.termflow.frontend.cluster.ViewWaiter;
 import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.message.CatalogMessage.Epochs;
 import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
+import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.InputBinding;
 import io.termflow.protocol.model.PartitionRange;
+import io.termflow.protocol.model.Predecessor;
 import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.read.EpochClient;
 import io.termflow.sql.binder.ViewDefinition;
 import java.util.ArrayList;
@@ -134,7 +137,8 @@ final class ViewReplacement {
             List.of(),
             relations.stream()
                 .map(relation -> relation.name() + Relation.REPLACEMENT_SUFFIX)
-                .toList()));
+                .toList(),
+            List.of()));
   }
 
   private void createReplacement(Relation replaced, Relation definition, int parallelism) {
@@ -240,17 +244,31 @@ final class ViewReplacement {
         (replacedId, replacement) -> {
           Relation replaced = oldCatalog.getRelation(replacedId);
           ViewEpoch epoch = EpochClient.findView(epochs, replacement.id());
-          if (epoch != null && epoch.errorState() != null) {
+          if (epoch != null && epoch.errorState() != null && !hasCaughtUp(epoch, replacedId)) {
             throw new TermflowException(
                 epoch.errorState(),
                 "the replacement of materialized view \""
                     + replaced.name()
-                    + "\" failed on its input: "
+                    + (epoch.errorState() == SqlState.INPUT_SUSPENDED
+                        ? "\" cannot catch up, so nothing was changed: "
+                        : "\" failed on its input: ")
                     + epoch.lastError());
           } else if (epoch != null) {
             checkRemovedRows(replaced, requireNonNull(epoch.committed()).offsets());
           }
         });
+  }
+
+  /** Returns whether a replacement that a suspended input holds back is as recent as its view. */
+  private boolean hasCaughtUp(ViewEpoch replacement, long replacedId) {
+    ViewEpoch replaced =
+        EpochClient.findView(cluster.getEpochs(List.of(replacedId), cancellation), replacedId);
+    CommittedEpoch last = replaced == null ? null : replaced.committed();
+    return replacement.state() != ViewState.SUSPENDED
+        && replacement.committed() != null
+        && (last == null
+            || !new Predecessor(replacedId, last.epoch(), last.timeMicros(), last.offsets())
+                .isAheadOf(replacement.committed()));
   }
 
   /** {@code newRanges} start at the first offsets that the replacement reads. */

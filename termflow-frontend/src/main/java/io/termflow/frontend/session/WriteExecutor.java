@@ -6,7 +6,6 @@ import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.BytesVectorBuilder;
 import io.termflow.core.batch.Value;
 import io.termflow.core.batch.Vector;
-import io.termflow.dataflow.expression.CompiledExpression;
 import io.termflow.dataflow.expression.ExpressionCompiler;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
@@ -14,12 +13,11 @@ import io.termflow.frontend.copy.CopyDecoder;
 import io.termflow.frontend.copy.CopyInput;
 import io.termflow.frontend.limits.Limits;
 import io.termflow.frontend.query.BatchSource;
-import io.termflow.frontend.read.ResultRows;
-import io.termflow.protocol.message.LogMessage.CheckedMutation;
 import io.termflow.protocol.message.LogMessage.ConflictAction;
 import io.termflow.protocol.message.LogMessage.DeleteRows;
 import io.termflow.protocol.message.LogMessage.InsertRows;
 import io.termflow.protocol.message.LogMessage.Mutation;
+import io.termflow.protocol.message.LogMessage.MutationStep;
 import io.termflow.protocol.message.LogMessage.ProducerPosition;
 import io.termflow.protocol.message.LogMessage.UpdateRows;
 import io.termflow.protocol.message.LogMessage.WriteId;
@@ -89,65 +87,34 @@ final class WriteExecutor {
       checkNotNull(table, complete);
       addRows(table, complete);
     }
+    if (conflict != null && !table.primaryKey().isEmpty()) {
+      return executeMutation(
+          "INSERT ... ON CONFLICT",
+          "INSERT 0",
+          table,
+          new InsertRows(
+              List.of(),
+              new ConflictAction(
+                  substituteAll(conflict.newValues()), substituteFilter(conflict.filter())),
+              timeZone));
+    }
     if (!insert.returning().isEmpty()) {
-      return appendAndReturn(table, insert.returning());
+      ReturningClause returning = createReturningClause();
+      returning.evaluateRows(
+          rows.stream().map(batch -> batch.selectColumns(returning.getReadColumns())).toList());
+      return returning.createResult("INSERT 0 " + appendRows(table));
     }
-    if (canMerge && session.pipelinedInserts.tryAddRows(table, rows, rowBytes)) {
-      return Result.fromTag("INSERT 0 " + countRows());
-    }
-    long rowCount =
-        conflict == null || table.primaryKey().isEmpty()
-            ? appendRows(table)
-            : writeOrDefer(
-                "INSERT ... ON CONFLICT",
-                table,
-                new InsertRows(
-                    rows,
-                    new ConflictAction(
-                        substituteAll(conflict.newValues()), substituteFilter(conflict.filter())),
-                    timeZone));
-    return Result.fromTag("INSERT 0 " + rowCount);
+    boolean isMerged = canMerge && session.pipelinedInserts.tryAddRows(table, rows, rowBytes);
+    return Result.fromTag("INSERT 0 " + (isMerged ? countRows() : appendRows(table)));
   }
 
-  static List<ResultColumn> describeColumns(List<BoundStatement.ReturnedColumn> returning) {
-    return returning.stream()
-        .map(column -> new ResultColumn(column.name(), column.value().type()))
-        .toList();
-  }
-
-  /** Evaluates RETURNING before the write, so that its failure leaves nothing behind. */
-  private Result appendAndReturn(
-      Relation.Table table, List<BoundStatement.ReturnedColumn> returning) {
+  private ReturningClause createReturningClause() {
     if (writeId != null
         || (session.transaction != null && session.transaction.writes.getWriteId() != null)) {
       // A repeat would return values that were not stored.
       throw TermflowException.createUnsupported("RETURNING in a write with termflow.write_id");
     }
-    List<CompiledExpression> values =
-        returning.stream()
-            .map(
-                column ->
-                    ExpressionCompiler.compile(
-                        execution.substituteValues(column.value()), session.getZone()))
-            .toList();
-    List<Batch> returned = new ArrayList<>();
-    for (Batch batch : rows) {
-      returned.add(
-          execution.memory.runStep(
-              () ->
-                  new Batch(
-                      batch.rowCount(),
-                      values.stream()
-                          .map(value -> value.evaluate(batch, execution.nowMicros))
-                          .toList(),
-                      null)));
-      execution.memory.reserveBytes(returned.getLast().estimateBytes());
-    }
-    return new Result(
-        "INSERT 0 " + appendRows(table),
-        describeColumns(returning),
-        new ResultRows(returned),
-        null);
+    return new ReturningClause(execution);
   }
 
   private Value evaluateValue(Expression expression) {
@@ -178,26 +145,22 @@ final class WriteExecutor {
   Result executeUpdate(BoundStatement.Update update) {
     session.checkWritable("UPDATE");
 
-    return Result.fromTag(
-        "UPDATE "
-            + writeOrDefer(
-                "UPDATE",
-                update.table(),
-                new UpdateRows(
-                    substituteFilter(update.filter()),
-                    substituteAll(update.newValues()),
-                    timeZone)));
+    return executeMutation(
+        "UPDATE",
+        "UPDATE",
+        update.table(),
+        new UpdateRows(
+            substituteFilter(update.filter()), substituteAll(update.newValues()), timeZone));
   }
 
   Result executeDelete(BoundStatement.Delete delete) {
     session.checkWritable("DELETE");
 
-    return Result.fromTag(
-        "DELETE "
-            + writeOrDefer(
-                "DELETE",
-                delete.table(),
-                new DeleteRows(substituteFilter(delete.filter()), timeZone)));
+    return executeMutation(
+        "DELETE",
+        "DELETE",
+        delete.table(),
+        new DeleteRows(substituteFilter(delete.filter()), timeZone));
   }
 
   Result executeCopyFrom(BoundStatement.CopyFrom copy) {
@@ -262,27 +225,53 @@ final class WriteExecutor {
     return rows.stream().mapToLong(Batch::rowCount).sum();
   }
 
-  /** In a transaction block, a dry run yields the row count, which COMMIT then requires. */
-  private long writeOrDefer(String command, Relation.Table table, Mutation mutation) {
+  /** Runs an UPDATE, DELETE or upsert, whose {@code mutation} lacks {@link #rows}. */
+  private Result executeMutation(
+      String command, String tag, Relation.Table table, Mutation mutation) {
     Transaction transaction = session.transaction;
-    if (transaction == null) {
-      return writeMutation(table, mutation);
+    ReturningClause returning =
+        execution.plan.binding().statement().returning().isEmpty() ? null : createReturningClause();
+    long rowCount;
+    if (transaction != null) {
+      transaction.checkDeferrable(command, table, session.getSettings());
+      transaction.beginWrite(table, writeId);
+      execution.memory.releaseAll();
+      rowCount =
+          returning == null
+              ? deferMutation(transaction.writes, table, mutation)
+              : returning.addStep(transaction.writes, table, mutation, rows);
+    } else if (returning != null) {
+      rowCount = returning.writeMutation(table, mutation, rows);
+    } else {
+      rowCount =
+          writeMutation(
+              table,
+              mutation instanceof InsertRows insert
+                  ? new InsertRows(rows, insert.onConflict(), timeZone)
+                  : mutation);
     }
-    transaction.checkDeferrable(command, table, session.getSettings());
-    transaction.beginWrite(table, writeId);
-    execution.memory.releaseAll();
-    PendingWrites writes = transaction.writes;
+    return returning == null
+        ? Result.fromTag(tag + " " + rowCount)
+        : returning.createResult(tag + " " + rowCount);
+  }
+
+  /** A dry run yields the row count, which COMMIT then requires. */
+  private long deferMutation(PendingWrites writes, Relation.Table table, Mutation mutation) {
     ConflictAction conflict = mutation instanceof InsertRows insert ? insert.onConflict() : null;
     // An unconditional upsert affects each of its rows, so a batch of them needs no dry runs.
     boolean affectsAllRows =
         conflict != null && conflict.filter() == null && !conflict.newValues().isEmpty();
     return writes.addStep(
-        conflict == null ? mutation : new InsertRows(List.of(), conflict, timeZone),
+        mutation,
         rows,
-        dryRun ->
-            affectsAllRows
-                ? writes.getRowCount() + countRows()
-                : predictRowCount(table, dryRun.get(), writes));
+        (step, dryRun) ->
+            new MutationStep(
+                mutation,
+                step.inputRowCount(),
+                affectsAllRows
+                    ? countRows()
+                    : Math.max(
+                        0, predictRowCount(table, dryRun.get(), writes) - writes.getRowCount())));
   }
 
   /**
@@ -290,22 +279,10 @@ final class WriteExecutor {
    * is looked up last, so that an original which commits meanwhile is found too.
    */
   private long predictRowCount(Relation.Table table, KeySteps.DryRun dryRun, PendingWrites writes) {
-    if (PendingTables.isProvisional(table)) {
-      throw new TermflowException(
-          SqlState.ACTIVE_SQL_TRANSACTION,
-          "the row count of this statement depends on table \""
-              + table.name()
-              + "\", whose creation is not committed; commit first");
-    }
+
     long rowCount;
     try {
-      rowCount =
-          execution
-                  .cluster
-                  .write(
-                      table, new CheckedMutation(dryRun.sequence(), CheckedMutation.DRY_RUN), null)
-                  .rowCount()
-              + dryRun.omittedRowCount();
+      rowCount = dryRun.execute(execution.cluster, table).rowCount() + dryRun.omittedRowCount();
     } catch (TermflowException failure) {
       return findOriginalRowCount(table, writes).orElseThrow(() -> failure);
     }
@@ -315,7 +292,7 @@ final class WriteExecutor {
   /** Returns the rows that the block's original had affected after the statement being added. */
   private Optional<Long> findOriginalRowCount(Relation.Table table, PendingWrites writes) {
     WriteId blockId = writes.getWriteId();
-    if (blockId != null) {
+    if (blockId != null && !PendingTables.isProvisional(table)) {
       for (ProducerPosition position :
           execution.cluster.getPositions(List.of(table), execution.cancellation).producers()) {
         if (position.producer().equals(blockId.producer())

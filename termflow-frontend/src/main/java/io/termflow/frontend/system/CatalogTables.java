@@ -139,11 +139,7 @@ final class CatalogTables {
               "schemaname, tablename, indexname, indexdef",
               snapshot -> snapshot.getRelations().stream().flatMap(CatalogTables::describeIndexes)),
           define(PG_CATALOG, "pg_am", "oid bigint, amname", _ -> Stream.of()),
-          define(
-              PG_CATALOG,
-              "pg_description",
-              "objoid bigint, classoid bigint, objsubid integer, description",
-              _ -> Stream.of()),
+          Descriptions.TABLE,
           define(PG_CATALOG, "pg_extension", "oid bigint, extname, extversion", _ -> Stream.of()),
           define(
               INFORMATION_SCHEMA,
@@ -293,7 +289,7 @@ final class CatalogTables {
         column.index() + 1,
         formatDefault(column),
         column.definition().isNotNull() ? "NO" : "YES",
-        type.kind().getSqlName(),
+        type.kind().isArray() ? "ARRAY" : type.kind().getSqlName(),
         PostgresTypes.getInternalName(type.kind()),
         hasModifier && (type.kind() == TypeKind.VARCHAR || type.kind() == TypeKind.CHAR)
             ? type.precision()

@@ -72,7 +72,17 @@ final class BackupFormatTest {
             new BackupRecord.SavedProducers(
                 List.of(new ProducerPosition(1, "loader", 7, 2, List.of()))),
             new BackupRecord.SavedView(
-                "notes", columns, "TABLE events", "Z", true, 0, List.of(), List.of(), false, 0),
+                "notes",
+                columns,
+                "TABLE events",
+                "Z",
+                true,
+                0,
+                List.of(),
+                List.of(),
+                false,
+                0,
+                null),
             new BackupRecord.SavedRole(
                 new SqlRole(
                     1,

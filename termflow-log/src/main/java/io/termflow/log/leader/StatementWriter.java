@@ -13,6 +13,7 @@ import io.termflow.protocol.message.LogMessage.BlockAddress;
 import io.termflow.protocol.message.LogMessage.Continuation;
 import io.termflow.protocol.message.LogMessage.Mutation;
 import io.termflow.protocol.message.LogMessage.RecordWriteId;
+import io.termflow.protocol.message.LogMessage.ReturnedRows;
 import io.termflow.protocol.message.LogMessage.StoreBlock;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.message.LogMessage.WriteResult;
@@ -44,7 +45,11 @@ final class StatementWriter {
   }
 
   /** Separates the submission of a statement's last command from its application. */
-  private record Submission(CompletableFuture<Done> applied) {}
+  private record Submission(CompletableFuture<Done> applied, @Nullable ReturnedRows returned) {
+    Submission(CompletableFuture<Done> applied) {
+      this(applied, null);
+    }
+  }
 
   private final EventLoop loop;
   private final LogState state;
@@ -132,7 +137,7 @@ final class StatementWriter {
                     SqlState.INTERNAL_ERROR,
                     "the result of write " + statement.request().writeId() + " is missing");
               }
-              return result;
+              return result.withReturned(submitted.join().returned());
             });
   }
 
@@ -230,7 +235,12 @@ final class StatementWriter {
             .thenComposeAsync(_ -> executeKeyedStatement(queue, statement), loop)
             .handle(
                 (outcome, failure) ->
-                    failure == null ? submitRows(statement, outcome) : submitFailure(failure))
+                    failure == null
+                        ? submitRows(statement, outcome)
+                            .thenApply(
+                                submission ->
+                                    new Submission(submission.applied(), outcome.returned()))
+                        : submitFailure(failure))
             .thenCompose(submission -> submission);
     queue.lastSubmitted = submitted.handle((_, _) -> Message.DONE);
     return submitted;

@@ -14,6 +14,8 @@ import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.value.ValueFormat;
 import io.termflow.log.limits.StatementMemory;
 import io.termflow.protocol.message.LogMessage.ConflictAction;
+import io.termflow.protocol.message.LogMessage.ReturnRows;
+import io.termflow.protocol.message.LogMessage.ReturnedRows;
 import io.termflow.protocol.model.Relation;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -30,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 /** Computes and validates what one statement removes and adds, without changing the table. */
 final class ChangeSet {
   private static final int MAX_SHOWN_LENGTH = 100;
+  private static final long MAX_RETURNED_BYTES = 128 << 20;
 
   private final KeyedRows rows;
   private final Relation.Table table;
@@ -38,6 +41,11 @@ final class ChangeSet {
   private final NavigableSet<Value[]> removed;
   private final NavigableSet<Value[]> added;
   private long affectedRowCount;
+
+  /** The inserted, updated or deleted rows, in an order that does not depend on their storage. */
+  private final List<Value[]> affectedRows = new ArrayList<>();
+
+  private @Nullable ReturnedRows returnedRows;
 
   ChangeSet(KeyedRows rows, String timeZone, StatementMemory memory) {
     this.memory = memory;
@@ -74,6 +82,7 @@ final class ChangeSet {
           Value[] existing = removed.contains(row) ? null : rows.findRow(row);
           if (onConflict == null || (existing == null && !added.contains(row))) {
             addRow(reserveRow(row));
+            affectedRows.add(row);
             affectedRowCount++;
           } else if (!newValues.isEmpty()) {
             if (existing == null) {
@@ -90,10 +99,11 @@ final class ChangeSet {
             Batch input = Batch.fromRows(pairTypes, List.of(pair));
             if (filter == null || selectRows(filter, input, new int[1]) == 1) {
               removed.add(reserveRow(existing));
-              addRow(
+              affectedRows.add(
                   reserveRow(
                       KeyedRows.copyRow(
                           computeSlice(new SlicedProjection(newValues, input, 0)).columns(), 0)));
+              addRow(affectedRows.getLast());
               affectedRowCount++;
             }
           }
@@ -154,6 +164,39 @@ final class ChangeSet {
         });
     affectedRowCount = removed.size();
     replacements.forEach(this::addRow);
+    affectedRows.addAll(newValues.isEmpty() ? removed : added);
+  }
+
+  @Nullable ReturnedRows getReturnedRows() {
+    return returnedRows;
+  }
+
+  void collectReturnedRows(ReturnRows step) {
+    List<List<Value>> values = new ArrayList<>();
+    long byteCount = 0;
+    for (Value[] row : affectedRows) {
+      Value[] selected =
+          reserveRow(step.columns().stream().map(column -> row[column]).toArray(Value[]::new));
+      byteCount += KeyedRows.estimateBytes(selected);
+      if (byteCount > MAX_RETURNED_BYTES) {
+        throw new TermflowException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "RETURNING reads more than "
+                + (MAX_RETURNED_BYTES >> 20)
+                + " MiB of table \""
+                + table.name()
+                + "\"; split the statement");
+      }
+      values.add(Arrays.asList(selected));
+    }
+    returnedRows = new ReturnedRows(values);
+    if (step.digest() != null && !step.digest().equals(returnedRows.computeDigest())) {
+      throw new TermflowException(
+          SqlState.WRITE_CONFLICT,
+          "could not serialize access to table \""
+              + table.name()
+              + "\" due to a concurrent write: RETURNING would now yield other rows");
+    }
   }
 
   /**
@@ -182,6 +225,7 @@ final class ChangeSet {
     }
     added.addAll(later.added);
     affectedRowCount += later.affectedRowCount;
+    returnedRows = later.returnedRows;
   }
 
   void applyChanges() {

@@ -19,6 +19,8 @@ import io.termflow.protocol.message.LogMessage.Mutation;
 import io.termflow.protocol.message.LogMessage.MutationSequence;
 import io.termflow.protocol.message.LogMessage.MutationStep;
 import io.termflow.protocol.message.LogMessage.RecordWriteId;
+import io.termflow.protocol.message.LogMessage.ReturnRows;
+import io.termflow.protocol.message.LogMessage.ReturnedRows;
 import io.termflow.protocol.message.LogMessage.UpdateRows;
 import io.termflow.protocol.model.Relation;
 import java.util.ArrayList;
@@ -40,7 +42,15 @@ public final class KeyedTable {
   private static final long LOAD_STEP_BYTES = 8 << 20;
 
   /** The rows to log. See {@link LogCommand.CommitStatement} for the counts. */
-  public record Outcome(List<EncodedBatch> rows, long tagRowCount, long baseRowCount) {}
+  public record Outcome(
+      List<EncodedBatch> rows,
+      long tagRowCount,
+      long baseRowCount,
+      @Nullable ReturnedRows returned) {
+    public Outcome(List<EncodedBatch> rows, long tagRowCount, long baseRowCount) {
+      this(rows, tagRowCount, baseRowCount, null);
+    }
+  }
 
   private final KeyedRows rows;
   private final Relation.Table table;
@@ -128,6 +138,7 @@ public final class KeyedTable {
       case UpdateRows update -> KeyLookup.findKeys(table, update.filter()) != null;
       case DeleteRows delete -> KeyLookup.findKeys(table, delete.filter()) != null;
       case RecordWriteId _ -> true;
+      case ReturnRows returning -> isQuick(returning.mutation(), inputRowCount);
       case MutationSequence sequence ->
           sequence.steps().size() == 1
               && isQuick(sequence.steps().getFirst().mutation(), inputRowCount);
@@ -154,7 +165,7 @@ public final class KeyedTable {
   private Outcome applyChanges(Mutation mutation, ChangeSet changes, StatementMemory memory) {
     if (mutation instanceof CheckedMutation(_, long expectedRowCount)) {
       if (expectedRowCount == CheckedMutation.DRY_RUN) {
-        return new Outcome(List.of(), changes.getAffectedRowCount(), -1);
+        return new Outcome(List.of(), changes.getAffectedRowCount(), -1, changes.getReturnedRows());
       }
       changes.checkRowCount(expectedRowCount);
     }
@@ -217,6 +228,10 @@ public final class KeyedTable {
         changes.mergeRows(input, inputRowCount, isDeletion);
       }
       case RecordWriteId _ -> changes = new ChangeSet(rows, "Z", memory);
+      case ReturnRows returning -> {
+        changes = computeChanges(returning.mutation(), input, inputRowCount, memory);
+        changes.collectReturnedRows(returning);
+      }
       case CheckedMutation checked -> {
         return computeChanges(checked.mutation(), input, inputRowCount, memory);
       }

@@ -6,6 +6,7 @@ import io.termflow.core.schema.StoredName;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.protocol.message.Message.Done;
 import io.termflow.protocol.model.AccessLevel;
+import io.termflow.protocol.model.Comment;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.PartitionRange;
@@ -117,7 +118,10 @@ public sealed interface CatalogMessage extends Message {
    */
   @StoredName("PublishTables")
   record PublishTables(
-      List<Long> droppedIds, List<Relation.Table> tables, @Added List<String> abandonedNames)
+      List<Long> droppedIds,
+      List<Relation.Table> tables,
+      @Added List<String> abandonedNames,
+      @Added List<Comment> comments)
       implements CatalogChange {}
 
   /** Atomically drops views and gives their names to their replacements, by the id of each view. */

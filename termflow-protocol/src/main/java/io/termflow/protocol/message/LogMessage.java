@@ -1,6 +1,8 @@
 package io.termflow.protocol.message;
 
 import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.Value;
+import io.termflow.core.codec.RecordCodec;
 import io.termflow.core.schema.Added;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.ScanSpec;
@@ -9,6 +11,7 @@ import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Requests to a log server. */
@@ -114,6 +117,21 @@ public sealed interface LogMessage extends Message {
   record MutationStep(Mutation mutation, long inputRowCount, long expectedRowCount) {}
 
   /**
+   * A step with RETURNING, which reads {@code columns} of the rows that {@code mutation} affects.
+   * Without {@code digest}, a dry run that ends with this step reports those values. With it, the
+   * step fails with 40001 unless the values have that digest.
+   */
+  record ReturnRows(Mutation mutation, List<Integer> columns, @Nullable String digest)
+      implements Mutation {}
+
+  /** The values that a {@link ReturnRows} step reads. */
+  record ReturnedRows(List<List<Value>> rows) {
+    public String computeDigest() {
+      return UUID.nameUUIDFromBytes(RecordCodec.encode(ReturnedRows.class, this)).toString();
+    }
+  }
+
+  /**
    * A step whose rows each replace the row with their key, or with {@code isDeletion} only remove
    * it.
    */
@@ -128,7 +146,18 @@ public sealed interface LogMessage extends Message {
   sealed interface WriteResponse extends LogMessage {}
 
   /** {@code rowCount} is the number for the command tag. */
-  record WriteResult(int partition, long endOffset, long rowCount) implements WriteResponse {}
+  record WriteResult(
+      int partition, long endOffset, long rowCount, @Added @Nullable ReturnedRows returned)
+      implements WriteResponse {
+    /** The result of any write but a dry run of {@link ReturnRows}. */
+    public WriteResult(int partition, long endOffset, long rowCount) {
+      this(partition, endOffset, rowCount, null);
+    }
+
+    public WriteResult withReturned(@Nullable ReturnedRows rows) {
+      return new WriteResult(partition, endOffset, rowCount, rows);
+    }
+  }
 
   /**
    * The only partition that accepts a named producer's writes after its first {@code moveCount}

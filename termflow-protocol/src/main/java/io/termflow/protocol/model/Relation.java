@@ -6,7 +6,9 @@ import io.termflow.core.schema.StoredName;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.plan.Expression;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,11 @@ public sealed interface Relation {
   String name();
 
   List<ColumnDefinition> columns();
+
+  @Nullable String comment();
+
+  /** Gives each column the comment of the column of {@code source} that has its name. */
+  Relation withComments(@Nullable String newComment, List<ColumnDefinition> source);
 
   default List<DataType> getColumnTypes() {
     return columns().stream().map(ColumnDefinition::type).toList();
@@ -86,27 +93,41 @@ public sealed interface Relation {
       boolean isNotNull,
       @Nullable Expression defaultValue,
       @Added @Nullable Expression missingValue,
-      @Added boolean isDropped) {
+      @Added boolean isDropped,
+      @Added @Nullable String comment) {
     /** The only volatile default. No evaluator accepts it; a write draws the value for each row. */
     public static final Expression RANDOM_UUID =
         new Expression.Call("gen_random_uuid", List.of(), DataType.UUID);
 
     public ColumnDefinition(
         String name, DataType type, boolean isNotNull, @Nullable Expression defaultValue) {
-      this(name, type, isNotNull, defaultValue, null, false);
+      this(name, type, isNotNull, defaultValue, null, false, null);
     }
 
     public ColumnDefinition withName(String newName) {
-      return new ColumnDefinition(newName, type, isNotNull, defaultValue, missingValue, isDropped);
+      return new ColumnDefinition(
+          newName, type, isNotNull, defaultValue, missingValue, isDropped, comment);
+    }
+
+    public ColumnDefinition withComment(@Nullable String newComment) {
+      return new ColumnDefinition(
+          name, type, isNotNull, defaultValue, missingValue, isDropped, newComment);
+    }
+
+    private static List<ColumnDefinition> copyComments(
+        List<ColumnDefinition> source, List<ColumnDefinition> target) {
+      Map<String, @Nullable String> comments = new HashMap<>();
+      source.forEach(column -> comments.put(column.name, column.comment));
+      return target.stream().map(column -> column.withComment(comments.get(column.name))).toList();
     }
 
     public ColumnDefinition withMissingValue(Expression value) {
-      return new ColumnDefinition(name, type, isNotNull, defaultValue, value, isDropped);
+      return new ColumnDefinition(name, type, isNotNull, defaultValue, value, isDropped, comment);
     }
 
     /** No identifier can have the result's name. */
     public ColumnDefinition markDropped() {
-      return new ColumnDefinition("", type, false, null, missingValue, true);
+      return new ColumnDefinition("", type, false, null, missingValue, true, null);
     }
   }
 
@@ -127,8 +148,21 @@ public sealed interface Relation {
       List<Integer> primaryKey,
       int partitionCount,
       long retentionMillis,
-      @Nullable KafkaSource kafka)
+      @Nullable KafkaSource kafka,
+      @Added @Nullable String comment)
       implements Relation {
+    /** A table without a comment. */
+    public Table(
+        long id,
+        String name,
+        List<ColumnDefinition> columns,
+        List<Integer> primaryKey,
+        int partitionCount,
+        long retentionMillis,
+        @Nullable KafkaSource kafka) {
+      this(id, name, columns, primaryKey, partitionCount, retentionMillis, kafka, null);
+    }
+
     /** A table that statements write. */
     public Table(
         long id,
@@ -137,7 +171,7 @@ public sealed interface Relation {
         List<Integer> primaryKey,
         int partitionCount,
         long retentionMillis) {
-      this(id, name, columns, primaryKey, partitionCount, retentionMillis, null);
+      this(id, name, columns, primaryKey, partitionCount, retentionMillis, null, null);
     }
 
     /** Returns a value for each column that a stored row can lack; none if no column was added. */
@@ -155,19 +189,35 @@ public sealed interface Relation {
     }
 
     public Table withSchema(String newName, List<ColumnDefinition> newColumns) {
-      return new Table(id, newName, newColumns, primaryKey, partitionCount, retentionMillis, kafka);
+      return new Table(
+          id, newName, newColumns, primaryKey, partitionCount, retentionMillis, kafka, comment);
+    }
+
+    @Override
+    public Table withComments(@Nullable String newComment, List<ColumnDefinition> source) {
+      return new Table(
+          id,
+          name,
+          ColumnDefinition.copyComments(source, columns),
+          primaryKey,
+          partitionCount,
+          retentionMillis,
+          kafka,
+          newComment);
     }
 
     public Table withId(long newId) {
-      return new Table(newId, name, columns, primaryKey, partitionCount, retentionMillis, kafka);
+      return new Table(
+          newId, name, columns, primaryKey, partitionCount, retentionMillis, kafka, comment);
     }
 
     public Table withRetention(long millis) {
-      return new Table(id, name, columns, primaryKey, partitionCount, millis, kafka);
+      return new Table(id, name, columns, primaryKey, partitionCount, millis, kafka, comment);
     }
 
     public Table withKafka(@Nullable KafkaSource source) {
-      return new Table(id, name, columns, primaryKey, partitionCount, retentionMillis, source);
+      return new Table(
+          id, name, columns, primaryKey, partitionCount, retentionMillis, source, comment);
     }
   }
 
@@ -192,19 +242,37 @@ public sealed interface Relation {
       @Added List<Index> indexes,
       @Added @Nullable Predecessor predecessor,
       @Added boolean skipsFailingRows,
-      @Added long stateLimitBytes)
+      @Added long stateLimitBytes,
+      @Added @Nullable String comment)
       implements Relation {
     public static final int MAX_PARALLELISM = 1024;
 
     /** A materialized view that depends only on the sources of {@code plan}. */
     public View(
         long id, String name, List<ColumnDefinition> columns, String query, DataflowPlan plan) {
-      this(id, name, columns, query, plan, List.of(), List.of(), List.of(), null, false, 0);
+      this(id, name, columns, query, plan, List.of(), List.of(), List.of(), null, false, 0, null);
     }
 
     /** Returns whether {@code plan} scans the relation itself, and not only through other views. */
     public boolean hasSource(long relationId) {
       return plan.sources().stream().anyMatch(source -> source.relationId() == relationId);
+    }
+
+    @Override
+    public View withComments(@Nullable String newComment, List<ColumnDefinition> source) {
+      return new View(
+          id,
+          name,
+          ColumnDefinition.copyComments(source, columns),
+          query,
+          plan,
+          dependencyIds,
+          inputBindings,
+          indexes,
+          predecessor,
+          skipsFailingRows,
+          stateLimitBytes,
+          newComment);
     }
 
     public View withId(long newId) {
@@ -219,7 +287,8 @@ public sealed interface Relation {
           indexes,
           predecessor,
           skipsFailingRows,
-          stateLimitBytes);
+          stateLimitBytes,
+          comment);
     }
 
     public View withSchema(
@@ -235,7 +304,8 @@ public sealed interface Relation {
           newIndexes,
           predecessor,
           skipsFailingRows,
-          stateLimitBytes);
+          stateLimitBytes,
+          comment);
     }
 
     public View withPlan(DataflowPlan newPlan) {
@@ -250,7 +320,8 @@ public sealed interface Relation {
           indexes,
           predecessor,
           skipsFailingRows,
-          stateLimitBytes);
+          stateLimitBytes,
+          comment);
     }
 
     public View withInputBindings(List<InputBinding> bindings) {
@@ -265,7 +336,8 @@ public sealed interface Relation {
           indexes,
           predecessor,
           skipsFailingRows,
-          stateLimitBytes);
+          stateLimitBytes,
+          comment);
     }
 
     public View withErrorPolicy(boolean shouldSkip) {
@@ -280,7 +352,8 @@ public sealed interface Relation {
           indexes,
           predecessor,
           shouldSkip,
-          stateLimitBytes);
+          stateLimitBytes,
+          comment);
     }
 
     public View withStateLimit(long byteCount) {
@@ -295,7 +368,8 @@ public sealed interface Relation {
           indexes,
           predecessor,
           skipsFailingRows,
-          byteCount);
+          byteCount,
+          comment);
     }
 
     public View withPredecessor(Predecessor replaced) {
@@ -310,7 +384,8 @@ public sealed interface Relation {
           indexes,
           replaced,
           skipsFailingRows,
-          stateLimitBytes);
+          stateLimitBytes,
+          comment);
     }
 
     /** Returns what clients see added to each epoch number, which therefore never decreases. */
@@ -338,18 +413,33 @@ public sealed interface Relation {
       String query,
       String timeZone,
       List<Long> inputIds,
-      @Added List<InputBinding> inputBindings)
+      @Added List<InputBinding> inputBindings,
+      @Added @Nullable String comment)
       implements Relation {
+    @Override
+    public PlainView withComments(@Nullable String newComment, List<ColumnDefinition> source) {
+      return new PlainView(
+          id,
+          name,
+          ColumnDefinition.copyComments(source, columns),
+          query,
+          timeZone,
+          inputIds,
+          inputBindings,
+          newComment);
+    }
+
     public PlainView withId(long newId) {
-      return new PlainView(newId, name, columns, query, timeZone, inputIds, inputBindings);
+      return new PlainView(newId, name, columns, query, timeZone, inputIds, inputBindings, comment);
     }
 
     public PlainView withSchema(String newName, List<ColumnDefinition> newColumns) {
-      return new PlainView(id, newName, newColumns, query, timeZone, inputIds, inputBindings);
+      return new PlainView(
+          id, newName, newColumns, query, timeZone, inputIds, inputBindings, comment);
     }
 
     public PlainView withInputBindings(List<InputBinding> bindings) {
-      return new PlainView(id, name, columns, query, timeZone, inputIds, bindings);
+      return new PlainView(id, name, columns, query, timeZone, inputIds, bindings, comment);
     }
   }
 }

@@ -14,13 +14,6 @@ private static void refuse(String construct) {
     throw io.termflow.core.TermflowException.createUnsupported(construct);
 }
 
-private static void refuseReturning() {
-    throw new io.termflow.core.TermflowException(
-        io.termflow.core.SqlState.FEATURE_NOT_SUPPORTED,
-        "RETURNING is not supported in UPDATE and DELETE; remove it (with JDBC, do not request generated keys), and take"
-            + " the row count from the command tag or read the rows with SELECT");
-}
-
 private String getPreviousWord() {
     return _input.LT(-1).getText().toUpperCase(java.util.Locale.ROOT);
 }
@@ -31,8 +24,7 @@ root : (statement | utilityStatement) EOF ;
 statement
     : query                                                                    # queryStatement
     | withClause? 'INSERT' 'INTO' qualifiedName ('AS' identifier)?
-      (identifierList? query | 'DEFAULT' 'VALUES') onConflict?
-      ('RETURNING' selectItem (',' selectItem)*)?                              # insert
+      (identifierList? query | 'DEFAULT' 'VALUES') onConflict? returning?      # insert
     | withClause? 'UPDATE' targetTable 'SET' assignments
       ('FROM' {refuse("UPDATE ... FROM");})? whereClause? returning?           # update
     | withClause? 'DELETE' 'FROM' targetTable ('USING' {refuse("DELETE ... USING");})?
@@ -58,6 +50,9 @@ statement
     | 'COPY' qualifiedName identifierList? direction=('FROM' | 'TO') copyTail  # copyTable
     | 'COPY' '(' 'SUBSCRIBE' 'TO'? qualifiedName ('FROM' 'EPOCH' INTEGER)? ')' 'TO' copyTail # subscribe
     | 'COPY' '(' query ')' 'TO' copyTail                                       # copyQuery
+    | 'COMMENT' 'ON' (relationKind | 'VIEW' | column='COLUMN') qualifiedName 'IS' (STRING | 'NULL') # comment
+    | 'COMMENT' 'ON' (IDENTIFIER | 'INDEX' | 'SCHEMA' | 'ROLE' | 'CONSTRAINT' | 'CAST' | 'OPERATOR' | 'FOREIGN')
+      {refuse("COMMENT ON " + getPreviousWord());}                             # otherComment
     | 'CALL' qualifiedName '(' expressionList? ')'                             # callProcedure
     | 'EXPLAIN' ('(' copyOption (',' copyOption)* ')' | analyze='ANALYZE'? 'VERBOSE'?)
       (statement | 'MATERIALIZED' 'VIEW' qualifiedName)                        # explain
@@ -92,7 +87,7 @@ relationKind : 'TABLE' | view='MATERIALIZED' 'VIEW' ;
 alterAction : (IDENTIFIER | 'ALTER' | 'SET' (IDENTIFIER | 'SCHEMA')) {refuse("ALTER ... " + getPreviousWord());} ;
 tableSuffix : (IDENTIFIER | 'PARTITION' | 'USING' | 'ON') {refuse("CREATE TABLE ... " + getPreviousWord());} ;
 targetTable : 'ONLY'? qualifiedName ('AS'? identifier)? ;
-returning : 'RETURNING' {refuseReturning();} ;
+returning : 'RETURNING' selectItem (',' selectItem)* ;
 assignments : assignment (',' assignment)* ;
 assignment : (identifier ('[' {refuse("assignment to a subscript");})? | identifierList) '=' expression ;
 
@@ -323,7 +318,7 @@ identifier : IDENTIFIER | QUOTED_IDENTIFIER | nonReserved ;
 label : identifier | reserved ;
 
 nonReserved
-    : 'ADD' | 'CLOSE' | 'CONCURRENTLY' | 'INDEX' | 'RELEASE' | 'RENAME' | 'SAVEPOINT' | 'UNLISTEN'
+    : 'ADD' | 'CLOSE' | 'COMMENT' | 'CONCURRENTLY' | 'INDEX' | 'RELEASE' | 'RENAME' | 'SAVEPOINT' | 'UNLISTEN'
     | 'ABORT' | 'ALTER' | 'AT' | 'BEGIN' | 'BETWEEN' | 'BY' | 'CALL' | 'CASCADE' | 'CHAIN' | 'CHAR'
     | 'CHARACTER' | 'CHARACTERISTICS' | 'COMMIT' | 'COMMITTED' | 'CONFLICT' | 'COPY' | 'CSV' | 'CUBE'
     | 'CURRENT' | 'DATA' | 'DAY' | 'DEALLOCATE' | 'DELETE' | 'DELIMITER' | 'DISCARD' | 'DOUBLE' | 'DROP'

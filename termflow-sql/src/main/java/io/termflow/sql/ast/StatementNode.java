@@ -16,6 +16,7 @@ public sealed interface StatementNode
         StatementNode.AlterRelation,
         StatementNode.AlterSchema,
         StatementNode.DropIndex,
+        StatementNode.Comment,
         StatementNode.DropRelations,
         StatementNode.CopyFrom,
         StatementNode.CopyTo,
@@ -24,6 +25,10 @@ public sealed interface StatementNode
         StatementNode.Explain,
         StatementNode.ExplainView,
         StatementNode.Unsupported {
+  default List<QueryNode.SelectItem> returning() {
+    return List.of();
+  }
+
   record Query(QueryNode query) implements StatementNode {}
 
   /** {@code source} is null for DEFAULT VALUES. */
@@ -45,10 +50,16 @@ public sealed interface StatementNode
   record Assignment(String columnName, ExpressionNode value) {}
 
   record Update(
-      FromNode.NamedTable target, List<Assignment> assignments, @Nullable ExpressionNode where)
+      FromNode.NamedTable target,
+      List<Assignment> assignments,
+      @Nullable ExpressionNode where,
+      List<QueryNode.SelectItem> returning)
       implements StatementNode {}
 
-  record Delete(FromNode.NamedTable target, @Nullable ExpressionNode where)
+  record Delete(
+      FromNode.NamedTable target,
+      @Nullable ExpressionNode where,
+      List<QueryNode.SelectItem> returning)
       implements StatementNode {}
 
   record CreateTable(
@@ -98,6 +109,10 @@ public sealed interface StatementNode
       @Nullable RelationKind kind,
       boolean isIfExists,
       List<SchemaAction> actions)
+      implements StatementNode {}
+
+  /** {@code kind} is null for a column, whose name is the last part of {@code name}. */
+  record Comment(QualifiedName name, @Nullable RelationKind kind, @Nullable String text)
       implements StatementNode {}
 
   record DropIndex(QualifiedName name, boolean isIfExists) implements StatementNode {}

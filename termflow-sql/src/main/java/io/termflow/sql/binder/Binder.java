@@ -100,6 +100,7 @@ public final class Binder {
           new DefinitionBinder(context).bindCreatePlainView(create);
       case StatementNode.AlterRelation alter -> new DefinitionBinder(context).bindAlter(alter);
       case StatementNode.AlterSchema alter -> new SchemaBinder(context).bindAlter(alter);
+      case StatementNode.Comment comment -> new SchemaBinder(context).bindComment(comment);
       case StatementNode.DropIndex drop -> new SchemaBinder(context).bindDropIndex(drop);
       case StatementNode.DropRelations drop -> new DefinitionBinder(context).bindDrop(drop);
       case StatementNode.CopyFrom copy -> bindCopyFrom(copy);

@@ -5,6 +5,7 @@ import io.termflow.core.type.DataType;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.protocol.message.LogMessage;
+import io.termflow.protocol.model.Comment;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.ast.QualifiedName;
 import io.termflow.sql.ast.RelationKind;
@@ -19,6 +20,10 @@ import org.jspecify.annotations.Nullable;
  * which the caller substitutes. In those of a mutation, a column index is a position in the table.
  */
 public sealed interface BoundStatement {
+  default List<ReturnedColumn> returning() {
+    return List.of();
+  }
+
   /**
    * A query whose result is the columns of {@code plan}.
    *
@@ -70,7 +75,8 @@ public sealed interface BoundStatement {
           List.of(),
           null,
           skipsFailingRows,
-          stateLimitBytes);
+          stateLimitBytes,
+          null);
     }
 
     public List<Relation.ColumnDefinition> getColumns() {
@@ -99,6 +105,8 @@ public sealed interface BoundStatement {
       String commandTag, Relation relation, List<Relation> droppedViews, List<String> notices)
       implements BoundStatement {}
 
+  record SetComment(Comment comment) implements BoundStatement {}
+
   record SetErrorPolicy(Relation.View view, boolean skipsFailingRows) implements BoundStatement {}
 
   record ResetView(Relation.View view) implements BoundStatement {}
@@ -119,7 +127,7 @@ public sealed interface BoundStatement {
       List<ReturnedColumn> returning)
       implements BoundStatement {}
 
-  /** An item of RETURNING, on the inserted row. */
+  /** An item of RETURNING, on the inserted, updated or deleted row. */
   record ReturnedColumn(String name, Expression value) {}
 
   /** Rows with all of the table's columns, in its order and types, with defaults filled in. */
@@ -135,10 +143,15 @@ public sealed interface BoundStatement {
   record QueryRows(Query query, List<Integer> randomUuidPositions) implements InsertSource {}
 
   /** {@code newValues} has one expression per column. */
-  record Update(Relation.Table table, @Nullable Expression filter, List<Expression> newValues)
+  record Update(
+      Relation.Table table,
+      @Nullable Expression filter,
+      List<Expression> newValues,
+      List<ReturnedColumn> returning)
       implements BoundStatement {}
 
-  record Delete(Relation.Table table, @Nullable Expression filter) implements BoundStatement {}
+  record Delete(Relation.Table table, @Nullable Expression filter, List<ReturnedColumn> returning)
+      implements BoundStatement {}
 
   /** {@code columns} has the table position of each field; the other columns get their defaults. */
   record CopyFrom(Relation.Table table, List<Integer> columns, CopyOptions options)

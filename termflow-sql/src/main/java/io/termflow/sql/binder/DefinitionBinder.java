@@ -136,7 +136,8 @@ final class DefinitionBinder {
             create.queryText(),
             context.getZone().getId(),
             context.getDependencyIds(),
-            List.of());
+            List.of(),
+            null);
     Relation existing =
         create.isReplace() ? context.getCatalog().findRelation(Catalog.USER_SCHEMA, name) : null;
     if (existing == null) {
@@ -145,7 +146,8 @@ final class DefinitionBinder {
     var replaced = (Relation.PlainView) checkKind(existing, create.name(), RelationKind.VIEW);
     for (int index = 0; index < replaced.columns().size(); index++) {
       ColumnDefinition column = replaced.columns().get(index);
-      if (index >= view.columns().size() || !column.equals(view.columns().get(index))) {
+      if (index >= view.columns().size()
+          || !column.withComment(null).equals(view.columns().get(index))) {
         throw createError(
             SqlState.INVALID_TABLE_DEFINITION,
             "cannot drop, rename or change the type of column "
@@ -154,7 +156,8 @@ final class DefinitionBinder {
                 + quoteName(name));
       }
     }
-    return new BoundStatement.CreatePlainView(view, replaced);
+    return new BoundStatement.CreatePlainView(
+        view.withComments(replaced.comment(), replaced.columns()), replaced);
   }
 
   private BoundStatement.Query bindViewQuery(

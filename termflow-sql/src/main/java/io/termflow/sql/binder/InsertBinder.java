@@ -16,7 +16,6 @@ import io.termflow.sql.ast.ExpressionNode.Cast;
 import io.termflow.sql.ast.ExpressionNode.DefaultValue;
 import io.termflow.sql.ast.ExpressionNode.NumberConstant;
 import io.termflow.sql.ast.ExpressionNode.StringConstant;
-import io.termflow.sql.ast.FromNode;
 import io.termflow.sql.ast.QueryNode;
 import io.termflow.sql.ast.StatementNode;
 import io.termflow.sql.logical.LogicalPlan;
@@ -56,35 +55,7 @@ final class InsertBinder {
         insert.onConflict() == null
             ? null
             : new MutationBinder(target, insert.target()).bindOnConflict(insert.onConflict()),
-        bindReturning());
-  }
-
-  private List<BoundStatement.ReturnedColumn> bindReturning() {
-    FromNode.Alias alias = insert.target().alias();
-    String name = alias == null ? insert.target().name().getName() : alias.name();
-    Scope scope = target.createScope(name, 0);
-    ExpressionBinder binder =
-        new ExpressionBinder(
-            Clause.createWithoutSubqueries(Environment.createRoot(context), scope, "RETURNING"));
-    List<BoundStatement.ReturnedColumn> columns = new ArrayList<>();
-    for (QueryNode.SelectItem item : insert.returning()) {
-      if (item.expression() instanceof ExpressionNode.Star star
-          && (star.relation() == null || star.relation().getName().equals(name))) {
-        target.table().listVisiblePositions().stream()
-            .map(scope.fields()::get)
-            .forEach(
-                field ->
-                    columns.add(new BoundStatement.ReturnedColumn(field.name(), field.value())));
-      } else {
-        columns.add(
-            new BoundStatement.ReturnedColumn(
-                item.alias() != null
-                    ? item.alias()
-                    : ColumnNames.deriveName(item.expression(), _ -> ColumnNames.ANONYMOUS),
-                binder.bindTyped(item.expression())));
-      }
-    }
-    return columns;
+        new MutationBinder(target, insert.target()).bindReturning(insert));
   }
 
   private BoundStatement.InsertSource bindQuery(QueryNode query) {

@@ -11,6 +11,7 @@ import io.termflow.protocol.message.LogMessage.ConflictAction;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.ast.ExpressionNode;
 import io.termflow.sql.ast.FromNode;
+import io.termflow.sql.ast.QueryNode;
 import io.termflow.sql.ast.StatementNode;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -23,24 +24,28 @@ import org.jspecify.annotations.Nullable;
 final class MutationBinder {
   private final TargetTable target;
   private final Relation.Table table;
+  private final String alias;
   private final Scope scope;
 
   MutationBinder(TargetTable target, FromNode.NamedTable name) {
     this.target = target;
     this.table = target.table();
-    this.scope =
-        target.createScope(name.alias() == null ? name.name().getName() : name.alias().name(), 0);
+    this.alias = name.alias() == null ? name.name().getName() : name.alias().name();
+    this.scope = target.createScope(alias, 0);
   }
 
   BoundStatement bindUpdate(StatementNode.Update update) {
     ExpressionBinder binder = createBinder(scope, "UPDATE");
     return new BoundStatement.Update(
-        table, bindFilter(update.where(), binder), bindAssignments(update.assignments(), binder));
+        table,
+        bindFilter(update.where(), binder),
+        bindAssignments(update.assignments(), binder),
+        bindReturning(update));
   }
 
   BoundStatement bindDelete(StatementNode.Delete delete) {
     return new BoundStatement.Delete(
-        table, bindFilter(delete.where(), createBinder(scope, "DELETE")));
+        table, bindFilter(delete.where(), createBinder(scope, "DELETE")), bindReturning(delete));
   }
 
   /** Returns null for DO NOTHING on a stream, in which no row conflicts. */
@@ -113,5 +118,31 @@ final class MutationBinder {
   private static @Nullable Expression bindFilter(
       @Nullable ExpressionNode where, ExpressionBinder binder) {
     return where == null ? null : binder.bindCondition(where, "WHERE");
+  }
+
+  List<BoundStatement.ReturnedColumn> bindReturning(StatementNode statement) {
+    ExpressionBinder binder =
+        new ExpressionBinder(
+            Clause.createWithoutSubqueries(
+                Environment.createRoot(target.context()), scope, "RETURNING"));
+    List<BoundStatement.ReturnedColumn> columns = new ArrayList<>();
+    for (QueryNode.SelectItem item : statement.returning()) {
+      if (item.expression() instanceof ExpressionNode.Star star
+          && (star.relation() == null || star.relation().getName().equals(alias))) {
+        target.table().listVisiblePositions().stream()
+            .map(scope.fields()::get)
+            .forEach(
+                field ->
+                    columns.add(new BoundStatement.ReturnedColumn(field.name(), field.value())));
+      } else {
+        columns.add(
+            new BoundStatement.ReturnedColumn(
+                item.alias() != null
+                    ? item.alias()
+                    : ColumnNames.deriveName(item.expression(), _ -> ColumnNames.ANONYMOUS),
+                binder.bindTyped(item.expression())));
+      }
+    }
+    return columns;
   }
 }

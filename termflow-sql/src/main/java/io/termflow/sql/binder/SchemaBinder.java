@@ -7,6 +7,7 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.value.ValueOrder;
+import io.termflow.protocol.model.Comment;
 import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.Relation.ColumnDefinition;
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds one statement that changes a relation's name, columns or indexes. */
 final class SchemaBinder {
+  private static final int MAX_COMMENT_LENGTH = 10_000;
+
   private final BindContext context;
   private final DefinitionBinder definitions;
   private final List<String> notices = new ArrayList<>();
@@ -80,6 +83,37 @@ final class SchemaBinder {
         view.indexes().stream().filter(index -> !index.name().equals(name)).toList();
     return new BoundStatement.AlterSchema(
         "DROP INDEX", view.withSchema(view.name(), view.columns(), indexes), List.of(), List.of());
+  }
+
+  BoundStatement bindComment(StatementNode.Comment comment) {
+    QualifiedName name = comment.name();
+    if (comment.kind() == null) {
+      if (name.getQualifier() == null) {
+        throw Errors.createSyntaxError("column name " + quoteName(name) + " must be qualified");
+      }
+      name = new QualifiedName(name.parts().subList(0, name.parts().size() - 1));
+    }
+    if (comment.text() != null && comment.text().length() > MAX_COMMENT_LENGTH) {
+      throw createError(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the comment on "
+              + quoteName(comment.name())
+              + " exceeds the limit of "
+              + MAX_COMMENT_LENGTH
+              + " characters");
+    }
+    Relation relation = context.getRelation(name);
+    DefinitionBinder.checkKind(
+        relation,
+        name,
+        Objects.requireNonNullElse(comment.kind(), RelationKind.fromRelation(relation)));
+    return new BoundStatement.SetComment(
+        new Comment(
+            relation.id(),
+            comment.kind() == null
+                ? TargetTable.getPosition(relation, comment.name().getName())
+                : Comment.RELATION,
+            comment.text()));
   }
 
   private Relation addColumn(Relation.Table table, SchemaAction.AddColumn add) {

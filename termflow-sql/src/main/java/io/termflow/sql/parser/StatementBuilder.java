@@ -97,16 +97,18 @@ final class StatementBuilder {
                   : queries.addCommonTables(
                       insert.withClause(), queries.buildQuery(insert.query())),
               insert.onConflict() == null ? null : buildOnConflict(insert.onConflict()),
-              buildReturning(insert));
+              buildReturning(insert.returning()));
       case UpdateContext update ->
           new Update(
               buildTarget(update.withClause(), update.targetTable()),
               buildAssignments(update.assignments()),
-              expressions.buildWhere(update.whereClause()));
+              expressions.buildWhere(update.whereClause()),
+              buildReturning(update.returning()));
       case DeleteContext delete ->
           new Delete(
               buildTarget(delete.withClause(), delete.targetTable()),
-              expressions.buildWhere(delete.whereClause()));
+              expressions.buildWhere(delete.whereClause()),
+              buildReturning(delete.returning()));
       case CreateTableContext create -> buildCreateTable(create);
       case CreateViewContext create -> {
         if (create.noData != null) {
@@ -135,6 +137,13 @@ final class StatementBuilder {
               buildKind(alter.relationKind()),
               alter.ifExists() != null,
               alter.schemaAction().stream().map(this::buildAction).toList());
+      case PostgresParser.CommentContext comment ->
+          new StatementNode.Comment(
+              buildQualifiedName(comment.qualifiedName()),
+              comment.column == null ? buildKind(comment.relationKind()) : null,
+              comment.STRING() == null || comment.STRING().getText().isEmpty()
+                  ? null
+                  : comment.STRING().getText());
       case PostgresParser.CreateIndexContext create ->
           new StatementNode.AlterSchema(
               buildQualifiedName(create.qualifiedName()), null, false, List.of(buildIndex(create)));
@@ -256,11 +265,11 @@ final class StatementBuilder {
         alias == null ? null : new FromNode.Alias(buildName(alias), List.of()));
   }
 
-  private List<QueryNode.SelectItem> buildReturning(InsertContext insert) {
-    if (insert.onConflict() != null && !insert.selectItem().isEmpty()) {
-      throw TermflowException.createUnsupported("RETURNING with ON CONFLICT");
-    }
-    return insert.selectItem().stream().map(queries::buildSelectItem).toList();
+  private List<QueryNode.SelectItem> buildReturning(
+      PostgresParser.@Nullable ReturningContext context) {
+    return context == null
+        ? List.of()
+        : context.selectItem().stream().map(queries::buildSelectItem).toList();
   }
 
   private OnConflict buildOnConflict(OnConflictContext context) {

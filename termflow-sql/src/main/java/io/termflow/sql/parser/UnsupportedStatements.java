@@ -15,7 +15,6 @@ final class UnsupportedStatements {
           "analyze",
           "checkpoint",
           "cluster",
-          "comment",
           "declare",
           "do",
           "execute",

@@ -1,0 +1,162 @@
+package io.termflow.frontend.session;
+
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Batch;
+import io.termflow.core.type.DataType;
+import io.termflow.dataflow.expression.CompiledExpression;
+import io.termflow.dataflow.expression.ExpressionCompiler;
+import io.termflow.dataflow.expression.Expressions;
+import io.termflow.frontend.read.ResultRows;
+import io.termflow.protocol.message.LogMessage.Mutation;
+import io.termflow.protocol.message.LogMessage.MutationStep;
+import io.termflow.protocol.message.LogMessage.ReturnRows;
+import io.termflow.protocol.message.LogMessage.ReturnedRows;
+import io.termflow.protocol.model.Relation;
+import io.termflow.sql.binder.BoundStatement.ReturnedColumn;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/**
+ * Computes RETURNING before the write commits, so that its failure leaves nothing behind, and a
+ * write whose response is lost has its result all the same. The rows of an UPDATE, DELETE or upsert
+ * come from a dry run, and the log applies the write only if it affects the same rows.
+ */
+final class ReturningClause {
+  private static final long LOCK_POLL_MILLIS = 500;
+  private static final long MAX_BACKOFF_NANOS = 5_000_000;
+
+  /** By a hash of table and key. They only keep this frontend's statements from conflicting. */
+  private static final List<ReentrantLock> LOCKS =
+      Stream.generate(() -> new ReentrantLock(true)).limit(1024).toList();
+
+  private final Execution execution;
+  private final List<ReturnedColumn> columns;
+  private final List<Integer> readColumns;
+  private final List<CompiledExpression> values;
+  private final List<Batch> result = new ArrayList<>();
+
+  ReturningClause(Execution execution) {
+    this.execution = execution;
+    columns = execution.plan.binding().statement().returning();
+    readColumns =
+        columns.stream()
+            .flatMap(column -> Expressions.listColumns(column.value()).stream())
+            .distinct()
+            .toList();
+    values =
+        columns.stream()
+            .map(
+                column ->
+                    Expressions.remapColumns(
+                        execution.substituteValues(column.value()), readColumns::indexOf))
+            .map(value -> ExpressionCompiler.compile(value, execution.session.getZone()))
+            .toList();
+  }
+
+  static List<ResultColumn> describeColumns(List<ReturnedColumn> returning) {
+    return returning.stream()
+        .map(column -> new ResultColumn(column.name(), column.value().type()))
+        .toList();
+  }
+
+  List<Integer> getReadColumns() {
+    return readColumns;
+  }
+
+  /** Computes the result from {@code rows}, which have the columns {@link #getReadColumns}. */
+  void evaluateRows(List<Batch> rows) {
+    result.clear();
+    for (Batch batch : rows) {
+      result.add(
+          execution.memory.runStep(
+              () ->
+                  new Batch(
+                      batch.rowCount(),
+                      values.stream()
+                          .map(value -> value.evaluate(batch, execution.nowMicros))
+                          .toList(),
+                      null)));
+      execution.memory.reserveBytes(result.getLast().estimateBytes());
+    }
+  }
+
+  Result createResult(String commandTag) {
+    return new Result(commandTag, describeColumns(columns), new ResultRows(result), null);
+  }
+
+  /** Adds {@code mutation} of {@code rows} to {@code writes}, and returns its row count. */
+  long addStep(PendingWrites writes, Relation.Table table, Mutation mutation, List<Batch> rows) {
+    List<DataType> types = readColumns.stream().map(table.getColumnTypes()::get).toList();
+    return writes.addStep(
+        new ReturnRows(mutation, readColumns, null),
+        rows,
+        (step, dryRun) -> {
+          ReturnedRows returned =
+              requireNonNull(dryRun.get().execute(execution.cluster, table).returned());
+          evaluateRows(
+              returned.rows().stream()
+                  .gather(Gatherers.windowFixed(Batch.TARGET_ROW_COUNT))
+                  .map(part -> Batch.fromRows(types, part))
+                  .toList());
+          return new MutationStep(
+              new ReturnRows(mutation, readColumns, returned.computeDigest()),
+              step.inputRowCount(),
+              returned.rows().size());
+        });
+  }
+
+  /** Commits the statement, and repeats it for as long as concurrent writes change its rows. */
+  long writeMutation(Relation.Table table, Mutation mutation, List<Batch> rows) {
+    ReentrantLock lock =
+        LOCKS.get(
+            Math.floorMod(
+                Objects.hash(table.id(), KeySteps.findKey(table, mutation, rows)), LOCKS.size()));
+    acquireLock(lock);
+    try {
+      while (true) {
+        execution.memory.releaseAll();
+        PendingWrites writes = new PendingWrites(execution.memory);
+        writes.beginStatement(table, null);
+        long rowCount = addStep(writes, table, mutation, rows);
+        execution.cancellation.throwIfCanceled();
+        try {
+          execution
+              .session
+              .getSettings()
+              .setLastWrite(
+                  execution.cluster.write(
+                      table, writes.createMutation(execution.session.getZone().getId()), null));
+          return rowCount;
+        } catch (TermflowException failure) {
+          if (failure.getSqlState() != SqlState.WRITE_CONFLICT) {
+            throw failure;
+          }
+          LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(MAX_BACKOFF_NANOS));
+        }
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void acquireLock(ReentrantLock lock) {
+    try {
+      while (!lock.tryLock(LOCK_POLL_MILLIS, TimeUnit.MILLISECONDS)) {
+        execution.cancellation.throwIfCanceled();
+      }
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+      throw TermflowException.from(interruption);
+    }
+  }
+}
