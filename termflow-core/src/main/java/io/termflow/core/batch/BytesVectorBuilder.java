@@ -90,7 +90,8 @@ public final class BytesVectorBuilder extends VectorBuilder {
     int slot = (int) Hashing.hashBytes(source, start, end) & (cachedCodes.length - 1);
     int cached = cachedCodes[slot] - 1;
     if (cached >= 0
-        && Arrays.equals(data, offsets[cached], offsets[cached + 1], source, start, end)) {
+        && offsets[cached + 1] - offsets[cached] == end - start
+&& ShortBytes.areEqual(data, offsets[cached], source, start, end - start)) {
       return cached;
     }
     int dataEnd = Math.addExact(offsets[entryCount], end - start);
@@ -102,7 +103,7 @@ public final class BytesVectorBuilder extends VectorBuilder {
     if (entryCount + 1 == offsets.length) {
       offsets = Arrays.copyOf(offsets, offsets.length * 2);
     }
-    System.arraycopy(source, start, data, offsets[entryCount], end - start);
+    ShortBytes.copyBytes(source, start, data, offsets[entryCount], end - start);
     offsets[++entryCount] = dataEnd;
     cachedCodes[slot] = entryCount;
     return entryCount - 1;

@@ -6,8 +6,7 @@ import java.nio.ByteOrder;
 
 /** Hash functions. They assign stored state to tasks, so they are part of the disk format. */
 public final class Hashing {
-  private static final VarHandle LONGS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  
   private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   private Hashing() {}
@@ -23,12 +22,11 @@ public final class Hashing {
     long hash = (long) end - start;
     int position = start;
     for (; position + Long.BYTES <= end; position += Long.BYTES) {
-      hash = combineHash(hash, (long) LONGS.get(data, position));
+      hash = combineHash(hash, ShortBytes.getLong(data, position));
     }
-    long tail = 1;
-    for (; position < end; position++) {
-      tail = tail << 8 | (data[position] & 0xFF);
-    }
-    return combineHash(hash, tail);
+    // The remaining bytes in big-endian order, after a 1.
+int bitCount = Byte.SIZE * (end - position);
+long bytes = Long.reverseBytes(ShortBytes.getFirstWord(data, position, end - position));
+return combineHash(hash, Long.rotateLeft(bytes | 1, bitCount));
   }
 }

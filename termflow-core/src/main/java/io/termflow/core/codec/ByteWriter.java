@@ -1,5 +1,6 @@
 package io.termflow.core.codec;
 
+import io.termflow.core.batch.ShortBytes;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -69,15 +70,17 @@ public final class ByteWriter {
   /** Writes a signed value in 1 to 10 bytes (zigzag LEB128). */
   public void writeVarLong(long value) {
     long remaining = (value << 1) ^ (value >> 63);
-    for (; (remaining & ~0x7FL) != 0; remaining >>>= 7) {
-      writeByte((int) remaining | 0x80);
-    }
-    writeByte((int) remaining);
+    int byteCount = (Long.SIZE + 6 - Long.numberOfLeadingZeros(remaining | 1)) / 7;
+int position = reserveBytes(byteCount);
+for (; (remaining & ~0x7FL) != 0; remaining >>>= 7) {
+buffer[position++] = (byte) (remaining | 0x80);
+}
+buffer[position] = (byte) remaining;
   }
 
   public void writeRaw(byte[] source, int start, int byteCount) {
     int position = reserveBytes(byteCount);
-    System.arraycopy(source, start, buffer, position, byteCount);
+    ShortBytes.copyBytes(source, start, buffer, position, byteCount);
   }
 
   /** Writes the length and then the bytes. */
