@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * are then still in the processor's cache when they are used, and operators take them without a
  * copy. Not thread-safe.
  */
-final class DecodingList extends AbstractList<Batch> {
+public final class DecodingList extends AbstractList<Batch> {
   private record Slice(EncodedBatch batch, int startRow, int rowCount) {}
 
   private final List<Slice> slices = new ArrayList<>();
@@ -25,16 +25,24 @@ final class DecodingList extends AbstractList<Batch> {
 
   private final List<EncodedVector> columns = new ArrayList<>();
 
-  DecodingList(List<EncodedBatch> batches) {
-    for (EncodedBatch batch : batches) {
+  private long encodedBytes;
+
+DecodingList(List<EncodedBatch> batches) { for (EncodedBatch batch : batches) {
+for (byte[] column : batch.columns()) {
+encodedBytes += column.length;
+}
       for (int row = 0; row < batch.rowCount(); row += Batch.TARGET_ROW_COUNT) {
         slices.add(new Slice(batch, row, Math.min(Batch.TARGET_ROW_COUNT, batch.rowCount() - row)));
       }
     }
   }
 
-  @Override
-  public Batch get(int index) {
+  /** Returns the memory use of fetched {@code batches}, without decoding them. */
+public static long estimateBytes(List<Batch> batches) {
+return batches instanceof DecodingList list ? list.encodedBytes : batches.stream().mapToLong(Batch::estimateBytes).sum();
+}
+
+@Override public Batch get(int index) {
     Slice slice = slices.get(index);
     EncodedBatch batch = slice.batch();
     if (batch != openBatch) {

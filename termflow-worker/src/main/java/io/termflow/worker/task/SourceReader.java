@@ -1,5 +1,6 @@
 package io.termflow.worker.task;
 
+import io.termflow.log.client.DecodingList;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.Checks;
@@ -87,7 +88,7 @@ final class SourceReader {
   }
 
   /** {@code fetchNumber} counts the requests. */
-  private record Input(int fetchNumber, int sourceIndex, Iterator<Batch> batches) {}
+  private record Input(int fetchNumber, int sourceIndex, long byteCount, Iterator<Batch> batches) {}
 
   private final EventLoop loop;
   private final LogClient log;
@@ -198,9 +199,9 @@ final class SourceReader {
       return false;
     }
     Batch batch = input.batches().next();
-    memory.releaseInput(batch.estimateBytes());
+    
     if (!input.batches().hasNext()) {
-      inputs.remove();
+      memory.releaseInput(inputs.remove().byteCount());
       fetchAhead();
     }
     program.addInput(input.sourceIndex(), batch);
@@ -302,16 +303,12 @@ final class SourceReader {
         partition.targetOffset = data.endOffset();
       }
       for (int scan = 0; scan < data.batches().size(); scan++) {
-        for (Batch batch : data.batches().get(scan)) {
-          responseBytes += batch.estimateBytes();
-        }
-        if (!data.batches().get(scan).isEmpty()) {
-          inputs.add(
-              new Input(
-                  fetchCount,
-                  partition.sourceIndexes.get(scan),
-                  data.batches().get(scan).iterator()));
-        }
+        List<Batch> batches = data.batches().get(scan);
+if (!batches.isEmpty()) {
+long byteCount = DecodingList.estimateBytes(batches);
+responseBytes += byteCount;
+inputs.add(new Input(fetchCount, partition.sourceIndexes.get(scan), byteCount, batches.iterator()));
+}
       }
     }
     memory.recordResponse(responseBytes);
