@@ -1,5 +1,6 @@
 package io.termflow.dataflow.function;
 
+import io.termflow.dataflow.value.CompactDecimal;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.batch.BytesVector;
@@ -137,7 +138,16 @@ public final class Arguments {
         : cacheConstant(index, Numerics.decode(getData(index), getStart(index), getEnd(index)));
   }
 
-  Interval getInterval(int index) {
+  /** Like {@link #getDecimal}; returns false if the argument does not fit {@code target}. */
+boolean tryLoadDecimal(int index, CompactDecimal target) {
+if (vectors[index] instanceof LongVector) {
+target.setValue(getLong(index), Math.max(0, getType(index).scale()));
+return true;
+}
+return target.tryDecode(getData(index), getStart(index), getEnd(index));
+}
+
+Interval getInterval(int index) {
     return Intervals.decode(getData(index), getStart(index));
   }
 

@@ -199,20 +199,7 @@ final class ArithmeticOperators {
     if (type.isLong() && operator == '*') {
       return new LongVector(LongKernels.multiplyWrapping(arguments), null);
     }
-    if (operator == '*' && arguments.getType(0).isLong() && arguments.getType(1).isLong()) {
-      ByteWriter encoded = new ByteWriter(32);
-      return RowKernels.appendRows(
-          arguments,
-          (row, builder) -> {
-            encoded.truncate(0);
-            Numerics.encode(
-                Math.multiplyHigh(row.getLong(0), row.getLong(1)),
-                row.getLong(0) * row.getLong(1),
-                type.scale(),
-                encoded);
-            ((BytesVectorBuilder) builder).appendBytes(encoded.getBuffer(), 0, encoded.getLength());
-          });
-    }
+    
     if (type.isLong() && (operator == '+' || operator == '-')) {
       long rightFactor = Numerics.getPowerOfTen(type.scale() - arguments.getType(1).scale());
       return new LongVector(
@@ -222,18 +209,6 @@ final class ArithmeticOperators {
               operator == '+' ? rightFactor : -rightFactor),
           null);
     }
-    return RowKernels.computeObjects(
-        arguments,
-        row -> {
-          BigDecimal left = row.getDecimal(0);
-          BigDecimal right = row.getDecimal(1);
-          return switch (operator) {
-            case '+' -> left.add(right);
-            case '-' -> left.subtract(right);
-            case '*' -> left.multiply(right);
-            case '/' -> DecimalMath.divide(left, right);
-            default -> left.subtract(DecimalMath.divideTruncating(left, right).multiply(right));
-          };
-        });
+    return DecimalKernel.computeVector(operator, arguments);
   }
 }

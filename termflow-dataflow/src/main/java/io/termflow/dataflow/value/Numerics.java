@@ -22,11 +22,17 @@ public final class Numerics {
   public static final int MAX_DIGITS = 1000;
 
   static final int SCALE_LENGTH = 2;
+
+/** An unscaled value of this many bits has at most 35 digits, and needs no BigInteger. */
+static final int MAX_COMPACT_BITS = 116;
+
+private static final int MAX_COMPACT_DIGITS = 34;
   private static final byte NEGATIVE = 1;
   private static final byte ZERO = 2;
   private static final byte POSITIVE = 3;
   private static final int EXPONENT_BIAS = 0x4000;
   private static final int HEADER_LENGTH = 3;
+private static final long BILLION = 1_000_000_000;
   private static final long[] POWERS_OF_TEN =
       LongStream.iterate(1, power -> power * 10).limit(19).toArray();
 
@@ -47,7 +53,7 @@ public final class Numerics {
   public static void encode(long unscaled, int scale, ByteWriter output) {
     long magnitude = Math.abs(unscaled);
     if (magnitude < 0 || magnitude >= POWERS_OF_TEN[18]) {
-      encodeDigits(BigDecimal.valueOf(unscaled, scale), output);
+      encodeCompact(unscaled >> 63, unscaled, scale, output);
       return;
     }
     if (magnitude == 0) {
@@ -61,10 +67,7 @@ public final class Numerics {
       }
       int mask = (int) (unscaled >> 63);
       int start = writeFrame(mask, digitCount - scale, pairCount, output);
-      byte[] target = output.getBuffer();
-      for (int index = pairCount - 1; index >= 0; index--, magnitude /= 100) {
-        target[start + index] = (byte) ((magnitude % 100 + 1) ^ mask);
-      }
+      writePairs(magnitude, mask, output.getBuffer(), start, pairCount);
     }
     BigEndian.writeInteger(scale, SCALE_LENGTH, output);
   }
@@ -73,12 +76,11 @@ public final class Numerics {
   public static void encode(long high, long low, int scale, ByteWriter output) {
     if (high == low >> 63) {
       encode(low, scale, output);
-    } else {
-      encodeDigits(
-          new BigDecimal(
-              new BigInteger(ByteBuffer.allocate(16).putLong(high).putLong(low).array()), scale),
-          output);
-    }
+} else if (countBits(high, low) <= MAX_COMPACT_BITS) {
+encodeCompact(high, low, scale, output);
+} else {
+encodeDigits(toDecimal(high, low, scale), output);
+}
   }
 
   /** Appends the encoding of {@code value}; a negative scale becomes 0. */
@@ -86,7 +88,10 @@ public final class Numerics {
     BigDecimal checked = checkRange(value);
     if (checked.precision() <= DataType.MAX_LONG_PRECISION) {
       encode(checked.scaleByPowerOfTen(checked.scale()).longValue(), checked.scale(), output);
-    } else {
+} else if (checked.precision() <= MAX_COMPACT_DIGITS) {
+BigInteger unscaled = checked.unscaledValue();
+encodeCompact(unscaled.shiftRight(Long.SIZE).longValue(), unscaled.longValue(), checked.scale(), output);
+} else {
       encodeDigits(checked, output);
     }
   }
@@ -107,8 +112,11 @@ public final class Numerics {
     if (source[start] == ZERO || getExponent(source, start) + scale < DataType.MAX_LONG_PRECISION) {
       return BigDecimal.valueOf(decodeLong(source, start, end, scale), scale);
     }
-    int mask = source[start] == NEGATIVE ? -1 : 0;
-    char[] digits = new char[2 * (end - start - HEADER_LENGTH - 1 - SCALE_LENGTH)];
+    long[] halves = new long[2];
+if (tryDecodeUnscaled(source, start, end, scale, halves)) {
+return toDecimal(halves[0], halves[1], scale);
+}
+int mask = source[start] == NEGATIVE ? -1 : 0; char[] digits = new char[2 * (end - start - HEADER_LENGTH - 1 - SCALE_LENGTH)];
     for (int index = 0; index < digits.length; index += 2) {
       int pair = (source[start + HEADER_LENGTH + index / 2] ^ mask) - 1;
       digits[index] = (char) ('0' + pair / 10);
@@ -126,11 +134,9 @@ public final class Numerics {
    * {@code scale} is at least the value's own. Fails if the result needs more than 128 bits.
    */
   public static void decodeUnscaled(byte[] source, int start, int end, int scale, long[] result) {
-    if (source[start] == ZERO || getExponent(source, start) + scale < DataType.MAX_LONG_PRECISION) {
-      result[1] = decodeLong(source, start, end, scale);
-      result[0] = result[1] >> 63;
-      return;
-    }
+if (tryDecodeUnscaled(source, start, end, scale, result)) {
+return;
+}
     BigInteger unscaled =
         decode(source, start, end).setScale(scale, RoundingMode.UNNECESSARY).unscaledValue();
     if (unscaled.bitLength() > 127) {
@@ -140,7 +146,50 @@ public final class Numerics {
     result[1] = unscaled.longValue();
   }
 
-  /** Returns a value of an integer or numeric {@code type}. */
+  /** Like {@link #decodeUnscaled}, but returns false for a result of over 34 digits. */
+static boolean tryDecodeUnscaled(byte[] source, int start, int end, int scale, long[] result) {
+int remainingDigits = source[start] == ZERO ? 0 : getExponent(source, start) + scale;
+if (remainingDigits < DataType.MAX_LONG_PRECISION) {
+result[1] = decodeLong(source, start, end, scale);
+result[0] = result[1] >> 63;
+return true;
+}
+if (remainingDigits > MAX_COMPACT_DIGITS) {
+return false;
+}
+int mask = source[start] == NEGATIVE ? -1 : 0;
+result[0] = result[1] = 0;
+for (int position = start + HEADER_LENGTH; position < end - SCALE_LENGTH - 1; position++, remainingDigits -= 2) {
+int pair = ((source[position] ^ mask) - 1) * (mask | 1);
+multiplyAndAdd(result, remainingDigits > 1 ? 100 : 10, remainingDigits > 1 ? pair : pair / 10);
+}
+appendZeros(result, remainingDigits);
+return true;
+}
+
+/** Updates the high and the low half of a two's complement 128-bit value. */
+static void multiplyAndAdd(long[] halves, long factor, long addend) {
+long low = halves[1] * factor;
+long high = (halves[0] + (halves[1] >>> 63)) * factor + Math.multiplyHigh(halves[1], factor);
+halves[1] = low + addend;
+halves[0] = high + (addend >> 63) + (Long.compareUnsigned(halves[1], low) < 0 ? 1 : 0);
+}
+
+/** Multiplies a 128-bit value by 10^{@code digitCount}, if that count is positive. */
+static void appendZeros(long[] halves, int digitCount) {
+int maxStep = POWERS_OF_TEN.length - 1;
+for (int remaining = digitCount; remaining > 0; remaining -= maxStep) {
+multiplyAndAdd(halves, POWERS_OF_TEN[Math.min(remaining, maxStep)], 0);
+}
+}
+
+/** Returns the length of a two's complement 128-bit value without its sign bit. */
+static int countBits(long high, long low) {
+long sign = high >> 63;
+return high == sign ? Long.SIZE - Long.numberOfLeadingZeros(low ^ sign) : 2 * Long.SIZE - Long.numberOfLeadingZeros(high ^ sign);
+}
+
+/** Returns a value of an integer or numeric {@code type}. */
   public static BigDecimal fromValue(Value value, DataType type) {
     return type.isLong()
         ? BigDecimal.valueOf(value.getLong(), Math.max(0, type.scale()))
@@ -223,24 +272,52 @@ public final class Numerics {
     return (magnitude ^ mask) - mask;
   }
 
-  /** Returns the digits of {@code magnitude}, followed by a zero. */
-  private static String formatDigits(BigInteger magnitude) {
-    if (magnitude.bitLength() < Long.SIZE) {
-      return magnitude.longValue() + "0";
-    }
-    if (magnitude.bitLength() > 92) {
-      return magnitude + "0";
-    }
-    // Divides by 10^9 in two steps of 32 bits.
-    long divisor = POWERS_OF_TEN[9];
-    long high = magnitude.shiftRight(Integer.SIZE).longValue();
-    long low = ((high % divisor) << Integer.SIZE) | Integer.toUnsignedLong(magnitude.intValue());
-    return (((high / divisor) << Integer.SIZE) + low / divisor)
-        + Long.toString(10 * (divisor + low % divisor)).substring(1);
-  }
+  private static BigDecimal toDecimal(long high, long low, int scale) {
+return new BigDecimal(new BigInteger(ByteBuffer.allocate(16).putLong(high).putLong(low).array()), scale);
+}
+
+/** Encodes an unscaled value of 19 to 35 digits, as its last 18 digits and the others. */
+private static void encodeCompact(long high, long low, int scale, ByteWriter output) {
+int mask = (int) (high >> 63);
+long upperHigh = (high ^ mask) + (mask != 0 && low == 0 ? 1 : 0);
+long upper = (low ^ mask) - mask;
+long lower = 0;
+// Divides twice by 10^9, in steps of 32 bits.
+for (long factor = 1; factor <= BILLION; factor *= BILLION) {
+long middle = (upperHigh % BILLION) << Integer.SIZE | upper >>> Integer.SIZE;
+long last = (middle % BILLION) << Integer.SIZE | Integer.toUnsignedLong((int) upper);
+upperHigh /= BILLION;
+upper = (middle / BILLION) << Integer.SIZE | (last / BILLION);
+lower += last % BILLION * factor;
+}
+int upperDigitCount = countDigits(upper);
+if (upperDigitCount % 2 == 1) {
+upper = 10 * upper + lower / POWERS_OF_TEN[17];
+lower = lower % POWERS_OF_TEN[17] * 10;
+}
+int upperPairCount = (upperDigitCount + 1) / 2;
+int start = writeFrame(mask, upperDigitCount + 18 - scale, upperPairCount + 9, output);
+byte[] target = output.getBuffer();
+writePairs(upper, mask, target, start, upperPairCount);
+writePairs(lower, mask, target, start + upperPairCount, 9);
+int end = start + upperPairCount + 9;
+while (target[end - 1] == (byte) (1 ^ mask)) {
+end--;
+}
+output.truncate(end);
+output.writeByte(mask);
+BigEndian.writeInteger(scale, SCALE_LENGTH, output);
+}
+
+private static void writePairs(long digits, int mask, byte[] target, int start, int pairCount) {
+long remaining = digits;
+for (int index = pairCount - 1; index >= 0; index--, remaining /= 100) {
+target[start + index] = (byte) ((remaining % 100 + 1) ^ mask);
+}
+}
 
   private static void encodeDigits(BigDecimal value, ByteWriter output) {
-    String digits = formatDigits(value.unscaledValue().abs());
+    String digits = value.unscaledValue().abs() + "0";
     int digitCount = digits.length() - 1;
     while (digits.charAt(digitCount - 1) == '0') {
       digitCount--;
