@@ -91,7 +91,7 @@ public final class BytesVectorBuilder extends VectorBuilder {
     int cached = cachedCodes[slot] - 1;
     if (cached >= 0
         && offsets[cached + 1] - offsets[cached] == end - start
-&& ShortBytes.areEqual(data, offsets[cached], source, start, end - start)) {
+        && ShortBytes.areEqual(data, offsets[cached], source, start, end - start)) {
       return cached;
     }
     int dataEnd = Math.addExact(offsets[entryCount], end - start);

@@ -1,12 +1,8 @@
 package io.termflow.core.batch;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
-
 /** Hash functions. They assign stored state to tasks, so they are part of the disk format. */
 public final class Hashing {
-  
+
   private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   private Hashing() {}
@@ -25,8 +21,8 @@ public final class Hashing {
       hash = combineHash(hash, ShortBytes.getLong(data, position));
     }
     // The remaining bytes in big-endian order, after a 1.
-int bitCount = Byte.SIZE * (end - position);
-long bytes = Long.reverseBytes(ShortBytes.getFirstWord(data, position, end - position));
-return combineHash(hash, Long.rotateLeft(bytes | 1, bitCount));
+    int bitCount = Byte.SIZE * (end - position);
+    long bytes = Long.reverseBytes(ShortBytes.getFirstWord(data, position, end - position));
+    return combineHash(hash, Long.rotateLeft(bytes | 1, bitCount));
   }
 }

@@ -37,21 +37,21 @@ public final class ShortBytes {
   public static long getFirstWord(byte[] data, int start, int length) {
     if (start > data.length - Long.BYTES) {
       return readBytes(data, start, length);
-}
+    }
     int halfBitCount = 4 * Math.min(length, Long.BYTES);
     return getLong(data, start) & ~(-1L << halfBitCount << halfBitCount);
   }
 
   public static boolean areEqual(byte[] left, int leftStart, byte[] right, int start, int length) {
-if (length > 2 * Long.BYTES) {
-return Arrays.equals(left, leftStart, leftStart + length, right, start, start + length);
-}
-int last = length - Long.BYTES;
-return getFirstWord(left, leftStart, length) == getFirstWord(right, start, length)
-&& (last <= 0 || getLong(left, leftStart + last) == getLong(right, start + last));
-}
+    if (length > 2 * Long.BYTES) {
+      return Arrays.equals(left, leftStart, leftStart + length, right, start, start + length);
+    }
+    int last = length - Long.BYTES;
+    return getFirstWord(left, leftStart, length) == getFirstWord(right, start, length)
+        && (last <= 0 || getLong(left, leftStart + last) == getLong(right, start + last));
+  }
 
-/** Copies between different arrays, and may overwrite up to 16 bytes after the copy. */
+  /** Copies between different arrays, and may overwrite up to 16 bytes after the copy. */
   public static void copyBytes(byte[] source, int start, byte[] target, int position, int length) {
     if (length > 2 * Long.BYTES
         || start > source.length - 2 * Long.BYTES
@@ -59,13 +59,15 @@ return getFirstWord(left, leftStart, length) == getFirstWord(right, start, lengt
       System.arraycopy(source, start, target, position, length);
     } else {
       setLong(target, position, getLong(source, start));
-      setLong(target, position + Long.BYTES, getLong(source, start + Long.BYTES)); } }
+      setLong(target, position + Long.BYTES, getLong(source, start + Long.BYTES));
+    }
+  }
 
-private static long readBytes(byte[] data, int start, int length) {
-long word = 0;
-for (int index = length - 1; index >= 0; index--) {
-word = word << Byte.SIZE | (data[start + index] & 0xFF);
-}
-return word;
-}
+  private static long readBytes(byte[] data, int start, int length) {
+    long word = 0;
+    for (int index = length - 1; index >= 0; index--) {
+      word = word << Byte.SIZE | (data[start + index] & 0xFF);
+    }
+    return word;
+  }
 }

@@ -71,11 +71,11 @@ public final class ByteWriter {
   public void writeVarLong(long value) {
     long remaining = (value << 1) ^ (value >> 63);
     int byteCount = (Long.SIZE + 6 - Long.numberOfLeadingZeros(remaining | 1)) / 7;
-int position = reserveBytes(byteCount);
-for (; (remaining & ~0x7FL) != 0; remaining >>>= 7) {
-buffer[position++] = (byte) (remaining | 0x80);
-}
-buffer[position] = (byte) remaining;
+    int position = reserveBytes(byteCount);
+    for (; (remaining & ~0x7FL) != 0; remaining >>>= 7) {
+      buffer[position++] = (byte) (remaining | 0x80);
+    }
+    buffer[position] = (byte) remaining;
   }
 
   public void writeRaw(byte[] source, int start, int byteCount) {

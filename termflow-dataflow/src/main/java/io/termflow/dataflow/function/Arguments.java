@@ -1,6 +1,5 @@
 package io.termflow.dataflow.function;
 
-import io.termflow.dataflow.value.CompactDecimal;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.batch.BytesVector;
@@ -14,6 +13,7 @@ import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.plan.Expression.Call;
 import io.termflow.dataflow.value.ArrayValue;
+import io.termflow.dataflow.value.CompactDecimal;
 import io.termflow.dataflow.value.Interval;
 import io.termflow.dataflow.value.Intervals;
 import io.termflow.dataflow.value.Json;
@@ -139,15 +139,15 @@ public final class Arguments {
   }
 
   /** Like {@link #getDecimal}; returns false if the argument does not fit {@code target}. */
-boolean tryLoadDecimal(int index, CompactDecimal target) {
-if (vectors[index] instanceof LongVector) {
-target.setValue(getLong(index), Math.max(0, getType(index).scale()));
-return true;
-}
-return target.tryDecode(getData(index), getStart(index), getEnd(index));
-}
+  boolean tryLoadDecimal(int index, CompactDecimal target) {
+    if (vectors[index] instanceof LongVector) {
+      target.setValue(getLong(index), Math.max(0, getType(index).scale()));
+      return true;
+    }
+    return target.tryDecode(getData(index), getStart(index), getEnd(index));
+  }
 
-Interval getInterval(int index) {
+  Interval getInterval(int index) {
     return Intervals.decode(getData(index), getStart(index));
   }
 

@@ -7,17 +7,14 @@ import static io.termflow.core.type.TypeKind.NUMERIC;
 import static io.termflow.core.type.TypeKind.REAL;
 import static io.termflow.core.type.TypeKind.SMALLINT;
 
-import io.termflow.core.batch.BytesVectorBuilder;
 import io.termflow.core.batch.LongVector;
 import io.termflow.core.batch.Value;
 import io.termflow.core.batch.Vector;
-import io.termflow.core.codec.ByteWriter;
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.plan.Expression.Call;
 import io.termflow.dataflow.plan.Expression.Literal;
 import io.termflow.dataflow.value.Numerics;
-import java.math.BigDecimal;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -199,7 +196,7 @@ final class ArithmeticOperators {
     if (type.isLong() && operator == '*') {
       return new LongVector(LongKernels.multiplyWrapping(arguments), null);
     }
-    
+
     if (type.isLong() && (operator == '+' || operator == '-')) {
       long rightFactor = Numerics.getPowerOfTen(type.scale() - arguments.getType(1).scale());
       return new LongVector(

@@ -9,7 +9,9 @@ import io.termflow.dataflow.value.CompactDecimal;
 import io.termflow.dataflow.value.Numerics;
 import java.math.BigDecimal;
 
-/** Applies +, -, *, / or % to numerics: in 128 bits where a row allows it, or else as BigDecimal. */
+/**
+ * Applies +, -, *, / or % to numerics: in 128 bits where a row allows it, or else as BigDecimal.
+ */
 final class DecimalKernel {
   private final char operator;
   private final CompactDecimal left = new CompactDecimal();

@@ -42,26 +42,34 @@ final class DecimalMath {
   }
 
   /** Stores the result of {@link #divide} in {@code dividend}, or returns false. */
-static boolean tryDivide(CompactDecimal dividend, CompactDecimal divisor) {
-if (dividend.getSmallMagnitude() < 0 || divisor.getSmallMagnitude() <= 0) {
-return false;
-}
-int weight = getWeight(dividend) - getWeight(divisor) - (getFirstGroup(dividend) <= getFirstGroup(divisor) ? 1 : 0);
-return dividend.tryDivide(divisor, chooseScale(4 * weight, Math.max(dividend.getScale(), divisor.getScale())));
-}
+  static boolean tryDivide(CompactDecimal dividend, CompactDecimal divisor) {
+    if (dividend.getSmallMagnitude() < 0 || divisor.getSmallMagnitude() <= 0) {
+      return false;
+    }
+    int weight =
+        getWeight(dividend)
+            - getWeight(divisor)
+            - (getFirstGroup(dividend) <= getFirstGroup(divisor) ? 1 : 0);
+    return dividend.tryDivide(
+        divisor, chooseScale(4 * weight, Math.max(dividend.getScale(), divisor.getScale())));
+  }
 
-private static int getWeight(CompactDecimal value) {
-long magnitude = value.getSmallMagnitude();
-return magnitude == 0 ? 0 : Math.floorDiv(Numerics.countDigits(magnitude) - value.getScale() - 1, 4);
-}
+  private static int getWeight(CompactDecimal value) {
+    long magnitude = value.getSmallMagnitude();
+    return magnitude == 0
+        ? 0
+        : Math.floorDiv(Numerics.countDigits(magnitude) - value.getScale() - 1, 4);
+  }
 
-private static long getFirstGroup(CompactDecimal value) {
-long magnitude = value.getSmallMagnitude();
-int droppedDigits = magnitude == 0 ? 0 : value.getScale() + 4 * getWeight(value);
-return droppedDigits < 0 ? magnitude * Numerics.getPowerOfTen(-droppedDigits) : magnitude / Numerics.getPowerOfTen(droppedDigits);
-}
+  private static long getFirstGroup(CompactDecimal value) {
+    long magnitude = value.getSmallMagnitude();
+    int droppedDigits = magnitude == 0 ? 0 : value.getScale() + 4 * getWeight(value);
+    return droppedDigits < 0
+        ? magnitude * Numerics.getPowerOfTen(-droppedDigits)
+        : magnitude / Numerics.getPowerOfTen(droppedDigits);
+  }
 
-static BigDecimal divideTruncating(BigDecimal dividend, BigDecimal divisor) {
+  static BigDecimal divideTruncating(BigDecimal dividend, BigDecimal divisor) {
     checkDivisor(divisor);
     return dividend.divide(divisor, 0, RoundingMode.DOWN);
   }

@@ -29,6 +29,9 @@ final class ResultCursor implements ResultStore.Cursor {
   private final List<Integer> filterColumns;
   private final @Nullable CompiledPredicate filter;
 
+  /** Replaces {@code filter} if an index has found the candidates. */
+  private final @Nullable IndexLookup lookup;
+
   private final int @Nullable [] candidateRows;
   private final int candidateCount;
   private final int[] tableRows;
@@ -59,19 +62,28 @@ final class ResultCursor implements ResultStore.Cursor {
     this.closeAction = closeAction;
     outputColumns = ColumnLists.selectItems(result.readerColumns(), scan.columns());
     Expression predicate = scan.filter();
-    List<Integer> columns = predicate == null ? List.of() : Expressions.listColumns(predicate);
-    filterColumns = ColumnLists.selectItems(result.readerColumns(), columns);
-    filter =
-        predicate == null
-            ? null
-            : ExpressionCompiler.compilePredicate(
-                Expressions.remapColumns(predicate, columns::indexOf), ZoneId.of(scan.timeZone()));
+    IndexLookup equalities =
+        predicate == null || selectedRows != null ? null : new IndexLookup(result, predicate);
     candidateRows =
         selectedRows != null
             ? selectedRows
-            : predicate == null
+            : equalities == null
                 ? cache.findCandidateRows(scan, version)
-                : IndexLookup.findRows(result, predicate, version);
+                : equalities.findRows(version);
+    lookup =
+        candidateRows != null && equalities != null && equalities.isWholeFilter()
+            ? equalities
+            : null;
+    if (predicate == null || lookup != null) {
+      filterColumns = List.of();
+      filter = null;
+    } else {
+      List<Integer> columns = Expressions.listColumns(predicate);
+      filterColumns = ColumnLists.selectItems(result.readerColumns(), columns);
+      filter =
+          ExpressionCompiler.compilePredicate(
+              Expressions.remapColumns(predicate, columns::indexOf), ZoneId.of(scan.timeZone()));
+    }
     candidateCount = candidateRows == null ? result.table().getRowLimit() : candidateRows.length;
     boolean isTopK = scan.limit() > 0 && scan.limit() < candidateCount && !scan.order().isEmpty();
     topRows = isTopK ? new TopRows(result, scan.order(), (int) scan.limit()) : null;
@@ -126,7 +138,9 @@ final class ResultCursor implements ResultStore.Cursor {
 
   private Batch readRows(RowStore store, int[] rows, int candidateRowCount) {
     int count = result.validRows().retainRows(store, rows, candidateRowCount);
-    if (filter != null && count > 0) {
+    if (lookup != null && count > 0) {
+      count = lookup.retainRows(store, rows, count);
+    } else if (filter != null && count > 0) {
       int[] selected = new int[count];
       count =
           filter.selectRows(

@@ -96,10 +96,9 @@ public final class VersionedResultStore implements ResultStore {
     Expression filter = scan.filter();
     for (List<Integer> columns : scan.indexes()) {
       List<Integer> readerColumns = ColumnLists.selectItems(result.readerColumns(), columns);
+      IndexLookup lookup = filter == null ? null : new IndexLookup(result, filter);
       Batch key =
-          filter == null || IndexLookup.findRows(result, filter, version) != null
-              ? null
-              : IndexLookup.findKey(result, filter, readerColumns);
+          lookup == null || lookup.findRows(version) != null ? null : lookup.findKey(readerColumns);
       if (key != null) {
         return openIndexCursor(version, scan, slice, readerColumns, key);
       }

@@ -176,7 +176,6 @@ public final class BytesPool {
         | ShortBytes.getFirstWord(data, start, length);
   }
 
-  
   private static long createId(int entry, byte[] data, int start, int internedLength) {
     if (entry < 0) {
       return -1;
@@ -185,9 +184,7 @@ public final class BytesPool {
     Checks.checkState(hasEntry(id), "a task stores more than 2^30 distinct values");
     return internedLength > MAX_SPLIT_LENGTH
         ? id
-        : id
-            | Integer.toUnsignedLong(
-                ShortBytes.getInt(data, start + internedLength));
+        : id | Integer.toUnsignedLong(ShortBytes.getInt(data, start + internedLength));
   }
 
   /** Returns whether a lookup per row is cheaper than finding the distinct codes first. */
@@ -260,13 +257,16 @@ public final class BytesPool {
       table.findEntries(data, windowStarts, windowLengths, size, shouldIntern, windowEntries);
       for (int position = 0; position < size; position++) {
         ids[windowIndexes[position]] =
-            createId(windowEntries[position], data, windowStarts[position], windowLengths[position]);
+            createId(
+                windowEntries[position], data, windowStarts[position], windowLengths[position]);
       }
     }
     maxLength = Math.max(maxLength, shouldIntern ? longestLength : 0);
   }
 
-  /** Stores a code for each id that is not NULL, and the id of each code; returns the code count. */
+  /**
+   * Stores a code for each id that is not NULL, and the id of each code; returns the code count.
+   */
   private int assignCodes(
       long[] ids, boolean @Nullable [] nulls, int count, int[] codes, long[] codeIds) {
     Map<Long, Integer> longValueCodes =

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Caches the rows of keys in an array that the keys address directly, so a hit needs no hash and no
  * access to the row. It is active while most lookups find a row and each key column is a narrow
- * arithmetic progression, as integer identifiers and time windows are. The ranges are
- * sampled from a batch, and sampled again when too many keys are outside them.
+ * arithmetic progression, as integer identifiers and time windows are. The ranges are sampled from
+ * a batch, and sampled again when too many keys are outside them.
  *
  * <p>A key's code concatenates its offsets in the ranges. The widest columns that fit form the
  * index of a slot, and the others a tag in it, which works well if they depend on the former.

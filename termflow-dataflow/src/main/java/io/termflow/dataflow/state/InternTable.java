@@ -267,7 +267,8 @@ final class InternTable {
       long location = getWord(entry, 1);
       if (!isInline(entry) && arena.isInSparsePage(location)) {
         int length = getLength(entry);
-        setWord(entry, 1, arena.storeBytes(getExternalData(entry), getExternalStart(entry), length));
+        setWord(
+            entry, 1, arena.storeBytes(getExternalData(entry), getExternalStart(entry), length));
         arena.releaseBytes(location, length);
         budget -= length;
       }

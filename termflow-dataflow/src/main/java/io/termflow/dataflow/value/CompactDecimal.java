@@ -57,7 +57,8 @@ public final class CompactDecimal {
 
   public boolean tryMultiply(CompactDecimal other) {
     scale += other.scale;
-    if (countBits() + other.countBits() > Numerics.MAX_COMPACT_BITS || scale > Numerics.MAX_DIGITS) {
+    if (countBits() + other.countBits() > Numerics.MAX_COMPACT_BITS
+        || scale > Numerics.MAX_DIGITS) {
       return false;
     }
     long factor = other.halves[1];

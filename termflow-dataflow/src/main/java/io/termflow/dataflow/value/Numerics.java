@@ -23,16 +23,16 @@ public final class Numerics {
 
   static final int SCALE_LENGTH = 2;
 
-/** An unscaled value of this many bits has at most 35 digits, and needs no BigInteger. */
-static final int MAX_COMPACT_BITS = 116;
+  /** An unscaled value of this many bits has at most 35 digits, and needs no BigInteger. */
+  static final int MAX_COMPACT_BITS = 116;
 
-private static final int MAX_COMPACT_DIGITS = 34;
+  private static final int MAX_COMPACT_DIGITS = 34;
   private static final byte NEGATIVE = 1;
   private static final byte ZERO = 2;
   private static final byte POSITIVE = 3;
   private static final int EXPONENT_BIAS = 0x4000;
   private static final int HEADER_LENGTH = 3;
-private static final long BILLION = 1_000_000_000;
+  private static final long BILLION = 1_000_000_000;
   private static final long[] POWERS_OF_TEN =
       LongStream.iterate(1, power -> power * 10).limit(19).toArray();
 
@@ -76,11 +76,11 @@ private static final long BILLION = 1_000_000_000;
   public static void encode(long high, long low, int scale, ByteWriter output) {
     if (high == low >> 63) {
       encode(low, scale, output);
-} else if (countBits(high, low) <= MAX_COMPACT_BITS) {
-encodeCompact(high, low, scale, output);
-} else {
-encodeDigits(toDecimal(high, low, scale), output);
-}
+    } else if (countBits(high, low) <= MAX_COMPACT_BITS) {
+      encodeCompact(high, low, scale, output);
+    } else {
+      encodeDigits(toDecimal(high, low, scale), output);
+    }
   }
 
   /** Appends the encoding of {@code value}; a negative scale becomes 0. */
@@ -88,10 +88,14 @@ encodeDigits(toDecimal(high, low, scale), output);
     BigDecimal checked = checkRange(value);
     if (checked.precision() <= DataType.MAX_LONG_PRECISION) {
       encode(checked.scaleByPowerOfTen(checked.scale()).longValue(), checked.scale(), output);
-} else if (checked.precision() <= MAX_COMPACT_DIGITS) {
-BigInteger unscaled = checked.unscaledValue();
-encodeCompact(unscaled.shiftRight(Long.SIZE).longValue(), unscaled.longValue(), checked.scale(), output);
-} else {
+    } else if (checked.precision() <= MAX_COMPACT_DIGITS) {
+      BigInteger unscaled = checked.unscaledValue();
+      encodeCompact(
+          unscaled.shiftRight(Long.SIZE).longValue(),
+          unscaled.longValue(),
+          checked.scale(),
+          output);
+    } else {
       encodeDigits(checked, output);
     }
   }
@@ -113,10 +117,11 @@ encodeCompact(unscaled.shiftRight(Long.SIZE).longValue(), unscaled.longValue(), 
       return BigDecimal.valueOf(decodeLong(source, start, end, scale), scale);
     }
     long[] halves = new long[2];
-if (tryDecodeUnscaled(source, start, end, scale, halves)) {
-return toDecimal(halves[0], halves[1], scale);
-}
-int mask = source[start] == NEGATIVE ? -1 : 0; char[] digits = new char[2 * (end - start - HEADER_LENGTH - 1 - SCALE_LENGTH)];
+    if (tryDecodeUnscaled(source, start, end, scale, halves)) {
+      return toDecimal(halves[0], halves[1], scale);
+    }
+    int mask = source[start] == NEGATIVE ? -1 : 0;
+    char[] digits = new char[2 * (end - start - HEADER_LENGTH - 1 - SCALE_LENGTH)];
     for (int index = 0; index < digits.length; index += 2) {
       int pair = (source[start + HEADER_LENGTH + index / 2] ^ mask) - 1;
       digits[index] = (char) ('0' + pair / 10);
@@ -134,9 +139,9 @@ int mask = source[start] == NEGATIVE ? -1 : 0; char[] digits = new char[2 * (end
    * {@code scale} is at least the value's own. Fails if the result needs more than 128 bits.
    */
   public static void decodeUnscaled(byte[] source, int start, int end, int scale, long[] result) {
-if (tryDecodeUnscaled(source, start, end, scale, result)) {
-return;
-}
+    if (tryDecodeUnscaled(source, start, end, scale, result)) {
+      return;
+    }
     BigInteger unscaled =
         decode(source, start, end).setScale(scale, RoundingMode.UNNECESSARY).unscaledValue();
     if (unscaled.bitLength() > 127) {
@@ -147,49 +152,54 @@ return;
   }
 
   /** Like {@link #decodeUnscaled}, but returns false for a result of over 34 digits. */
-static boolean tryDecodeUnscaled(byte[] source, int start, int end, int scale, long[] result) {
-int remainingDigits = source[start] == ZERO ? 0 : getExponent(source, start) + scale;
-if (remainingDigits < DataType.MAX_LONG_PRECISION) {
-result[1] = decodeLong(source, start, end, scale);
-result[0] = result[1] >> 63;
-return true;
-}
-if (remainingDigits > MAX_COMPACT_DIGITS) {
-return false;
-}
-int mask = source[start] == NEGATIVE ? -1 : 0;
-result[0] = result[1] = 0;
-for (int position = start + HEADER_LENGTH; position < end - SCALE_LENGTH - 1; position++, remainingDigits -= 2) {
-int pair = ((source[position] ^ mask) - 1) * (mask | 1);
-multiplyAndAdd(result, remainingDigits > 1 ? 100 : 10, remainingDigits > 1 ? pair : pair / 10);
-}
-appendZeros(result, remainingDigits);
-return true;
-}
+  static boolean tryDecodeUnscaled(byte[] source, int start, int end, int scale, long[] result) {
+    int remainingDigits = source[start] == ZERO ? 0 : getExponent(source, start) + scale;
+    if (remainingDigits < DataType.MAX_LONG_PRECISION) {
+      result[1] = decodeLong(source, start, end, scale);
+      result[0] = result[1] >> 63;
+      return true;
+    }
+    if (remainingDigits > MAX_COMPACT_DIGITS) {
+      return false;
+    }
+    int mask = source[start] == NEGATIVE ? -1 : 0;
+    result[0] = result[1] = 0;
+    for (int position = start + HEADER_LENGTH;
+        position < end - SCALE_LENGTH - 1;
+        position++, remainingDigits -= 2) {
+      int pair = ((source[position] ^ mask) - 1) * (mask | 1);
+      multiplyAndAdd(
+          result, remainingDigits > 1 ? 100 : 10, remainingDigits > 1 ? pair : pair / 10);
+    }
+    appendZeros(result, remainingDigits);
+    return true;
+  }
 
-/** Updates the high and the low half of a two's complement 128-bit value. */
-static void multiplyAndAdd(long[] halves, long factor, long addend) {
-long low = halves[1] * factor;
-long high = (halves[0] + (halves[1] >>> 63)) * factor + Math.multiplyHigh(halves[1], factor);
-halves[1] = low + addend;
-halves[0] = high + (addend >> 63) + (Long.compareUnsigned(halves[1], low) < 0 ? 1 : 0);
-}
+  /** Updates the high and the low half of a two's complement 128-bit value. */
+  static void multiplyAndAdd(long[] halves, long factor, long addend) {
+    long low = halves[1] * factor;
+    long high = (halves[0] + (halves[1] >>> 63)) * factor + Math.multiplyHigh(halves[1], factor);
+    halves[1] = low + addend;
+    halves[0] = high + (addend >> 63) + (Long.compareUnsigned(halves[1], low) < 0 ? 1 : 0);
+  }
 
-/** Multiplies a 128-bit value by 10^{@code digitCount}, if that count is positive. */
-static void appendZeros(long[] halves, int digitCount) {
-int maxStep = POWERS_OF_TEN.length - 1;
-for (int remaining = digitCount; remaining > 0; remaining -= maxStep) {
-multiplyAndAdd(halves, POWERS_OF_TEN[Math.min(remaining, maxStep)], 0);
-}
-}
+  /** Multiplies a 128-bit value by 10^{@code digitCount}, if that count is positive. */
+  static void appendZeros(long[] halves, int digitCount) {
+    int maxStep = POWERS_OF_TEN.length - 1;
+    for (int remaining = digitCount; remaining > 0; remaining -= maxStep) {
+      multiplyAndAdd(halves, POWERS_OF_TEN[Math.min(remaining, maxStep)], 0);
+    }
+  }
 
-/** Returns the length of a two's complement 128-bit value without its sign bit. */
-static int countBits(long high, long low) {
-long sign = high >> 63;
-return high == sign ? Long.SIZE - Long.numberOfLeadingZeros(low ^ sign) : 2 * Long.SIZE - Long.numberOfLeadingZeros(high ^ sign);
-}
+  /** Returns the length of a two's complement 128-bit value without its sign bit. */
+  static int countBits(long high, long low) {
+    long sign = high >> 63;
+    return high == sign
+        ? Long.SIZE - Long.numberOfLeadingZeros(low ^ sign)
+        : 2 * Long.SIZE - Long.numberOfLeadingZeros(high ^ sign);
+  }
 
-/** Returns a value of an integer or numeric {@code type}. */
+  /** Returns a value of an integer or numeric {@code type}. */
   public static BigDecimal fromValue(Value value, DataType type) {
     return type.isLong()
         ? BigDecimal.valueOf(value.getLong(), Math.max(0, type.scale()))
@@ -273,48 +283,49 @@ return high == sign ? Long.SIZE - Long.numberOfLeadingZeros(low ^ sign) : 2 * Lo
   }
 
   private static BigDecimal toDecimal(long high, long low, int scale) {
-return new BigDecimal(new BigInteger(ByteBuffer.allocate(16).putLong(high).putLong(low).array()), scale);
-}
+    return new BigDecimal(
+        new BigInteger(ByteBuffer.allocate(16).putLong(high).putLong(low).array()), scale);
+  }
 
-/** Encodes an unscaled value of 19 to 35 digits, as its last 18 digits and the others. */
-private static void encodeCompact(long high, long low, int scale, ByteWriter output) {
-int mask = (int) (high >> 63);
-long upperHigh = (high ^ mask) + (mask != 0 && low == 0 ? 1 : 0);
-long upper = (low ^ mask) - mask;
-long lower = 0;
-// Divides twice by 10^9, in steps of 32 bits.
-for (long factor = 1; factor <= BILLION; factor *= BILLION) {
-long middle = (upperHigh % BILLION) << Integer.SIZE | upper >>> Integer.SIZE;
-long last = (middle % BILLION) << Integer.SIZE | Integer.toUnsignedLong((int) upper);
-upperHigh /= BILLION;
-upper = (middle / BILLION) << Integer.SIZE | (last / BILLION);
-lower += last % BILLION * factor;
-}
-int upperDigitCount = countDigits(upper);
-if (upperDigitCount % 2 == 1) {
-upper = 10 * upper + lower / POWERS_OF_TEN[17];
-lower = lower % POWERS_OF_TEN[17] * 10;
-}
-int upperPairCount = (upperDigitCount + 1) / 2;
-int start = writeFrame(mask, upperDigitCount + 18 - scale, upperPairCount + 9, output);
-byte[] target = output.getBuffer();
-writePairs(upper, mask, target, start, upperPairCount);
-writePairs(lower, mask, target, start + upperPairCount, 9);
-int end = start + upperPairCount + 9;
-while (target[end - 1] == (byte) (1 ^ mask)) {
-end--;
-}
-output.truncate(end);
-output.writeByte(mask);
-BigEndian.writeInteger(scale, SCALE_LENGTH, output);
-}
+  /** Encodes an unscaled value of 19 to 35 digits, as its last 18 digits and the others. */
+  private static void encodeCompact(long high, long low, int scale, ByteWriter output) {
+    int mask = (int) (high >> 63);
+    long upperHigh = (high ^ mask) + (mask != 0 && low == 0 ? 1 : 0);
+    long upper = (low ^ mask) - mask;
+    long lower = 0;
+    // Divides twice by 10^9, in steps of 32 bits.
+    for (long factor = 1; factor <= BILLION; factor *= BILLION) {
+      long middle = (upperHigh % BILLION) << Integer.SIZE | upper >>> Integer.SIZE;
+      long last = (middle % BILLION) << Integer.SIZE | Integer.toUnsignedLong((int) upper);
+      upperHigh /= BILLION;
+      upper = (middle / BILLION) << Integer.SIZE | (last / BILLION);
+      lower += last % BILLION * factor;
+    }
+    int upperDigitCount = countDigits(upper);
+    if (upperDigitCount % 2 == 1) {
+      upper = 10 * upper + lower / POWERS_OF_TEN[17];
+      lower = lower % POWERS_OF_TEN[17] * 10;
+    }
+    int upperPairCount = (upperDigitCount + 1) / 2;
+    int start = writeFrame(mask, upperDigitCount + 18 - scale, upperPairCount + 9, output);
+    byte[] target = output.getBuffer();
+    writePairs(upper, mask, target, start, upperPairCount);
+    writePairs(lower, mask, target, start + upperPairCount, 9);
+    int end = start + upperPairCount + 9;
+    while (target[end - 1] == (byte) (1 ^ mask)) {
+      end--;
+    }
+    output.truncate(end);
+    output.writeByte(mask);
+    BigEndian.writeInteger(scale, SCALE_LENGTH, output);
+  }
 
-private static void writePairs(long digits, int mask, byte[] target, int start, int pairCount) {
-long remaining = digits;
-for (int index = pairCount - 1; index >= 0; index--, remaining /= 100) {
-target[start + index] = (byte) ((remaining % 100 + 1) ^ mask);
-}
-}
+  private static void writePairs(long digits, int mask, byte[] target, int start, int pairCount) {
+    long remaining = digits;
+    for (int index = pairCount - 1; index >= 0; index--, remaining /= 100) {
+      target[start + index] = (byte) ((remaining % 100 + 1) ^ mask);
+    }
+  }
 
   private static void encodeDigits(BigDecimal value, ByteWriter output) {
     String digits = value.unscaledValue().abs() + "0";

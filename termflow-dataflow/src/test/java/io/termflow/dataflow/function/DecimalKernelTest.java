@@ -66,6 +66,7 @@ final class DecimalKernelTest {
         };
     BigInteger unscaled = magnitude.add(BigInteger.valueOf(random.nextLong(-1, 2)));
     return new BigDecimal(
-        random.nextBoolean() ? unscaled : unscaled.negate(), random.nextInt(1 << random.nextInt(6)));
+        random.nextBoolean() ? unscaled : unscaled.negate(),
+        random.nextInt(1 << random.nextInt(6)));
   }
 }

@@ -27,10 +27,11 @@ public final class DecodingList extends AbstractList<Batch> {
 
   private long encodedBytes;
 
-DecodingList(List<EncodedBatch> batches) { for (EncodedBatch batch : batches) {
-for (byte[] column : batch.columns()) {
-encodedBytes += column.length;
-}
+  DecodingList(List<EncodedBatch> batches) {
+    for (EncodedBatch batch : batches) {
+      for (byte[] column : batch.columns()) {
+        encodedBytes += column.length;
+      }
       for (int row = 0; row < batch.rowCount(); row += Batch.TARGET_ROW_COUNT) {
         slices.add(new Slice(batch, row, Math.min(Batch.TARGET_ROW_COUNT, batch.rowCount() - row)));
       }
@@ -38,11 +39,14 @@ encodedBytes += column.length;
   }
 
   /** Returns the memory use of fetched {@code batches}, without decoding them. */
-public static long estimateBytes(List<Batch> batches) {
-return batches instanceof DecodingList list ? list.encodedBytes : batches.stream().mapToLong(Batch::estimateBytes).sum();
-}
+  public static long estimateBytes(List<Batch> batches) {
+    return batches instanceof DecodingList list
+        ? list.encodedBytes
+        : batches.stream().mapToLong(Batch::estimateBytes).sum();
+  }
 
-@Override public Batch get(int index) {
+  @Override
+  public Batch get(int index) {
     Slice slice = slices.get(index);
     EncodedBatch batch = slice.batch();
     if (batch != openBatch) {

@@ -1,6 +1,5 @@
 package io.termflow.worker.task;
 
-import io.termflow.log.client.DecodingList;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.Checks;
@@ -10,6 +9,7 @@ import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.dataflow.task.TaskProgram;
+import io.termflow.log.client.DecodingList;
 import io.termflow.log.client.LogClient;
 import io.termflow.protocol.message.LogMessage.PartitionData;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
@@ -199,7 +199,7 @@ final class SourceReader {
       return false;
     }
     Batch batch = input.batches().next();
-    
+
     if (!input.batches().hasNext()) {
       memory.releaseInput(inputs.remove().byteCount());
       fetchAhead();
@@ -304,11 +304,13 @@ final class SourceReader {
       }
       for (int scan = 0; scan < data.batches().size(); scan++) {
         List<Batch> batches = data.batches().get(scan);
-if (!batches.isEmpty()) {
-long byteCount = DecodingList.estimateBytes(batches);
-responseBytes += byteCount;
-inputs.add(new Input(fetchCount, partition.sourceIndexes.get(scan), byteCount, batches.iterator()));
-}
+        if (!batches.isEmpty()) {
+          long byteCount = DecodingList.estimateBytes(batches);
+          responseBytes += byteCount;
+          inputs.add(
+              new Input(
+                  fetchCount, partition.sourceIndexes.get(scan), byteCount, batches.iterator()));
+        }
       }
     }
     memory.recordResponse(responseBytes);
