@@ -212,6 +212,37 @@ final class KafkaInputTest {
   }
 
   @Test
+  void debeziumDefaultEncodingsAreConvertedAndUnchangedLargeValuesAreKept() throws Exception {
+    broker.createTopic("encoded", 1);
+    createTable(
+        "encoded",
+        "day date PRIMARY KEY, prices numeric[], amount numeric, seen timestamp, opens time, duration interval, details jsonb NOT NULL, photo bytea",
+        "json",
+        ", envelope = 'debezium'");
+    String event =
+        """
+        {"schema":{"fields":[{"field":"after","fields":[{"field":"day","name":"io.debezium.time.Date"},
+        {"field":"prices","items":{"name":"org.apache.kafka.connect.data.Decimal","parameters":{"scale":"2"}}},
+        {"field":"seen","name":"io.debezium.time.MicroTimestamp"},{"field":"opens","name":"io.debezium.time.Time"}]}]},
+        "payload":{"op":"%s","after":{"day":%d,"prices":["BNI=",null],"amount":{"scale":3,"value":"+w=="},
+        "seen":%d,"opens":30600500,"duration":93601000000,"details":"%s","photo":"AP8="}}}""";
+    String unavailable = "__debezium_unavailable_value";
+    produceValues(
+        "encoded",
+        event.formatted("c", 1, 0, unavailable),
+        event.formatted("u", 2, 0, unavailable),
+        event.formatted("c", 2146033979, 0, "[1]"),
+        event.formatted("u", 2146033979, 1500000, unavailable));
+    sql.waitForResult(
+        "TABLE encoded",
+        "infinity|{12.34,NULL}|-0.005|1970-01-01 00:00:01.5|08:30:00.5|26:00:01|[1]|\\x00ff");
+    assertEquals(
+        "0",
+        sql.execute("SELECT first_offset FROM termflow.kafka_errors WHERE table_name = 'encoded'"));
+    sql.execute("DROP TABLE encoded");
+  }
+
+  @Test
   void readingStartsAtOffsetOrTime() throws Exception {
     broker.createTopic("started", 1);
     Instant start = Instant.now().minusSeconds(600);

@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The syntax of array literals. */
-final class ArrayText {
+public final class ArrayText {
   private static final String SPACES = " \t\n\r\f\013";
   private static final Pattern DIMENSIONS =
       Pattern.compile("\\s*\\[(?:([+-]?\\d{1,9}):)?([+-]?\\d{1,9})]\\s*([=\\[])");
@@ -25,7 +25,7 @@ final class ArrayText {
     new ArrayText(text).parseLiteral(consumer);
   }
 
-  static String quoteElement(String element) {
+  public static String quoteElement(String element) {
     boolean needsQuotes =
         element.isEmpty()
             || element.equalsIgnoreCase("null")

@@ -52,7 +52,7 @@ public final class JsonText {
     }
   }
 
-  static void checkSyntax(String text) {
+  public static void checkSyntax(String text) {
     readDocument(text, parser -> parser.skipChildren().currentToken());
   }
 

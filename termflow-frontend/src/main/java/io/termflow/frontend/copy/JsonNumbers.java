@@ -8,7 +8,6 @@ import io.termflow.protocol.model.KafkaSource;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Instant;
-import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
 
 /** Converts the JSON numbers that are not in their column's text format. */
@@ -39,8 +38,7 @@ final class JsonNumbers {
       return text;
     }
     return switch (type.kind()) {
-      case DATE ->
-          source.isDebezium() ? LocalDate.ofEpochDay(number.longValueExact()).toString() : text;
+      case DATE -> source.isDebezium() ? TemporalNumbers.formatDate(number.longValueExact()) : text;
       case TIMESTAMP, TIMESTAMPTZ -> {
         if (source.timestampUnitNanos() == 0) {
           yield text;

@@ -10,7 +10,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.codec.ByteWriter;
-import io.termflow.core.type.TypeKind;
+import io.termflow.core.type.DataType;
 import io.termflow.dataflow.value.Utf8;
 import io.termflow.protocol.model.Relation;
 import java.io.IOException;
@@ -38,18 +38,18 @@ final class JsonRecordSplitter extends RecordSplitter {
 
   private final Map<String, Integer> columnsByName = new HashMap<>();
   private final byte[][] quotedNames;
-  private final boolean[] isJsonb;
+  private final boolean[] isDocument;
   private final boolean canScan;
   private final ByteWriter decoded = new ByteWriter(256);
 
   JsonRecordSplitter(List<Relation.ColumnDefinition> columns) {
     super(new int[columns.size()], new int[columns.size()]);
     quotedNames = new byte[columns.size()][];
-    isJsonb = new boolean[columns.size()];
+    isDocument = new boolean[columns.size()];
     for (int column = 0; column < columns.size(); column++) {
       columnsByName.put(columns.get(column).name(), column);
       quotedNames[column] = Utf8.encode('"' + columns.get(column).name() + '"');
-      isJsonb[column] = columns.get(column).type().kind() == TypeKind.JSONB;
+      isDocument[column] = isDocumentType(columns.get(column).type());
     }
     canScan =
         Arrays.stream(quotedNames)
@@ -95,7 +95,7 @@ final class JsonRecordSplitter extends RecordSplitter {
         return false;
       }
       if (column != NO_MATCH) {
-        int quoteLength = data[valueStart] == '"' && !isJsonb[column] ? 1 : 0;
+        int quoteLength = data[valueStart] == '"' && !isDocument[column] ? 1 : 0;
         fieldStarts[column] =
             data[valueStart] == 'n' ? RowSplitter.NULL_FIELD : valueStart + quoteLength;
         fieldEnds[column] = valueEnd - quoteLength;
@@ -272,7 +272,7 @@ final class JsonRecordSplitter extends RecordSplitter {
         isNumber[column] = token.isNumeric();
         fieldStarts[column] =
             token == JsonToken.VALUE_NULL ? RowSplitter.NULL_FIELD : decoded.getLength();
-        if (token.isStructStart() || (token == JsonToken.VALUE_STRING && isJsonb[column])) {
+        if (token.isStructStart() || (token == JsonToken.VALUE_STRING && isDocument[column])) {
           int valueStart = (int) parser.currentTokenLocation().getByteOffset();
           parser.skipChildren().finishToken();
           decoded.writeRaw(
@@ -312,5 +312,9 @@ final class JsonRecordSplitter extends RecordSplitter {
 
   private static TermflowException createJsonError(String problem) {
     return new TermflowException(SqlState.INVALID_TEXT_REPRESENTATION, "invalid JSON: " + problem);
+  }
+
+  static boolean isDocumentType(DataType type) {
+    return type.equals(DataType.JSONB) || type.equals(DataType.JSON);
   }
 }

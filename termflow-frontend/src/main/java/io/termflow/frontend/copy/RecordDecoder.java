@@ -5,6 +5,8 @@ import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.VectorBuilder;
 import io.termflow.core.type.DataType;
+import io.termflow.dataflow.value.ArrayText;
+import io.termflow.dataflow.value.JsonText;
 import io.termflow.dataflow.value.Utf8;
 import io.termflow.dataflow.value.ValueFormat;
 import io.termflow.protocol.model.KafkaSource;
@@ -13,6 +15,7 @@ import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.stream.IntStream;
 
 /**
@@ -29,6 +32,7 @@ public final class RecordDecoder {
   private final boolean[] convertsNumbers;
 
   private final boolean[] isNotNull;
+  private final boolean[] isArray;
   private final VectorBuilder[] builders;
 
   /** Builders cannot remove a value, so a row that fails halfway is completed and dropped later. */
@@ -46,11 +50,13 @@ public final class RecordDecoder {
     types = table.getColumnTypes().toArray(DataType[]::new);
     convertsNumbers = new boolean[columns.size()];
     isNotNull = new boolean[columns.size()];
+    isArray = new boolean[columns.size()];
     builders = new VectorBuilder[columns.size()];
     for (int column = 0; column < columns.size(); column++) {
       valueFormats[column] =
           ValueFormat.create(columns.get(column).type(), ZoneId.of(source.timeZone()));
       isNotNull[column] = columns.get(column).isNotNull();
+      isArray[column] = types[column].kind().isArray();
     }
   }
 
@@ -68,22 +74,31 @@ public final class RecordDecoder {
    * Adds a row, or fails with a {@link TermflowException} that says what is wrong with the record.
    */
   public void appendRecord(byte[] data, int start, int end) {
-    appendFields(data, start, end, false);
+    appendFields(data, start, end, List.of());
   }
 
   /** Adds a row that has only the primary key of {@code record}. */
   void appendKey(byte[] record) {
-    appendFields(record, 0, record.length, true);
+    appendFields(
+        record,
+        0,
+        record.length,
+        IntStream.range(0, types.length)
+            .boxed()
+            .filter(column -> !table.primaryKey().contains(column))
+            .toList());
   }
 
-  private void appendFields(byte[] data, int start, int end, boolean isKeyOnly) {
+  /** Adds a row in which {@code omittedColumns} are NULL. */
+  void appendFields(byte[] data, int start, int end, List<Integer> omittedColumns) {
+    boolean isPartial = !omittedColumns.isEmpty();
     splitter.splitRecord(data, start, end);
 
     int column = 0;
     try {
       for (; column < builders.length; column++) {
         int fieldStart = splitter.fieldStarts[column];
-        if (isKeyOnly && !table.primaryKey().contains(column)) {
+        if (isPartial && omittedColumns.contains(column)) {
           builders[column].appendNull();
         } else if (fieldStart != RowSplitter.NULL_FIELD) {
           appendField(column, fieldStart, splitter.fieldEnds[column]);
@@ -107,10 +122,14 @@ public final class RecordDecoder {
 
   private void appendField(int column, int start, int end) {
     byte[] data = splitter.fieldData;
-    if (convertsNumbers[column] && splitter.isNumber[column]) {
+    boolean isJsonArray = isArray[column] && end > start && data[end - 1] == ']';
+    if (isJsonArray || (convertsNumbers[column] && splitter.isNumber[column])) {
+      String json = Utf8.decode(data, start, end);
       byte[] text =
           Utf8.encode(
-              JsonNumbers.convertNumber(types[column], Utf8.decode(data, start, end), source));
+              isJsonArray
+                  ? convertArray(types[column].getElementType(), json)
+                  : JsonNumbers.convertNumber(types[column], json, source));
       valueFormats[column].parseText(text, 0, text.length, builders[column]);
       return;
     }
@@ -123,6 +142,22 @@ public final class RecordDecoder {
       convertsNumbers[column] = true;
       appendField(column, start, end);
     }
+  }
+
+  /** Returns the array literal with the elements of a JSON array. */
+  private String convertArray(DataType elementType, String json) {
+    StringJoiner literal = new StringJoiner(",", "{", "}");
+    for (JsonText.Child child : JsonText.listChildren(json)) {
+      String text = JsonText.unquoteValue(child.text());
+      if (text != null && JsonRecordSplitter.isDocumentType(elementType)) {
+        text = child.text();
+      } else if (JsonText.getTypeName(child.text()).equals("number")
+          && (JsonNumbers.isInteger(elementType) || JsonNumbers.isTemporal(elementType))) {
+        text = JsonNumbers.convertNumber(elementType, child.text(), source);
+      }
+      literal.add(text == null ? "NULL" : ArrayText.quoteElement(text));
+    }
+    return literal.toString();
   }
 
   public Batch finishBatch() {

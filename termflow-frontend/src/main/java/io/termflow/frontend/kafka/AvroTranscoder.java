@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.frontend.copy.TemporalNumbers;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -11,9 +12,6 @@ import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
-import java.time.Instant;
-import java.time.LocalDate;
-import java.time.temporal.ChronoUnit;
 import java.util.HexFormat;
 import java.util.Objects;
 import java.util.function.IntFunction;
@@ -121,24 +119,11 @@ final class AvroTranscoder {
         schema.getLogicalType() != null
             ? schema.getLogicalType().getName()
             : Objects.requireNonNullElse(schema.getProp("connect.name"), "");
-    ChronoUnit unit =
-        switch (typeName) {
-          case "date", "io.debezium.time.Date" -> ChronoUnit.DAYS;
-          case "timestamp-millis", "local-timestamp-millis", "io.debezium.time.Timestamp" ->
-              ChronoUnit.MILLIS;
-          case "timestamp-micros", "local-timestamp-micros", "io.debezium.time.MicroTimestamp" ->
-              ChronoUnit.MICROS;
-          case "timestamp-nanos", "local-timestamp-nanos", "io.debezium.time.NanoTimestamp" ->
-              ChronoUnit.NANOS;
-          default -> null;
-        };
-    if (unit == null) {
+    String text = TemporalNumbers.formatNumber(typeName, value);
+    if (text == null) {
       json.writeNumber(value);
     } else {
-      json.writeString(
-          unit == ChronoUnit.DAYS
-              ? LocalDate.ofEpochDay(value).toString()
-              : Instant.EPOCH.plus(value, unit).toString());
+      json.writeString(text);
     }
   }
 

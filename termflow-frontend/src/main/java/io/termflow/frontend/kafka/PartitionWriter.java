@@ -13,7 +13,6 @@ import io.termflow.protocol.message.LogMessage.WriteResult;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.model.Relation;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -111,11 +110,12 @@ final class PartitionWriter {
    * Adds the records up to {@code nextOffset}, which also passes transaction markers and aborted
    * records.
    */
-  void addRecords(Batch rows, BitSet deletions, List<KafkaError> malformed, long nextOffset) {
+  void addRecords(
+      Batch rows, List<MergeRows> changes, List<KafkaError> malformed, long nextOffset) {
     batches.add(rows);
     bufferedBytes += rows.estimateBytes();
     if (!table.primaryKey().isEmpty()) {
-      addSteps(rows, deletions);
+      addSteps(rows, changes);
     }
     for (KafkaError error : malformed) {
       if (Objects.requireNonNull(error.endOffset()) > submittedErrorOffset) {
@@ -202,13 +202,13 @@ final class PartitionWriter {
         writeId);
   }
 
-  private void addSteps(Batch rows, BitSet deletions) {
+  private void addSteps(Batch rows, List<MergeRows> changes) {
     bufferedBytes += KEYED_VALUE_BYTES * rows.rowCount() * (rows.columns().size() + 2);
-    for (int start = 0, end; start < rows.rowCount(); start = end) {
-      boolean isDeletion = deletions.get(start);
-      end = isDeletion ? deletions.nextClearBit(start) : deletions.nextSetBit(start);
-      end = end < 0 ? rows.rowCount() : end;
-      steps.add(new MutationStep(new MergeRows(isDeletion), (long) end - start, -1));
+    for (int start = 0, end = 1; end <= changes.size(); end++) {
+      if (end == changes.size() || !changes.get(end).equals(changes.get(start))) {
+        steps.add(new MutationStep(changes.get(start), (long) end - start, -1));
+        start = end;
+      }
     }
   }
 

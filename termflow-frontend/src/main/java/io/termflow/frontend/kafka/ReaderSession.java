@@ -9,12 +9,12 @@ import io.termflow.frontend.copy.ChangeDecoder;
 import io.termflow.frontend.copy.RecordDecoder;
 import io.termflow.protocol.message.KafkaMessage.GetKafkaTables;
 import io.termflow.protocol.message.KafkaMessage.PartitionStatus;
+import io.termflow.protocol.message.LogMessage.MergeRows;
 import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.Relation;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -238,15 +238,13 @@ final class ReaderSession {
       long nextOffset) {
     List<KafkaError> malformed = new ArrayList<>();
     decoder.beginBatch(records.size());
-    BitSet deletions = new BitSet();
-    int rowCount = 0;
+    List<MergeRows> changes = new ArrayList<>(records.size());
     for (ConsumerRecord<ByteBuffer, ByteBuffer> record : records) {
       try {
-        ChangeDecoder.Change change = changeDecoder.appendRecord(record.key(), record.value());
-        if (change == ChangeDecoder.Change.DELETE) {
-          deletions.set(rowCount);
+        MergeRows change = changeDecoder.appendRecord(record.key(), record.value());
+        if (change != null) {
+          changes.add(change);
         }
-        rowCount += change == ChangeDecoder.Change.NONE ? 0 : 1;
       } catch (TermflowException failure) {
         malformed.add(
             createMalformed(
@@ -255,7 +253,7 @@ final class ReaderSession {
                 KafkaError.formatValue(record.value() == null ? record.key() : record.value())));
       }
     }
-    getWriter(partition).addRecords(decoder.finishBatch(), deletions, malformed, nextOffset);
+    getWriter(partition).addRecords(decoder.finishBatch(), changes, malformed, nextOffset);
   }
 
   private KafkaError createMalformed(

@@ -9,8 +9,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.URI;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.util.Base64;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.Set;
+import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.Schema;
 import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +25,7 @@ final class SchemaRegistry {
   private static final int TIMEOUT_MILLIS = 10_000;
   private static final int MAX_RESPONSE_BYTES = 1 << 20;
   private static final int MAX_CACHED_COUNT = 64;
+  private static final int MAX_REFERENCE_COUNT = 256;
   private static final int SCHEMA_NOT_FOUND = 40403;
   private static final ObjectMapper JSON = new ObjectMapper();
 
@@ -32,7 +38,10 @@ final class SchemaRegistry {
     this.userInfo = userInfo;
   }
 
-  /** Only an unknown id is a {@link TermflowException}; an outage must not skip the record. */
+  /**
+   * Only an unknown id or an invalid schema is a {@link TermflowException}; an outage must not skip
+   * the record.
+   */
   Schema getSchema(int schemaId) {
     if (schemas.size() > MAX_CACHED_COUNT) {
       schemas.pollFirstEntry();
@@ -42,8 +51,41 @@ final class SchemaRegistry {
 
   private Schema fetchSchema(int schemaId) {
     try {
-      var request =
-          (HttpURLConnection) URI.create(url + "/schemas/ids/" + schemaId).toURL().openConnection();
+      Schema.Parser parser = new Schema.Parser().setValidateDefaults(false);
+      return parseSchema("/schemas/ids/" + schemaId, parser, new HashSet<>());
+    } catch (AvroRuntimeException failure) {
+      throw new TermflowException(
+          SqlState.INVALID_BINARY_REPRESENTATION,
+          "schema " + schemaId + " is not a valid Avro schema: " + failure.getMessage());
+    }
+  }
+
+  /** Parses the schemas that the one at {@code path} refers to, and then that one. */
+  private Schema parseSchema(String path, Schema.Parser parser, Set<String> visitedPaths) {
+    JsonNode response = fetchResponse(path);
+    if (visitedPaths.size() > MAX_REFERENCE_COUNT) {
+      throw new AvroRuntimeException("it has more than " + MAX_REFERENCE_COUNT + " references");
+    }
+    String type = response.path("schemaType").asText("AVRO");
+    if (!type.equals("AVRO")) {
+      throw new AvroRuntimeException("its type is " + type);
+    }
+    for (JsonNode reference : response.path("references")) {
+      String subject =
+          URLEncoder.encode(reference.path("subject").asText(), StandardCharsets.UTF_8)
+              .replace("+", "%20");
+      String referencePath =
+          "/subjects/" + subject + "/versions/" + reference.path("version").asInt();
+      if (visitedPaths.add(referencePath)) {
+        parseSchema(referencePath, parser, visitedPaths);
+      }
+    }
+    return parser.parse(response.path("schema").asText());
+  }
+
+  private JsonNode fetchResponse(String path) {
+    try {
+      var request = (HttpURLConnection) URI.create(url + path).toURL().openConnection();
       request.setConnectTimeout(TIMEOUT_MILLIS);
       request.setReadTimeout(TIMEOUT_MILLIS);
       request.setInstanceFollowRedirects(false);
@@ -63,18 +105,15 @@ final class SchemaRegistry {
           JsonNode response = JSON.readTree(body.readNBytes(MAX_RESPONSE_BYTES));
           if (response.path("error_code").asInt() == SCHEMA_NOT_FOUND) {
             throw new TermflowException(
-                SqlState.UNDEFINED_OBJECT, "the schema registry has no schema with id " + schemaId);
+                SqlState.UNDEFINED_OBJECT, "the schema registry has no schema " + path);
           } else if (response.has("schema")) {
-            return new Schema.Parser()
-                .setValidateDefaults(false)
-                .parse(response.get("schema").asText());
+            return response;
           }
         }
         throw new IOException("HTTP status " + status);
       }
     } catch (IOException failure) {
-      throw new KafkaException(
-          "cannot read schema " + schemaId + " from the schema registry", failure);
+      throw new KafkaException("cannot read " + path + " from the schema registry", failure);
     }
   }
 }

@@ -14,6 +14,7 @@ import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.value.ValueFormat;
 import io.termflow.log.limits.StatementMemory;
 import io.termflow.protocol.message.LogMessage.ConflictAction;
+import io.termflow.protocol.message.LogMessage.MergeRows;
 import io.termflow.protocol.message.LogMessage.ReturnRows;
 import io.termflow.protocol.message.LogMessage.ReturnedRows;
 import io.termflow.protocol.model.Relation;
@@ -110,16 +111,18 @@ final class ChangeSet {
         });
   }
 
-  void mergeRows(InputRows source, long rowCount, boolean isDeletion) {
+  void mergeRows(InputRows source, long rowCount, MergeRows merge) {
     source.takeRows(
         rowCount,
         row -> {
           Value[] existing = rows.findRow(row);
-          if (existing != null) {
-            removed.add(reserveRow(existing));
-          }
+          boolean isRemoved = existing != null && !removed.add(reserveRow(existing));
+          Value[] current = added.contains(row) ? added.floor(row) : isRemoved ? null : existing;
           added.remove(row);
-          if (!isDeletion) {
+          if (current != null) {
+            merge.keptColumns().forEach(column -> row[column] = current[column]);
+          }
+          if (!merge.isDeletion() && (current != null || merge.keptColumns().isEmpty())) {
             addRow(reserveRow(row));
           }
           affectedRowCount++;

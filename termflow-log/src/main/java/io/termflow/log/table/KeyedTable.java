@@ -223,9 +223,9 @@ public final class KeyedTable {
         changes.replaceRows(delete.filter(), List.of());
       }
       case MutationSequence sequence -> changes = computeSequence(sequence, input, memory);
-      case MergeRows(boolean isDeletion) -> {
+      case MergeRows merge -> {
         changes = new ChangeSet(rows, "Z", memory);
-        changes.mergeRows(input, inputRowCount, isDeletion);
+        changes.mergeRows(input, inputRowCount, merge);
       }
       case RecordWriteId _ -> changes = new ChangeSet(rows, "Z", memory);
       case ReturnRows returning -> {

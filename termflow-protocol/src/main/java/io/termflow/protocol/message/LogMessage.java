@@ -133,9 +133,12 @@ public sealed interface LogMessage extends Message {
 
   /**
    * A step whose rows each replace the row with their key, or with {@code isDeletion} only remove
-   * it.
+   * it. With {@code keptColumns}, those keep their stored values, and no row is inserted.
    */
-  record MergeRows(boolean isDeletion) implements Mutation {}
+  record MergeRows(boolean isDeletion, List<Integer> keptColumns) implements Mutation {
+    public static final MergeRows STORE = new MergeRows(false, List.of());
+    public static final MergeRows DELETE = new MergeRows(true, List.of());
+  }
 
   /**
    * Changes no row, and records the statement's write id as that of a write of {@code rowCount}

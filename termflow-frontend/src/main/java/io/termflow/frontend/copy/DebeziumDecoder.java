@@ -1,0 +1,241 @@
+package io.termflow.frontend.copy;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.DecimalNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import com.fasterxml.jackson.databind.util.RawValue;
+import io.termflow.core.TermflowException;
+import io.termflow.core.type.TypeKind;
+import io.termflow.dataflow.value.JsonText;
+import io.termflow.dataflow.value.Utf8;
+import io.termflow.protocol.message.LogMessage.MergeRows;
+import io.termflow.protocol.model.Relation;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.time.DateTimeException;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Reads Debezium's change events, and converts their encodings of values to SQL's text formats. */
+final class DebeziumDecoder {
+  /** Stands for a large value that an UPDATE has not changed, and that PostgreSQL does not log. */
+  private static final String UNAVAILABLE = "__debezium_unavailable_value";
+
+  private static final Set<String> UNAVAILABLE_TEXTS =
+      Set.of(
+          UNAVAILABLE,
+          Base64.getEncoder().encodeToString(Utf8.encode(UNAVAILABLE)),
+          formatBytes(Utf8.encode(UNAVAILABLE)),
+          UUID.nameUUIDFromBytes(Utf8.encode(UNAVAILABLE)).toString());
+
+  private static final ObjectMapper JSON =
+      JsonMapper.builder()
+          .enable(
+              DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS,
+              DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+          .build();
+
+  /** The placeholder in an array of integers. */
+  private static final JsonNode UNAVAILABLE_INTEGERS =
+      JSON.valueToTree(UNAVAILABLE.chars().toArray());
+
+  private final Relation.Table table;
+  private final RecordDecoder rows;
+
+  DebeziumDecoder(Relation.Table table, RecordDecoder rows) {
+    this.table = table;
+    this.rows = rows;
+  }
+
+  MergeRows appendEvent(byte[] text) {
+    JsonNode record = parseRecord(text);
+    JsonNode event = getPayload(record);
+    String operation = getMember(event, "op").asText();
+    if (!Set.of("c", "r", "u", "d").contains(operation)) {
+      throw TermflowException.createUnsupported("a Debezium operation other than c, r, u and d");
+    }
+    String member = operation.equals("d") ? "before" : "after";
+    List<Integer> unavailable = new ArrayList<>();
+    byte[] row =
+        convertRow(
+            getMember(event, member),
+            mapFields(record.path("schema")).getOrDefault(member, MissingNode.getInstance()),
+            unavailable);
+    if (operation.equals("d")) {
+      rows.appendKey(row);
+      return MergeRows.DELETE;
+    }
+    if (!unavailable.isEmpty() && !operation.equals("u")) {
+      throw RowSplitter.createFormatError(
+          "the new row lacks the value of column \""
+              + table.columns().get(unavailable.getFirst()).name()
+              + "\"; set REPLICA IDENTITY FULL on the source table");
+    }
+    rows.appendFields(
+        row,
+        0,
+        row.length,
+        unavailable.stream().filter(column -> !table.primaryKey().contains(column)).toList());
+    return new MergeRows(false, unavailable);
+  }
+
+  byte[] convertKey(byte[] text) {
+    JsonNode record = parseRecord(text);
+    return convertRow(getPayload(record), record.path("schema"), new ArrayList<>());
+  }
+
+  /** Adds the columns whose value is a placeholder to {@code unavailable}. */
+  private byte[] convertRow(JsonNode row, JsonNode schema, List<Integer> unavailable) {
+    Map<String, JsonNode> fields = mapFields(schema);
+    ObjectNode converted = JSON.createObjectNode();
+    for (Map.Entry<String, JsonNode> member : row.properties()) {
+      String name = member.getKey();
+      int column =
+          table.findPosition(name) >= 0
+              ? table.findPosition(name)
+              : table.findPosition(name.toLowerCase(Locale.ROOT));
+      if (column >= 0 && isUnavailable(member.getValue())) {
+        unavailable.add(column);
+      } else if (column >= 0) {
+        try {
+          converted.set(
+              name,
+              convertValue(
+                  member.getValue(),
+                  fields.getOrDefault(name, MissingNode.getInstance()),
+                  table.columns().get(column).type().kind()));
+        } catch (IllegalArgumentException
+            | ArithmeticException
+            | DateTimeException
+            | TermflowException failure) {
+          throw RowSplitter.createFormatError("column \"" + name + "\": " + failure.getMessage());
+        }
+      }
+    }
+    return Utf8.encode(converted.toString());
+  }
+
+  /** {@code schema} is missing unless the record is JSON with its schema. */
+  private static JsonNode convertValue(JsonNode value, JsonNode schema, TypeKind kind) {
+    String typeName = schema.path("name").asText();
+    if (value.isNull()) {
+      return value;
+    }
+    if (value.isArray() && kind.isArray()) {
+      ArrayNode elements = JSON.createArrayNode();
+      value.forEach(
+          element ->
+              elements.add(convertValue(element, schema.path("items"), kind.getElementKind())));
+      return elements;
+    }
+    if (value.isIntegralNumber() && value.canConvertToLong()) {
+      String text = formatInteger(value.asLong(), typeName, kind);
+      return text == null ? value : TextNode.valueOf(text);
+    }
+    if (value.isTextual() && typeName.equals("org.apache.kafka.connect.data.Decimal")) {
+      return convertDecimal(value, schema.path("parameters"));
+    }
+    if (typeName.equals("io.debezium.data.VariableScaleDecimal")
+        || (kind == TypeKind.NUMERIC && value.has("scale"))) {
+      return convertDecimal(value.path("value"), value);
+    }
+    if (kind == TypeKind.BYTEA) {
+      if (!schema.isMissingNode() && !schema.path("type").asText().equals("bytes")) {
+        throw RowSplitter.createFormatError("a bytea value needs binary.handling.mode=bytes");
+      }
+      return TextNode.valueOf(formatBytes(decodeBytes(value)));
+    }
+    if ((kind == TypeKind.JSON || kind == TypeKind.JSONB) && value.isTextual()) {
+      JsonText.checkSyntax(value.asText());
+      return JSON.getNodeFactory().rawValueNode(new RawValue(value.asText()));
+    }
+    return value;
+  }
+
+  /** Returns null for a number that {@link RecordDecoder} interprets. */
+  private static @Nullable String formatInteger(long value, String typeName, TypeKind kind) {
+    String text = TemporalNumbers.formatNumber(typeName, value);
+    if (text == null && kind == TypeKind.TIME) {
+      throw RowSplitter.createFormatError(
+          "the unit of the time " + value + " is unknown; enable the converter's schemas");
+    }
+    return switch (kind) {
+      case DATE, TIME -> text;
+      case TIMESTAMP, TIMESTAMPTZ ->
+          text != null ? text : TemporalNumbers.findInfiniteTimestamp(value);
+      case INTERVAL -> text != null ? text : TemporalNumbers.formatDuration(value);
+      default -> null;
+    };
+  }
+
+  private static JsonNode convertDecimal(JsonNode unscaled, JsonNode parameters) {
+    return DecimalNode.valueOf(
+        new BigDecimal(
+            new BigInteger(decodeBytes(unscaled)),
+            Integer.parseInt(parameters.path("scale").asText())));
+  }
+
+  /** Bytes are base64 in JSON, and hexadecimal after the conversion from Avro. */
+  private static byte[] decodeBytes(JsonNode value) {
+    String text = value.asText();
+    return text.startsWith("\\x")
+        ? HexFormat.of().parseHex(text.substring(2))
+        : Base64.getDecoder().decode(text);
+  }
+
+  private static String formatBytes(byte[] bytes) {
+    return "\\x" + HexFormat.of().formatHex(bytes);
+  }
+
+  private static boolean isUnavailable(JsonNode value) {
+    JsonNode scalar = value.isArray() && value.size() == 1 ? value.path(0) : value;
+    return scalar.isTextual()
+        ? UNAVAILABLE_TEXTS.contains(scalar.asText())
+        : value.equals(UNAVAILABLE_INTEGERS);
+  }
+
+  private static Map<String, JsonNode> mapFields(JsonNode structSchema) {
+    Map<String, JsonNode> fields = new HashMap<>();
+    structSchema.path("fields").forEach(field -> fields.put(field.path("field").asText(), field));
+    return fields;
+  }
+
+  private static JsonNode getPayload(JsonNode record) {
+    return record.path("payload").isObject() ? record.path("payload") : record;
+  }
+
+  private static JsonNode getMember(JsonNode event, String name) {
+    if (!event.hasNonNull(name)) {
+      throw RowSplitter.createFormatError("the Debezium event has no member \"" + name + "\"");
+    }
+    return event.path(name);
+  }
+
+  private static JsonNode parseRecord(byte[] text) {
+    Utf8.validate(text, 0, text.length);
+    try {
+      return JSON.readTree(Utf8.decode(text, 0, text.length));
+    } catch (JsonProcessingException failure) {
+      throw RowSplitter.createFormatError("invalid JSON: " + failure.getOriginalMessage());
+    } catch (NumberFormatException failure) {
+      throw RowSplitter.createFormatError("invalid JSON number: " + failure.getMessage());
+    }
+  }
+}
