@@ -175,7 +175,7 @@ final class Leader {
     views.handleTick();
     commands.handleTick();
     if (++tickCount % TICKS_PER_DEADLINE_CHECK == 0) {
-      membership.checkDeadlines(views.getTypicalLatencyMillis());
+      membership.checkDeadlines();
     }
   }
 

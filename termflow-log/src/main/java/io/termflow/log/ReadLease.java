@@ -46,10 +46,15 @@ final class ReadLease {
     return expiryMillis != Long.MIN_VALUE;
   }
 
-  /** May be called from any thread. */
+  /** Includes the time for which a renewal is overdue. May be called from any thread. */
   long getLagMillis() {
     long sinceMillis = laggingSinceMillis;
-    return sinceMillis == Long.MAX_VALUE ? 0 : loop.getMonotonicMillis() - sinceMillis;
+    long renewalDueMillis =
+        wasGranted()
+            ? expiryMillis - DURATION_MILLIS + 3 * RENEW_INTERVAL_MILLIS / 2
+            : Long.MAX_VALUE;
+    long nowMillis = loop.getMonotonicMillis();
+    return nowMillis - Math.min(nowMillis, Math.min(sinceMillis, renewalDueMillis));
   }
 
   /** For a single server, which cannot fall behind. */

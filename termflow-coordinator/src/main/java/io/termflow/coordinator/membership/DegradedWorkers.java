@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.NodeTable;
+import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.HashSet;
@@ -15,7 +16,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,6 +23,8 @@ import org.slf4j.LoggerFactory;
  * Finds the workers that answer much more slowly than others, without deciding why. Pings go to the
  * heartbeat thread, so a worker that is busy with its tasks is not slow. A suspect is compared with
  * the workers of other failure domains, so neither overload nor a slow leader degrades anyone.
+ * Several processes of one host do not pause together for reasons of their own, so a host is
+ * degraded sooner than a single worker.
  */
 public final class DegradedWorkers {
   private static final Logger LOGGER = LoggerFactory.getLogger(DegradedWorkers.class);
@@ -32,19 +34,29 @@ public final class DegradedWorkers {
   /** Each millisecond that others are slow allows a suspect this many. */
   private static final int TOLERANCE_FACTOR = 4;
 
+  private static final int MIN_SLOW_HOST_WORKER_COUNT = 3;
+
   /** At most one failure domain in this many is avoided, because the others take its load. */
   private static final int DOMAINS_PER_DEGRADED_DOMAIN = 4;
 
   private final EventLoop loop;
   private final NodeTable nodes;
   private final Membership membership;
+  private final FailureDetector detector;
   private final ActiveClock clock;
   private final Map<String, DelayProbe> probes = new TreeMap<>();
   private final Map<String, Long> suspicionEndMillis = new TreeMap<>();
   private final Map<String, Long> avoidanceEndMillis = new TreeMap<>();
   private List<String> referenceIds = List.of();
+  private final Set<String> fastProbedIds = new HashSet<>();
 
-  DegradedWorkers(EventLoop loop, NodeTable nodes, Membership membership, ActiveClock clock) {
+  DegradedWorkers(
+      EventLoop loop,
+      NodeTable nodes,
+      Membership membership,
+      FailureDetector detector,
+      ActiveClock clock) {
+    this.detector = detector;
     this.loop = loop;
     this.nodes = nodes;
     this.membership = membership;
@@ -72,14 +84,17 @@ public final class DegradedWorkers {
     probes.remove(nodeId);
   }
 
-  /** {@code overloadMillis} is by how much the typical view's commits are late. */
-  public void handleTick(long overloadMillis) {
+  /**
+   * Returns whether a worker has just become degraded. {@code overloadMillis} is by how much the
+   * typical view's commits are late.
+   */
+  public boolean checkSuspects(long overloadMillis) {
     long nowMillis = clock.getMillis();
     suspicionEndMillis.values().removeIf(endMillis -> endMillis <= nowMillis);
     avoidanceEndMillis.values().removeIf(endMillis -> endMillis <= nowMillis);
     if (suspicionEndMillis.isEmpty()) {
       probes.clear();
-      return;
+      return false;
     }
     Map<String, String> domains = mapLiveWorkersToDomains();
     Set<String> seenDomains = new HashSet<>();
@@ -89,39 +104,111 @@ public final class DegradedWorkers {
             .limit(REFERENCE_COUNT + 1)
             .toList();
     suspicionEndMillis.keySet().retainAll(domains.keySet());
-    Set<String> suspectIds = listSuspectIds(domains);
-    Set<String> probedIds = new TreeSet<>(suspectIds);
+    Map<String, List<String>> slowDomains = findSlowDomains(domains);
+    fastProbedIds.clear();
+    slowDomains.values().forEach(fastProbedIds::addAll);
+    if (!slowDomains.isEmpty()) {
+      // Delays are comparable only at the same rate of pings.
+      fastProbedIds.addAll(referenceIds);
+    }
+    Set<String> probedIds = new TreeSet<>(suspicionEndMillis.keySet());
+    probedIds.addAll(fastProbedIds);
     probedIds.addAll(referenceIds);
     probes.keySet().retainAll(probedIds);
     probedIds.forEach(this::probeWorker);
-    long minDelayMillis =
-        CoordinatorTiming.SUSPICION_DELAY.getMillis() + TOLERANCE_FACTOR * overloadMillis;
-    for (String nodeId : suspectIds) {
-      long delayMillis = requireNonNull(probes.get(nodeId)).getDelayMillis();
-      if (delayMillis >= minDelayMillis
-          && !isDegraded(nodeId)
-          && delayMillis
-              >= minDelayMillis + TOLERANCE_FACTOR * computeReferenceDelay(nodeId, domains)
-          && isWithinBudget(domains)) {
-        LOGGER.info("worker {} is degraded: its pings were overdue for {} ms", nodeId, delayMillis);
-        avoidanceEndMillis.put(
-            nodeId, nowMillis + CoordinatorTiming.DEGRADED_AVOIDANCE.getMillis());
+
+    boolean hasDegraded = false;
+    for (List<String> workerIds : slowDomains.values()) {
+      List<String> foundIds = findDegradedWorkers(workerIds, domains, overloadMillis);
+      if (!foundIds.isEmpty() && isWithinBudget(foundIds, domains)) {
+        for (String nodeId : foundIds) {
+          LOGGER.info(
+              "worker {} is degraded: its pings were overdue for {} ms",
+              nodeId,
+              getProbe(nodeId).getDelayMillis());
+          avoidanceEndMillis.put(
+              nodeId, nowMillis + CoordinatorTiming.DEGRADED_AVOIDANCE.getMillis());
+        }
+        hasDegraded = true;
       }
     }
+    return hasDegraded;
   }
 
-  /** Includes the neighbors of slow suspects, so that a task does not move to the same fault. */
-  private Set<String> listSuspectIds(Map<String, String> domains) {
+  /**
+   * Returns all workers of each domain with a slow suspect, so that a task does not move to the
+   * same fault.
+   */
+  private Map<String, List<String>> findSlowDomains(Map<String, String> domains) {
     Set<String> slowDomains =
         suspicionEndMillis.keySet().stream()
-            .filter(this::isSlow)
+            .filter(
+                nodeId -> !isDegraded(nodeId) && (isSlow(nodeId) || !membership.hasSession(nodeId)))
             .map(domains::get)
             .collect(Collectors.toSet());
-    Set<String> suspectIds = new TreeSet<>(suspicionEndMillis.keySet());
-    domains.keySet().stream()
+    return domains.keySet().stream()
         .filter(nodeId -> slowDomains.contains(domains.get(nodeId)))
-        .forEach(suspectIds::add);
-    return suspectIds;
+        .collect(
+            Collectors.groupingBy(
+                nodeId -> requireNonNull(domains.get(nodeId)), TreeMap::new, Collectors.toList()));
+  }
+
+  /** {@code workerIds} are the workers of one domain. Omits those that are degraded already. */
+  private List<String> findDegradedWorkers(
+      List<String> workerIds, Map<String, String> domains, long overloadMillis) {
+    long toleranceMillis =
+        TOLERANCE_FACTOR * (overloadMillis + computeReferenceDelay(workerIds.getFirst(), domains));
+    long slowCount =
+        workerIds.stream()
+            .filter(
+                nodeId ->
+                    isDegraded(nodeId)
+                        || getProbe(nodeId).getDelayMillis()
+                            >= CoordinatorTiming.HOST_SUSPICION_DELAY.getMillis() + toleranceMillis)
+            .count();
+    boolean isHostDegraded =
+        (slowCount >= MIN_SLOW_HOST_WORKER_COUNT && 2 * slowCount >= workerIds.size())
+            || wasLostWithLeader(workerIds);
+    return workerIds.stream()
+        .filter(nodeId -> !isDegraded(nodeId))
+        .filter(
+            nodeId ->
+                isHostDegraded
+                    || getWorkerDelayMillis(nodeId)
+                        >= CoordinatorTiming.SUSPICION_DELAY.getMillis() + toleranceMillis)
+        .toList();
+  }
+
+  /** An overdue ping also makes the silence before it count, up to the age of a late barrier. */
+  private long getWorkerDelayMillis(String nodeId) {
+    DelayProbe probe = getProbe(nodeId);
+    return Math.max(
+        probe.getDelayMillis(),
+        Math.min(
+            detector.getUnexplainedSilenceMillis(nodeId, clock.getMillis()),
+            probe.getOverdueMillis() + CoordinatorTiming.LATE_BARRIER.getMillis()));
+  }
+
+  /**
+   * If no node of a coordinator's host has followed the others to this leader, the election has
+   * already waited for it.
+   */
+  private boolean wasLostWithLeader(List<String> workerIds) {
+    if (workerIds.size() < MIN_SLOW_HOST_WORKER_COUNT
+        || membership.isDelayExplained(workerIds.getFirst())) {
+      return false;
+    }
+    String hostId = nodes.getNode(workerIds.getFirst()).getHostId();
+    List<NodeRecord> hostNodes =
+        nodes.getNodes().stream()
+            .filter(node -> node.isAlive() && node.getHostId().equals(hostId))
+            .toList();
+    return hostNodes.stream().noneMatch(node -> membership.hasSession(node.getNodeId()))
+        && hostNodes.stream().anyMatch(node -> node.info().role() == Role.COORDINATOR);
+  }
+
+  private DelayProbe getProbe(String nodeId) {
+    return requireNonNull(probes.get(nodeId));
   }
 
   /** Returns whether the worker may turn out degraded, so that it should get no new task. */
@@ -153,10 +240,23 @@ public final class DegradedWorkers {
     if (membership.isDelayExplained(nodeId)) {
       probe.clearDelay();
     }
-    if (probe.tryStartPing(clock.getMillis())) {
+    if (probe.getOverdueMillis() >= CoordinatorTiming.INSPECTION_INTERVAL.getMillis()) {
+      detector.requestInspection(nodeId);
+    }
+    sendPing(nodeId, probe);
+  }
+
+  private void sendPing(String nodeId, DelayProbe probe) {
+    if (probes.get(nodeId) == probe && probe.tryStartPing(clock.getMillis())) {
       loop.observe(
           membership.pingHeartbeatThread(nodeId),
-          _ -> probe.finishPing(clock.getMillis()),
+          _ -> {
+            probe.finishPing(clock.getMillis());
+            if (fastProbedIds.contains(nodeId)) {
+              loop.schedule(
+                  CoordinatorTiming.FAST_PROBE_INTERVAL.getMillis(), () -> sendPing(nodeId, probe));
+            }
+          },
           _ -> probe.finishPing(clock.getMillis()));
     }
   }
@@ -178,20 +278,26 @@ public final class DegradedWorkers {
         : delays[delays.length / 2];
   }
 
-  /** Counts the domains that are about to be degraded too, because many share a cause. */
-  private boolean isWithinBudget(Map<String, String> domains) {
-    Stream<String> delayedIds =
-        probes.entrySet().stream()
-            .filter(
-                entry ->
-                    2 * entry.getValue().getDelayMillis()
-                        >= CoordinatorTiming.SUSPICION_DELAY.getMillis())
-            .map(Map.Entry::getKey);
-    return Stream.concat(delayedIds, avoidanceEndMillis.keySet().stream())
-            .map(domains::get)
-            .filter(Objects::nonNull)
-            .distinct()
-            .count()
+  /**
+   * Counts the domains that are about to be degraded too, because many share a cause. Those that
+   * were degraded earlier do not count against silent workers, whose views cannot stay.
+   */
+  private boolean isWithinBudget(List<String> nodeIds, Map<String, String> domains) {
+    long minDelayMillis = CoordinatorTiming.HOST_SUSPICION_DELAY.getMillis();
+    long delayMillis =
+        nodeIds.stream().mapToLong(nodeId -> getProbe(nodeId).getDelayMillis()).max().orElseThrow();
+    Set<String> countedIds = new HashSet<>(nodeIds);
+    probes.keySet().stream()
+        .filter(
+            nodeId ->
+                2 * getProbe(nodeId).getDelayMillis()
+                    >= Math.clamp(
+                        delayMillis, minDelayMillis, CoordinatorTiming.SUSPICION_DELAY.getMillis()))
+        .forEach(countedIds::add);
+    if (nodeIds.stream().anyMatch(nodeId -> getProbe(nodeId).getOverdueMillis() < minDelayMillis)) {
+      countedIds.addAll(avoidanceEndMillis.keySet());
+    }
+    return countedIds.stream().map(domains::get).filter(Objects::nonNull).distinct().count()
         <= Math.max(1, Set.copyOf(domains.values()).size() / DOMAINS_PER_DEGRADED_DOMAIN);
   }
 }

@@ -40,6 +40,11 @@ final class DelayProbe {
     delayMillis = 0;
   }
 
+  /** Returns for how long the current ping has been overdue. */
+  long getOverdueMillis() {
+    return isAwaiting ? Math.max(0, updateMillis - pingMillis - roundTripMillis) : 0;
+  }
+
   long getDelayMillis() {
     return delayMillis;
   }

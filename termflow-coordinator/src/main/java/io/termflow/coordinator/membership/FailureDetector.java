@@ -4,52 +4,28 @@ import static java.util.Objects.requireNonNull;
 
 import io.termflow.protocol.message.MembershipMessage.NodeInfo;
 import io.termflow.protocol.model.ProcessState;
+import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
- * Decides when a silent node is dead. Silence alone cannot tell a stopped or cut-off process from
- * one that is starved or collects garbage, so another node on its machine inspects the process.
- * Without such an inspector, the timeout is estimated from signs of overload. All times are of the
- * {@link ActiveClock}.
+ * Decides when a silent node is dead. Views do not wait for that, because {@link DegradedWorkers}
+ * moves them earlier. Silence alone cannot tell a stopped or cut-off process from one that is
+ * starved or collects garbage, so another node on its machine inspects the process. All times are
+ * of the {@link ActiveClock}.
  */
 final class FailureDetector {
-  private static final long STOPPED_TIMEOUT_MILLIS = 700;
-  private static final long MIN_TIMEOUT_MILLIS = 1000;
-  private static final long MAX_TIMEOUT_MILLIS = 8000;
-  private static final long MAX_OVERLOAD_TIMEOUT_MILLIS = 3000;
-  private static final long MAX_MACHINE_TIMEOUT_MILLIS = 1500;
-  private static final long BASELINE_GAP_MILLIS = 450;
-  private static final long BASELINE_LATENCY_MILLIS = 150;
-  private static final long PING_DELAY_MILLIS = 350;
-  private static final long LATE_MILLIS = 550;
-  private static final long INSPECTION_INTERVAL_MILLIS = 100;
-
-  /** Nodes that were silent together resume one after another, so the last ones get more time. */
-  private static final long RESUME_GRACE_MILLIS = 500;
-
-  private static final long MAX_STALL_MILLIS = 15_000;
-  private static final long WARM_UP_MILLIS = 10_000;
-  private static final long WARM_UP_TIMEOUT_MILLIS = 2500;
-  private static final long BUSY_INSPECTION_INTERVAL_MILLIS = 300;
-
   /** One inspection can miss the moment at which a thread wakes another. */
   private static final int MIN_IDLE_INSPECTION_COUNT = 3;
-
-  /** This many processes of one machine do not all pause for reasons of their own. */
-  private static final int MIN_SILENT_MACHINE_NODE_COUNT = 3;
 
   /**
    * A collection stops heartbeats for a time in proportion to the heap, which it may have to move.
    */
   private static final long PAUSE_MILLIS_PER_HEAP_MIB = 2;
-
-  /** A recorded gap shrinks by 1 ms in this many. */
-  private static final long GAP_DECAY_DIVISOR = 20;
 
   /** Node {@code inspectorId} is to inspect the process of {@code suspect}. */
   record Inspection(NodeInfo suspect, String inspectorId, long requestMillis) {}
@@ -58,8 +34,7 @@ final class FailureDetector {
     final NodeInfo node;
     final long warmUpEndMillis;
     long lastContactMillis;
-    long peakGapMillis;
-    long peakTimeMillis;
+
     long stallMillis;
     long maxPauseMillis;
     int inspectionCount;
@@ -68,6 +43,7 @@ final class FailureDetector {
     // What inspectors have reported since the last contact.
     ProcessState processState = ProcessState.UNKNOWN;
     boolean hasBeenBusy;
+    boolean isInspectionRequested;
     int idleCount;
 
     History(NodeInfo node, long nowMillis, long warmUpEndMillis) {
@@ -76,12 +52,12 @@ final class FailureDetector {
       lastContactMillis = nowMillis;
     }
 
-    long getRecentGapMillis(long nowMillis) {
-      return Math.max(0, peakGapMillis - (nowMillis - peakTimeMillis) / GAP_DECAY_DIVISOR);
+    boolean isLate(long nowMillis) {
+      return nowMillis - lastContactMillis > CoordinatorTiming.LATE_NODE.getMillis();
     }
 
-    boolean isLate(long nowMillis) {
-      return nowMillis - lastContactMillis > LATE_MILLIS;
+    boolean needsInspection(long nowMillis) {
+      return isInspectionRequested || isLate(nowMillis);
     }
 
     boolean sharesAddressWith(History other) {
@@ -90,17 +66,16 @@ final class FailureDetector {
   }
 
   private final Map<String, History> histories = new LinkedHashMap<>();
-  private long commitLatencyMillis;
+
   private long widespreadEndMillis = Long.MIN_VALUE;
 
   void addNode(NodeInfo node, boolean isNewProcess, long nowMillis) {
     histories.put(
-        node.nodeId(), new History(node, nowMillis, isNewProcess ? nowMillis + WARM_UP_MILLIS : 0));
-  }
-
-  /** {@code latencyMillis} is the time that most views recently needed to commit an epoch. */
-  void setCommitLatency(long latencyMillis) {
-    commitLatencyMillis = latencyMillis;
+        node.nodeId(),
+        new History(
+            node,
+            nowMillis,
+            isNewProcess ? nowMillis + CoordinatorTiming.PROCESS_WARM_UP.getMillis() : 0));
   }
 
   void removeNode(String nodeId) {
@@ -114,11 +89,7 @@ final class FailureDetector {
 
   void recordContact(String nodeId, long nowMillis) {
     History history = requireNonNull(histories.get(nodeId));
-    long gapMillis = nowMillis - history.lastContactMillis;
-    if (gapMillis > history.getRecentGapMillis(nowMillis)) {
-      history.peakGapMillis = gapMillis;
-      history.peakTimeMillis = nowMillis;
-    }
+    history.isInspectionRequested = false;
     history.lastContactMillis = nowMillis;
 
     history.processState = ProcessState.UNKNOWN;
@@ -139,13 +110,32 @@ final class FailureDetector {
 
   boolean isDelayExplained(String nodeId, long nowMillis) {
     History history = requireNonNull(histories.get(nodeId));
-    return history.hasBeenBusy || nowMillis < history.warmUpEndMillis;
+    return (history.hasBeenBusy && history.isLate(nowMillis))
+        || nowMillis < history.warmUpEndMillis;
+  }
+
+  /** Returns the time since the last contact, or 0 if the process was found busy since then. */
+  long getUnexplainedSilenceMillis(String nodeId, long nowMillis) {
+    History history = histories.get(nodeId);
+    return history == null || history.hasBeenBusy || nowMillis < history.warmUpEndMillis
+        ? 0
+        : nowMillis - history.lastContactMillis;
+  }
+
+  /** Has the node's process inspected until the next contact, even if the node is not late yet. */
+  void requestInspection(String nodeId) {
+    History history = histories.get(nodeId);
+    if (history != null) {
+      history.isInspectionRequested = true;
+    }
   }
 
   /** Returns the nodes that need a ping. */
   List<String> listNodeIdsToPing(long nowMillis) {
     return histories.values().stream()
-        .filter(history -> nowMillis - history.lastContactMillis >= PING_DELAY_MILLIS)
+        .filter(
+            history ->
+                nowMillis - history.lastContactMillis >= CoordinatorTiming.PING_DELAY.getMillis())
         .map(history -> history.node.nodeId())
         .toList();
   }
@@ -157,14 +147,18 @@ final class FailureDetector {
   List<Inspection> planInspections(long nowMillis) {
     List<History> lateNodes = listLateNodes(nowMillis);
     List<Inspection> inspections = new ArrayList<>();
-    for (History suspect : isSilenceWidespread(lateNodes) ? List.<History>of() : lateNodes) {
+    for (History suspect :
+        isSilenceWidespread(lateNodes) ? List.<History>of() : histories.values()) {
       List<History> inspectors =
-          nowMillis < suspect.nextInspectionMillis ? List.of() : listInspectors(suspect, nowMillis);
+          nowMillis < suspect.nextInspectionMillis || !suspect.needsInspection(nowMillis)
+              ? List.of()
+              : listInspectors(suspect, nowMillis);
       if (!inspectors.isEmpty()) {
         int inspectorIndex =
             Math.floorMod(
                 suspect.node.nodeId().hashCode() + suspect.inspectionCount++, inspectors.size());
-        suspect.nextInspectionMillis = nowMillis + INSPECTION_INTERVAL_MILLIS;
+        suspect.nextInspectionMillis =
+            nowMillis + CoordinatorTiming.INSPECTION_INTERVAL.getMillis();
         inspections.add(
             new Inspection(suspect.node, inspectors.get(inspectorIndex).node.nodeId(), nowMillis));
       }
@@ -175,7 +169,7 @@ final class FailureDetector {
   /** Prefers the nodes with the suspect's address to those that only share its failure domain. */
   private List<History> listInspectors(History suspect, long nowMillis) {
     List<History> responsiveNodes =
-        histories.values().stream().filter(history -> !history.isLate(nowMillis)).toList();
+        histories.values().stream().filter(history -> !history.needsInspection(nowMillis)).toList();
     List<History> neighbors = responsiveNodes.stream().filter(suspect::sharesAddressWith).toList();
     return neighbors.isEmpty()
         ? responsiveNodes.stream()
@@ -195,31 +189,31 @@ final class FailureDetector {
     history.idleCount = state == ProcessState.IDLE ? history.idleCount + 1 : 0;
     if (state == ProcessState.BUSY) {
       history.hasBeenBusy = true;
-      history.nextInspectionMillis = nowMillis + BUSY_INSPECTION_INTERVAL_MILLIS;
+      history.nextInspectionMillis =
+          nowMillis + 3 * CoordinatorTiming.INSPECTION_INTERVAL.getMillis();
     }
   }
 
   /** Returns the reason by node id. */
-  Map<String, String> findFailedNodes(long nowMillis) {
+  Map<String, String> findFailedNodes(Predicate<String> isDegraded, long nowMillis) {
     Map<String, String> failures = new LinkedHashMap<>();
     for (History history : histories.values()) {
-      if (history.stallMillis > MAX_STALL_MILLIS) {
+      if (history.stallMillis > CoordinatorTiming.MAX_EVENT_LOOP_STALL.getMillis()) {
         failures.put(
             history.node.nodeId(), "its event loop is stalled for " + history.stallMillis + " ms");
       }
     }
     List<History> lateNodes = listLateNodes(nowMillis);
     if (isSilenceWidespread(lateNodes)) {
-      widespreadEndMillis = nowMillis + RESUME_GRACE_MILLIS;
+      widespreadEndMillis = nowMillis + CoordinatorTiming.RESUME_GRACE.getMillis();
     }
     boolean isWidespread = nowMillis < widespreadEndMillis;
-    long overloadTimeoutMillis = lateNodes.isEmpty() ? 0 : computeOverloadTimeout(nowMillis);
     for (History history : lateNodes) {
       long silenceMillis = nowMillis - history.lastContactMillis;
       if (silenceMillis
           > (isWidespread
-              ? MAX_TIMEOUT_MILLIS
-              : computeTimeout(history, overloadTimeoutMillis, nowMillis))) {
+              ? CoordinatorTiming.MAX_SILENCE.getMillis()
+              : computeTimeout(history, isDegraded.test(history.node.nodeId())))) {
         failures.put(
             history.node.nodeId(),
             "silent for "
@@ -231,31 +225,19 @@ final class FailureDetector {
     return failures;
   }
 
-  private long computeTimeout(History history, long overloadTimeoutMillis, long nowMillis) {
-    if (history.processState == ProcessState.STOPPED) {
-      return STOPPED_TIMEOUT_MILLIS;
-    } else if (history.idleCount >= MIN_IDLE_INSPECTION_COUNT) {
-      return MIN_TIMEOUT_MILLIS;
+  private static long computeTimeout(History history, boolean isDegraded) {
+    if (history.processState == ProcessState.STOPPED
+        || history.idleCount >= MIN_IDLE_INSPECTION_COUNT) {
+      return CoordinatorTiming.CONFIRMED_SILENCE.getMillis();
     } else if (history.hasBeenBusy) {
-      return MAX_TIMEOUT_MILLIS;
+      return CoordinatorTiming.MAX_SILENCE.getMillis();
     }
-    long estimateMillis =
-        isMachineSilent(history, nowMillis)
-            ? Math.min(MAX_MACHINE_TIMEOUT_MILLIS, overloadTimeoutMillis)
-            : Math.max(
-                overloadTimeoutMillis,
-                Math.max(2 * history.getRecentGapMillis(nowMillis), history.maxPauseMillis));
     return Math.clamp(
-        estimateMillis,
-        nowMillis < history.warmUpEndMillis ? WARM_UP_TIMEOUT_MILLIS : 0,
-        MAX_TIMEOUT_MILLIS);
-  }
-
-  private boolean isMachineSilent(History suspect, long nowMillis) {
-    List<History> neighbors =
-        histories.values().stream().filter(suspect::sharesAddressWith).toList();
-    return neighbors.size() >= MIN_SILENT_MACHINE_NODE_COUNT
-        && neighbors.stream().allMatch(history -> history.isLate(nowMillis));
+        history.maxPauseMillis,
+        isDegraded
+            ? CoordinatorTiming.CONFIRMED_SILENCE.getMillis()
+            : CoordinatorTiming.SILENCE_TIMEOUT.getMillis(),
+        CoordinatorTiming.MAX_SILENCE.getMillis());
   }
 
   private List<History> listLateNodes(long nowMillis) {
@@ -271,24 +253,5 @@ final class FailureDetector {
 
   private static long countHosts(Collection<History> nodes) {
     return nodes.stream().map(history -> history.node.hostId()).distinct().count();
-  }
-
-  private long computeOverloadTimeout(long nowMillis) {
-    // The largest gaps are skipped, so that a few slow nodes do not delay all detection.
-    long typicalGapMillis =
-        histories.values().stream()
-            .map(history -> history.getRecentGapMillis(nowMillis))
-            .sorted(Comparator.reverseOrder())
-            .skip(Math.max(2, histories.size() / 200))
-            .findFirst()
-            .orElse(0L);
-    // Under overload the gaps have a long tail, so the timeout grows much faster than they do.
-    // Slow commits show overload before any gap does: a starved collector pauses a JVM abruptly.
-    long extraMillis =
-        Math.max(
-            8 * (typicalGapMillis - BASELINE_GAP_MILLIS),
-            16 * (commitLatencyMillis - BASELINE_LATENCY_MILLIS));
-    return Math.clamp(
-        MIN_TIMEOUT_MILLIS + extraMillis, MIN_TIMEOUT_MILLIS, MAX_OVERLOAD_TIMEOUT_MILLIS);
   }
 }

@@ -86,7 +86,7 @@ public final class Membership {
     this.leaderTerm = leaderTerm;
     logStatuses = new LogStatusTracker(state, proposer);
     gracePeriod = new GracePeriod(state, leaderTerm);
-    degradedWorkers = new DegradedWorkers(loop, state.getNodes(), this, clock);
+    degradedWorkers = new DegradedWorkers(loop, state.getNodes(), this, detector, clock);
   }
 
   public DegradedWorkers getDegradedWorkers() {
@@ -308,13 +308,15 @@ public final class Membership {
   }
 
   /** Called about twenty times a second. */
-  public void checkDeadlines(long commitLatencyMillis) {
-    detector.setCommitLatency(commitLatencyMillis);
+  public void checkDeadlines() {
     detector.listNodeIdsToPing(clock.getMillis()).forEach(this::pingNode);
     detector.planInspections(clock.getMillis()).forEach(this::startInspection);
     boolean isGraceOver = gracePeriod.hasExpired(sessions.keySet(), clock.getMillis());
     if (isConfirmingFailures
-        || (!isGraceOver && detector.findFailedNodes(clock.getMillis()).isEmpty())) {
+        || (!isGraceOver
+            && detector
+                .findFailedNodes(degradedWorkers::isDegraded, clock.getMillis())
+                .isEmpty())) {
       return;
     }
     // Silence means nothing if this leader is the one that is cut off.
@@ -367,7 +369,7 @@ public final class Membership {
   private void declareFailures() {
     isConfirmingFailures = false;
     detector
-        .findFailedNodes(clock.getMillis())
+        .findFailedNodes(degradedWorkers::isDegraded, clock.getMillis())
         .forEach(
             (nodeId, reason) -> {
               Session session = requireNonNull(removeSession(nodeId));

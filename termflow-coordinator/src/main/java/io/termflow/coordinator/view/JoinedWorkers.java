@@ -26,6 +26,10 @@ final class JoinedWorkers {
 
   private final LeaderContext context;
   private final Set<String> pendingIds = new TreeSet<>();
+
+  /** The workers that are or were degraded, and return without a new incarnation. */
+  private final Set<String> degradedIds = new HashSet<>();
+
   private @Nullable Set<Member> liveNodes;
   private long lastFaultMillis;
   private final Map<Assignment, Long> lastSeenMillis = new HashMap<>();
@@ -41,7 +45,10 @@ final class JoinedWorkers {
     boolean hasViews = state.getViews().stream().anyMatch(view -> view.committed() != null);
     Set<Member> currentNodes = new HashSet<>();
     for (NodeRecord node : state.getNodes().getNodes()) {
-      if (node.isAlive()) {
+      if (isDegraded(node.getNodeId())) {
+        degradedIds.add(node.getNodeId());
+      }
+      if (node.isAlive() && !isDegraded(node.getNodeId())) {
         currentNodes.add(node.toMember());
         if (hasViews
             && node.isWorker()
@@ -78,8 +85,13 @@ final class JoinedWorkers {
   }
 
   boolean canReceiveView(String nodeId, long viewId) {
-    return context.state().getNodes().getNode(nodeId).incarnation() == 1
+    return (context.state().getNodes().getNode(nodeId).incarnation() == 1
+            && !degradedIds.contains(nodeId))
         || displacedViewIds.contains(viewId);
+  }
+
+  private boolean isDegraded(String nodeId) {
+    return context.membership().getDegradedWorkers().isDegraded(nodeId);
   }
 
   private void recordDisplacedViews(long nowMillis) {
@@ -95,6 +107,7 @@ final class JoinedWorkers {
                 nowMillis - seenMillis > CoordinatorTiming.REBALANCE_DETECTION.getMillis());
     for (Assignment assignment : lastSeenMillis.keySet()) {
       if (!nodes.isAlive(assignment.member)
+          || isDegraded(assignment.member.nodeId())
           || nodes.getNode(assignment.member.nodeId()).isDraining()) {
         displacedViewIds.add(assignment.viewId);
       }

@@ -3,20 +3,20 @@ package io.termflow.coordinator.view;
 import io.termflow.coordinator.context.LeaderContext;
 import io.termflow.coordinator.membership.DegradedWorkers;
 import io.termflow.coordinator.state.Member;
-import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.NodeTable;
 import io.termflow.core.SqlState;
 import io.termflow.protocol.message.TaskMessage.FailureKind;
 import io.termflow.protocol.message.TaskMessage.TaskFailed;
 import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Resets a view whose barrier is late, if another placement would help: a member is degraded, or
@@ -24,6 +24,8 @@ import java.util.function.LongSupplier;
  * overload has no such member, and keeps its term.
  */
 final class ProgressMonitor {
+  /** By how much the estimate of overload can rise in one check. */
+  private static final long OVERLOAD_STEP_MILLIS = 1;
 
   private record ViewMember(long viewId, String nodeId) {}
 
@@ -32,7 +34,8 @@ final class ProgressMonitor {
   private final LongSupplier typicalLatencyMillis;
   private final DegradedWorkers degraded;
   private final Map<ViewMember, Long> backoffEndMillis = new HashMap<>();
-  private final Map<ViewMember, Long> nextLinkCheckMillis = new HashMap<>();
+  private final LinkMonitor links;
+  private long overloadMillis;
   private long nextCheckMillis;
 
   ProgressMonitor(
@@ -43,6 +46,7 @@ final class ProgressMonitor {
     this.supervisors = supervisors;
     this.typicalLatencyMillis = typicalLatencyMillis;
     degraded = context.membership().getDegradedWorkers();
+    links = new LinkMonitor(context, this::handleBrokenLinks);
   }
 
   void handleTick() {
@@ -55,98 +59,81 @@ final class ProgressMonitor {
             + CoordinatorTiming.PROGRESS_CHECK_INTERVAL.getMillis()
             - nowMillis % CoordinatorTiming.PROGRESS_CHECK_INTERVAL.getMillis();
     backoffEndMillis.values().removeIf(endMillis -> endMillis <= nowMillis);
-    nextLinkCheckMillis.values().removeIf(endMillis -> endMillis <= nowMillis);
-    long overloadMillis =
+
+    // A fault delays many views too, so only an overload that has lasted raises the tolerance.
+    overloadMillis =
         Math.clamp(
             typicalLatencyMillis.getAsLong() - CoordinatorTiming.LATE_BARRIER.getMillis(),
             0,
-            CoordinatorTiming.MAX_OVERLOAD_DELAY.getMillis());
-    List<TermDriver> lateTerms =
-        supervisors.stream()
-            .map(ViewSupervisor::findActiveDriver)
-            .filter(Objects::nonNull)
-            .filter(
-                driver ->
-                    driver.getBarrierAgeMillis()
-                            > CoordinatorTiming.LATE_BARRIER.getMillis() + 2 * overloadMillis
-                        || !listMemberIds(driver).stream()
-                            .allMatch(context.membership()::hasSession))
-            .toList();
+            Math.min(
+                overloadMillis + OVERLOAD_STEP_MILLIS,
+                CoordinatorTiming.MAX_OVERLOAD_DELAY.getMillis()));
+    List<TermDriver> lateTerms = streamTerms().filter(this::isLate).toList();
     lateTerms.forEach(driver -> listMemberIds(driver).forEach(degraded::suspectWorker));
-    degraded.handleTick(overloadMillis);
-    for (TermDriver driver : lateTerms) {
-      for (String nodeId : listMemberIds(driver)) {
-        if (degraded.isDegraded(nodeId)) {
-          resetView(
-              driver, nodeId, new TermEvent.ResetRequired("worker " + nodeId + " is degraded"));
-        } else {
-          checkLinks(driver, nodeId);
-        }
-      }
+    // A view that is not late yet would be later, so it leaves a degraded worker with the others.
+    for (TermDriver driver :
+        degraded.checkSuspects(overloadMillis) ? streamTerms().toList() : lateTerms) {
+      listMemberIds(driver).stream()
+          .filter(degraded::isDegraded)
+          .forEach(
+              nodeId ->
+                  resetView(
+                      driver,
+                      nodeId,
+                      new TermEvent.ResetRequired("worker " + nodeId + " is degraded")));
     }
+    lateTerms.stream().filter(TermDriver::isActive).forEach(this::checkLinks);
   }
 
-  /** The reference workers show which end of a broken link is cut off from others too. */
-  private void checkLinks(TermDriver driver, String sourceId) {
-    if (nextLinkCheckMillis.putIfAbsent(
-            createKey(driver, sourceId),
-            context.clock().getMillis() + CoordinatorTiming.LINK_TIMEOUT.getMillis() / 2)
-        != null) {
-      return;
-    }
-    Set<String> peerIds = new LinkedHashSet<>(listMemberIds(driver));
-    peerIds.addAll(degraded.getReferenceIds());
-    context
-        .loop()
-        .observe(
-            LinkCheck.findBrokenLinks(
-                context, sourceId, peerIds, CoordinatorTiming.LINK_TIMEOUT.getMillis()),
-            brokenIds ->
-                handleBrokenLinks(
-                    driver, sourceId, brokenIds, brokenIds.size() == peerIds.size() - 1),
-            _ -> {});
+  private Stream<TermDriver> streamTerms() {
+    return supervisors.stream().map(ViewSupervisor::findActiveDriver).filter(Objects::nonNull);
   }
 
-  private void handleBrokenLinks(
-      TermDriver driver, String sourceId, List<String> peerIds, boolean isIsolated) {
-    peerIds.forEach(peerId -> recordBrokenLink(sourceId, peerId));
+  private boolean isLate(TermDriver driver) {
+    return driver.getBarrierAgeMillis()
+            > CoordinatorTiming.LATE_BARRIER.getMillis() + 2 * overloadMillis
+        || !listMemberIds(driver).stream().allMatch(context.membership()::hasSession);
+  }
+
+  private void checkLinks(TermDriver driver) {
     List<String> memberIds = listMemberIds(driver);
-    for (String peerId : peerIds) {
-      if ((isIsolated || memberIds.contains(peerId))
-          && driver.getBarrierAgeMillis() > CoordinatorTiming.LATE_BARRIER.getMillis()) {
-        resetView(
-            driver,
-            sourceId,
-            new TermEvent.TaskStopped(
-                new TaskFailed(
-                    driver.getTaskId(memberIds.indexOf(sourceId)),
-                    FailureKind.PEER_UNREACHABLE,
-                    SqlState.CONNECTION_FAILURE,
-                    "worker " + peerId + " does not answer worker " + sourceId,
-                    peerId)));
+    memberIds.forEach(
+        sourceId -> links.checkLinks(sourceId, memberIds, degraded.getReferenceIds()));
+  }
+
+  /** Members on the host of {@code reporterId} report first, because a tie moves the other end. */
+  private void handleBrokenLinks(String reporterId) {
+    NodeTable nodes = context.state().getNodes();
+    String hostId = nodes.getNode(reporterId).getHostId();
+    for (TermDriver driver : streamTerms().filter(this::isLate).toList()) {
+      List<String> memberIds =
+          listMemberIds(driver).stream()
+              .sorted(
+                  Comparator.comparing(nodeId -> !nodes.getNode(nodeId).getHostId().equals(hostId)))
+              .toList();
+      for (String sourceId : memberIds) {
+        Predicate<String> isBroken = peerId -> context.brokenLinks().isBroken(sourceId, peerId);
+        List<String> referenceIds =
+            degraded.getReferenceIds().stream().filter(peerId -> !peerId.equals(sourceId)).toList();
+        Stream.concat(
+                memberIds.stream(),
+                referenceIds.stream().allMatch(isBroken) ? referenceIds.stream() : Stream.empty())
+            .filter(isBroken)
+            .findFirst()
+            .ifPresent(
+                peerId -> resetView(driver, sourceId, createLinkFailure(driver, sourceId, peerId)));
       }
     }
   }
 
-  /** A partition separates machines, so it applies to all workers of two different hosts. */
-  private void recordBrokenLink(String sourceId, String peerId) {
-    List<String> sourceIds = listHostWorkerIds(sourceId);
-    boolean isLocal = sourceIds.contains(peerId);
-    List<String> targetIds = isLocal ? List.of(peerId) : listHostWorkerIds(peerId);
-    for (String firstId : isLocal ? List.of(sourceId) : sourceIds) {
-      targetIds.forEach(
-          secondId ->
-              context.brokenLinks().addLink(firstId, secondId, context.clock().getMillis()));
-    }
-  }
-
-  private List<String> listHostWorkerIds(String nodeId) {
-    NodeTable nodes = context.state().getNodes();
-    String hostId = nodes.getNode(nodeId).getHostId();
-    return nodes.listWorkers().stream()
-        .filter(worker -> worker.getHostId().equals(hostId))
-        .map(NodeRecord::getNodeId)
-        .toList();
+  private static TermEvent createLinkFailure(TermDriver driver, String sourceId, String peerId) {
+    return new TermEvent.TaskStopped(
+        new TaskFailed(
+            driver.getTaskId(listMemberIds(driver).indexOf(sourceId)),
+            FailureKind.PEER_UNREACHABLE,
+            SqlState.CONNECTION_FAILURE,
+            "worker " + peerId + " does not answer worker " + sourceId,
+            peerId));
   }
 
   private void resetView(TermDriver driver, String nodeId, TermEvent event) {

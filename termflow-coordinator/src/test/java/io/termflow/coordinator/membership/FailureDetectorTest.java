@@ -19,6 +19,8 @@ class FailureDetectorTest {
 
   private ProcessState reportedState = ProcessState.UNKNOWN;
 
+  private boolean isDegraded;
+
   private void addNodes(boolean isNewProcess) {
     addNodes(isNewProcess, nodeId -> nodeId);
   }
@@ -50,15 +52,16 @@ class FailureDetectorTest {
       for (FailureDetector.Inspection inspection : detector.planInspections(nowMillis)) {
         detector.recordInspection(inspection, reportedState, nowMillis);
       }
-      if (!detector.findFailedNodes(nowMillis).isEmpty()) {
-        assertEquals(Set.of("a"), detector.findFailedNodes(nowMillis).keySet());
+      if (!detector.findFailedNodes(_ -> isDegraded, nowMillis).isEmpty()) {
+        assertEquals(Set.of("a"), detector.findFailedNodes(_ -> isDegraded, nowMillis).keySet());
         return nowMillis - startMillis;
       }
     }
   }
 
   @Test
-  void timeoutIsOneSecondWithoutOverload() {
+  void timeoutIsOneSecondForADegradedNode() {
+    isDegraded = true;
     addNodes(false);
     assertEquals(1100, measureDetectionMillis(0));
   }
@@ -67,7 +70,7 @@ class FailureDetectorTest {
   void inspectionOverridesEverySignOfOverload() {
     Map.of(
             ProcessState.STOPPED,
-            800L,
+            1100L,
             ProcessState.IDLE,
             1100L,
             ProcessState.BUSY,
@@ -78,7 +81,7 @@ class FailureDetectorTest {
             (state, expectedMillis) -> {
               addNodes(true, _ -> "machine");
               detector.setHeapSize("a", 2000L << 20);
-              detector.setCommitLatency(600);
+
               reportedState = state;
               assertEquals(expectedMillis, measureDetectionMillis(0), state.name());
             });
@@ -91,23 +94,13 @@ class FailureDetectorTest {
     FailureDetector.Inspection inspection = detector.planInspections(600).getFirst();
     detector.recordHeartbeat("a", 0, 600);
     detector.recordInspection(inspection, ProcessState.STOPPED, 650);
-    assertEquals(Map.of(), detector.findFailedNodes(1500));
+    assertEquals(Map.of(), detector.findFailedNodes(_ -> isDegraded, 1500));
   }
 
   @Test
-  void heapSizesDoNotExtendTheTimeoutOfASilentMachine() {
-    addNodes(false, nodeId -> NODE_IDS.indexOf(nodeId) < 3 ? "lost" : "intact");
-    NODE_IDS.forEach(nodeId -> detector.setHeapSize(nodeId, 2000L << 20));
-    detector.setCommitLatency(600);
-    NODE_IDS.subList(3, 6).forEach(nodeId -> detector.recordHeartbeat(nodeId, 0, 1400));
-    assertEquals(Map.of(), detector.findFailedNodes(1500));
-    assertEquals(Set.of("a", "b", "c"), detector.findFailedNodes(1600).keySet());
-  }
-
-  @Test
-  void startingProcessGetsMoreTime() {
+  void timeoutIsThreeSecondsWithoutEvidence() {
     addNodes(true);
-    assertEquals(2600, measureDetectionMillis(0));
+    assertEquals(3100, measureDetectionMillis(0));
   }
 
   @Test
@@ -118,27 +111,11 @@ class FailureDetectorTest {
   }
 
   @Test
-  void timeoutGrowsWhileCommitsAreSlow() {
-    addNodes(false);
-    detector.setCommitLatency(250);
-    assertEquals(2700, measureDetectionMillis(0));
-  }
-
-  @Test
-  void timeoutGrowsWithTheGapsThatOtherNodesSurvived() {
-    addNodes(false);
-    for (long nowMillis = 200; nowMillis <= 800; nowMillis += 200) {
-      detector.recordHeartbeat("a", 0, nowMillis);
-    }
-    assertEquals(2800, measureDetectionMillis(800));
-  }
-
-  @Test
   void stalledEventLoopCountsAsDeadDespiteHeartbeats() {
     addNodes(false);
     detector.recordHeartbeat("a", 5000, 100);
     detector.recordHeartbeat("b", 20_000, 100);
-    assertEquals(Set.of("b"), detector.findFailedNodes(100).keySet());
+    assertEquals(Set.of("b"), detector.findFailedNodes(_ -> isDegraded, 100).keySet());
   }
 
   @Test
@@ -146,6 +123,6 @@ class FailureDetectorTest {
     addNodes(false);
     ActiveClock clock = new ActiveClock(500);
     clock.advanceTo(60_000);
-    assertEquals(Map.of(), detector.findFailedNodes(clock.getMillis()));
+    assertEquals(Map.of(), detector.findFailedNodes(_ -> isDegraded, clock.getMillis()));
   }
 }

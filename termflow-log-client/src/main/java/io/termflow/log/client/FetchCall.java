@@ -18,6 +18,9 @@ final class FetchCall extends RetriedCall<FetchedPartitions> {
   /** How long other replicas are tried after one has reported missing or corrupt rows. */
   private static final long FALLBACK_TIMEOUT_MILLIS = 3_000;
 
+  private static final long LATE_FETCH_MILLIS = 75;
+  private static final long HEDGE_CHECK_INTERVAL_MILLIS = 40;
+
   private final FetchPartitions request;
   private final Set<Address> replicasWithoutRows = new HashSet<>();
   private @Nullable Address replica;
@@ -36,13 +39,43 @@ final class FetchCall extends RetriedCall<FetchedPartitions> {
         .thenCompose(
             address -> {
               replica = address;
-              return callServer(servers.connectToReplica(address), request)
+              return fetchWithHedge(address)
                   .thenApply(
                       fetched -> {
                         servers.handleFetched(fetched.penaltyMillis());
                         return fetched;
                       });
             });
+  }
+
+  /** Also asks the next replica if the client leaves {@code address} before that has answered. */
+  private CompletableFuture<FetchedPartitions> fetchWithHedge(Address address) {
+    CompletableFuture<FetchedPartitions> response =
+        callServer(servers.connectToReplica(address), request).copy();
+    if (servers.getServerCount() > 1) {
+      scheduleHedge(address, response, LATE_FETCH_MILLIS);
+    }
+    return response;
+  }
+
+  private void scheduleHedge(
+      Address address, CompletableFuture<FetchedPartitions> response, long delayMillis) {
+    EventLoop.Timer timer =
+        loop.schedule(
+            delayMillis,
+            () -> {
+              if (servers.isCurrentReplica(address)) {
+                servers.checkReplica();
+                scheduleHedge(address, response, HEDGE_CHECK_INTERVAL_MILLIS);
+              } else {
+                var _ =
+                    servers
+                        .findReplica()
+                        .thenCompose(other -> callServer(servers.connectToReplica(other), request))
+                        .thenAccept(response::complete);
+              }
+            });
+    var _ = response.whenComplete((_, _) -> timer.cancel());
   }
 
   @Override

@@ -29,6 +29,11 @@ final class ServerDirectory {
   private static final long URGENT_COMPARISON_INTERVAL_MILLIS = 300;
   private static final long URGENT_PENALTY_MILLIS = 100;
   private static final long MIN_IMPROVEMENT_MILLIS = 2;
+  private static final long SLOW_PING_MILLIS = 75;
+  private static final long SLOW_REPLICA_RETENTION_MILLIS = 30_000;
+
+  /** Bounds the fetches that are sent twice if all replicas are overloaded. */
+  private static final long MIN_REPLICA_CHANGE_INTERVAL_MILLIS = 1_000;
 
   private final EventLoop loop;
   private final Supplier<CompletableFuture<?>> serverLookup;
@@ -47,6 +52,9 @@ final class ServerDirectory {
 
   private long layoutVersion;
   private int replicaIndex;
+  private @Nullable Address slowReplica;
+  private long slowReplicaMillis = Long.MIN_VALUE;
+  private boolean isCheckingReplica;
   private long nextComparisonMillis = Long.MIN_VALUE;
   private long nextUrgentComparisonMillis = Long.MIN_VALUE;
   private long nextSuccessorCheckMillis = Long.MIN_VALUE;
@@ -94,6 +102,41 @@ final class ServerDirectory {
     refreshAddresses();
   }
 
+  /** Returns whether new fetches go to {@code address}. */
+  boolean isCurrentReplica(Address address) {
+    return address.equals(getAddress(replicaIndex));
+  }
+
+  /**
+   * Pings the current replica, whose fetch is late, and leaves it for a while unless it answers
+   * promptly.
+   */
+  void checkReplica() {
+    if (isCheckingReplica
+        || loop.getMonotonicMillis() < slowReplicaMillis + MIN_REPLICA_CHANGE_INTERVAL_MILLIS) {
+      return;
+    }
+    isCheckingReplica = true;
+    Address address = getAddress(replicaIndex);
+    CompletableFuture<?> ping = connectToReplica(address).call(new Ping(), LOOKUP_TIMEOUT_MILLIS);
+    loop.schedule(
+        SLOW_PING_MILLIS,
+        () -> {
+          isCheckingReplica = false;
+          if (!ping.isDone() && isCurrentReplica(address)) {
+            slowReplica = address;
+            slowReplicaMillis = loop.getMonotonicMillis();
+            handleReplicaFailure(address, false);
+          }
+        });
+  }
+
+  private boolean isAvoided(Address address) {
+    return silentReplicas.contains(address)
+        || (address.equals(slowReplica)
+            && loop.getMonotonicMillis() < slowReplicaMillis + SLOW_REPLICA_RETENTION_MILLIS);
+  }
+
   /** Every few seconds, or soon if the replica lags, moves to a neighbor that is clearly faster. */
   void handleFetched(long penaltyMillis) {
     long nowMillis = loop.getMonotonicMillis();
@@ -112,7 +155,7 @@ final class ServerDirectory {
     nextUrgentComparisonMillis = nowMillis + URGENT_COMPARISON_INTERVAL_MILLIS;
     int currentIndex = replicaIndex;
     int otherIndex = currentIndex + (loop.getRandom().nextBoolean() ? 1 : -1);
-    if (!silentReplicas.contains(getAddress(otherIndex))) {
+    if (!isAvoided(getAddress(otherIndex))) {
       var _ =
           measureDelayMillis(currentIndex)
               .thenAcceptBoth(

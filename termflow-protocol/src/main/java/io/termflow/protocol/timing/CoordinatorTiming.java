@@ -15,6 +15,31 @@ public enum CoordinatorTiming implements Timing {
   REGISTRATION_GAP(100),
   /** A view with a degraded member commits now and then, which must not end the measurement. */
   PROBE_DURATION(1500),
+  /** A node that has been silent for this long is pinged. */
+  PING_DELAY(350),
+
+  /** A node that has been silent for this long gets no new task, and its process is inspected. */
+  LATE_NODE(550),
+
+  /**
+   * The silence after which a node is dead if its process is known not to be busy, or it is
+   * degraded.
+   */
+  CONFIRMED_SILENCE(1000),
+
+  /** The silence after which a node is dead without further evidence. */
+  SILENCE_TIMEOUT(3000),
+
+  /** The same for a busy process, and while many hosts are silent. */
+  MAX_SILENCE(8000),
+
+  /** Nodes that were silent together resume one after another, so the last ones get more time. */
+  RESUME_GRACE(500),
+  MAX_EVENT_LOOP_STALL(15_000),
+
+  /** For this long after its start, a process is not degraded by its delays. */
+  PROCESS_WARM_UP(10_000),
+  INSPECTION_INTERVAL(100),
   INSPECTION_TIMEOUT(1000),
   PING_TIMEOUT(8000),
   STABLE_MEMBERSHIP(30_000),
@@ -94,6 +119,12 @@ public enum CoordinatorTiming implements Timing {
   PROBE_ROUND_TRIP(50),
   /** The accumulated delay, beyond that of other workers, from which a worker is degraded. */
   SUSPICION_DELAY(600),
+
+  /** The same for a host, if most of its workers have this delay. */
+  HOST_SUSPICION_DELAY(280),
+
+  /** The interval of the pings to a host with a slow worker, which finds packet loss sooner. */
+  FAST_PROBE_INTERVAL(10),
   /** For how long two responsive workers may fail to reach each other. */
   LINK_TIMEOUT(1600),
   /** For how long a degraded worker gets no tasks and checkpoint copies. */

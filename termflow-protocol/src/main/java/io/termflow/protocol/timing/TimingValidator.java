@@ -16,6 +16,11 @@ public final class TimingValidator {
   private static final List<Order> ORDERS =
       List.of(
           new Order(CoordinatorTiming.FIRST_QUARANTINE, 1, CoordinatorTiming.MAX_QUARANTINE),
+          new Order(CoordinatorTiming.PING_DELAY, 1, CoordinatorTiming.LATE_NODE),
+          new Order(CoordinatorTiming.LATE_NODE, 1, CoordinatorTiming.CONFIRMED_SILENCE),
+          new Order(CoordinatorTiming.CONFIRMED_SILENCE, 1, CoordinatorTiming.SILENCE_TIMEOUT),
+          new Order(CoordinatorTiming.SILENCE_TIMEOUT, 1, CoordinatorTiming.MAX_SILENCE),
+          new Order(CoordinatorTiming.HOST_SUSPICION_DELAY, 1, CoordinatorTiming.SUSPICION_DELAY),
           new Order(CoordinatorTiming.TICK, 2, CoordinatorTiming.MAX_ACTIVE_CLOCK_STEP),
           new Order(CoordinatorTiming.TICK, 1, CoordinatorTiming.MIN_EPOCH_INTERVAL),
           new Order(CoordinatorTiming.LEADER_GRACE, 1, CoordinatorTiming.RESTART_GRACE),

@@ -284,8 +284,12 @@ final class History {
    */
   long getProgressEpoch(MembershipMessage.ViewStatus status) {
     List<Commit> commits = failureBoundaries.get(status.viewId());
-    return commits != null && commits.getLast().hasFailingRows()
-        ? commits.getLast().epoch().epoch()
-        : status.committedEpoch();
+    // The failing rows can have left since the status was read.
+    return commits == null
+        ? status.committedEpoch()
+        : commits.stream()
+            .filter(Commit::hasFailingRows)
+            .mapToLong(commit -> commit.epoch().epoch())
+            .reduce(status.committedEpoch(), Math::max);
   }
 }
