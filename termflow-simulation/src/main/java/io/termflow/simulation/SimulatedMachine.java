@@ -13,6 +13,7 @@ public final class SimulatedMachine {
   private long clockOffsetMicros;
   private long memoryBytes = 1 << 30;
   private long maxDiskDelayMicros = 2000;
+  private long yieldMicros = 50;
   private boolean isHaltExpected;
   private @Nullable Throwable haltCause;
 
@@ -92,6 +93,15 @@ public final class SimulatedMachine {
 
   long getMemoryBytes() {
     return memoryBytes;
+  }
+
+  /** Sets the duration of a zero delay, with which a worker ends each full slice of work. */
+  public void setYieldMicros(long durationMicros) {
+    yieldMicros = durationMicros;
+  }
+
+  long getYieldMicros() {
+    return yieldMicros;
   }
 
   public void setClockOffsetMicros(long offsetMicros) {

@@ -159,7 +159,7 @@ public final class SimulatedProcess implements NodeEnvironment, EventLoop {
     boolean[] isCancelled = {false};
     Timer event =
         cluster.scheduleMicros(
-            Math.max(0, delayMillis) * 1000 + 50,
+            delayMillis > 0 ? delayMillis * 1000 + 50 : machine.getYieldMicros(),
             () ->
                 runAction(
                     () -> {

@@ -33,6 +33,7 @@ class MemoryPressureTest {
 
   private final SimulatedCluster cluster = new SimulatedCluster(1, 1, 1);
   private final History history = new History();
+  private final SlowPrograms programs = new SlowPrograms();
   private final Map<String, WorkerNode> workers = new TreeMap<>();
   private final List<History.View> views = new ArrayList<>();
   private final SimulatedClient client =
@@ -91,6 +92,35 @@ class MemoryPressureTest {
     checkResults();
   }
 
+  /** A statement of 12 MB arrives every 10 s, and takes a heavy view over 20 s. */
+  @Test
+  void twiceTheSustainableInputEndsNoWorkerAndDelaysNoLightView() {
+    programs.setStepsPerInputByte(0);
+    createView(Workload.PADDED_SHAPE);
+    createView(Workload.PADDED_SHAPE);
+    client.createView(Workload.SHAPES.get(1), WORKER_COUNT, views::add);
+    runWithinMemory(2000);
+    workers.keySet().forEach(nodeId -> cluster.getMachine(nodeId).setYieldMicros(2000));
+    programs.setStepsPerInputByte(0.5);
+
+    for (int second = 0; second < 60; second++) {
+      if (second % 10 == 0) {
+        client.setLargeStatementCount(1);
+      }
+      runWithinMemory(1000);
+      ViewStatus lightView = listViews().getLast();
+      assertTrue(lightView.stalenessMillis() < 500, lightView::toString);
+    }
+    assertTrue(listViews().get(2).stalenessMillis() > 20_000, listViews()::toString);
+
+    programs.setStepsPerInputByte(0);
+    runWithinMemory(15_000);
+    for (ViewStatus view : listViews()) {
+      assertTrue(view.state() == ViewState.RUNNING && view.stalenessMillis() < 1000, view::toString);
+    }
+    checkResults();
+  }
+
   @Test
   void newViewsNeverResetEarlierOnes() {
     for (int count = 0; count < 24; count++) {
@@ -118,7 +148,7 @@ class MemoryPressureTest {
   }
 
   private void startWorker(String nodeId) {
-    workers.put(nodeId, WorkerNode.start(cluster.getMachine(nodeId).startProcess()));
+    workers.put(nodeId, WorkerNode.start(cluster.getMachine(nodeId).startProcess(), programs));
   }
 
   private void changeCatalog(CatalogChange change) {
