@@ -33,6 +33,11 @@ public final class Scheduler {
       return new Usage();
     }
 
+    /** Such jobs together get three quarters of the slices while other jobs are ready. */
+    default boolean isUrgent() {
+      return false;
+    }
+
     /** Such jobs together get an eighth of the slices while other jobs are ready. */
     default boolean isBackground() {
       return false;
@@ -117,18 +122,26 @@ public final class Scheduler {
     }
   }
 
+  /** Returns the ready job with the lowest usage, among those of the given urgency if possible. */
+  private Job chooseJob(boolean isUrgent) {
+    long nowMillis = loop.getMonotonicMillis();
+    return Collections.min(
+            readyJobs.entrySet(),
+            Comparator.comparingLong(
+                entry ->
+                    entry.getValue().getMicros(nowMillis)
+                        + (entry.getKey().isUrgent() == isUrgent ? 0 : Integer.MAX_VALUE)))
+        .getKey();
+  }
+
   private void runNextSlice() {
+    sliceCount++;
     boolean isBackground =
-        !backgroundJobs.isEmpty() && (readyJobs.isEmpty() || ++sliceCount % 8 == 0);
+        !backgroundJobs.isEmpty() && (readyJobs.isEmpty() || sliceCount % 8 == 0);
     if (isBackground) {
       runSlice(backgroundJobs.removeFirst());
     } else {
-      long nowMillis = loop.getMonotonicMillis();
-      Job job =
-          Collections.min(
-                  readyJobs.entrySet(),
-                  Comparator.comparingLong(entry -> entry.getValue().getMicros(nowMillis)))
-              .getKey();
+      Job job = chooseJob(sliceCount % 4 != 0);
       runSlice(job, requireNonNull(readyJobs.remove(job)));
     }
     isScheduled = false;

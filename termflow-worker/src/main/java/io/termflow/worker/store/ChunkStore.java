@@ -112,7 +112,8 @@ public final class ChunkStore {
     }
     long nowMillis = loop.getMonotonicMillis();
     boolean isPartnerDue = deltaPredictor.recordWrite(request.writer(), nowMillis);
-    if (byteCount >= MAX_LINGERING_BYTES) {
+    boolean endsRecovery = request.writer().term() > 1 && request.firstSequence() == 0;
+    if (byteCount >= MAX_LINGERING_BYTES || endsRecovery) {
       return enqueueWrite(chunks, nowMillis);
     }
     if (isPartnerDue) {

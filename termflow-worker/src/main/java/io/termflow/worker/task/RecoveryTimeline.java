@@ -10,6 +10,9 @@ import org.slf4j.LoggerFactory;
 final class RecoveryTimeline {
   private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryTimeline.class);
 
+  /** A longer recovery is bounded by its own work, and must not delay the other views further. */
+  private static final long MAX_URGENT_MILLIS = 1000;
+
   private final EventLoop loop;
   private final Deploy deployment;
   private final long startMillis;
@@ -28,6 +31,10 @@ final class RecoveryTimeline {
     this.deployment = deployment;
     startMillis = loop.getMonotonicMillis();
     isFinished = mode instanceof RestoreMode.NewView;
+  }
+
+  boolean isRecoveryUrgent() {
+    return !isFinished && getElapsedMillis() < MAX_URGENT_MILLIS;
   }
 
   void recordRestore(TaskState state) {

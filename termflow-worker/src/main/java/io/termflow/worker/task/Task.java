@@ -263,6 +263,11 @@ final class Task implements Scheduler.Job {
   }
 
   @Override
+  public boolean isUrgent() {
+    return timeline.isRecoveryUrgent();
+  }
+
+  @Override
   public Scheduler.Usage getUsage() {
     return usage;
   }

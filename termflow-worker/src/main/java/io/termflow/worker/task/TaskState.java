@@ -37,6 +37,7 @@ final class TaskState {
   /** Committed epochs that stay in memory for readers; older ones are read from the checkpoint. */
   private static final int RETAINED_EPOCH_COUNT = 4;
 
+  private static final long MAX_AWAITED_RESTORE_BYTES = 32 << 20;
   private static final long NO_TERM = -1;
 
   private record Waiter(long epoch, CompletableFuture<Boolean> future) {}
@@ -340,18 +341,28 @@ final class TaskState {
   }
 
   /**
-   * If the state is following the commits, completes when it has reached {@code epoch} or after a
-   * timeout.
+   * If the state is following the commits, or is small and being restored, completes when it has
+   * reached {@code epoch} or after a timeout. Loading the result separately would delay both the
+   * reader and the restore.
    */
   CompletableFuture<?> awaitEpoch(long epoch) {
     Waiter waiter = new Waiter(epoch, new CompletableFuture<>());
-    if (hasTerm() || !hasLoadedEpoch() || epoch <= lastCommittedEpoch) {
+    if (hasTerm()
+        || !(hasLoadedEpoch() || isRestoringSmallState(epoch))
+        || epoch <= lastCommittedEpoch) {
       resumeWaiter(waiter);
     } else {
       waiters.add(waiter);
       services.loop().schedule(WorkerTiming.MAX_READ_DELAY.getMillis(), () -> resumeWaiter(waiter));
     }
     return waiter.future;
+  }
+
+  private boolean isRestoringSmallState(long epoch) {
+    return target != null
+        && target.epoch() == epoch
+        && rescaledChain == null
+        && target.checkpoints().get(taskIndex).stateBytes() <= MAX_AWAITED_RESTORE_BYTES;
   }
 
   private void resumeWaiter(Waiter waiter) {

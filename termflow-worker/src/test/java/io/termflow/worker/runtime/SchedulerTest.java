@@ -1,6 +1,7 @@
 package io.termflow.worker.runtime;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.protocol.model.Role;
 import io.termflow.simulation.SimulatedCluster;
@@ -11,6 +12,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class SchedulerTest {
+  private static final int URGENT_INDEX = 21;
+
   private final SimulatedCluster cluster = new SimulatedCluster(1, 1, 1);
   private final Scheduler scheduler =
       new Scheduler(cluster.addMachine("worker-0", Role.WORKER, "host-0").startProcess());
@@ -42,6 +45,18 @@ class SchedulerTest {
     }
   }
 
+  @Test
+  void urgentJobGetsThreeQuartersAndStarvesNoLightJob() {
+    scheduler.wakeJob(new TestJob(URGENT_INDEX, true));
+    cluster.runFor(100);
+    assertEquals(slices.size() * 0.75, Collections.frequency(slices, URGENT_INDEX), 1);
+
+    slices.clear();
+    scheduler.wakeJob(new TestJob(20, false));
+    cluster.runFor(1);
+    assertTrue(slices.subList(0, 8).contains(20), slices::toString);
+  }
+
   private final class TestJob implements Scheduler.Job {
     private final int index;
     private final boolean hasWork;
@@ -59,6 +74,11 @@ class SchedulerTest {
     @Override
     public boolean isBackground() {
       return index == 0;
+    }
+
+    @Override
+    public boolean isUrgent() {
+      return index == URGENT_INDEX;
     }
 
     @Override
