@@ -10,9 +10,14 @@ import org.jspecify.annotations.Nullable;
  * @param tasks by task index; their count is the parallelism
  * @param avoidedIds workers to use only if there is no other
  * @param excludedIds workers whose disk has no space for this view
+ * @param isRecovery whether the view has committed state and is stopped, so that its readers wait
  */
 public record PlacementRequest(
-    long viewId, List<Task> tasks, Set<String> avoidedIds, Set<String> excludedIds) {
+    long viewId,
+    List<Task> tasks,
+    Set<String> avoidedIds,
+    Set<String> excludedIds,
+    boolean isRecovery) {
   /**
    * One task to place.
    *

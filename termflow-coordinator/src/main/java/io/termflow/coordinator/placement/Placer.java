@@ -39,6 +39,18 @@ public final class Placer {
 
   private static final double MIN_STATE_BYTES = 4 << 20;
 
+  /** A task's recovery takes a fixed time, the restore, and the processing of the missed input. */
+  private static final double DEPLOYMENT_MILLIS = 5;
+
+  private static final double RESTORED_BYTES_PER_MILLISECOND = 300_000;
+  private static final double MISSED_INPUT_MILLIS = 500;
+
+  /** The delay of a recovery that weighs as much as an imbalance of one task. */
+  private static final double RECOVERY_MILLIS_PER_TASK = 2;
+
+  /** A worker without tasks has compiled little of its code. */
+  private static final double MAX_COLD_SLOWDOWN = 4;
+
   private static final class Candidate {
     final NodeRecord node;
     final boolean isDeprioritized;
@@ -46,6 +58,9 @@ public final class Placer {
     int taskCount;
     double busyFraction;
     long stateBytes;
+
+    /** The estimated work of the recoveries that this placer has given to the worker. */
+    double recoveryMillis;
 
     Candidate(NodeRecord node, boolean isDeprioritized, long availableDiskBytes) {
       this.availableDiskBytes = availableDiskBytes;
@@ -196,6 +211,17 @@ public final class Placer {
    */
   public List<Member> chooseMembers(
       IntFunction<PlacementRequest> requests, int preferredCount, int maxCount) {
+    List<Member> members = chooseTaskCount(requests, preferredCount, maxCount);
+    PlacementRequest request = requests.apply(members.size());
+    for (int taskIndex = 0; request.isRecovery() && taskIndex < members.size(); taskIndex++) {
+      Candidate member = requireNonNull(candidates.get(members.get(taskIndex).nodeId()));
+      member.recoveryMillis += estimateRecoveryMillis(member, request.tasks().get(taskIndex));
+    }
+    return members;
+  }
+
+  private List<Member> chooseTaskCount(
+      IntFunction<PlacementRequest> requests, int preferredCount, int maxCount) {
     int taskCount = Math.min(preferredCount, candidates.size());
     List<Member> members = chooseMembers(requests.apply(taskCount));
     int countLimit = Math.min(maxCount, candidates.size());
@@ -289,6 +315,14 @@ public final class Placer {
       // The larger the state, the more imbalance a local restore is worth.
       cost -= Math.min(50, 2 + task.load().stateBytes() / MIN_STATE_BYTES);
     }
+    if (request.isRecovery()) {
+      // A worker has one thread, so the recoveries of one failure must be spread over many.
+      double slowdown =
+          Math.clamp(getMeanTaskCount() / (candidate.taskCount + 1), 1, MAX_COLD_SLOWDOWN);
+      double delayMillis =
+          slowdown * (candidate.recoveryMillis + estimateRecoveryMillis(candidate, task));
+      cost += Math.min(STANDBY_BONUS / 2, delayMillis / RECOVERY_MILLIS_PER_TASK);
+    }
     for (Candidate other : chosen) {
       cost += other.node.getHostId().equals(candidate.node.getHostId()) ? sameHostCost : 0;
     }
@@ -303,6 +337,16 @@ public final class Placer {
       cost += FULL_PENALTY;
     }
     return isDeprioritized(candidate, request) ? cost + DEPRIORITIZED_PENALTY : cost;
+  }
+
+  private static double estimateRecoveryMillis(Candidate candidate, PlacementRequest.Task task) {
+    String nodeId = candidate.node.getNodeId();
+    boolean hasState = nodeId.equals(task.standbyId()) || task.previousIds().contains(nodeId);
+    // Fetching a chain from another worker takes about as long as restoring it.
+    int restoreFactor = hasState ? 0 : task.holderIds().contains(nodeId) ? 1 : 2;
+    return DEPLOYMENT_MILLIS
+        + restoreFactor * task.load().stateBytes() / RESTORED_BYTES_PER_MILLISECOND
+        + MISSED_INPUT_MILLIS * task.load().busyFraction();
   }
 
   /**

@@ -515,7 +515,11 @@ final class ViewSupervisor {
               getTaskLoad(view, taskIndex, parallelism)));
     }
     return new PlacementRequest(
-        viewId, tasks, avoidedIds, demand.getExcludedIds(context.clock().getMillis()));
+        viewId,
+        tasks,
+        avoidedIds,
+        demand.getExcludedIds(context.clock().getMillis()),
+        !isMoving && view.committed() != null);
   }
 
   private void surveyCheckpoint(ViewRecord view) {
