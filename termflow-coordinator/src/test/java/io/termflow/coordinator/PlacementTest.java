@@ -48,6 +48,43 @@ class PlacementTest {
   }
 
   @Test
+  void recoveriesOfOneFailureAreSpreadAlthoughOneWorkerIsEmpty() {
+    TestCluster cluster = new TestCluster(1, 1, 16, 16, 300);
+    cluster.script.stateBytes = 2 << 20;
+    cluster.addWorker("host-0");
+    cluster.simulation.runFor(3000);
+    Map<String, Long> earlierCounts = cluster.countTasksByWorker();
+
+    cluster.getMachine("worker-1").killProcess();
+    cluster.simulation.runFor(1000);
+
+    assertTrue(earlierCounts.get("worker-1") > 30);
+    cluster
+        .countTasksByWorker()
+        .forEach(
+            (nodeId, count) ->
+                assertTrue(
+                    count - earlierCounts.getOrDefault(nodeId, 0L) <= 6,
+                    nodeId + " has " + count + " tasks"));
+  }
+
+  @Test
+  void everyWorkerWarmsUpOncePerShapeAndProcess() {
+    TestCluster cluster = new TestCluster(1, 1, 4, 4, 20);
+    cluster.simulation.runFor(20_000);
+    assertEquals(
+        List.copyOf(cluster.workers.keySet()),
+        cluster.script.warmedWorkerIds.stream().sorted().toList());
+
+    cluster.script.warmedWorkerIds.clear();
+    cluster.getMachine("worker-0").killProcess();
+    cluster.simulation.runFor(1000);
+    cluster.startNode("worker-0");
+    cluster.simulation.runFor(5000);
+    assertEquals(List.of("worker-0"), cluster.script.warmedWorkerIds);
+  }
+
+  @Test
   void packedViewsOfTheDefaultParallelismUseOneHostEach() {
     TestCluster cluster = new TestCluster(1, 1, 16, 4, 8, new SchedulingSettings(4, true, 0));
     for (ViewStatus view : cluster.getStatus().views()) {

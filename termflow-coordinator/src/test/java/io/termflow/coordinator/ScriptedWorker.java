@@ -133,7 +133,9 @@ final class ScriptedWorker implements NodeSession.Listener {
       }
       case FenceView(long viewId, long term) -> fenceView(viewId, term);
       case UpdateHolders update -> getTask(update.task()).holders = update.holders();
-      case TaskMessage.DropStandby _, TaskMessage.WarmUpView _ -> {}
+      case TaskMessage.DropStandby _ -> {}
+      case TaskMessage.WarmUpView warmUp ->
+          script.warmedWorkerIds.add(warmUp.input().members().getFirst().nodeId());
       case Barrier barrier -> handleBarrier(getTask(barrier.task()), barrier);
       default -> throw new AssertionError(message);
     }

@@ -11,6 +11,7 @@ import io.termflow.protocol.message.TaskMessage.TaskFailed;
 import io.termflow.protocol.message.TaskMessage.TaskId;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.WorkerEndpoint;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -45,6 +46,9 @@ class WorkerScript {
 
   /** Returns the failure that a task reports at its next barrier, or null. */
   Function<Deploy, TaskFailed> findFailure = _ -> null;
+
+  /** One element per warm-up run. */
+  final List<String> warmedWorkerIds = new ArrayList<>();
 
   final Map<TermKey, Deploy> deployments = new HashMap<>();
   private final Map<EpochKey, Long> epochTimes = new HashMap<>();

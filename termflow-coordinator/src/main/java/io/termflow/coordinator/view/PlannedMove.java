@@ -114,7 +114,7 @@ final class PlannedMove {
         return;
       }
       if (isFirst && !driver.getMembers().contains(member)) {
-        StandbyAssignments.requestWarmUp(context, placement.viewId(), epoch, member);
+        WarmUpScheduler.requestWarmUp(context, placement.viewId(), epoch, member);
       }
       // Each commit is handled by one leader, once, so no other move uses these sequence numbers.
       Request<StandbyStatus> request =

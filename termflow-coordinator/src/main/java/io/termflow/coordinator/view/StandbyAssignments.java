@@ -5,17 +5,11 @@ import static java.util.Objects.requireNonNull;
 import io.termflow.coordinator.context.LeaderContext;
 import io.termflow.coordinator.state.Member;
 import io.termflow.coordinator.state.NodeTable;
-import io.termflow.coordinator.state.RelationCatalog;
 import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.protocol.message.TaskMessage.AdvanceStandby;
-import io.termflow.protocol.message.TaskMessage.Deploy;
 import io.termflow.protocol.message.TaskMessage.DropStandby;
 import io.termflow.protocol.message.TaskMessage.HolderPolicy;
-import io.termflow.protocol.message.TaskMessage.TaskId;
-import io.termflow.protocol.message.TaskMessage.WarmUpView;
 import io.termflow.protocol.model.CommittedEpoch;
-import io.termflow.protocol.model.PartitionRange;
-import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.WorkerEndpoint;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.timing.CoordinatorTiming;
@@ -65,7 +59,7 @@ final class StandbyAssignments {
       } else if (policy != null) {
         Member standby = chooseStandby(view, epoch, taskIndex, policy);
         if (standby != null && !standbys.containsValue(standby)) {
-          requestWarmUp(context, viewId, epoch, standby);
+          WarmUpScheduler.requestWarmUp(context, viewId, epoch, standby);
         }
         assignStandby(viewId, taskIndex, standby);
       }
@@ -119,37 +113,6 @@ final class StandbyAssignments {
     if (previous != null && !previous.equals(standby)) {
       context.membership().sendMessage(previous, new DropStandby(viewId, taskIndex, false));
     }
-  }
-
-  /**
-   * The warm-up run is like the rebuild of a view whose input starts at the end of {@code epoch}.
-   */
-  static void requestWarmUp(
-      LeaderContext context, long viewId, CommittedEpoch epoch, Member standby) {
-    RelationCatalog catalog = context.state().getCatalog();
-    Relation.View view = catalog.getView(viewId);
-    List<PartitionRange> offsets =
-        epoch.offsets().stream()
-            .map(
-                range ->
-                    new PartitionRange(
-                        range.relationId(),
-                        range.partition(),
-                        range.endOffset(),
-                        range.endOffset()))
-            .toList();
-    Deploy input =
-        new Deploy(
-            new TaskId(viewId, epoch.term(), 0),
-            view.name(),
-            view.plan(),
-            catalog.listInputTables(viewId),
-            List.of(context.state().getNodes().getNode(standby.nodeId()).toEndpoint()),
-            new CommittedEpoch(
-                epoch.term(), epoch.epoch(), epoch.timeMicros(), offsets, List.of(), List.of()),
-            List.of(),
-            new HolderPolicy(List.of(), 1));
-    context.membership().sendMessage(standby, new WarmUpView(input, epoch.checkpoints().size()));
   }
 
   private void announceEpoch(AdvanceStandby request) {

@@ -92,6 +92,7 @@ public final class ViewRegistry implements Membership.Listener {
   private final Services services = new RegistryServices();
   private final Map<String, Long> availableDiskBytes = new HashMap<>();
   private final TaskMover mover;
+  private final WarmUpScheduler warmUps;
   private final CutPlanner cuts;
   private final IdleCheckpointRepair idleRepair;
   private final ProgressMonitor progressMonitor;
@@ -110,6 +111,7 @@ public final class ViewRegistry implements Membership.Listener {
     progressMonitor =
         new ProgressMonitor(context, supervisors.values(), this::getTypicalLatencyMillis);
     idleRepair = new IdleCheckpointRepair(context, services);
+    warmUps = new WarmUpScheduler(context, supervisors.values());
     mover = new TaskMover(context, supervisors, this::createPlacer);
     cuts = new CutPlanner(context, log, new PlannedViews());
   }
@@ -366,6 +368,7 @@ public final class ViewRegistry implements Membership.Listener {
       invalidateHolders();
       mover.startMoves();
       idleRepair.startCopies();
+      warmUps.startWarmUps();
       services.schedulePlacement();
     }
   }

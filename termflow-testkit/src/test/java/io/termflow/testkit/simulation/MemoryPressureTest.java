@@ -116,7 +116,8 @@ class MemoryPressureTest {
     programs.setStepsPerInputByte(0);
     runWithinMemory(15_000);
     for (ViewStatus view : listViews()) {
-      assertTrue(view.state() == ViewState.RUNNING && view.stalenessMillis() < 1000, view::toString);
+      assertTrue(
+          view.state() == ViewState.RUNNING && view.stalenessMillis() < 1000, view::toString);
     }
     checkResults();
   }

@@ -21,7 +21,11 @@ final class SlowPrograms implements TaskProgram.Factory {
 
   @Override
   public TaskProgram createProgram(
-      DataflowPlan plan, int taskIndex, int taskCount, TaskProgram.ExchangeOutput output, PageSpace space) {
+      DataflowPlan plan,
+      int taskIndex,
+      int taskCount,
+      TaskProgram.ExchangeOutput output,
+      PageSpace space) {
     TaskProgram program = programs.createProgram(plan, taskIndex, taskCount, output, space);
     return stepsPerInputByte < 0 ? program : addSteps(program);
   }
@@ -39,8 +43,11 @@ final class SlowPrograms implements TaskProgram.Factory {
             new Class<?>[] {TaskProgram.class},
             (_, method, arguments) -> {
               if (method.getName().equals("addInput")) {
-                pendingStepCount[0] += (long) (stepsPerInputByte * ((Batch) arguments[1]).estimateBytes());
-              } else if (method.getName().equals("runStep") && stepsPerInputByte > 0 && pendingStepCount[0] > 0) {
+                pendingStepCount[0] +=
+                    (long) (stepsPerInputByte * ((Batch) arguments[1]).estimateBytes());
+              } else if (method.getName().equals("runStep")
+                  && stepsPerInputByte > 0
+                  && pendingStepCount[0] > 0) {
                 pendingStepCount[0]--;
                 return true;
               }

@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 final class WarmUpRuns {
   private static final Logger LOGGER = LoggerFactory.getLogger(WarmUpRuns.class);
   private static final double WARM_UP_BUDGET_SHARE = 0.015;
-  private static final int MAX_WARM_UP_COUNT = 4;
+  private static final int MAX_WARM_UP_COUNT = 12;
 
   private final WorkerServices services;
   private final Map<Long, WarmUpRun> runs = new TreeMap<>();
