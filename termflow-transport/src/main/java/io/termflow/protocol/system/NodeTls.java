@@ -6,6 +6,7 @@ import io.termflow.protocol.runtime.NodeConfig;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketAddress;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
@@ -59,7 +60,8 @@ public final class NodeTls {
     SSLEngine engine = context.createSSLEngine();
     engine.setUseClientMode(isClient);
     engine.setSSLParameters(createParameters());
-    SslHandler handler = new SslHandler(engine);
+    // A failover opens many connections at once, and each handshake takes milliseconds of CPU time.
+    SslHandler handler = new SslHandler(engine, ForkJoinPool.commonPool());
     handler
         .handshakeFuture()
         .addListener(
