@@ -64,6 +64,24 @@ class LogFaultTest {
   }
 
   @Test
+  void fetchBypassesAFrozenFollowerWithinAQuarterSecond() {
+    for (int seed = 0; seed < 12; seed++) {
+      SimulatedLog log = new SimulatedLog(seed, 3);
+      Relation.Table table = SimulatedLog.createTable(1, 1, false, -1);
+      log.insertRows(table, 0, 10);
+      log.cluster.runFor(1000);
+      log.fetchPartition(table, 0);
+      log.servers.get((log.servers.indexOf(log.findLeader()) + 1 + seed % 2) % 3).setPaused(true);
+      assertEquals(
+          10,
+          log.cluster
+              .await(log.client.fetch(List.of(SimulatedLog.createRead(table, 0, 0, 10))), 250)
+              .getFirst()
+              .nextOffset());
+    }
+  }
+
+  @Test
   void leavesAReplicaThatIsCutOffFromItsPeers() {
     for (int seed = 0; seed < 9; seed++) {
       SimulatedLog log = new SimulatedLog(seed, 3);

@@ -1,0 +1,118 @@
+package io.termflow.coordinator;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Eight hosts have three workers each, and three of them also a coordinator. Times are simulated.
+ */
+class HostFailureTest {
+  private static final int HOST_COUNT = 8;
+
+  private final TestCluster cluster = new TestCluster(1, 3, 15, HOST_COUNT - 3, 0);
+  private final Map<Long, Long> initialTerms;
+
+  HostFailureTest() {
+    for (int index = 0; index < 9; index++) {
+      cluster.addWorker("coordinator-host-" + index % 3);
+    }
+    cluster.simulation.runFor(11_000);
+    for (int index = 0; index < 60; index++) {
+      cluster.createView(0);
+    }
+    cluster.waitUntilRunning();
+    initialTerms = cluster.getTerms();
+  }
+
+  @Test
+  void silentHostLosesItsViewsSoonerThanOneWorker() {
+    List<String> workerIds = listWorkerIds("host-4");
+    checkViewsLeave(
+        workerIds, 650, () -> workerIds.forEach(id -> cluster.getMachine(id).losePower()));
+  }
+
+  @Test
+  void viewsLeaveTheLostLeadersHostRightAfterTheElection() {
+    String leaderId = cluster.getLeaderName();
+    List<String> workerIds = listWorkerIds(cluster.getMachine(leaderId).getConfig().hostId());
+    checkViewsLeave(
+        workerIds,
+        250,
+        () -> {
+          workerIds.forEach(id -> cluster.getMachine(id).losePower());
+          cluster.getMachine(leaderId).losePower();
+          cluster.waitUntil(() -> !cluster.getLeaderName().equals(leaderId));
+        });
+  }
+
+  @Test
+  void allViewsLeaveAHostThatLosesPacketsAndOnlyThoseReturn() {
+    List<String> workerIds = listWorkerIds("host-0");
+    Set<Long> hostedViews = findHostedViews(workerIds);
+    checkViewsLeave(
+        workerIds,
+        1500,
+        () -> workerIds.forEach(id -> cluster.simulation.getNetwork().setLossProbability(id, 0.2)));
+
+    workerIds.forEach(id -> cluster.simulation.getNetwork().setLossProbability(id, 0));
+    cluster.simulation.runFor(120_000);
+    workerIds.forEach(id -> assertFalse(cluster.findHostedViews(id).isEmpty(), id));
+    assertEquals(hostedViews, cluster.findResetViews(initialTerms));
+  }
+
+  @Test
+  void shortPausesOfAHostResetNothing() {
+    cluster.script.isStalled = _ -> true;
+    for (int count = 0; count < 3; count++) {
+      cluster.simulation.runFor(2500);
+      listWorkerIds("host-4").forEach(id -> cluster.getMachine(id).setPaused(true));
+      cluster.simulation.runFor(250);
+      listWorkerIds("host-4").forEach(id -> cluster.getMachine(id).setPaused(false));
+    }
+    assertEquals(initialTerms, cluster.getTerms());
+  }
+
+  @Test
+  void lateViewsShareTheProbesBetweenTwoHosts() {
+    AtomicInteger linkCount = new AtomicInteger();
+    cluster.script.probePeers =
+        request -> {
+          linkCount.addAndGet(request.peers().size());
+          return new CompletableFuture<>();
+        };
+    cluster.script.isStalled = _ -> true;
+    cluster.simulation.runFor(900);
+    assertTrue(
+        linkCount.get() > 0 && linkCount.get() <= HOST_COUNT * HOST_COUNT, linkCount + " links");
+  }
+
+  private void checkViewsLeave(List<String> workerIds, long maxMillis, Runnable fault) {
+    Set<Long> hostedViews = findHostedViews(workerIds);
+    fault.run();
+    long elapsedMillis = cluster.waitUntil(() -> findHostedViews(workerIds).isEmpty());
+    assertTrue(elapsedMillis <= maxMillis, "the views left after " + elapsedMillis + " ms");
+    cluster.waitUntilRunning();
+    assertEquals(hostedViews, cluster.findResetViews(initialTerms));
+  }
+
+  private Set<Long> findHostedViews(List<String> workerIds) {
+    return workerIds.stream()
+        .flatMap(id -> cluster.findHostedViews(id).stream())
+        .collect(Collectors.toSet());
+  }
+
+  private List<String> listWorkerIds(String hostId) {
+    return cluster.workers.keySet().stream()
+        .filter(id -> cluster.getMachine(id).getConfig().hostId().equals(hostId))
+        .toList();
+  }
+}
