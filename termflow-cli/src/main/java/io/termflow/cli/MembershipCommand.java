@@ -14,6 +14,25 @@ abstract class MembershipCommand extends PlacementCommand {
   List<String> nodeIds = new ArrayList<>();
 
   @Command(
+      name = "add-coordinators",
+      description = "Add coordinators that were started with --join.")
+  static final class AddCoordinators extends MembershipCommand {}
+
+  @Command(name = "remove-coordinators", description = "Remove coordinators, alive or dead.")
+  static final class RemoveCoordinators extends MembershipCommand {}
+
+  @Command(
+      name = "add-log-servers",
+      description =
+          "Add log servers that were started with --join to the group of the first NODE_ID.")
+  static final class AddLogServers extends MembershipCommand {}
+
+  @Command(
+      name = "remove-log-servers",
+      description = "Remove log servers from their groups, alive or dead.")
+  static final class RemoveLogServers extends MembershipCommand {}
+
+  @Command(
       name = "add-log-group",
       description = "Add the group of one log server, and move its share of the partitions there.")
   static final class AddLogGroup extends MembershipCommand {}

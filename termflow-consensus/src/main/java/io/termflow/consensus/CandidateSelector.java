@@ -2,6 +2,7 @@ package io.termflow.consensus;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntSupplier;
 
 /**
  * Selects the one follower that stands for election after the leader falls silent: the one with the
@@ -15,10 +16,10 @@ final class CandidateSelector {
   private record Report(MemberStatus status, long requestMillis) {}
 
   private final int selfIndex;
-  private final int majority;
+  private final IntSupplier majority;
   private final Map<Integer, Report> reports = new HashMap<>();
 
-  CandidateSelector(int selfIndex, int majority) {
+  CandidateSelector(int selfIndex, IntSupplier majority) {
     this.selfIndex = selfIndex;
     this.majority = majority;
   }
@@ -50,6 +51,6 @@ final class CandidateSelector {
       }
       voterCount++;
     }
-    return own.isLeaderSilent() && voterCount >= majority;
+    return own.isLeaderSilent() && voterCount >= majority.getAsInt();
   }
 }

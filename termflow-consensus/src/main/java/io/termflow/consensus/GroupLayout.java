@@ -9,35 +9,36 @@ import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.List;
 import java.util.UUID;
-import java.util.stream.IntStream;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
-import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The members of a group.
+ * A member and its group, as known at the start.
  *
- * @param groupId derived from the cluster id, the role and the member count
- * @param raftAddresses by member index
+ * @param groupId derived from the cluster id, the role and the founding member count
+ * @param isFounding whether {@code members} come from the settings of the node
  * @param tls null if the node has no credentials
  */
 record GroupLayout(
     UUID groupId,
-    List<Address> raftAddresses,
+    MemberSet members,
+    boolean isFounding,
     int selfIndex,
     Address listenAddress,
     @Nullable NodeTls tls) {
+  static final List<Integer> FOUNDING_COUNTS = List.of(1, 3, 5);
   private static final String PEER_ID_PREFIX = "member";
 
   static GroupLayout create(NodeConfig config, List<Address> members) {
     int memberCount = members.size();
-    if ((memberCount != 1 && memberCount != 3 && memberCount != 5)
-        || new HashSet<>(members).size() != memberCount) {
+    if (!FOUNDING_COUNTS.contains(memberCount) || new HashSet<>(members).size() != memberCount) {
       throw new TermflowException(
           SqlState.CONFIG_FILE_ERROR,
-          "a replicated group needs 1, 3 or 5 distinct addresses, but has " + members);
+          "a replicated group needs 1, 3 or 5 distinct addresses, but has "
+              + members
+              + "; to enter a group that was changed, use --join");
     }
     Address self = new Address(config.advertiseHost(), config.listenAddress().port());
     if (!members.contains(self)) {
@@ -50,16 +51,31 @@ record GroupLayout(
               + " is not one of the members "
               + members);
     }
-    String groupName = config.clusterId() + "/" + config.role() + "/" + memberCount;
     return new GroupLayout(
-        UUID.nameUUIDFromBytes(groupName.getBytes(StandardCharsets.UTF_8)),
-        members.stream().map(GroupLayout::toRaftAddress).toList(),
+        computeGroupId(config, memberCount),
+        MemberSet.createFounding(members),
+        true,
         members.indexOf(self),
         toRaftAddress(config.listenAddress()),
         NodeTls.load(config));
   }
 
-  private static Address toRaftAddress(Address address) {
+  static GroupLayout create(NodeConfig config, MemberIdentity identity) {
+    return new GroupLayout(
+        UUID.fromString(identity.groupId()),
+        identity.members(),
+        false,
+        identity.index(),
+        toRaftAddress(config.listenAddress()),
+        NodeTls.load(config));
+  }
+
+  static UUID computeGroupId(NodeConfig config, int foundingCount) {
+    String groupName = config.clusterId() + "/" + config.role() + "/" + foundingCount;
+    return UUID.nameUUIDFromBytes(groupName.getBytes(StandardCharsets.UTF_8));
+  }
+
+  static Address toRaftAddress(Address address) {
     return new Address(address.host(), address.port() + 1);
   }
 
@@ -71,31 +87,10 @@ record GroupLayout(
     return RaftPeerId.valueOf(PEER_ID_PREFIX + memberIndex);
   }
 
-  int getMemberCount() {
-    return raftAddresses.size();
-  }
-
-  int getMajority() {
-    return getMemberCount() / 2 + 1;
-  }
-
-  List<Integer> getPeerIndexes() {
-    return IntStream.range(0, getMemberCount())
-        .filter(index -> index != selfIndex)
-        .boxed()
-        .toList();
-  }
-
+  /** Ratis reads the members of a changed group from its log, or receives them from the leader. */
   RaftGroup toRaftGroup() {
-    List<RaftPeer> peers =
-        IntStream.range(0, getMemberCount())
-            .mapToObj(
-                index ->
-                    RaftPeer.newBuilder()
-                        .setId(toPeerId(index))
-                        .setAddress(raftAddresses.get(index).toString())
-                        .build())
-            .toList();
-    return RaftGroup.valueOf(RaftGroupId.valueOf(groupId), peers);
+    return RaftGroup.valueOf(
+        RaftGroupId.valueOf(groupId),
+        isFounding ? MemberSet.toPeers(members.current()) : List.of());
   }
 }

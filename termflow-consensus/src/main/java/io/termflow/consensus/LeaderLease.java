@@ -13,12 +13,7 @@ final class LeaderLease {
 
   private record Grant(long term, long endMillis) {}
 
-  private final int majority;
   private final Map<Integer, Grant> grants = new HashMap<>();
-
-  LeaderLease(int majority) {
-    this.majority = majority;
-  }
 
   /** {@code requestMillis} is the time before the request was sent. */
   synchronized void addGrant(int peerIndex, long term, long requestMillis) {
@@ -26,13 +21,16 @@ final class LeaderLease {
   }
 
   /** The caller checks that this member still leads {@code term}. */
-  synchronized boolean isValid(long term, long nowMillis) {
+  synchronized boolean isValid(long term, MemberSet members, long nowMillis) {
     int grantCount = 1;
-    for (Grant grant : grants.values()) {
-      if (grant.term() == term && nowMillis < grant.endMillis()) {
+    for (Map.Entry<Integer, Grant> entry : grants.entrySet()) {
+      Grant grant = entry.getValue();
+      if (members.hasMember(entry.getKey())
+          && grant.term() == term
+          && nowMillis < grant.endMillis()) {
         grantCount++;
       }
     }
-    return grantCount >= majority;
+    return grantCount >= members.getMajority();
   }
 }

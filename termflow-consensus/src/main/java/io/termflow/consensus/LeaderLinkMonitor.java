@@ -2,6 +2,7 @@ package io.termflow.consensus;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntSupplier;
 
 /**
  * Detects a leader that lacks packets, bandwidth or processor time, but is not silent for long
@@ -36,12 +37,12 @@ final class LeaderLinkMonitor {
     }
   }
 
-  private final int followerCount;
+  private final IntSupplier followerCount;
   private final Map<Integer, Follower> followers = new HashMap<>();
   private long sampledTerm;
   private long backoffEndMillis = Long.MIN_VALUE;
 
-  LeaderLinkMonitor(int followerCount) {
+  LeaderLinkMonitor(IntSupplier followerCount) {
     this.followerCount = followerCount;
   }
 
@@ -68,10 +69,14 @@ final class LeaderLinkMonitor {
         || followers.values().stream()
                 .filter(follower -> follower.countSlowRenewals(nowMillis) >= SLOW_RENEWAL_COUNT)
                 .count()
-            < followerCount) {
+            < followerCount.getAsInt()) {
       return false;
     }
     backoffEndMillis = nowMillis + BACKOFF_MILLIS;
     return true;
+  }
+
+  synchronized void removeFollower(int peerIndex) {
+    followers.remove(peerIndex);
   }
 }

@@ -1,5 +1,7 @@
 package io.termflow.consensus;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * A member's response to a probe.
  *
@@ -8,6 +10,7 @@ package io.termflow.consensus;
  * @param isLeaderSilent whether it is a follower that has lost contact with its leader, and can
  *     vote and stand for election
  * @param canTakeOver whether it has recovered, and has not recently resigned for being slow
+ * @param members the latest that it knows; null in the answer to a leader
  */
 record MemberStatus(
     long term,
@@ -15,4 +18,5 @@ record MemberStatus(
     boolean isRecovered,
     boolean isLeaseGranted,
     boolean isLeaderSilent,
-    boolean canTakeOver) {}
+    boolean canTakeOver,
+    @Nullable MemberSet members) {}

@@ -13,6 +13,7 @@ import java.util.Deque;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Blocking, interruptible calls to one peer. Concurrent calls use separate connections. */
@@ -21,15 +22,15 @@ final class PeerClient {
   private static final int TLS_TIMEOUT_MILLIS = 2000;
 
   private final Address address;
-  private final byte[] handshake;
+  private final Supplier<MemberIdentity> receiver;
   private final @Nullable NodeTls tls;
   private final Deque<PeerSocket> idleSockets = new ConcurrentLinkedDeque<>();
   private final Set<PeerSocket> openSockets = ConcurrentHashMap.newKeySet();
 
-  PeerClient(GroupLayout layout, int peerIndex) {
-    address = layout.raftAddresses().get(peerIndex);
+  PeerClient(GroupLayout layout, Address nodeAddress, Supplier<MemberIdentity> receiver) {
+    address = GroupLayout.toRaftAddress(nodeAddress);
     tls = layout.tls();
-    handshake = PeerSocket.encodeHandshake(layout, peerIndex);
+    this.receiver = receiver;
   }
 
   /** The request must be idempotent: it is repeated if an idle connection turns out closed. */
@@ -91,7 +92,7 @@ final class PeerClient {
       if (tls != null) {
         socket.startTls(tls, true, TLS_TIMEOUT_MILLIS);
       }
-      socket.writeFrame(FrameKind.HANDSHAKE, handshake);
+      socket.writeFrame(FrameKind.HANDSHAKE, PeerSocket.encodeHandshake(receiver.get()));
       openSockets.add(socket);
       return socket;
     } catch (IOException failure) {

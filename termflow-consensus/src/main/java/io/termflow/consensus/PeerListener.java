@@ -9,11 +9,11 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,15 +30,15 @@ final class PeerListener {
   }
 
   private final ServerSocket serverSocket = new ServerSocket();
-  private final byte[] expectedHandshake;
+  private final Predicate<MemberIdentity> handshakeCheck;
   private final @Nullable NodeTls tls;
   private final Set<PeerSocket> openSockets = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean hasLoggedMismatch = new AtomicBoolean();
 
-  PeerListener(GroupLayout layout) throws IOException {
-    tls = layout.tls();
-    expectedHandshake = PeerSocket.encodeHandshake(layout, layout.selfIndex());
-    Address address = layout.listenAddress();
+  PeerListener(Address address, @Nullable NodeTls tls, Predicate<MemberIdentity> handshakeCheck)
+      throws IOException {
+    this.tls = tls;
+    this.handshakeCheck = handshakeCheck;
     try {
       serverSocket.setReuseAddress(true);
       serverSocket.bind(new InetSocketAddress(address.host(), address.port()));
@@ -85,11 +85,13 @@ final class PeerListener {
       if (tls != null) {
         socket.startTls(tls, false, HANDSHAKE_TIMEOUT_MILLIS);
       }
-      if (!Arrays.equals(socket.readFrame(HANDSHAKE_TIMEOUT_MILLIS).body(), expectedHandshake)) {
+      MemberIdentity expected =
+          PeerSocket.decodeHandshake(socket.readFrame(HANDSHAKE_TIMEOUT_MILLIS).body());
+      if (expected == null || !handshakeCheck.test(expected)) {
         if (!hasLoggedMismatch.getAndSet(true)) {
           LOGGER.warn(
-              "refused a Raft connection from another cluster, version or member list; this is {}",
-              new String(expectedHandshake, StandardCharsets.UTF_8));
+              "refused a Raft connection from another cluster, version or member list; it expected {}",
+              expected);
         }
         return;
       }
@@ -97,7 +99,7 @@ final class PeerListener {
         Frame response = createResponse(socket.readFrame(IDLE_TIMEOUT_MILLIS), handler);
         socket.writeFrame(response.kind(), response.body());
       }
-    } catch (IOException failure) {
+    } catch (IOException | RuntimeException failure) {
       LOGGER.debug("a Raft connection closed", failure);
     } finally {
       openSockets.remove(socket);

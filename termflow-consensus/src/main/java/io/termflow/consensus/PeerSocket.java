@@ -1,5 +1,8 @@
 package io.termflow.consensus;
 
+import io.termflow.core.codec.ByteReader;
+import io.termflow.core.codec.ByteWriter;
+import io.termflow.core.codec.RecordCodec;
 import io.termflow.protocol.system.NodeTls;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -7,11 +10,11 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.Socket;
-import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
 
 /** A blocking stream of frames between two members; each request frame has one response frame. */
 final class PeerSocket implements AutoCloseable {
-  private static final int PROTOCOL_VERSION = 2;
+  private static final int PROTOCOL_VERSION = 3;
   private static final int MAX_FRAME_BYTES = 16 << 20;
 
   /** Encoded by ordinal. */
@@ -62,10 +65,19 @@ final class PeerSocket implements AutoCloseable {
   }
 
   /** Returns the first frame's body, which names the member that the client expects to reach. */
-  static byte[] encodeHandshake(GroupLayout layout, int targetIndex) {
-    return "protocol %d, member %d of group %s"
-        .formatted(PROTOCOL_VERSION, targetIndex, layout.groupId())
-        .getBytes(StandardCharsets.UTF_8);
+  static byte[] encodeHandshake(MemberIdentity receiver) {
+    ByteWriter output = new ByteWriter(256);
+    output.writeByte(PROTOCOL_VERSION);
+    RecordCodec.write(output, MemberIdentity.class, receiver);
+    return output.toByteArray();
+  }
+
+  /** Returns null for another protocol version. */
+  static @Nullable MemberIdentity decodeHandshake(byte[] body) {
+    ByteReader input = new ByteReader(body);
+    return body.length > 0 && input.readByte() == PROTOCOL_VERSION
+        ? RecordCodec.read(input, MemberIdentity.class)
+        : null;
   }
 
   void writeFrame(FrameKind kind, byte[] body) throws IOException {

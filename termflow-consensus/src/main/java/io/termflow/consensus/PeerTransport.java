@@ -5,12 +5,12 @@ import static java.util.Objects.requireNonNull;
 import io.termflow.consensus.PeerSocket.Frame;
 import io.termflow.consensus.PeerSocket.FrameKind;
 import io.termflow.core.codec.RecordCodec;
+import io.termflow.protocol.model.Address;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,11 +24,13 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcFactory;
 import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.ServerFactory;
@@ -36,7 +38,9 @@ import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.LogProtoUtils;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorageImpl;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.jspecify.annotations.Nullable;
 
@@ -63,8 +67,11 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
   private final VoteGuard guard;
   private final Candidacy candidacy;
   private final Runnable resignationListener;
+  private final Runnable reportListener;
   private final PeerListener listener;
-  private final Map<Integer, PeerClient> clients = new HashMap<>();
+  private final GroupLayout layout;
+  private final MemberTracker members;
+  private final Map<Integer, PeerClient> clients = new ConcurrentHashMap<>();
   private final Map<Integer, LogAppender> appenders = new ConcurrentHashMap<>();
   private final Set<Integer> appendingPeers = ConcurrentHashMap.newKeySet();
   private volatile RaftServer.@Nullable Division division;
@@ -72,19 +79,55 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
 
   PeerTransport(
       GroupLayout layout,
+      MemberTracker members,
       RaftLogFiles logFiles,
       StorageMarker marker,
       VoteGuard guard,
       Candidacy candidacy,
-      Runnable resignationListener)
+      Runnable resignationListener,
+      Runnable reportListener)
       throws IOException {
     this.candidacy = candidacy;
+    this.reportListener = reportListener;
     this.resignationListener = resignationListener;
     this.logFiles = logFiles;
     this.marker = marker;
     this.guard = guard;
-    listener = new PeerListener(layout);
-    layout.getPeerIndexes().forEach(index -> clients.put(index, new PeerClient(layout, index)));
+    this.layout = layout;
+    this.members = members;
+    listener = new PeerListener(layout.listenAddress(), layout.tls(), this::checkHandshake);
+    layout.members().getAddresses().forEach(this::addPeer);
+  }
+
+  private boolean checkHandshake(MemberIdentity expected) {
+    boolean isThisMember =
+        expected.index() == layout.selfIndex()
+            && expected.groupId().equals(layout.groupId().toString());
+    if (isThisMember) {
+      members.addReport(expected.members());
+      reportListener.run();
+    }
+    return isThisMember;
+  }
+
+  /** A member keeps the first address that this process has known for it. */
+  void addPeer(int index, Address address) {
+    clients.computeIfAbsent(
+        index,
+        _ ->
+            new PeerClient(
+                layout,
+                address,
+                () ->
+                    new MemberIdentity(
+                        layout.groupId().toString(), index, members.getLatestMembers())));
+  }
+
+  private PeerClient getClient(int peerIndex) {
+    if (!clients.containsKey(peerIndex)) {
+      members.getLoggedMembers().getAddresses().forEach(this::addPeer);
+    }
+    return requireNonNull(clients.get(peerIndex));
   }
 
   /** Set while this member starts the group from a {@link GroupSeed}. */
@@ -106,7 +149,7 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
 
   /** Asks for the peer's status and, if {@code leaderTerm} is positive, for a lease. */
   MemberStatus probePeer(int peerIndex, long leaderTerm) throws IOException {
-    PeerClient client = requireNonNull(clients.get(peerIndex));
+    PeerClient client = getClient(peerIndex);
     Resignation resignation = guard.getResignation();
     byte[] request =
         ByteBuffer.allocate(2 * Long.BYTES + Integer.BYTES)
@@ -204,7 +247,13 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
     if (leaderTerm > 0) {
       // Reading the log takes a lock that a slow disk can hold, and a leader has no use for it.
       return new MemberStatus(
-          term, LogPosition.EMPTY, false, guard.grantLease(leaderTerm, term), false, canTakeOver());
+          term,
+          LogPosition.EMPTY,
+          false,
+          guard.grantLease(leaderTerm, term),
+          false,
+          canTakeOver(),
+          null);
     }
     return describeMember(member);
   }
@@ -222,7 +271,8 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
         guard.isRecovered(),
         false,
         isLeaderSilent(member.getInfo()),
-        canTakeOver());
+        canTakeOver(),
+        members.getLatestMembers());
   }
 
   private boolean canTakeOver() {
@@ -274,8 +324,7 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
     if (kind == FrameKind.REQUEST_VOTE ? !candidacy.canStandForElection() : hasResigned()) {
       throw new IOException("the member has resigned");
     }
-    return requireNonNull(clients.get(getTargetIndex(header)))
-        .sendRequest(kind, body, CALL_TIMEOUT_MILLIS);
+    return getClient(getTargetIndex(header)).sendRequest(kind, body, CALL_TIMEOUT_MILLIS);
   }
 
   @Override
@@ -317,7 +366,28 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
   public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
       throws IOException {
     return InstallSnapshotReplyProto.parseFrom(
-        sendRequest(request.getServerRequest(), FrameKind.INSTALL_SNAPSHOT, request.toByteArray()));
+        sendRequest(
+            request.getServerRequest(),
+            FrameKind.INSTALL_SNAPSHOT,
+            addConfiguration(request).toByteArray()));
+  }
+
+  /** Ratis sends none, so the follower would miss the changes of members before the snapshot. */
+  private InstallSnapshotRequestProto addConfiguration(InstallSnapshotRequestProto request)
+      throws IOException {
+    RaftConfiguration applied =
+        ((RaftStorageImpl) requireNonNull(division).getRaftStorage()).readRaftConfiguration();
+    if (applied == null || !request.getSnapshotChunk().getDone()) {
+      return request;
+    }
+    TermIndexProto position = request.getSnapshotChunk().getTermIndex();
+    return request.toBuilder()
+        .setLastRaftConfigurationLogEntryProto(
+            LogProtoUtils.toLogEntryProto(
+                applied,
+                position.getTerm(),
+                Math.min(applied.getLogEntryIndex(), position.getIndex())))
+        .build();
   }
 
   @Override
@@ -353,7 +423,7 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
   @Override
   public void start() {}
 
-  /** The addresses come from the node's configuration, not from the Raft log. */
+  /** The addresses come from {@link #addPeer}. */
   @Override
   public void addRaftPeers(Collection<RaftPeer> peers) {}
 

@@ -6,23 +6,24 @@ import io.termflow.protocol.model.Address;
 import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.Disk;
 import io.termflow.protocol.runtime.EventLoop;
+import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.protocol.runtime.NodeEnvironment;
+import io.termflow.protocol.runtime.PendingGroup;
+import io.termflow.protocol.system.NodeTls;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.ToLongFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Consensus groups of 1, 3 or 5 members on Apache Ratis.
+ * Consensus groups on Apache Ratis, which begin with 1, 3 or 5 members.
  *
  * <p>A member stores its log in the "raft" subdirectory of its data directory, and listens on the
- * port after its node's. It is identified by its index in the member list, so every member needs
- * the list in the same order, and the address at an index may change. A single member that is
- * started with a longer list brings its state into the new group as a {@link GroupSeed}.
+ * port after its node's. A founding member is identified by its index in the member list, so every
+ * member needs the list in the same order, and the address at an index may change. A single member
+ * that is started with a longer list brings its state into the new group as a {@link GroupSeed}.
  */
 public final class RatisConsensus implements ConsensusGroup.Factory, AutoCloseable {
 
@@ -52,8 +53,15 @@ public final class RatisConsensus implements ConsensusGroup.Factory, AutoCloseab
       EventLoop loop,
       List<Address> members,
       ConsensusGroup.StateMachine stateMachine) {
-    GroupLayout layout = GroupLayout.create(environment.getConfig(), members);
     Disk disk = environment.getDisk();
+    MemberIdentity stored = MemberIdentity.readIdentity(disk);
+    if (stored != null) {
+      return startMember(
+          environment, loop, GroupLayout.create(environment.getConfig(), stored), stateMachine);
+    } else if (members.isEmpty()) {
+      return awaitGroup(environment, loop, stateMachine);
+    }
+    GroupLayout layout = GroupLayout.create(environment.getConfig(), members);
     if (StorageMarker.isSingleMember(disk) && members.size() == 1 && GroupSeed.isStored(disk)) {
       throw new TermflowException(
           SqlState.CONFIG_FILE_ERROR,
@@ -86,7 +94,60 @@ public final class RatisConsensus implements ConsensusGroup.Factory, AutoCloseab
                       StorageMarker.retireSingleMember(disk);
                       return true;
                     })),
-        _ -> pending.member = startMember(environment, loop, layout, stateMachine),
+        _ -> pending.setMember(startMember(environment, loop, layout, stateMachine)),
+        environment::halt);
+    return pending;
+  }
+
+  /** The first connection from a group of this cluster and role tells the node its identity. */
+  private ConsensusGroup awaitGroup(
+      NodeEnvironment environment, EventLoop loop, ConsensusGroup.StateMachine stateMachine) {
+    NodeConfig config = environment.getConfig();
+    if (StorageMarker.hasStorage(environment.getDisk())) {
+      throw new TermflowException(
+          SqlState.CONFIG_FILE_ERROR,
+          config.dataDirectory()
+              + " belongs to a group already; start the node with its previous settings, or with an empty directory");
+    }
+    CompletableFuture<MemberIdentity> invitation = new CompletableFuture<>();
+    PeerListener listener;
+    try {
+      listener =
+          new PeerListener(
+              GroupLayout.toRaftAddress(config.listenAddress()),
+              NodeTls.load(config),
+              identity -> {
+                boolean isOwnCluster =
+                    GroupLayout.FOUNDING_COUNTS.stream()
+                        .anyMatch(
+                            count ->
+                                GroupLayout.computeGroupId(config, count)
+                                    .toString()
+                                    .equals(identity.groupId()));
+                if (isOwnCluster) {
+                  invitation.complete(identity);
+                }
+                return isOwnCluster;
+              });
+    } catch (IOException failure) {
+      throw TermflowException.from(failure);
+    }
+    listener.start(
+        _ -> {
+          throw new IOException("the member is starting");
+        });
+    PendingGroup pending = new PendingGroup();
+    loop.observe(
+        invitation.thenComposeAsync(
+            identity ->
+                loop.runBlocking(
+                    () -> {
+                      listener.close();
+                      identity.writeIdentity(environment.getDisk());
+                      return GroupLayout.create(config, identity);
+                    }),
+            loop),
+        layout -> pending.setMember(startMember(environment, loop, layout, stateMachine)),
         environment::halt);
     return pending;
   }
@@ -123,26 +184,5 @@ public final class RatisConsensus implements ConsensusGroup.Factory, AutoCloseab
   @Override
   public void close() {
     groups.forEach(RestartingGroup::close);
-  }
-
-  /** A member that starts later. Only a leader appends or reads, and it has started by then. */
-  private static final class PendingGroup implements ConsensusGroup {
-    volatile @Nullable ConsensusGroup member;
-
-    @Override
-    public CompletableFuture<?> appendEntry(long term, byte[] entry) {
-      return Objects.requireNonNull(member).appendEntry(term, entry);
-    }
-
-    @Override
-    public CompletableFuture<?> confirmLeadership(long term) {
-      return Objects.requireNonNull(member).confirmLeadership(term);
-    }
-
-    @Override
-    public boolean isRecovering() {
-      ConsensusGroup started = member;
-      return started == null || started.isRecovering();
-    }
   }
 }

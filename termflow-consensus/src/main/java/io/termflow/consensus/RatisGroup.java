@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.termflow.core.Checks;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.ConsensusGroup.StateMachine;
@@ -69,6 +70,8 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
   private final long startMillis;
   private final StorageMarker marker;
   private final RaftLogFiles logFiles;
+  private final MemberTracker members;
+  private final Set<Integer> monitoredIndexes = ConcurrentHashMap.newKeySet();
   private final VoteGuard guard;
   private final LeaderDiskMonitor diskMonitor;
   private final LeaderLinkMonitor linkMonitor;
@@ -84,6 +87,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("raft-submit").factory());
   private volatile RaftServer.@Nullable Division division;
   private volatile @Nullable GroupSeed seed;
+  private volatile boolean isStarted;
   private volatile boolean isClosed;
   private volatile long openingMillis;
   private volatile boolean hasWaitingReads;
@@ -125,16 +129,30 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
             ? GroupSeed.readSeed(environment.getDisk())
             : null;
     logFiles = new RaftLogFiles(marker.getGroupDirectory());
+    members = new MemberTracker(environment.getDisk(), layout);
     guard =
-        new VoteGuard(layout.getMemberCount(), marker.verifyStorage(), loop::getMonotonicMillis);
-    hasRecovered = guard.isRecovered();
-    lease = new LeaderLease(layout.getMajority());
-    selector = new CandidateSelector(layout.selfIndex(), layout.getMajority());
+        new VoteGuard(
+            layout.selfIndex(),
+            members::getLatestMembers,
+            marker.verifyStorage(),
+            loop::getMonotonicMillis);
+    lease = new LeaderLease();
+    selector =
+        new CandidateSelector(layout.selfIndex(), () -> members.getLoggedMembers().getMajority());
     this.failureHandler = failureHandler;
-    linkMonitor = new LeaderLinkMonitor(layout.getMemberCount() - 1);
+    linkMonitor = new LeaderLinkMonitor(() -> members.getLoggedMembers().getMemberCount() - 1);
     diskMonitor = new LeaderDiskMonitor(loop::getMonotonicMillis);
     candidacy = new Candidacy(loop::getMonotonicMillis);
-    transport = new PeerTransport(layout, logFiles, marker, guard, candidacy, this::unparkMonitors);
+    transport =
+        new PeerTransport(
+            layout,
+            members,
+            logFiles,
+            marker,
+            guard,
+            candidacy,
+            this::unparkMonitors,
+            this::handleReport);
     transport.setSeeding(seed != null);
     stateMachine =
         new RatisStateMachine(loop, target, this, logFiles, snapshotIntervalBytes, appliedEntry);
@@ -166,7 +184,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
             .setProperties(
                 RatisSettings.createProperties(
                     marker.getRaftDirectory(),
-                    layout.getMemberCount(),
+                    isConfiguredAsSingle(),
                     snapshotIntervalBytes,
                     environment.getConfig().role() == Role.LOG))
             .setParameters(transport.createParameters())
@@ -175,17 +193,56 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
     division = member;
     server.start();
     openingMillis = loop.getMonotonicMillis() - startMillis;
+    members.setDivision(member);
     guard.startRecovery();
+    hasRecovered = guard.isRecovered();
+    isStarted = true;
     transport.startServing(member);
-    for (int peerIndex : layout.getPeerIndexes()) {
-      Thread.ofPlatform()
-          .daemon()
-          .name("raft-probe-" + peerIndex)
-          .start(() -> monitorPeer(peerIndex, member.getInfo()));
+    startMonitors();
+  }
+
+  /** Starts a thread for each new peer, and with the first peer one for the storage marker. */
+  private void startMonitors() {
+    MemberSet current = getMemberSet();
+    if (!isStarted
+        || isClosed
+        || (current.getMemberCount() == 1 && current.hasMember(layout.selfIndex()))) {
+      return;
     }
-    if (layout.getMemberCount() > 1) {
-      Thread.ofPlatform().daemon().name("raft-marker").start(() -> renewMarker(member));
+    RaftServer.Division member = requireNonNull(division);
+    current
+        .getAddresses()
+        .forEach(
+            (index, address) -> {
+              if (!monitoredIndexes.add(index)) {
+                return;
+              }
+              if (index == layout.selfIndex()) {
+                Thread.ofPlatform().daemon().name("raft-marker").start(() -> renewMarker(member));
+              } else {
+                transport.addPeer(index, address);
+                Thread.ofPlatform()
+                    .daemon()
+                    .name("raft-probe-" + index)
+                    .start(() -> monitorPeer(index, member.getInfo()));
+              }
+            });
+  }
+
+  private void handleReport() {
+    if (isConfiguredAsSingle()
+        && members.getLoggedMembers().getMemberCount() == 1
+        && members.getLatestMembers().getMemberCount() > 1) {
+      handleFailure(
+          new TermflowException(
+              SqlState.CONFIG_FILE_ERROR,
+              "node "
+                  + environment.getConfig().nodeId()
+                  + " has the settings of a single member, but its group now is "
+                  + members.getLatestMembers().getAddresses().values()
+                  + "; start it with an empty directory and --join"));
     }
+    startMonitors();
   }
 
   /** Replaces the storage marker after changes to the term or the log, until this member closes. */
@@ -195,6 +252,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
       while (!isClosed) {
         LogPosition position = LogPosition.getSyncedPosition(member);
         if (hasRecovered && !position.equals(markedPosition)) {
+          members.storeMembers(members.getLoggedMembers());
           marker.markRecovered();
           markedPosition = position;
         }
@@ -287,7 +345,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
   }
 
   private void resignIfDiskLags(long term) {
-    long followerIndex = transport.getFollowerQuorumIndex(layout.getMajority());
+    long followerIndex = transport.getFollowerQuorumIndex(members.getLoggedMembers().getMajority());
     if (diskMonitor.addSample(
         term, followerIndex, requireNonNull(division).getRaftLog().getFlushIndex())) {
       LOGGER.warn(
@@ -303,9 +361,11 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
     monitorThreads.add(Thread.currentThread());
     long renewalDueMillis = Long.MAX_VALUE;
     try {
-      while (!isClosed) {
+      while (!isClosed && getMemberSet().hasMember(peerIndex)) {
+        startMonitors();
         long term = info.getCurrentTerm();
         if (isLeading(term)) {
+          guard.admitLeader(term);
           resignIfDiskLags(term);
         }
         if (!guard.needsPeerStatus() && isLeading(term)) {
@@ -345,7 +405,12 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
       }
     } catch (IOException | RuntimeException failure) {
       handleFailure(failure);
+      return;
     }
+    possibleSuccessors.remove(peerIndex);
+    linkMonitor.removeFollower(peerIndex);
+    monitorThreads.remove(Thread.currentThread());
+    monitoredIndexes.remove(peerIndex);
   }
 
   /**
@@ -359,6 +424,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
       MemberStatus own = transport.describeMember(member);
       if (isClosed
           || leaderId == null
+          || !members.getLoggedMembers().hasMember(layout.selfIndex())
           || own.lastEntry().term() != own.term()
           || !selector.isSelected(
               own, guard.getSuccessorIndex(own.term()), loop.getMonotonicMillis())) {
@@ -394,6 +460,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
     long requestMillis = loop.getMonotonicMillis();
     try {
       MemberStatus status = transport.probePeer(peerIndex, 0);
+      members.addReport(requireNonNull(status.members()));
       guard.addPeerStatus(peerIndex, status);
       selector.addPeerStatus(peerIndex, status, requestMillis);
     } catch (IOException failure) {
@@ -507,12 +574,80 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
   }
 
   @Override
+  public List<Address> getMembers() {
+    return List.copyOf(getMemberSet().getAddresses().values());
+  }
+
+  private MemberSet getMemberSet() {
+    return hasRecovered ? members.getLoggedMembers() : members.getLatestMembers();
+  }
+
+  @Override
+  public CompletableFuture<?> setMembership(long term, Address address, boolean isMember) {
+    if (term != leaderTerm) {
+      return CompletableFuture.failedFuture(createNotLeaderError(term));
+    }
+    var change = MemberChange.create(members.getLoggedMembers(), address, isMember);
+    if (!change.target().containsKey(layout.selfIndex())) {
+      return transferLeadership(term, ANY_MEMBER)
+          .thenRun(
+              () -> {
+                throw new TermflowException(
+                    SqlState.CANNOT_CONNECT_NOW,
+                    "waiting until " + address + " has transferred its leadership");
+              });
+    }
+    change.target().forEach(transport::addPeer);
+    return loop.runBlocking(() -> change.submitChange(requireNonNull(division)))
+        .thenCompose(committed -> committed)
+        .handleAsync(
+            (_, failure) -> {
+              if (failure != null) {
+                throw new TermflowException(
+                    SqlState.CANNOT_CONNECT_NOW,
+                    "the change of member " + address + " is incomplete: " + failure.getMessage());
+              }
+              return loop.runBlocking(
+                  Executors.callable(() -> members.storeMembers(members.getLoggedMembers()), true));
+            },
+            loop)
+        .thenCompose(stored -> stored);
+  }
+
+  @Override
+  public void handleShutdown() {
+    if (members.getLoggedMembers().current().containsKey(layout.selfIndex())) {
+      handleFailure(new IOException("the Raft server stopped; its error is logged above"));
+    } else if (!isClosed) {
+      LOGGER.info("Raft member {} was removed from its group", layout.selfIndex());
+      isClosed = true;
+      loop.execute(this::handleRoleChange);
+    }
+  }
+
+  private boolean isConfiguredAsSingle() {
+    return layout.members().getMemberCount() == 1 && layout.members().hasMember(layout.selfIndex());
+  }
+
+  /** With a single member's settings, Ratis never stands again after it has lost its majority. */
+  boolean needsGroupSettings() {
+    RaftServer.Division member = division;
+    return isConfiguredAsSingle()
+        && !isClosed
+        && member != null
+        && members.getLoggedMembers().getMemberCount() > 1
+        && member.getInfo().isFollower()
+        && guard.getSilenceMillis() >= VoteGuard.RECOVERY_TIMEOUT_MILLIS;
+  }
+
+  @Override
   public boolean isRecovering() {
     return isClosed || !hasRecovered;
   }
 
   private boolean hasLease() {
-    return lease.isValid(leaderTerm, loop.getMonotonicMillis()) && isLeading(leaderTerm);
+    return lease.isValid(leaderTerm, members.getLoggedMembers(), loop.getMonotonicMillis())
+        && isLeading(leaderTerm);
   }
 
   private void completeWaitingReads() {
@@ -526,7 +661,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
   public void handleEntryCommitted() {
     RaftServer.Division member = division;
     try {
-      if (member != null && member.getInfo().isLeader()) {
+      if (member != null && member.getInfo().isLeader() && !monitoredIndexes.isEmpty()) {
         marker.recordEntries(LogPosition.getSyncedPosition(member));
       }
     } catch (IOException failure) {
@@ -560,6 +695,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
           _ -> {},
           this::handleFailure);
     }
+    startMonitors();
     handleRoleChange();
     if (leaderTerm == 0 && isLeading(term)) {
       leaderTerm = term;

@@ -20,7 +20,7 @@ final class RatisSettings {
   private RatisSettings() {}
 
   static RaftProperties createProperties(
-      Path directory, int memberCount, long snapshotIntervalBytes, boolean hasLargeEntries) {
+      Path directory, boolean isSingle, long snapshotIntervalBytes, boolean hasLargeEntries) {
     RaftProperties properties = new RaftProperties();
     RaftConfigKeys.Rpc.setType(properties, new PeerTransport.Type());
     RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
@@ -28,13 +28,13 @@ final class RatisSettings {
 
     RaftServerConfigKeys.Rpc.setTimeoutMin(properties, toDuration(MIN_ELECTION_TIMEOUT_MILLIS));
     RaftServerConfigKeys.Rpc.setTimeoutMax(properties, toDuration(MAX_ELECTION_TIMEOUT_MILLIS));
-    if (memberCount == 1) {
+    if (isSingle) {
       RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, toDuration(5));
       RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, toDuration(10));
     }
     // Both the JVM pause after which a leader steps down, and its delay before the next candidacy.
     RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(
-        properties, memberCount == 1 ? NEVER : toDuration(1000));
+        properties, isSingle ? NEVER : toDuration(1000));
 
     // A refused append stops the node, so callers bound the appends in flight.
     RaftServerConfigKeys.Write.setElementLimit(properties, 1 << 20);

@@ -38,7 +38,7 @@ final class RatisStateMachine extends BaseStateMachine {
   /** Counted per entry, so that small entries also lead to a snapshot. */
   private static final int ENTRY_OVERHEAD_BYTES = 2048;
 
-  /** What the group learns; all but the last four methods are called on the loop. */
+  /** What the group learns; all but the last five methods are called on the loop. */
   interface Listener {
     void handleEntryApplied(long term);
 
@@ -53,6 +53,8 @@ final class RatisStateMachine extends BaseStateMachine {
     void handleEntryCommitted();
 
     void handleFailure(Throwable failure);
+
+    void handleShutdown();
 
     /** Returns null once the group has committed an entry, or if it began empty. */
     @Nullable GroupSeed getSeed();
@@ -228,7 +230,7 @@ final class RatisStateMachine extends BaseStateMachine {
 
   @Override
   public void notifyServerShutdown(RoleInfoProto roleInfo, boolean isWholeServer) {
-    listener.handleFailure(new IOException("the Raft server stopped; its error is logged above"));
+    listener.handleShutdown();
   }
 
   private void loadSnapshot(@Nullable SingleFileSnapshotInfo snapshot) throws IOException {

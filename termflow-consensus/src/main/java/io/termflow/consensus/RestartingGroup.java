@@ -2,10 +2,12 @@ package io.termflow.consensus;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.protocol.model.Address;
 import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeEnvironment;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -74,6 +76,16 @@ final class RestartingGroup implements ConsensusGroup {
   }
 
   @Override
+  public List<Address> getMembers() {
+    return member.getMembers();
+  }
+
+  @Override
+  public CompletableFuture<?> setMembership(long term, Address address, boolean isMember) {
+    return member.setMembership(term, address, isMember);
+  }
+
+  @Override
   public boolean isRecovering() {
     return member.isRecovering();
   }
@@ -98,6 +110,8 @@ final class RestartingGroup implements ConsensusGroup {
       while (!isClosed) {
         if (hasFailedWrite || freeBytes.getAsLong() < MIN_FREE_BYTES) {
           restartMember();
+        } else if (member.needsGroupSettings()) {
+          startMember(member.retire().join());
         }
         Thread.sleep(CHECK_INTERVAL_MILLIS);
       }
@@ -119,12 +133,13 @@ final class RestartingGroup implements ConsensusGroup {
     do {
       Thread.sleep(CHECK_INTERVAL_MILLIS);
     } while (!isClosed && freeBytes.getAsLong() < RESUME_FREE_BYTES);
+    startMember(applied);
+  }
+
+  private void startMember(LogPosition applied) throws IOException {
     synchronized (this) {
       if (!isClosed) {
-        LOGGER.info(
-            "the disk has space again; node {} rejoins Raft after {}",
-            environment.getConfig().nodeId(),
-            applied);
+        LOGGER.info("node {} rejoins Raft after {}", environment.getConfig().nodeId(), applied);
         hasFailedWrite = false;
         member = factory.createMember(applied, this::handleFailure);
         loop.execute(member::start);

@@ -54,7 +54,7 @@ final class StorageMarker {
             .formatted(
                 DiskFormat.RAFT_STORAGE.getVersion(),
                 layout.selfIndex(),
-                layout.getMemberCount(),
+                layout.members().getMemberCount(),
                 layout.groupId());
     if (!disk.exists(IDENTITY_PATH) || (GroupSeed.isStored(disk) && isSingleMember(disk))) {
       disk.replaceFile(IDENTITY_PATH, identity.getBytes(StandardCharsets.UTF_8));
@@ -65,7 +65,7 @@ final class StorageMarker {
       DiskFormat.RAFT_STORAGE.checkVersion(
           Long.parseLong(version.group(1)), "the Raft storage in " + dataDirectory);
     }
-    if (!storedIdentity.equals(identity)) {
+    if (layout.isFounding() && !storedIdentity.equals(identity)) {
       throw new TermflowException(
           SqlState.CONFIG_FILE_ERROR,
           "the Raft storage in "
@@ -74,8 +74,12 @@ final class StorageMarker {
               + storedIdentity
               + "), but this node is ("
               + identity
-              + "); the count and order of replicated members cannot change");
+              + "); change the members with the add and remove commands, not in the settings");
     }
+  }
+
+  static boolean hasStorage(Disk disk) {
+    return disk.exists(IDENTITY_PATH);
   }
 
   /** Returns whether {@code disk} has the storage of a group of one member. */
@@ -155,7 +159,7 @@ final class StorageMarker {
   /** Calls {@link #recordWrite} once per {@code syncedPosition}: a term and a synced index. */
   void recordEntries(LogPosition syncedPosition) throws IOException {
     synchronized (generationLock) {
-      if (layout.getMemberCount() > 1 && !syncedPosition.equals(generationPosition)) {
+      if (!syncedPosition.equals(generationPosition)) {
         recordWrite();
         generationPosition = syncedPosition;
       }

@@ -2,7 +2,9 @@ package io.termflow.consensus;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * Restricts a member's part in Raft beyond what Ratis checks. Thread-safe.
@@ -24,7 +26,8 @@ final class VoteGuard {
 
   static final long RECOVERY_TIMEOUT_MILLIS = 5000;
 
-  private final int memberCount;
+  private final int selfIndex;
+  private final Supplier<MemberSet> latestMembers;
   private final boolean isStorageIntact;
   private final LongSupplier clock;
   private final Map<Integer, MemberStatus> peerStatuses = new HashMap<>();
@@ -40,11 +43,15 @@ final class VoteGuard {
   private long leaseTerm;
   private volatile Resignation resignation = Resignation.NONE;
 
-  VoteGuard(int memberCount, boolean isStorageIntact, LongSupplier clock) {
-    this.memberCount = memberCount;
+  VoteGuard(
+      int selfIndex,
+      Supplier<MemberSet> latestMembers,
+      boolean isStorageIntact,
+      LongSupplier clock) {
+    this.selfIndex = selfIndex;
+    this.latestMembers = latestMembers;
     this.isStorageIntact = isStorageIntact;
     this.clock = clock;
-    isRecovered = memberCount == 1;
     lastLeaderContactMillis = clock.getAsLong();
     // The previous process may have granted a lease just before it stopped.
     initialVoteDelayEndMillis = lastLeaderContactMillis + VOTE_DELAY_MILLIS;
@@ -53,6 +60,7 @@ final class VoteGuard {
 
   /** Restarts the recovery timeout, which must not include the time to load the log. */
   synchronized void startRecovery() {
+    isRecovered = latestMembers.get().getAddresses().keySet().equals(Set.of(selfIndex));
     lastLeaderContactMillis = clock.getAsLong();
   }
 
@@ -75,15 +83,26 @@ final class VoteGuard {
       return;
     }
     peerStatuses.put(peerIndex, status);
-    long recoveredCount = peerStatuses.values().stream().filter(MemberStatus::isRecovered).count();
-    // A majority without this member intersects every quorum that included it.
-    if (peerStatuses.size() == memberCount - 1 || recoveredCount > memberCount / 2) {
+    MemberSet members = latestMembers.get();
+    if (coversQuorums(members.current().keySet()) && coversQuorums(members.previous().keySet())) {
       hasBounds = true;
       for (MemberStatus peer : peerStatuses.values()) {
         minTerm = Math.max(minTerm, peer.term());
         minEntry = minEntry.selectLater(peer.lastEntry());
       }
     }
+  }
+
+  /** A majority without this member intersects every quorum that included it. */
+  private boolean coversQuorums(Set<Integer> indexes) {
+    long recoveredCount =
+        indexes.stream()
+            .map(peerStatuses::get)
+            .filter(status -> status != null && status.isRecovered())
+            .count();
+    return recoveredCount > indexes.size() / 2
+        || indexes.stream()
+            .allMatch(index -> index == selfIndex || peerStatuses.containsKey(index));
   }
 
   /** Returns true once, when the member has recovered. */

@@ -8,12 +8,13 @@ import org.junit.jupiter.api.Test;
 
 class CandidateSelectorTest {
   private static MemberStatus createStatus(long lastIndex, boolean isLeaderSilent) {
-    return new MemberStatus(4, new LogPosition(4, lastIndex), true, false, isLeaderSilent, true);
+    return new MemberStatus(
+        4, new LogPosition(4, lastIndex), true, false, isLeaderSilent, true, null);
   }
 
   private static boolean isSelected(
       int selfIndex, MemberStatus own, int peerIndex, MemberStatus peer) {
-    CandidateSelector selector = new CandidateSelector(selfIndex, 2);
+    CandidateSelector selector = new CandidateSelector(selfIndex, () -> 2);
     selector.addPeerStatus(peerIndex, peer, 0);
     return selector.isSelected(own, -1, 0);
   }
@@ -36,7 +37,7 @@ class CandidateSelectorTest {
 
   @Test
   void selectionNeedsRecentStatusesOfAMajority() {
-    CandidateSelector selector = new CandidateSelector(0, 3);
+    CandidateSelector selector = new CandidateSelector(0, () -> 3);
     selector.addPeerStatus(1, createStatus(10, true), 0);
     assertFalse(selector.isSelected(createStatus(10, true), -1, 0));
     selector.addPeerStatus(2, createStatus(10, true), 0);

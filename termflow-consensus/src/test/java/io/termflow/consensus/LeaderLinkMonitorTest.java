@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 final class LeaderLinkMonitorTest {
   /** Returns the times of the resignations in 30 s of renewals with two followers. */
   private static List<Long> listResignations(IntBinaryOperator roundTripByPeerAndRound) {
-    LeaderLinkMonitor monitor = new LeaderLinkMonitor(2);
+    LeaderLinkMonitor monitor = new LeaderLinkMonitor(() -> 2);
     List<Long> resignations = new ArrayList<>();
     for (int round = 0; round < 300; round++) {
       for (int peer = 0; peer < 2; peer++) {

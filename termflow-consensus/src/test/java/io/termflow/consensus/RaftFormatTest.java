@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.core.TermflowException;
+import io.termflow.protocol.system.FileSystemDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -32,6 +33,17 @@ class RaftFormatTest {
     assertRefused(
         () ->
             SnapshotFiles.readSnapshot(new SingleFileSnapshotInfo(new FileInfo(file, null), 1, 1)));
+  }
+
+  @Test
+  void refusesNewerMembers() throws IOException {
+    Files.write(directory.resolve("raft-members"), new byte[] {99});
+    String message =
+        assertThrows(
+                TermflowException.class,
+                () -> MemberIdentity.readIdentity(new FileSystemDisk(directory)))
+            .getMessage();
+    assertTrue(message.contains("raft-members has format version 99"), message);
   }
 
   private void assertRefused(Executable action) {

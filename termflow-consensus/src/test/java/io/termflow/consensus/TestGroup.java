@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -117,6 +118,7 @@ final class TestGroup implements AutoCloseable {
   private final TcpRelay[][] relays;
   private final Replica[] replicas;
   private final List<Integer> acknowledgedValues = new ArrayList<>();
+  private final List<Address> fixedAddresses = new ArrayList<>();
   private int nextValue;
 
   TestGroup(Path directory, int memberCount) throws IOException {
@@ -162,11 +164,34 @@ final class TestGroup implements AutoCloseable {
     IntStream.range(0, replicas.length).forEach(this::stopMember);
   }
 
-  Replica startMember(int index) throws IOException {
-    int raftPort;
+  private static int findFreePort() throws IOException {
     try (ServerSocket probe = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      raftPort = probe.getLocalPort();
+      return probe.getLocalPort();
     }
+  }
+
+  /** Returns the addresses, by index, of the members that are started without relays. */
+  List<Address> listFixedAddresses() {
+    // Outgoing connections cannot take a port below the ephemeral range while its member is down.
+    for (int port = ThreadLocalRandom.current().nextInt(28_100, 28_900);
+        fixedAddresses.size() < replicas.length;
+        port++) {
+      try (ServerSocket probe = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+        fixedAddresses.add(new Address(HOST, probe.getLocalPort() - 1));
+      } catch (IOException _) {
+        // The port is in use.
+      }
+    }
+    return fixedAddresses;
+  }
+
+  /** Without {@code founders}, the member waits to be added. */
+  Replica startMember(int index, List<Address> founders) {
+    return startMember(index, fixedAddresses.get(index), founders);
+  }
+
+  Replica startMember(int index) throws IOException {
+    int raftPort = findFreePort();
     List<Address> members =
         IntStream.range(0, replicas.length)
             .mapToObj(
@@ -174,6 +199,12 @@ final class TestGroup implements AutoCloseable {
                     new Address(
                         HOST, (target == index ? raftPort : relays[index][target].getPort()) - 1))
             .toList();
+    Replica replica = startMember(index, members.get(index), members);
+    Arrays.stream(relays).forEach(row -> row[index].setTargetPort(raftPort));
+    return replica;
+  }
+
+  private Replica startMember(int index, Address address, List<Address> members) {
     Replica replica =
         new Replica(
             index,
@@ -183,7 +214,7 @@ final class TestGroup implements AutoCloseable {
                 Role.LOG,
                 "host",
                 getDirectory(index),
-                members.get(index),
+                address,
                 HOST,
                 null,
                 List.of(),
@@ -192,7 +223,6 @@ final class TestGroup implements AutoCloseable {
     replicas[index] = replica;
     replica.group =
         replica.consensus.joinGroup(replica.environment, replica.loop, members, replica);
-    Arrays.stream(relays).forEach(row -> row[index].setTargetPort(raftPort));
     return replica;
   }
 

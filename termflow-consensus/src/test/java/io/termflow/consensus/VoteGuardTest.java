@@ -3,6 +3,8 @@ package io.termflow.consensus;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.termflow.protocol.model.Address;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class VoteGuardTest {
@@ -12,14 +14,15 @@ class VoteGuardTest {
   private long nowMillis;
 
   private VoteGuard createGuard(int memberCount, boolean isStorageIntact) {
-    VoteGuard guard = new VoteGuard(memberCount, isStorageIntact, () -> nowMillis);
+    VoteGuard guard =
+        new VoteGuard(0, () -> createMembers(memberCount), isStorageIntact, () -> nowMillis);
     nowMillis += VoteGuard.VOTE_DELAY_MILLIS;
     return guard;
   }
 
   private static void reportPeers(VoteGuard guard) {
-    guard.addPeerStatus(1, new MemberStatus(3, OLDER_ENTRY, true, false, false, true));
-    guard.addPeerStatus(2, new MemberStatus(5, LATEST_ENTRY, true, false, false, true));
+    guard.addPeerStatus(1, new MemberStatus(3, OLDER_ENTRY, true, false, false, true, null));
+    guard.addPeerStatus(2, new MemberStatus(5, LATEST_ENTRY, true, false, false, true, null));
   }
 
   @Test
@@ -51,9 +54,9 @@ class VoteGuardTest {
   void oneOfFiveNeedsThreeRecoveredPeers() {
     VoteGuard guard = createGuard(5, false);
     reportPeers(guard);
-    guard.addPeerStatus(3, new MemberStatus(0, LogPosition.EMPTY, false, false, false, true));
+    guard.addPeerStatus(3, new MemberStatus(0, LogPosition.EMPTY, false, false, false, true, null));
     assertTrue(guard.needsPeerStatus());
-    guard.addPeerStatus(3, new MemberStatus(5, LATEST_ENTRY, true, false, false, true));
+    guard.addPeerStatus(3, new MemberStatus(5, LATEST_ENTRY, true, false, false, true, null));
     assertFalse(guard.needsPeerStatus());
   }
 
@@ -76,16 +79,21 @@ class VoteGuardTest {
   void leaseEndsBeforeItsGrantorVotes() {
     VoteGuard guard = createGuard(3, true);
     reportPeers(guard);
-    LeaderLease lease = new LeaderLease(2);
+    LeaderLease lease = new LeaderLease();
     assertTrue(guard.grantLease(5, 5));
     lease.addGrant(1, 5, nowMillis);
-    assertTrue(lease.isValid(5, nowMillis));
-    assertFalse(lease.isValid(6, nowMillis));
+    assertTrue(lease.isValid(5, createMembers(3), nowMillis));
+    assertFalse(lease.isValid(6, createMembers(3), nowMillis));
 
     while (!guard.admitVote(6, LATEST_ENTRY, false)) {
       nowMillis++;
     }
-    assertFalse(lease.isValid(5, nowMillis));
+    assertFalse(lease.isValid(5, createMembers(3), nowMillis));
     assertFalse(guard.grantLease(5, 5));
+  }
+
+  private static MemberSet createMembers(int memberCount) {
+    return MemberSet.createFounding(
+        IntStream.range(0, memberCount).mapToObj(index -> new Address("host" + index, 1)).toList());
   }
 }

@@ -55,6 +55,7 @@ public final class CoordinatorNode {
   private ClusterState state = new ClusterState();
   private volatile @Nullable ConsensusGroup group;
   private @Nullable Leader leader;
+  private @Nullable LeaderStatus announcedStatus;
 
   private CoordinatorNode(NodeEnvironment environment) {
     this.environment = environment;
@@ -96,7 +97,9 @@ public final class CoordinatorNode {
                 consensus.joinGroup(
                     environment,
                     node.loop,
-                    environment.getConfig().coordinators(),
+                    environment.getConfig().isJoining()
+                        ? List.of()
+                        : environment.getConfig().coordinators(),
                     node.new Replica()));
     return node;
   }
@@ -104,6 +107,23 @@ public final class CoordinatorNode {
   /** Returns whether this node is the ready leader. Call it on the node's loop. */
   public boolean isLeader() {
     return leader != null;
+  }
+
+  private LeaderStatus describeStatus() {
+    ConsensusGroup member = group;
+    return new LeaderStatus(
+        leader != null,
+        leader == null ? 0 : leader.getTerm(),
+        member == null ? List.of() : member.getMembers());
+  }
+
+  /** Tells the subscribers of a new leadership, or of a change of the coordinators. */
+  private void announceStatus() {
+    LeaderStatus status = describeStatus();
+    if (!status.equals(announcedStatus)) {
+      announcedStatus = status;
+      List.copyOf(subscribers).forEach(connection -> connection.send(status));
+    }
   }
 
   private final class Replica implements ConsensusGroup.StateMachine {
@@ -140,10 +160,11 @@ public final class CoordinatorNode {
               state,
               requireNonNull(group),
               log,
-              term);
+              term,
+              CoordinatorNode.this::announceStatus);
       leader = started;
       started.start();
-      List.copyOf(subscribers).forEach(connection -> connection.send(new LeaderStatus(true, term)));
+      announceStatus();
     }
 
     @Override
@@ -164,8 +185,7 @@ public final class CoordinatorNode {
         Connection connection, Request<?> request) {
       if (request instanceof GetLeader) {
         subscribers.add(connection);
-        return CompletableFuture.completedFuture(
-            new LeaderStatus(leader != null, leader == null ? 0 : leader.getTerm()));
+        return CompletableFuture.completedFuture(describeStatus());
       } else if (leader == null) {
         throw new TermflowException(
             SqlState.CANNOT_CONNECT_NOW,

@@ -88,6 +88,7 @@ final class Leader {
   private final DrainRequests drains;
   private final ViewRegistry views;
   private final StateQueries queries;
+  private final Runnable statusAnnouncer;
   private final MembershipCommands commands;
   private boolean isStopped;
   private long tickCount;
@@ -98,7 +99,9 @@ final class Leader {
       ClusterState state,
       ConsensusGroup group,
       RemoteLogClient log,
-      long term) {
+      long term,
+      Runnable statusAnnouncer) {
+    this.statusAnnouncer = statusAnnouncer;
     config = environment.getConfig();
     this.clocks = clocks;
     loop = clocks.createLoop();
@@ -127,8 +130,8 @@ final class Leader {
             log,
             this::handleViewChange);
     chunks = new ChunkRequests(state, views);
-    queries = new StateQueries(state, membership, views);
-    commands = new MembershipCommands(loop, state.getNodes(), proposer, log);
+    queries = new StateQueries(state, membership, views, group);
+    commands = new MembershipCommands(loop, state.getNodes(), proposer, membership, log);
     membership.setListener(views);
   }
 
@@ -174,6 +177,7 @@ final class Leader {
         this::handleTick);
     views.handleTick();
     commands.handleTick();
+    statusAnnouncer.run();
     if (++tickCount % TICKS_PER_DEADLINE_CHECK == 0) {
       membership.checkDeadlines();
     }

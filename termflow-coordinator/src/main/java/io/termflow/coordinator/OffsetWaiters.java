@@ -80,14 +80,6 @@ final class OffsetWaiters {
       return true;
     }
     return committed != null
-        && committed.offsets().stream()
-            .noneMatch(
-                own ->
-                    offsets.stream()
-                        .anyMatch(
-                            required ->
-                                required.relationId() == own.relationId()
-                                    && required.partition() == own.partition()
-                                    && required.endOffset() > own.endOffset()));
+        && offsets.stream().noneMatch(required -> required.isAheadOf(committed.offsets()));
   }
 }

@@ -19,12 +19,14 @@ import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.Role;
 import io.termflow.protocol.model.ViewState;
+import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the responses of the requests that only read. */
@@ -33,8 +35,11 @@ final class StateQueries {
   private final ClusterState state;
   private final Membership membership;
   private final ViewRegistry views;
+  private final ConsensusGroup coordinators;
 
-  StateQueries(ClusterState state, Membership membership, ViewRegistry views) {
+  StateQueries(
+      ClusterState state, Membership membership, ViewRegistry views, ConsensusGroup coordinators) {
+    this.coordinators = coordinators;
     this.state = state;
     this.membership = membership;
     this.views = views;
@@ -70,12 +75,14 @@ final class StateQueries {
   }
 
   private List<PartitionRange> listCommittedOffsets(ViewRecord view) {
-    Relation.View definition = state.getCatalog().getView(view.viewId());
-    return view.committed() == null
-        ? state.getCatalog().listZeroOffsets(view.viewId())
-        : view.committed().offsets().stream()
-            .filter(range -> definition.hasSource(range.relationId()))
-            .toList();
+    List<PartitionRange> committed =
+        view.committed() == null ? List.of() : view.committed().offsets();
+    return state.getCatalog().listZeroOffsets(view.viewId()).stream()
+        .map(
+            zero ->
+                Objects.requireNonNullElse(
+                    PartitionRange.findRange(committed, zero.relationId(), zero.partition()), zero))
+        .toList();
   }
 
   private boolean isCommitting(ViewRecord view) {
@@ -139,7 +146,11 @@ final class StateQueries {
 
   /** Returns false for a node that waits to be added, or was removed. */
   private boolean isMember(NodeRecord node) {
-    return node.info().role() != Role.LOG || findLogGroup(node) != null;
+    return switch (node.info().role()) {
+      case LOG -> findLogGroup(node) != null;
+      case COORDINATOR -> coordinators.getMembers().contains(node.info().address());
+      case WORKER, FRONTEND -> true;
+    };
   }
 
   private NodeState getNodeState(NodeRecord node) {

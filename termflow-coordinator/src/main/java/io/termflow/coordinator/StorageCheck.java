@@ -31,7 +31,6 @@ final class StorageCheck {
   private final Proposer proposer;
   private final Membership membership;
   private final ActiveClock clock;
-  private final boolean isSingle;
   private boolean isAwaitingWitness;
   private long announcedIndex;
 
@@ -49,12 +48,15 @@ final class StorageCheck {
     this.state = state;
     this.proposer = proposer;
     this.clock = clock;
-    isSingle = environment.getConfig().coordinators().size() == 1;
-    isAwaitingWitness = isSingle && !state.getNodes().getLogLayout().listServers().isEmpty();
+    isAwaitingWitness = isSingle() && !state.getNodes().getLogLayout().listServers().isEmpty();
+  }
+
+  private boolean isSingle() {
+    return proposer.getCoordinators().size() == 1;
   }
 
   void start() {
-    if (isSingle) {
+    if (isSingle()) {
       proposer.proposeChange(
           new Change.StartLeadership(environment.getSeedSource().nextLong() | 1), _ -> {});
     }
@@ -64,7 +66,7 @@ final class StorageCheck {
    * Throws unless this coordinator may serve {@code request}, and stops it if it has lost entries.
    */
   void checkRequest(Request<?> request) {
-    if (isSingle && request instanceof Register registration) {
+    if (request instanceof Register registration && isSingle()) {
       CoordinatorPosition observed = registration.observedPosition();
       if (!state.getLeaders().containsPosition(observed)) {
         environment.halt(
@@ -89,7 +91,7 @@ final class StorageCheck {
 
   /** Tells the log servers of a newly applied entry, before any of its effects is visible. */
   void announcePosition() {
-    if (isSingle && state.getLeaders().getPosition().index() > announcedIndex) {
+    if (state.getLeaders().getPosition().index() > announcedIndex && isSingle()) {
       CoordinatorPosition position = state.getLeaders().getPosition();
       announcedIndex = position.index();
       membership.sendToLogServers(position);

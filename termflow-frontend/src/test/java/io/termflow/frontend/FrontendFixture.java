@@ -118,7 +118,7 @@ final class FrontendFixture implements AutoCloseable {
 
   private synchronized Message answerRequest(Request<?> request) {
     return switch (request) {
-      case GetLeader _ -> new LeaderStatus(true, 1);
+      case GetLeader _ -> new LeaderStatus(true, 1, List.of());
       case GetEpochs _ -> new Epochs(catalogVersion, List.of(), List.of());
       case GetCatalog _ ->
           new CatalogSnapshot(catalogVersion, List.copyOf(relations), List.of(SqlRole.INITIAL));

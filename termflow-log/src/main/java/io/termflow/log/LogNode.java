@@ -46,7 +46,7 @@ public final class LogNode {
     NodeIdentity.loadNodeInfo(
         environment, environment.getSeedSource(), environment.getConfig().listenAddress());
     EventLoop loop = environment.createEventLoop("log");
-    CoordinatorClient coordinator = new LeaderClient(loop, environment.getConfig().coordinators());
+    CoordinatorClient coordinator = new LeaderClient(loop, environment.getCoordinators());
 
     checkServerCount(environment);
     CoordinatorWitness witness =
@@ -138,7 +138,15 @@ public final class LogNode {
               + serverCount
               + " log servers are configured; it can join a group of 3 or 5");
     }
+    if (environment.getConfig().isJoining() && hasJournal) {
+      throw new TermflowException(
+          SqlState.CONFIG_FILE_ERROR,
+          "data directory "
+              + environment.getConfig().dataDirectory()
+              + " belongs to a single log server; --join needs an empty one");
+    }
     if (serverCount <= 1
+        && !environment.getConfig().isJoining()
         && (GroupSeed.isStored(environment.getDisk())
             || (!hasJournal && SegmentStores.hasPartitions(environment.getDisk())))) {
       throw new TermflowException(

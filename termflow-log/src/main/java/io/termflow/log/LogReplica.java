@@ -30,6 +30,7 @@ import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.ReconfigurationMessage.CopyPartition;
 import io.termflow.protocol.message.ReconfigurationMessage.GroupMembers;
 import io.termflow.protocol.message.ReconfigurationMessage.PartitionCopied;
+import io.termflow.protocol.message.ReconfigurationMessage.SetMembership;
 import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.LogGroups;
 import io.termflow.protocol.runtime.Connection;
@@ -90,9 +91,9 @@ final class LogReplica implements ConsensusGroup.StateMachine {
 
   private long backlogBytes;
   private boolean hasRecoveryTarget;
-  private BlockReplicator replicator;
-  private List<Address> members = List.of();
-  private List<Address> peers = List.of();
+  private final BlockReplicator replicator;
+  private boolean isSingle = true;
+  private @Nullable Address ownAddress;
   private LogState.StoreRecovery recovery = this::verifyStore;
   private volatile @Nullable ConsensusGroup group;
   private @Nullable LogLeader leader;
@@ -117,8 +118,7 @@ final class LogReplica implements ConsensusGroup.StateMachine {
     pendingBlocks =
         new PendingBlocks(
             environment, loop, stores.getRowFiles(), limits.getReplicationWindowBytes());
-    replicator =
-        new BlockReplicator(loop, pendingBlocks, peers, limits.getReplicationWindowBytes());
+    replicator = new BlockReplicator(loop, pendingBlocks, limits.getReplicationWindowBytes());
     steps = new OrderedSteps(loop, environment::halt);
     diskSpace = new DiskSpace(loop, environment.getDisk(), limits);
     copier = new PartitionCopier(loop, stores, diskSpace);
@@ -130,8 +130,9 @@ final class LogReplica implements ConsensusGroup.StateMachine {
   /** Starts recovery. {@code address} is this server's entry in the configured log servers. */
   void joinGroup(ConsensusGroup.Factory consensus, Address address) {
     List<Address> servers = environment.getConfig().logServers();
-    members = LogGroups.getMembers(servers, LogGroups.getServerGroup(servers, address));
-    if (members.size() <= 1) {
+    List<Address> members =
+        LogGroups.getMembers(servers, LogGroups.getServerGroup(servers, address));
+    if (members.size() <= 1 && !environment.getConfig().isJoining()) {
       group = new LocalJournal(environment, loop, this, limits.snapshotIntervalBytes());
       return;
     }
@@ -139,17 +140,16 @@ final class LogReplica implements ConsensusGroup.StateMachine {
       loop.observe(convertJournal(), _ -> joinGroup(consensus, address), environment::halt);
       return;
     }
-    peers = members.stream().filter(member -> !member.equals(address)).toList();
-    replicator =
-        new BlockReplicator(loop, pendingBlocks, peers, limits.getReplicationWindowBytes());
-    recovery = new PeerRecovery(loop, stores, peers);
+    isSingle = false;
+    ownAddress = address;
+    recovery = new PeerRecovery(loop, stores, this::updatePeers);
     group = consensus.joinGroup(environment, loop, members, this);
     ConnectionPool connections = new ConnectionPool(loop, Connection.Handler.NONE);
     lease.startRenewing(
         () ->
             leader != null
-                ? List.of(leader.getProgress())
-                : peers.stream()
+                ? List.of(leader.getProgress().whenComplete((_, _) -> updatePeers()))
+                : updatePeers().stream()
                     .map(peer -> askProgress(connections.getConnection(peer)))
                     .toList());
   }
@@ -235,10 +235,32 @@ final class LogReplica implements ConsensusGroup.StateMachine {
                 .thenApply(_ -> Message.DONE));
   }
 
+  private List<Address> updatePeers() {
+    List<Address> peers =
+        requireNonNull(group).getMembers().stream()
+            .filter(member -> !member.equals(ownAddress))
+            .toList();
+    replicator.setPeers(peers);
+    return peers;
+  }
+
+  /** Returns progress that includes every statement whose rows went to the previous members. */
+  CompletableFuture<LogProgress> setMembership(EventLoop callerLoop, SetMembership request) {
+    return callLeader(
+        callerLoop,
+        current ->
+            requireNonNull(group)
+                .setMembership(leaderTerm, request.address(), request.isMember())
+                .thenRun(this::updatePeers)
+                .thenCompose(_ -> current.getRecoveryTarget()));
+  }
+
   CompletableFuture<GroupMembers> describeMembers(EventLoop callerLoop) {
     return callMainLoop(
         callerLoop,
-        () -> CompletableFuture.completedFuture(new GroupMembers(members, state.getEntryCount())));
+        () ->
+            CompletableFuture.completedFuture(
+                new GroupMembers(requireNonNull(group).getMembers(), state.getEntryCount())));
   }
 
   CompletableFuture<PartitionCopied> copyPartition(EventLoop callerLoop, CopyPartition request) {
@@ -265,8 +287,7 @@ final class LogReplica implements ConsensusGroup.StateMachine {
         DiskFormat.LOG.decodeRecord(LogCommand.LogEntry.class, bytes, "an entry of the log");
     long entryMillis = loop.getMonotonicMillis();
     var sources =
-        new BlockResolver.Sources(
-            loop, state, pendingBlocks, stores, peers.isEmpty() ? null : recovery);
+        new BlockResolver.Sources(loop, state, pendingBlocks, stores, isSingle ? null : recovery);
     for (LogCommand command : entry.commands()) {
       if (command instanceof LogCommand.CommitStatement commit && !commit.blocks().isEmpty()) {
         var _ =
@@ -304,7 +325,7 @@ final class LogReplica implements ConsensusGroup.StateMachine {
     state.finishEntry();
     entryCount = state.getEntryCount();
     lease.handleEntryApplied();
-    if (peers.isEmpty() && leader != null) {
+    if (isSingle && leader != null) {
       witness.reportEntry(entryCount);
     }
   }
@@ -329,7 +350,7 @@ final class LogReplica implements ConsensusGroup.StateMachine {
   }
 
   private void acceptLeadership(long term) {
-    if (peers.isEmpty()) {
+    if (isSingle) {
       // The empty entry makes every copy from before this start an older one.
       byte[] emptyEntry =
           DiskFormat.LOG.encodeRecord(
@@ -350,6 +371,7 @@ final class LogReplica implements ConsensusGroup.StateMachine {
 
   private void startLeading(long term) {
     stopLeading();
+    updatePeers();
     leaderTerm = term;
     leader =
         new LogLeader(
@@ -362,7 +384,7 @@ final class LogReplica implements ConsensusGroup.StateMachine {
             diskSpace,
             pageCache,
             limits);
-    if (peers.isEmpty()) {
+    if (isSingle) {
       lease.grantPermanently();
     }
   }

@@ -16,6 +16,7 @@ import io.termflow.protocol.runtime.EventLoop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,14 +31,14 @@ final class PeerRecovery implements LogState.StoreRecovery {
 
   private final EventLoop loop;
   private final SegmentStores stores;
-  private final List<Address> peers;
+  private final Supplier<List<Address>> currentPeers;
   private final ConnectionPool connections;
   private int peerIndex;
 
-  PeerRecovery(EventLoop loop, SegmentStores stores, List<Address> peers) {
+  PeerRecovery(EventLoop loop, SegmentStores stores, Supplier<List<Address>> currentPeers) {
     this.loop = loop;
     this.stores = stores;
-    this.peers = peers;
+    this.currentPeers = currentPeers;
     connections = new ConnectionPool(loop, Connection.Handler.NONE);
   }
 
@@ -89,6 +90,7 @@ final class PeerRecovery implements LogState.StoreRecovery {
       long fromOffset,
       CompletableFuture<Done> recovered,
       int failureCount) {
+    List<Address> peers = currentPeers.get();
     // Concurrent partitions each try every peer in turn, from the one that last supplied rows.
     int index = (peerIndex + failureCount) % peers.size();
     Connection connection = connections.getConnection(peers.get(index));

@@ -31,6 +31,7 @@ import io.termflow.protocol.message.ReconfigurationMessage.GetGroupMembers;
 import io.termflow.protocol.message.ReconfigurationMessage.PartitionGeneration;
 import io.termflow.protocol.message.ReconfigurationMessage.ReleasePartition;
 import io.termflow.protocol.message.ReconfigurationMessage.SealPartition;
+import io.termflow.protocol.message.ReconfigurationMessage.SetMembership;
 import io.termflow.protocol.message.Request;
 import io.termflow.protocol.message.StatusMessage.GetDiskUsage;
 import io.termflow.protocol.runtime.Connection;
@@ -91,6 +92,7 @@ final class RequestHandler implements Connection.Handler {
       case GetLogProgress _ -> replica.callLeader(loop, LogLeader::getProgress);
       case GetRecoveryTarget _ -> replica.callLeader(loop, LogLeader::getRecoveryTarget);
       case GetGroupMembers _ -> replica.describeMembers(loop);
+      case SetMembership change -> replica.setMembership(loop, change);
       case CopyPartition copy -> replica.copyPartition(loop, copy);
       case ExpectPartition(PartitionGeneration moved) ->
           replica.callLeader(loop, leader -> leader.getHandover().expectPartition(moved));

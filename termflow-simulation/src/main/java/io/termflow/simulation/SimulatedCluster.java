@@ -8,6 +8,7 @@ import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeConfig;
+import io.termflow.protocol.runtime.PendingGroup;
 import io.termflow.protocol.runtime.SchedulingSettings;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -19,6 +20,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -157,10 +159,24 @@ public final class SimulatedCluster {
 
   /** Returns a model of Raft, with elections, lagging followers, deposed leaders and snapshots. */
   public ConsensusGroup.Factory getConsensus() {
-    return (environment, loop, members, stateMachine) ->
-        groups
+    return (environment, loop, members, stateMachine) -> {
+      var process = (SimulatedProcess) environment;
+      if (!members.isEmpty()) {
+        return groups
             .computeIfAbsent(members, _ -> new SimulatedConsensus(this, members))
-            .addMember((SimulatedProcess) environment, loop, stateMachine);
+            .addMember(process, loop, stateMachine);
+      }
+      var pending = new PendingGroup();
+      awaitGroup(process, group -> pending.setMember(group.addMember(process, loop, stateMachine)));
+      return pending;
+    };
+  }
+
+  private void awaitGroup(SimulatedProcess process, Consumer<SimulatedConsensus> onAdded) {
+    groups.values().stream()
+        .filter(group -> group.hasMember(process))
+        .findFirst()
+        .ifPresentOrElse(onAdded, () -> process.schedule(20, () -> awaitGroup(process, onAdded)));
   }
 
   /**

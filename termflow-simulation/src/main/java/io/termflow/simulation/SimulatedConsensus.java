@@ -30,7 +30,7 @@ final class SimulatedConsensus {
   private record Proposal(byte[] entry, CompletableFuture<Boolean> future, long syncedMicros) {}
 
   private final SimulatedCluster cluster;
-  private final int quorumSize;
+  private final List<Address> addresses;
   private final Map<String, Member> members = new TreeMap<>();
   private final List<byte[]> committedEntries = new ArrayList<>();
   private final List<Proposal> proposals = new ArrayList<>();
@@ -41,7 +41,7 @@ final class SimulatedConsensus {
 
   SimulatedConsensus(SimulatedCluster cluster, List<Address> addresses) {
     this.cluster = cluster;
-    quorumSize = addresses.size() / 2 + 1;
+    this.addresses = new ArrayList<>(addresses);
     cluster.scheduleMicros(TICK_MICROS, this::handleTick);
   }
 
@@ -65,9 +65,15 @@ final class SimulatedConsensus {
     };
   }
 
+  boolean hasMember(SimulatedProcess process) {
+    return addresses.contains(process.getConfig().listenAddress());
+  }
+
   private boolean areConnected(Member first, Member second) {
     SimulatedNetwork network = cluster.getNetwork();
-    return first.process.isActive()
+    return hasMember(first.process)
+        && hasMember(second.process)
+        && first.process.isActive()
         && second.process.isActive()
         && !network.isBlocked(first.process.getName(), second.process.getName())
         && !network.isBlocked(second.process.getName(), first.process.getName());
@@ -75,7 +81,7 @@ final class SimulatedConsensus {
 
   private boolean hasQuorum(Member member) {
     return members.values().stream().filter(other -> areConnected(member, other)).count()
-        >= quorumSize;
+        > addresses.size() / 2;
   }
 
   private void handleTick() {
@@ -178,6 +184,33 @@ final class SimulatedConsensus {
     }
 
     @Override
+    public List<Address> getMembers() {
+      return List.copyOf(addresses);
+    }
+
+    /** The change takes effect at one instant, and a later failure can hide that it has. */
+    @Override
+    public CompletableFuture<?> setMembership(
+        long expectedTerm, Address address, boolean isMember) {
+      return loop.createDelay(loop.getRandom().nextInt(300))
+          .thenCompose(_ -> confirmLeadership(expectedTerm))
+          .thenCompose(
+              _ -> {
+                if (!isMember) {
+                  addresses.remove(address);
+                } else if (!addresses.contains(address)) {
+                  if (cluster.findProcess(address.host()) == null) {
+                    throw new TermflowException(
+                        SqlState.CANNOT_CONNECT_NOW, address + " does not catch up");
+                  }
+                  addresses.add(address);
+                }
+                return loop.createDelay(loop.getRandom().nextInt(50));
+              })
+          .thenCompose(_ -> confirmLeadership(expectedTerm));
+    }
+
+    @Override
     public boolean isRecovering() {
       return appliedIndex < recoveryIndex;
     }
@@ -254,7 +287,7 @@ final class SimulatedConsensus {
       }
       if (!isRestoring
           && leader != this
-          && quorumSize > 1
+          && addresses.size() > 1
           && latestSnapshot != null
           && latestSnapshot.index() > appliedIndex + 2 * SNAPSHOT_INTERVAL) {
         restoreSnapshot(latestSnapshot);

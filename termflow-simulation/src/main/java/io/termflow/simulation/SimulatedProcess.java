@@ -5,6 +5,7 @@ import io.termflow.core.budget.Budget;
 import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.ProcessState;
 import io.termflow.protocol.runtime.Connection;
+import io.termflow.protocol.runtime.CoordinatorList;
 import io.termflow.protocol.runtime.Disk;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeConfig;
@@ -25,6 +26,7 @@ public final class SimulatedProcess implements NodeEnvironment, EventLoop {
   /** Messages have their real sizes, so a smaller heap would not hold a few of them. */
   private static final long MIN_HEAP_BYTES = 64 << 20;
 
+  private final CoordinatorList coordinators;
   private final SimulatedCluster cluster;
   private final SimulatedMachine machine;
   private final Budget memoryBudget;
@@ -39,8 +41,14 @@ public final class SimulatedProcess implements NodeEnvironment, EventLoop {
   SimulatedProcess(SimulatedCluster cluster, SimulatedMachine machine) {
     this.cluster = cluster;
     this.machine = machine;
+    coordinators = new CoordinatorList(machine.getConfig().coordinators());
     memoryBudget =
         NodeEnvironment.createMemoryBudget(machine.getConfig(), machine.getMemoryBytes());
+  }
+
+  @Override
+  public CoordinatorList getCoordinators() {
+    return coordinators;
   }
 
   @Override

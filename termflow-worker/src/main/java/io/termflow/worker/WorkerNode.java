@@ -79,7 +79,7 @@ public final class WorkerNode {
     NodeConfig config = environment.getConfig();
     isFaultInjectionEnabled = config.isFaultInjectionEnabled();
     EventLoop loop = environment.createEventLoop("worker");
-    CoordinatorClient coordinator = new LeaderClient(loop, config.coordinators());
+    CoordinatorClient coordinator = new LeaderClient(loop, environment.getCoordinators());
     PeerHandler peerHandler = new PeerHandler();
     Peers peers = new Peers(loop, config.nodeId(), peerHandler);
     // The identity is checked first, so that the files of another node are never touched.

@@ -6,6 +6,7 @@ import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Request;
 import io.termflow.protocol.model.Address;
 import io.termflow.protocol.runtime.Connection;
+import io.termflow.protocol.runtime.CoordinatorList;
 import io.termflow.protocol.runtime.EventLoop;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -28,6 +29,10 @@ public final class LeaderClient implements CoordinatorClient {
   private boolean isCheckScheduled;
 
   public LeaderClient(EventLoop loop, List<Address> coordinators) {
+    this(loop, new CoordinatorList(coordinators));
+  }
+
+  public LeaderClient(EventLoop loop, CoordinatorList coordinators) {
     this.loop = loop;
     this.finder = new LeaderFinder(loop, coordinators, Connection.Handler.NONE, this::useLeader);
   }

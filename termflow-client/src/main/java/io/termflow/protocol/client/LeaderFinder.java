@@ -6,8 +6,10 @@ import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Request;
 import io.termflow.protocol.model.Address;
 import io.termflow.protocol.runtime.Connection;
+import io.termflow.protocol.runtime.CoordinatorList;
 import io.termflow.protocol.runtime.EventLoop;
-import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +27,8 @@ final class LeaderFinder {
   record Leader(Address address, long term, Connection connection) {}
 
   private final EventLoop loop;
-  private final List<Link> links;
+  private final CoordinatorList coordinators;
+  private final Map<Address, Link> links = new HashMap<>();
   private final Connection.Handler handler;
   private final Consumer<Leader> listener;
   private long highestTerm;
@@ -35,13 +38,13 @@ final class LeaderFinder {
 
   LeaderFinder(
       EventLoop loop,
-      List<Address> coordinators,
+      CoordinatorList coordinators,
       Connection.Handler handler,
       Consumer<Leader> listener) {
     this.loop = loop;
     this.handler = handler;
     this.listener = listener;
-    links = coordinators.stream().map(Link::new).toList();
+    this.coordinators = coordinators;
   }
 
   /** Probes until a coordinator that is not known to be deposed says it leads, and reports it. */
@@ -59,7 +62,9 @@ final class LeaderFinder {
   private void probeCoordinators() {
     isProbeScheduled = isSearching;
     if (isSearching) {
-      links.forEach(Link::sendProbe);
+      coordinators
+          .getAddresses()
+          .forEach(address -> links.computeIfAbsent(address, Link::new).sendProbe());
       loop.schedule(
           loop.getRandom().nextLong(MIN_PROBE_INTERVAL_MILLIS, MAX_PROBE_INTERVAL_MILLIS),
           this::probeCoordinators);
@@ -67,6 +72,12 @@ final class LeaderFinder {
   }
 
   private void handleStatus(Address address, Connection connection, LeaderStatus status) {
+    coordinators.addReport(status.leaderTerm(), status.coordinators());
+    for (Address added : coordinators.getAddresses()) {
+      if (!links.containsKey(added)) {
+        links.computeIfAbsent(added, Link::new).sendProbe();
+      }
+    }
     if (!status.isLeader()) {
       lastError = "coordinator " + address + " is not the leader";
     } else if (status.leaderTerm() > highestTerm
@@ -125,7 +136,9 @@ final class LeaderFinder {
 
     @Override
     public void handleClose(Connection source) {
-      if (links.size() > 1 && !isReconnectScheduled) {
+      if (!coordinators.getAddresses().contains(address)) {
+        links.remove(address, this);
+      } else if (links.size() > 1 && !isReconnectScheduled) {
         isReconnectScheduled = true;
         loop.schedule(
             loop.getRandom().nextLong(RECONNECT_DELAY_MILLIS, 2 * RECONNECT_DELAY_MILLIS),

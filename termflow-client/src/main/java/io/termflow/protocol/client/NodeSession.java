@@ -90,10 +90,7 @@ public final class NodeSession {
     this.listener = listener;
     finder =
         new LeaderFinder(
-            loop,
-            environment.getConfig().coordinators(),
-            new SessionHandler(),
-            this::registerWithLeader);
+            loop, environment.getCoordinators(), new SessionHandler(), this::registerWithLeader);
     witness = new PositionWitness(environment, loop);
     heartbeats =
         new HeartbeatSender(

@@ -39,18 +39,24 @@ record Cut(long timeMicros, long freshMicros, Map<Cut.Partition, PartitionRange>
     return List.copyOf(ranges.values());
   }
 
-  /** Returns whether the time, or the end of a partition that both have, is after the other's. */
+  /** Returns whether the time, or an end in a table that both have, is after the other's. */
   boolean exceedsCut(Cut other) {
     if (timeMicros > other.timeMicros) {
       return true;
     }
     for (Map.Entry<Partition, PartitionRange> entry : ranges.entrySet()) {
       PartitionRange otherRange = other.ranges.get(entry.getKey());
-      if (otherRange != null && entry.getValue().endOffset() > otherRange.endOffset()) {
+      if (entry.getValue().endOffset() > (otherRange == null ? 0 : otherRange.endOffset())
+          && other.hasTable(entry.getKey().tableId())) {
         return true;
       }
     }
     return false;
+  }
+
+  /** A partition that the cut lacks of such a table was added later, and counts as empty. */
+  boolean hasTable(long tableId) {
+    return ranges.containsKey(new Partition(tableId, 0));
   }
 
   boolean matchesCut(Cut other) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,11 +48,13 @@ final class CutGroup {
     this.upstreamIds = upstreamIds;
     upstreamIds.values().forEach(memberIds::addAll);
     memberIds.stream().filter(id -> state.listInputViews(id).isEmpty()).forEach(sourceIds::add);
-    List<Relation.Table> tables =
-        memberIds.stream()
-            .flatMap(id -> state.getCatalog().listInputTables(id).stream())
-            .distinct()
-            .toList();
+    Supplier<List<Relation.Table>> tables =
+        () ->
+            memberIds.stream()
+                .filter(id -> state.findView(id) != null)
+                .flatMap(id -> state.getCatalog().listInputTables(id).stream())
+                .distinct()
+                .toList();
     series = new CutSeries(context.loop(), log, tables, this::chooseTime, this::handleCut);
     timer = context.createEpochTimer();
   }

@@ -10,7 +10,6 @@ import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.log.client.LogClient;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.EpochInput;
-import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.ArrayList;
@@ -174,11 +173,10 @@ public final class CutPlanner {
 
   private @Nullable Candidate createCandidate(PinnedEpoch pin, long freshMicros) {
     Cut cut = Cut.fromEpoch(state, pin.epoch(), freshMicros);
-    int partitionCount =
-        ViewInputs.listBaseTables(state, pin.viewId()).stream()
-            .mapToInt(Relation.Table::partitionCount)
-            .sum();
-    return cut.ranges().size() == partitionCount ? new Candidate(pin, cut) : null;
+    return ViewInputs.listBaseTables(state, pin.viewId()).stream()
+            .allMatch(table -> cut.hasTable(table.id()))
+        ? new Candidate(pin, cut)
+        : null;
   }
 
   public void handleTick() {

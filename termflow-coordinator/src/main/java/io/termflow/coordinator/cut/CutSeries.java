@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,7 +24,7 @@ final class CutSeries {
   private final LogClient log;
   private final LongSupplier timeSource;
   private final Consumer<Cut> onCut;
-  private final List<PartitionRead> reads = new ArrayList<>();
+  private final Supplier<List<Relation.Table>> tables;
   private List<PartitionRange> knownEnds = List.of();
   private long timeoutMillis = CoordinatorTiming.MIN_CUT_TIMEOUT.getMillis();
   private boolean isFetching;
@@ -33,18 +34,24 @@ final class CutSeries {
   CutSeries(
       EventLoop loop,
       LogClient log,
-      List<Relation.Table> tables,
+      Supplier<List<Relation.Table>> tables,
       LongSupplier timeSource,
       Consumer<Cut> onCut) {
     this.loop = loop;
     this.log = log;
     this.timeSource = timeSource;
     this.onCut = onCut;
-    for (Relation.Table table : tables) {
+    this.tables = tables;
+  }
+
+  private List<PartitionRead> listReads() {
+    List<PartitionRead> reads = new ArrayList<>();
+    for (Relation.Table table : tables.get()) {
       for (int partition = 0; partition < table.partitionCount(); partition++) {
         reads.add(new PartitionRead(table.id(), partition, PartitionRead.END, -1, List.of()));
       }
     }
+    return reads;
   }
 
   /**
@@ -52,7 +59,7 @@ final class CutSeries {
    * answer, cuts have a time but no offsets, so that no view waits for the sake of its dependents.
    */
   void requestCut() {
-    if (isOverdue || reads.isEmpty()) {
+    if (isOverdue || tables.get().isEmpty()) {
       publishUnboundedCut();
     } else if (isFetching) {
       isNextCutRequested = true;
@@ -63,6 +70,7 @@ final class CutSeries {
 
   private void fetchEnds() {
     isFetching = true;
+    List<PartitionRead> reads = listReads();
     long startMillis = loop.getMonotonicMillis();
     long freshMicros = loop.getWallMicros();
     EventLoop.Timer timeout =
@@ -92,7 +100,7 @@ final class CutSeries {
         response -> {
           // After an unbounded cut, the views may have read beyond these ends.
           if (!isOverdue) {
-            publishCut(response, freshMicros);
+            publishCut(reads, response, freshMicros);
           }
           finishFetch.run();
         },
@@ -103,7 +111,8 @@ final class CutSeries {
         });
   }
 
-  private void publishCut(List<PartitionData> response, long freshMicros) {
+  private void publishCut(
+      List<PartitionRead> reads, List<PartitionData> response, long freshMicros) {
     // Another replica may have reported later ends.
     List<PartitionRange> ends = new ArrayList<>(knownEnds);
     for (int index = 0; index < reads.size(); index++) {

@@ -15,6 +15,7 @@ import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.WorkerEndpoint;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -180,6 +181,6 @@ final class DependentPlanner {
     return new EpochPlan(
         next.cut().timeMicros(),
         planFreshMicros,
-        new EpochInput(maxOffsets, next.cut().listOffsets(), inputs, workers));
+        new EpochInput(maxOffsets, next.cut().listOffsets(), inputs, workers, Map.of()));
   }
 }

@@ -1,5 +1,6 @@
 package io.termflow.coordinator.reconfiguration;
 
+import io.termflow.coordinator.membership.Membership;
 import io.termflow.coordinator.state.Change;
 import io.termflow.coordinator.state.LogLayout;
 import io.termflow.coordinator.state.NodeRecord;
@@ -17,10 +18,14 @@ import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.EventLoop;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * Executes the commands that add and remove coordinators, log servers and log groups. Each request
@@ -36,14 +41,22 @@ public final class MembershipCommands {
   private final Proposer proposer;
   private final LogServerClient log;
   private final PartitionMover mover;
+  private final MemberChanges members;
+  private final Map<ChangeMembership, CompletableFuture<MembershipProgress>> runningSteps =
+      new HashMap<>();
 
   public MembershipCommands(
-      EventLoop loop, NodeTable nodes, Proposer proposer, RemoteLogClient logClient) {
+      EventLoop loop,
+      NodeTable nodes,
+      Proposer proposer,
+      Membership membership,
+      RemoteLogClient logClient) {
     this.loop = loop;
     this.nodes = nodes;
     this.proposer = proposer;
     layout = nodes.getLogLayout();
     log = new LogServerClient(loop, logClient);
+    members = new MemberChanges(loop, nodes, proposer, membership, log);
     mover = new PartitionMover(loop, layout, proposer, log);
   }
 
@@ -58,7 +71,9 @@ public final class MembershipCommands {
   /** A slow step or a retryable error would make the client look for another leader. */
   public CompletableFuture<MembershipProgress> handleCommand(ChangeMembership command) {
     CompletableFuture<MembershipProgress> response =
-        takeStep(command)
+        runningSteps
+            .computeIfAbsent(command, this::takeStep)
+            .whenComplete((_, _) -> runningSteps.remove(command))
             .exceptionally(
                 thrown -> {
                   TermflowException failure = TermflowException.from(thrown);
@@ -76,9 +91,45 @@ public final class MembershipCommands {
 
   private CompletableFuture<MembershipProgress> takeStep(ChangeMembership command) {
     return switch (command.operation()) {
+      case ADD_COORDINATORS ->
+          changeMembers(getNodes(command, Role.COORDINATOR), members::addCoordinator);
+      case REMOVE_COORDINATORS ->
+          changeMembers(getNodes(command, Role.COORDINATOR), members::removeCoordinator);
+      case ADD_LOG_SERVERS -> addLogServers(getNodes(command, Role.LOG));
+      case REMOVE_LOG_SERVERS ->
+          changeMembers(getNodes(command, Role.LOG), members::removeLogServer);
       case ADD_LOG_GROUP -> addLogGroup(getLogServer(command), command.isFirstStep());
       case REMOVE_LOG_GROUP -> removeLogGroup(getLogServer(command), command.isFirstStep());
     };
+  }
+
+  private CompletableFuture<MembershipProgress> changeMembers(
+      List<NodeInfo> changed, Function<NodeInfo, CompletableFuture<?>> change) {
+    CompletableFuture<?> previous = CompletableFuture.completedFuture(true);
+    for (NodeInfo node : changed) {
+      previous = previous.thenCompose(_ -> change.apply(node));
+    }
+    return previous.thenApply(
+        _ ->
+            new MembershipProgress(
+                CommandState.FINISHED,
+                changed.getFirst().role() == Role.LOG
+                    ? ""
+                    : "before a node restarts, set its --coordinators to "
+                        + proposer.getCoordinators().stream()
+                            .map(Address::toString)
+                            .collect(Collectors.joining(","))));
+  }
+
+  private CompletableFuture<MembershipProgress> addLogServers(List<NodeInfo> servers) {
+    if (servers.size() < 2) {
+      throw new TermflowException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "expected the node id of a server of the log group, followed by those of the new servers");
+    }
+    return changeMembers(
+        servers.subList(1, servers.size()),
+        server -> members.addLogServer(server, servers.getFirst()));
   }
 
   private CompletableFuture<MembershipProgress> addLogGroup(NodeInfo server, boolean isFirstStep) {
@@ -102,18 +153,16 @@ public final class MembershipCommands {
     }
     return log.callServer(server.address(), new GetGroupMembers())
         .thenApply(
-            members -> {
-              if (members.addresses().size() < 3) {
+            own -> {
+              if (own.addresses().size() < 3) {
                 throw createRefusal(
                     "log server "
                         + server.nodeId()
                         + " is in no replicated group; start it with --join and the group's --log-servers");
-              } else if (members.entryCount() == 0) {
-                throw new TermflowException(
-                    SqlState.CANNOT_CONNECT_NOW,
-                    "waiting until all of " + members.addresses() + " have started");
+              } else if (own.entryCount() == 0) {
+                throw MemberChanges.createWait("all of " + own.addresses() + " have started");
               }
-              return members.addresses();
+              return own.addresses();
             });
   }
 

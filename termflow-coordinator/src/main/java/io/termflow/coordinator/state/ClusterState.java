@@ -243,7 +243,7 @@ public final class ClusterState {
 
   /**
    * Checks that readers see neither the time nor an offset decrease. Offsets are sorted. Partitions
-   * are added once, to the epochs that release 1c89524 committed for views on views.
+   * may be added.
    */
   private static boolean continuesEpoch(CommittedEpoch previous, Change.CommitEpoch commit) {
     int index = 0;
@@ -388,6 +388,8 @@ public final class ClusterState {
       }
       case SetRetention(long tableId, long retentionMillis) ->
           catalog.setRetention(tableId, retentionMillis);
+      case CatalogMessage.SetPartitionCount(long tableId, int partitionCount) ->
+          catalog.setPartitionCount(tableId, partitionCount);
       case ReplacePlainView(long viewId, Relation.PlainView view) ->
           catalog.replacePlainView(viewId, view);
       case AttachKafkaSource(long tableId, KafkaSource source) ->

@@ -4,6 +4,7 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.codec.ByteWriter;
 import io.termflow.core.codec.RecordCodec;
+import io.termflow.protocol.model.Address;
 import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.timing.CoordinatorTiming;
@@ -122,6 +123,15 @@ public final class Proposer {
   /** Completes if the applied state is current, so that it can answer a linearizable read. */
   public CompletableFuture<?> confirmLeadership() {
     return group.confirmLeadership(leaderTerm);
+  }
+
+  public List<Address> getCoordinators() {
+    return group.getMembers();
+  }
+
+  /** See {@link ConsensusGroup#setMembership}. */
+  public CompletableFuture<?> setMembership(Address coordinator, boolean isMember) {
+    return group.setMembership(leaderTerm, coordinator, isMember);
   }
 
   private void scheduleFlush() {

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -273,6 +274,26 @@ public final class RelationCatalog {
 
   void setRetention(long tableId, long retentionMillis) {
     putRelation(getTable(tableId).withRetention(retentionMillis));
+  }
+
+  void setPartitionCount(long tableId, int partitionCount) {
+    Relation.Table table = getTable(tableId);
+    if (partitionCount != table.partitionCount()
+        && (!table.primaryKey().isEmpty() || table.kafka() != null)) {
+      throw TermflowException.createUnsupported(
+          "changing the partitions of table \""
+              + table.name()
+              + "\", which has "
+              + (table.primaryKey().isEmpty() ? "a Kafka input," : "a primary key,"));
+    }
+    putRelation(table.withWritablePartitionCount(partitionCount));
+  }
+
+  /** Returns the partition counts of those of the view's tables that have added partitions. */
+  public Map<Long, Integer> getRaisedPartitionCounts(long viewId) {
+    return listInputTables(viewId).stream()
+        .filter(table -> table.addedPartitionCount() > 0)
+        .collect(Collectors.toMap(Relation.Table::id, Relation.Table::partitionCount));
   }
 
   void setErrorPolicy(long viewId, boolean skipsFailingRows) {

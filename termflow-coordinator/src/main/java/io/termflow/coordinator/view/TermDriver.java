@@ -62,6 +62,8 @@ final class TermDriver {
   private boolean isStopped;
   private long urgentCommitEndMillis;
   private long commitMicros;
+  private Map<Long, Integer> partitionCounts = Map.of();
+  private long partitionCountsVersion;
   private long awaitedEpoch = -1;
   private long awaitedSinceMillis;
   private FailureReport failures = FailureReport.EMPTY;
@@ -198,11 +200,20 @@ final class TermDriver {
     }
   }
 
+  private Map<Long, Integer> getPartitionCounts() {
+    RelationCatalog catalog = context.state().getCatalog();
+    if (partitionCountsVersion != catalog.getVersion()) {
+      partitionCountsVersion = catalog.getVersion();
+      partitionCounts = catalog.getRaisedPartitionCounts(initialView.viewId());
+    }
+    return partitionCounts;
+  }
+
   private void executeAction(TermAction action) {
     long eventMicros = context.loop().getWallMicros();
     switch (action) {
       case TermAction.SendBarrier(Barrier barrier) ->
-          sendToTask(barrier.task().taskIndex(), barrier);
+          sendToTask(barrier.task().taskIndex(), barrier.withPartitionCounts(getPartitionCounts()));
       case TermAction.DeployTask(int taskIndex) -> deployTask(taskIndex);
       case TermAction.EndTerm end -> endHandler.accept(end);
       case TermAction.ProposePin(Change.PinEpochs pin) -> proposePin(pin);

@@ -170,6 +170,7 @@ public final class ViewRegistry implements Membership.Listener {
           requireNonNull(supervisors.get(viewId)).synchronizeWithRecord(true);
       case SetDraining _ -> invalidateHolders();
       case SetRetention _,
+          CatalogMessage.SetPartitionCount _,
           AttachKafkaSource _,
           ReplacePlainView _,
           Rebalance _,

@@ -13,6 +13,7 @@ public enum DiskFormat {
   NODE_IDENTITY(1, 1),
   COORDINATOR_POSITION(2, 2),
   RAFT_STORAGE(1, 1),
+  RAFT_MEMBERS(1, 1),
   RAFT_SNAPSHOT(1, 1),
   /** The coordinator's entries and snapshots, which include the plans of the views. */
   COORDINATOR_STATE(3, 4),

@@ -34,6 +34,7 @@ import io.termflow.protocol.read.LeasedEpochs;
 import io.termflow.protocol.read.ViewReader;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.ConnectionPool;
+import io.termflow.protocol.runtime.CoordinatorList;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.protocol.runtime.NodeEnvironment;
@@ -80,7 +81,7 @@ public final class ClusterGateway {
   public ClusterGateway(
       NodeEnvironment environment, BiFunction<EventLoop, CoordinatorClient, LogClient> logClients) {
     this.environment = environment;
-    List<Address> coordinators = environment.getConfig().coordinators();
+    CoordinatorList coordinators = environment.getCoordinators();
     readLoop = environment.createEventLoop("read");
     coordinator = new LeaderClient(readLoop, coordinators);
     epochClient = new EpochClient(readLoop, coordinator);

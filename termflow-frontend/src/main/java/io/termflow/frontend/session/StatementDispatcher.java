@@ -2,6 +2,7 @@ package io.termflow.frontend.session;
 
 import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.message.CatalogMessage.ResetView;
+import io.termflow.protocol.message.CatalogMessage.SetPartitionCount;
 import io.termflow.protocol.message.CatalogMessage.SetRetention;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.binder.BoundStatement;
@@ -65,6 +66,10 @@ final class StatementDispatcher {
                   "COMMENT",
                   new CatalogMessage.PublishTables(
                       List.of(), List.of(), List.of(), List.of(set.comment())));
+      case BoundStatement.SetPartitionCount alter ->
+          new CatalogExecutor(execution)
+              .applyChange(
+                  "ALTER TABLE", new SetPartitionCount(alter.table().id(), alter.partitionCount()));
       case BoundStatement.SetRetention alter ->
           new CatalogExecutor(execution)
               .applyChange(

@@ -212,7 +212,7 @@ final class CatalogTables {
               getSchema(table),
               table.name(),
               "table",
-              table.partitionCount(),
+              table.getWritablePartitionCount(),
               table.retentionMillis() < 0 ? null : table.retentionMillis(),
               key.isEmpty() ? null : key,
               null);

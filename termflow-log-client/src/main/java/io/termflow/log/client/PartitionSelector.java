@@ -30,7 +30,7 @@ final class PartitionSelector {
   }
 
   int selectPartition(LogServers layout, Relation.Table table) {
-    long[] latencyMillis = new long[table.partitionCount()];
+    long[] latencyMillis = new long[table.getWritablePartitionCount()];
     Arrays.setAll(
         latencyMillis,
         partition -> getWindow(layout.getGroup(table.id(), partition)).estimateLatencyMillis());

@@ -65,7 +65,7 @@ final class ProducerRouter {
   /** Returns the last known owner of the producer. */
   int getPartition(Relation.Table table, WriteId writeId) {
     ProducerHandover handover = getHandover(table, writeId);
-    return handover == null ? getHomePartition(table, writeId) : handover.owner().partition();
+    return handover == null ? getInitialPartition(table, writeId) : handover.owner().partition();
   }
 
   @Nullable ProducerHandover getHandover(Relation.Table table, WriteId writeId) {
@@ -110,11 +110,11 @@ final class ProducerRouter {
             });
   }
 
-  private static int getHomePartition(Relation.Table table, WriteId writeId) {
+  private static int getInitialPartition(Relation.Table table, WriteId writeId) {
     Continuation continuation = writeId.continuation();
     return continuation != null
         ? continuation.partition()
-        : Math.floorMod(writeId.producer().hashCode(), table.partitionCount());
+        : Math.floorMod(writeId.producer().hashCode(), table.getInitialPartitionCount());
   }
 
   private int selectTarget(
@@ -124,15 +124,16 @@ final class ProducerRouter {
     long stayMillis = location == null ? Long.MAX_VALUE : nowMillis - location.learnedMillis();
     int group = layout.getGroup(table.id(), partition);
     long currentMillis = selector.getWindow(group).estimateLatencyMillis();
-    int home = getHomePartition(table, writeId);
-    if (partition != home
-        && stayMillis >= RETURN_DELAY_MILLIS
-        && canReturn(layout.getGroup(table.id(), home), currentMillis)) {
+    int home = Math.floorMod(writeId.producer().hashCode(), table.getWritablePartitionCount());
+    if (partition >= table.getWritablePartitionCount()
+        || (partition != home
+            && stayMillis >= RETURN_DELAY_MILLIS
+            && canReturn(layout.getGroup(table.id(), home), currentMillis))) {
       return home;
     }
     Map<Long, Long> slowSinceMillis = getHealth(group).slowSinceMillisByTable;
     if (PartitionSelector.isSlow(currentMillis, 0)) {
-      long[] latencyMillis = new long[table.partitionCount()];
+      long[] latencyMillis = new long[table.getWritablePartitionCount()];
       Arrays.setAll(
           latencyMillis,
           index -> {

@@ -138,11 +138,21 @@ public final class RemoteLogClient implements LogClient {
             response ->
                 switch (response) {
                   case WriteResult result -> CompletableFuture.completedFuture(result);
-                  case ProducerHandover handover -> {
-                    producers.recordHandover(write.table(), writeId, handover);
-                    yield writeAtOwner(write, writeId, call);
-                  }
+                  case ProducerHandover handover ->
+                      router
+                          .findLayout(
+                              List.of(
+                                  includePartition(write.table(), handover.owner().partition())))
+                          .thenRun(() -> producers.recordHandover(write.table(), writeId, handover))
+                          .thenCompose(_ -> writeAtOwner(write, writeId, call));
                 });
+  }
+
+  /** A producer can be in a partition that was added after the statement began. */
+  static Relation.Table includePartition(Relation.Table table, int partition) {
+    return partition < table.partitionCount()
+        ? table
+        : table.withWritablePartitionCount(partition + 1);
   }
 
   private CompletableFuture<WriteResult> writeWithGeneratedId(Write write) {

@@ -71,7 +71,7 @@ final class WriteCall extends RetriedCall<WriteResponse> {
     return callLeader(
             leader,
             new WriteStatement(
-                table,
+                handover == null ? table : RemoteLogClient.includePartition(table, partition),
                 partition,
                 writeId,
                 isGeneratedId,

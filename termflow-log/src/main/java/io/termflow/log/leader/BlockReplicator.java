@@ -14,7 +14,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -31,24 +33,26 @@ public final class BlockReplicator {
 
   private final EventLoop loop;
   private final PendingBlocks localBlocks;
-  private final List<Address> peers;
+  private List<Address> peers = List.of();
   private final long windowBytes;
   private final ConnectionPool connections;
-  private final long[] unacknowledgedBytes;
+  private final Map<Address, Long> unacknowledgedBytes = new HashMap<>();
 
   /** Changes when a leadership ends, which fails its transfers. */
   private long leadershipCount;
 
   private boolean isLeading;
 
-  public BlockReplicator(
-      EventLoop loop, PendingBlocks localBlocks, List<Address> peers, long windowBytes) {
+  public BlockReplicator(EventLoop loop, PendingBlocks localBlocks, long windowBytes) {
     this.loop = loop;
     this.localBlocks = localBlocks;
-    this.peers = peers;
     this.windowBytes = windowBytes;
     connections = new ConnectionPool(loop, Connection.Handler.NONE);
-    unacknowledgedBytes = new long[peers.size()];
+  }
+
+  /** Applies to later statements. Members change one at a time, so the majorities intersect. */
+  public void setPeers(List<Address> newPeers) {
+    peers = newPeers;
   }
 
   void setLeading(boolean newIsLeading) {
@@ -91,7 +95,7 @@ public final class BlockReplicator {
     private int missingCount = (peers.size() + 1) / 2;
 
     Transfer(List<StoreBlock> blocks) {
-      for (int peer = 0; peer < peers.size(); peer++) {
+      for (Address peer : peers) {
         followers.add(new FollowerTransfer(peer, blocks, this::handleCompleteCopy));
       }
     }
@@ -120,12 +124,12 @@ public final class BlockReplicator {
 
   /** Continues after a majority has the statement, until a call fails or the window is full. */
   private final class FollowerTransfer {
-    private final int peer;
+    private final Address peer;
     private final Deque<StoreBlock> unsentBlocks;
     private final Runnable onComplete;
     private int inFlightCount;
 
-    FollowerTransfer(int peer, List<StoreBlock> blocks, Runnable onComplete) {
+    FollowerTransfer(Address peer, List<StoreBlock> blocks, Runnable onComplete) {
       this.peer = peer;
       this.onComplete = onComplete;
       unsentBlocks = new ArrayDeque<>(blocks);
@@ -134,22 +138,22 @@ public final class BlockReplicator {
     void sendBlocks() {
       // A call can fail before it returns, so the count is determined first.
       int count = Math.min(unsentBlocks.size(), CONCURRENT_BLOCKS_PER_STATEMENT - inFlightCount);
-      for (; count > 0 && unacknowledgedBytes[peer] < windowBytes; count--) {
+      for (; count > 0 && unacknowledgedBytes.getOrDefault(peer, 0L) < windowBytes; count--) {
         sendBlock(unsentBlocks.remove());
       }
     }
 
     private void sendBlock(StoreBlock block) {
       inFlightCount++;
-      unacknowledgedBytes[peer] += block.address().length();
-      Connection connection = connections.getConnection(peers.get(peer));
+      unacknowledgedBytes.merge(peer, (long) block.address().length(), Long::sum);
+      Connection connection = connections.getConnection(peer);
       loop.observe(
           connection
               .call(block, CALL_TIMEOUT_MILLIS)
               .whenComplete(
                   (_, _) -> {
                     inFlightCount--;
-                    unacknowledgedBytes[peer] -= block.address().length();
+                    unacknowledgedBytes.merge(peer, (long) -block.address().length(), Long::sum);
                   }),
           _ -> {
             if (inFlightCount == 0 && unsentBlocks.isEmpty()) {

@@ -48,6 +48,10 @@ public sealed interface CatalogMessage extends Message {
   @StoredName("SetRetention")
   record SetRetention(long tableId, long retentionMillis) implements CatalogChange {}
 
+  /** Sets how many partitions receive writes. */
+  @StoredName("SetPartitionCount")
+  record SetPartitionCount(long tableId, int partitionCount) implements CatalogChange {}
+
   @StoredName("SetParallelism")
   record SetParallelism(long viewId, int parallelism) implements CatalogChange {}
 

@@ -23,12 +23,13 @@ import org.jspecify.annotations.Nullable;
  */
 public sealed interface MembershipMessage extends Message {
   /**
-   * If the coordinator becomes the leader later, it sends a {@link LeaderStatus} on the same
-   * connection.
+   * If the coordinator becomes the leader later, or the coordinators change, it sends a {@link
+   * LeaderStatus} on the same connection.
    */
   record GetLeader() implements MembershipMessage, Request<LeaderStatus> {}
 
-  record LeaderStatus(boolean isLeader, long leaderTerm) implements MembershipMessage {}
+  record LeaderStatus(boolean isLeader, long leaderTerm, List<Address> coordinators)
+      implements MembershipMessage {}
 
   /**
    * The identity of a node's process.

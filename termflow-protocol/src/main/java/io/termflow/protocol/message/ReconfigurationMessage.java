@@ -7,6 +7,10 @@ import java.util.List;
 public sealed interface ReconfigurationMessage extends Message {
   /** The lower-case names are those of the SQL procedures. */
   enum MembershipOperation {
+    ADD_COORDINATORS,
+    REMOVE_COORDINATORS,
+    ADD_LOG_SERVERS,
+    REMOVE_LOG_SERVERS,
     ADD_LOG_GROUP,
     REMOVE_LOG_GROUP
   }
@@ -32,6 +36,10 @@ public sealed interface ReconfigurationMessage extends Message {
    * @param entryCount the entries that the server has applied
    */
   record GroupMembers(List<Address> addresses, long entryCount) implements ReconfigurationMessage {}
+
+  /** To a log group's leader. It responds when the change is committed. */
+  record SetMembership(Address address, boolean isMember)
+      implements ReconfigurationMessage, Request<LogMessage.LogProgress> {}
 
   /** A partition after {@code generation} moves. A request for an older one changes nothing. */
   record PartitionGeneration(long tableId, int partition, int generation) {}

@@ -10,6 +10,7 @@ import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.WorkerEndpoint;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,7 +107,23 @@ public sealed interface TaskMessage extends Message {
    * consecutive, and at most two are uncommitted.
    */
   record Barrier(TaskId task, long epoch, long timeMicros, long committedEpoch, EpochInput input)
-      implements TaskMessage {}
+      implements TaskMessage {
+    public Barrier withPartitionCounts(Map<Long, Integer> counts) {
+      return counts.isEmpty()
+          ? this
+          : new Barrier(
+              task,
+              epoch,
+              timeMicros,
+              committedEpoch,
+              new EpochInput(
+                  input.maxOffsets(),
+                  input.requiredOffsets(),
+                  input.views(),
+                  input.workers(),
+                  counts));
+    }
+  }
 
   /**
    * The task's state at {@code epoch} is synced on its holders. Sent in epoch order, and again

@@ -1,6 +1,7 @@
 package io.termflow.protocol.model;
 
 import java.util.List;
+import java.util.Map;
 
 /**
  * The input of one epoch, as far as the coordinator prescribes it. A task reads any other partition
@@ -11,12 +12,14 @@ import java.util.List;
  *     precedence over {@code maxOffsets}, and include tables that only those views read
  * @param views the changes of each input view
  * @param workers those of the input epochs' owners and holders that were alive
+ * @param partitionCounts by table id, for the tables that may have grown since the deployment
  */
 public record EpochInput(
     List<PartitionRange> maxOffsets,
     List<PartitionRange> requiredOffsets,
     List<ViewInput> views,
-    List<WorkerEndpoint> workers) {
+    List<WorkerEndpoint> workers,
+    Map<Long, Integer> partitionCounts) {
   public static final EpochInput UNBOUNDED = createBounded(List.of());
 
   /** The holders of {@code step.to()} had their copies at the log index {@code holderIndex}. */
@@ -24,6 +27,6 @@ public record EpochInput(
 
   /** Returns the input of a view that reads only tables. */
   public static EpochInput createBounded(List<PartitionRange> maxOffsets) {
-    return new EpochInput(maxOffsets, List.of(), List.of(), List.of());
+    return new EpochInput(maxOffsets, List.of(), List.of(), List.of(), Map.of());
   }
 }

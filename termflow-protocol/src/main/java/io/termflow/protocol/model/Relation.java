@@ -139,6 +139,8 @@ public sealed interface Relation {
    *
    * @param retentionMillis -1 for unlimited
    * @param kafka the only writer of the table, or null
+   * @param addedPartitionCount how many of the last partitions were added after the creation
+   * @param closedPartitionCount how many of the last partitions are only read
    */
   @StoredName("Table")
   record Table(
@@ -149,7 +151,9 @@ public sealed interface Relation {
       int partitionCount,
       long retentionMillis,
       @Nullable KafkaSource kafka,
-      @Added @Nullable String comment)
+      @Added @Nullable String comment,
+      @Added int addedPartitionCount,
+      @Added int closedPartitionCount)
       implements Relation {
     /** A table without a comment. */
     public Table(
@@ -160,7 +164,7 @@ public sealed interface Relation {
         int partitionCount,
         long retentionMillis,
         @Nullable KafkaSource kafka) {
-      this(id, name, columns, primaryKey, partitionCount, retentionMillis, kafka, null);
+      this(id, name, columns, primaryKey, partitionCount, retentionMillis, kafka, null, 0, 0);
     }
 
     /** A table that statements write. */
@@ -171,7 +175,7 @@ public sealed interface Relation {
         List<Integer> primaryKey,
         int partitionCount,
         long retentionMillis) {
-      this(id, name, columns, primaryKey, partitionCount, retentionMillis, null, null);
+      this(id, name, columns, primaryKey, partitionCount, retentionMillis, null);
     }
 
     /** Returns a value for each column that a stored row can lack; none if no column was added. */
@@ -190,7 +194,16 @@ public sealed interface Relation {
 
     public Table withSchema(String newName, List<ColumnDefinition> newColumns) {
       return new Table(
-          id, newName, newColumns, primaryKey, partitionCount, retentionMillis, kafka, comment);
+          id,
+          newName,
+          newColumns,
+          primaryKey,
+          partitionCount,
+          retentionMillis,
+          kafka,
+          comment,
+          addedPartitionCount,
+          closedPartitionCount);
     }
 
     @Override
@@ -203,21 +216,75 @@ public sealed interface Relation {
           partitionCount,
           retentionMillis,
           kafka,
-          newComment);
+          newComment,
+          addedPartitionCount,
+          closedPartitionCount);
     }
 
     public Table withId(long newId) {
       return new Table(
-          newId, name, columns, primaryKey, partitionCount, retentionMillis, kafka, comment);
+          newId,
+          name,
+          columns,
+          primaryKey,
+          partitionCount,
+          retentionMillis,
+          kafka,
+          comment,
+          addedPartitionCount,
+          closedPartitionCount);
     }
 
     public Table withRetention(long millis) {
-      return new Table(id, name, columns, primaryKey, partitionCount, millis, kafka, comment);
+      return new Table(
+          id,
+          name,
+          columns,
+          primaryKey,
+          partitionCount,
+          millis,
+          kafka,
+          comment,
+          addedPartitionCount,
+          closedPartitionCount);
+    }
+
+    public int getInitialPartitionCount() {
+      return partitionCount - addedPartitionCount;
+    }
+
+    public int getWritablePartitionCount() {
+      return partitionCount - closedPartitionCount;
+    }
+
+    /** {@code partitionCount} never decreases, because offsets must not. */
+    public Table withWritablePartitionCount(int count) {
+      int totalCount = Math.max(count, partitionCount);
+      return new Table(
+          id,
+          name,
+          columns,
+          primaryKey,
+          totalCount,
+          retentionMillis,
+          kafka,
+          comment,
+          totalCount - getInitialPartitionCount(),
+          totalCount - count);
     }
 
     public Table withKafka(@Nullable KafkaSource source) {
       return new Table(
-          id, name, columns, primaryKey, partitionCount, retentionMillis, source, comment);
+          id,
+          name,
+          columns,
+          primaryKey,
+          partitionCount,
+          retentionMillis,
+          source,
+          comment,
+          addedPartitionCount,
+          closedPartitionCount);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.termflow.protocol.runtime;
 
+import io.termflow.core.TermflowException;
 import io.termflow.protocol.model.Address;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -36,7 +37,11 @@ public interface ConsensusGroup {
 
   /** Starts this node's member of a group. */
   interface Factory {
-    /** {@code members} are the advertised addresses of all members, this node's included. */
+    /**
+     * {@code members} are the advertised addresses of the founding members, this node's included,
+     * or none for a node that waits to be added. The stored members of a changed group take
+     * precedence.
+     */
     ConsensusGroup joinGroup(
         NodeEnvironment environment,
         EventLoop loop,
@@ -71,4 +76,22 @@ public interface ConsensusGroup {
    * entries that its group had when it started, or its disk is full. May be called from any thread.
    */
   boolean isRecovering();
+
+  /**
+   * Returns the members as far as this one knows, with any that is being added or removed; none
+   * before it has joined. May be called from any thread.
+   */
+  default List<Address> getMembers() {
+    return List.of();
+  }
+
+  /**
+   * Adds {@code address} once it has caught up, or removes it, and completes when that is
+   * committed. It fails with a retryable error during another change. A leader that is to be
+   * removed transfers its leadership instead, and fails likewise.
+   */
+  default CompletableFuture<?> setMembership(long term, Address address, boolean isMember) {
+    return CompletableFuture.failedFuture(
+        TermflowException.createUnsupported("changing the members of this group"));
+  }
 }

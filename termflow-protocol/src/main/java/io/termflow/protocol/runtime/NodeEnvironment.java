@@ -13,6 +13,11 @@ public interface NodeEnvironment {
 
   NodeConfig getConfig();
 
+  /** Returns the list that all clients of the coordinators in this process share. */
+  default CoordinatorList getCoordinators() {
+    return new CoordinatorList(getConfig().coordinators());
+  }
+
   Disk getDisk();
 
   long getProcessId();

@@ -92,6 +92,8 @@ public sealed interface BoundStatement {
       implements BoundStatement {}
 
   /** {@code retentionMillis} is -1 for unlimited. */
+  record SetPartitionCount(Relation.Table table, int partitionCount) implements BoundStatement {}
+
   record SetRetention(Relation.Table table, long retentionMillis) implements BoundStatement {}
 
   /** {@code parallelism} is 0 to let the coordinator choose. */

@@ -213,8 +213,15 @@ final class DefinitionBinder {
     if (alter.isReset()) {
       options.takeList(alter.isView() ? "parallelism" : "retention");
     }
-    if (!alter.isView() && options.takeList("partitions") != null) {
-      throw TermflowException.createUnsupported("changing the partitions of a table");
+    int partitionCount =
+        alter.isView() ? 0 : options.takeCount("partitions", MAX_PARTITION_COUNT, 0);
+    if (partitionCount > 0 && relation instanceof Relation.Table table) {
+      if (options.takeList("retention") != null) {
+        throw TermflowException.createUnsupported(
+            "setting partitions and retention in one statement");
+      }
+      options.checkAllTaken();
+      return new BoundStatement.SetPartitionCount(table, partitionCount);
     }
     BoundStatement statement =
         relation instanceof Relation.Table table

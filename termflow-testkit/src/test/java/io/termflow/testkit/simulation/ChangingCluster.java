@@ -9,6 +9,8 @@ import io.termflow.log.limits.LogLimits;
 import io.termflow.protocol.message.CatalogMessage.CatalogChange;
 import io.termflow.protocol.message.CatalogMessage.CreateRelation;
 import io.termflow.protocol.message.CatalogMessage.GetEpochs;
+import io.termflow.protocol.message.CatalogMessage.ResetView;
+import io.termflow.protocol.message.CatalogMessage.SetPartitionCount;
 import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
 import io.termflow.protocol.message.MembershipMessage.GetClusterStatus;
 import io.termflow.protocol.message.MembershipMessage.NodeState;
@@ -146,6 +148,20 @@ final class ChangingCluster {
     return world.await(administrator.callCoordinator(request), TIMEOUT_MILLIS);
   }
 
+  /** One view restores an epoch from before the change, and with faults a machine fails. */
+  void setPartitionCount(int partitionCount) {
+    repairMachine();
+    List<NodeStatus> candidates =
+        listExpendableNodes(List.of(), MembershipOperation.REMOVE_LOG_GROUP);
+    changeCatalog(new SetPartitionCount(Workload.EVENTS.id(), partitionCount));
+    writer.setPartitionCount(partitionCount);
+    writer.writeEvents(null, 1, 20, false);
+    changeCatalog(new ResetView(views.get(random.nextInt(views.size())).id()));
+    world.runFor(random.nextLong(500));
+    failMachine(candidates);
+    world.runFor(3000);
+  }
+
   /** With faults, one machine fails during the command, and stays down until the next one. */
   void runCommand(MembershipOperation operation, String... nodeIds) {
     repairMachine();
@@ -225,7 +241,11 @@ final class ChangingCluster {
   void checkPromises() {
     repairMachine();
     assertEquals(
-        List.of(), callCoordinator(new GetClusterStatus()).resets(), "P4: a view was reset");
+        List.of(),
+        callCoordinator(new GetClusterStatus()).resets().stream()
+            .filter(reset -> !reset.cause().startsWith("requested"))
+            .toList(),
+        "P4: a view was reset");
     for (SimulatedMachine machine : world.getMachines()) {
       if (machine.isRunning() && machine.getConfig().role() == Role.LOG) {
         machine.losePower();

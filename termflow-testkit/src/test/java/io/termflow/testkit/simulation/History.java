@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -167,13 +168,25 @@ final class History {
   }
 
   boolean containsAllWrites(CommittedEpoch epoch) {
-    return epoch.offsets().stream()
-        .allMatch(
-            range ->
-                findUpstreamEpoch(range) != null
-                    ? containsAllWrites(findUpstreamEpoch(range))
-                    : listWrites(range)
-                        .allMatch(write -> write.result().endOffset() <= range.endOffset()));
+    return writes.stream()
+            .noneMatch(
+                write ->
+                    new PartitionRange(
+                            write.tableId(),
+                            write.result().partition(),
+                            0,
+                            write.result().endOffset())
+                        .isAheadOf(epoch.offsets()))
+        && epoch.offsets().stream()
+            .allMatch(
+                range ->
+                    findUpstreamEpoch(range) == null
+                        || containsAllWrites(findUpstreamEpoch(range)));
+  }
+
+  /** Returns the partition of each write, in the order of the acknowledgements. */
+  List<Integer> listPartitions() {
+    return writes.stream().map(write -> write.result().partition()).toList();
   }
 
   int getReadCount() {
@@ -187,7 +200,7 @@ final class History {
 
   /** Requires that every write that was sent is acknowledged. */
   void checkHistory() {
-    for (int partition = 0; partition < Workload.EVENTS.partitionCount(); partition++) {
+    for (int partition : new TreeSet<>(listPartitions())) {
       long offset = 0;
       for (Write write :
           listWrites(new PartitionRange(Workload.EVENTS.id(), partition, 0, 0))
@@ -230,11 +243,11 @@ final class History {
               && epoch.timeMicros() % 1_000_000 == 0
               && epoch.term() >= previous.term(),
           "P3: time or term went backwards");
-      for (int index = 0; index < epoch.offsets().size(); index++) {
-        PartitionRange range = epoch.offsets().get(index);
-        assertTrue(
-            range.endOffset() >= previous.offsets().get(index).endOffset(),
-            "P3: an offset went backwards");
+      assertTrue(
+          epoch.offsets().size() >= previous.offsets().size()
+              && previous.offsets().stream().noneMatch(range -> range.isAheadOf(epoch.offsets())),
+          "P3: an offset went backwards");
+      for (PartitionRange range : epoch.offsets()) {
         assertTrue(
             findUpstreamEpoch(range) != null
                 || range.endOffset() == 0

@@ -63,6 +63,7 @@ final class SimulatedClient {
   private final LeasedEpochs leasedEpochs;
   private final ViewReader reader;
   private final MemoryPool memory = new MemoryPool(1L << 30);
+  private Relation.Table eventTable = Workload.EVENTS;
   private int pendingCount;
   private int largeStatementCount;
   private boolean isStopping;
@@ -70,7 +71,7 @@ final class SimulatedClient {
   SimulatedClient(SimulatedProcess process, History history) {
     this.history = history;
     loop = process;
-    coordinator = new LeaderClient(loop, process.getConfig().coordinators());
+    coordinator = new LeaderClient(loop, process.getCoordinators());
     log = new RemoteLogClient(loop, coordinator);
     connections = new ConnectionPool(loop, Connection.Handler.NONE);
     epochs = new EpochClient(loop, coordinator);
@@ -149,6 +150,11 @@ final class SimulatedClient {
     runOperation(() -> changeCatalog(new DropRelations(List.of(view.id()), true)), _ -> {});
   }
 
+  void setPartitionCount(int partitionCount) {
+    eventTable = eventTable.withWritablePartitionCount(partitionCount);
+  }
+
+  /** A null {@code producer} writes without ids. */
   void writeEvents(String producer, long sequence, int keyCount, boolean mayPoison) {
     RandomGenerator random = loop.getRandom();
     boolean isLarge = largeStatementCount > 0 && random.nextInt(20) == 0;
@@ -180,9 +186,9 @@ final class SimulatedClient {
     runOperation(
         () ->
             log.write(
-                Workload.EVENTS,
+                eventTable,
                 new InsertRows(List.of(rows), null, "UTC"),
-                new WriteId(producer, sequence)),
+                producer == null ? null : new WriteId(producer, sequence)),
         result -> {
           history.addWrite(new History.Write(Workload.EVENTS.id(), result, events, 0, null));
           scheduleNext(400, () -> writeEvents(producer, sequence + 1, keyCount, mayPoison));

@@ -9,6 +9,7 @@ import io.termflow.core.TermflowException;
 import io.termflow.core.budget.Budget;
 import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.ProcessState;
+import io.termflow.protocol.runtime.CoordinatorList;
 import io.termflow.protocol.runtime.Disk;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeConfig;
@@ -40,6 +41,7 @@ public final class SystemEnvironment implements NodeEnvironment, AutoCloseable {
 
   private static final int MAX_ACCEPT_COUNT = 1024;
 
+  private final CoordinatorList coordinators;
   private final NodeConfig config;
   private final Disk disk;
   private final Budget memoryBudget;
@@ -53,6 +55,7 @@ public final class SystemEnvironment implements NodeEnvironment, AutoCloseable {
 
   private SystemEnvironment(NodeConfig config, FileChannel lockFile, @Nullable NodeTls tls) {
     this.config = config;
+    coordinators = new CoordinatorList(config.coordinators());
     this.tls = tls;
     this.disk =
         new FileSystemDisk(
@@ -100,6 +103,11 @@ public final class SystemEnvironment implements NodeEnvironment, AutoCloseable {
     } catch (OverlappingFileLockException heldByThisProcess) {
       return false;
     }
+  }
+
+  @Override
+  public CoordinatorList getCoordinators() {
+    return coordinators;
   }
 
   @Override

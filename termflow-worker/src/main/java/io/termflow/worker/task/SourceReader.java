@@ -23,6 +23,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -62,12 +63,16 @@ final class SourceReader {
     }
 
     @Nullable PartitionRange findRange(List<PartitionRange> ranges) {
-      for (PartitionRange range : ranges) {
-        if (range.relationId() == tableId && range.partition() == index) {
-          return range;
-        }
-      }
-      return null;
+      return PartitionRange.findRange(ranges, tableId, index);
+    }
+
+    void rewindOffsets(List<PartitionRange> offsets, boolean isStateEmpty) {
+      PartitionRange range = requireNonNull(findRange(offsets));
+      startOffset = range.startOffset();
+      minOffset = range.endOffset();
+      // Compaction keeps the rows of a table with a primary key, whatever its oldest offset is.
+      long rebuildOffset = hasPrimaryKey ? -1 : range.startOffset();
+      offset = isStateEmpty ? rebuildOffset : range.endOffset();
     }
 
     void setTarget(EpochInput input) {
@@ -94,6 +99,9 @@ final class SourceReader {
   private final LogClient log;
   private final FetchMemory memory;
   private final int sourceCount;
+  private final Deploy deployment;
+  private final RestoreMode mode;
+  private final int[] partitionCounts;
   private final Runnable onReady;
   private final Consumer<TermflowException> onFailure;
   private final List<Partition> partitions = new ArrayList<>();
@@ -124,37 +132,42 @@ final class SourceReader {
     this.onFailure = onFailure;
     List<DataflowPlan.Source> sources = deployment.plan().sources();
     sourceCount = sources.size();
-    for (int tableIndex = 0; tableIndex < deployment.tables().size(); tableIndex++) {
+    this.deployment = deployment;
+    this.mode = mode;
+    partitionCounts = new int[deployment.tables().size()];
+    addPartitions(Map.of());
+  }
+
+  /** Adds this task's share of the new partitions; {@code raisedCounts} is by table id. */
+  private void addPartitions(Map<Long, Integer> raisedCounts) {
+    List<DataflowPlan.Source> sources = deployment.plan().sources();
+    for (int tableIndex = 0; tableIndex < partitionCounts.length; tableIndex++) {
       Relation.Table table = deployment.tables().get(tableIndex);
-      List<Integer> sourceIndexes =
-          IntStream.range(0, sourceCount)
-              .filter(index -> sources.get(index).relationId() == table.id())
-              .boxed()
-              .toList();
-      List<ScanSpec> scans =
-          sourceIndexes.stream().map(index -> sources.get(index).scan()).toList();
-      for (int index = 0; index < table.partitionCount(); index++) {
+      while (partitionCounts[tableIndex]
+          < raisedCounts.getOrDefault(table.id(), table.partitionCount())) {
+        int index = partitionCounts[tableIndex]++;
         if ((tableIndex + index) % deployment.members().size() == deployment.task().taskIndex()) {
+          List<Integer> sourceIndexes =
+              IntStream.range(0, sourceCount)
+                  .filter(source -> sources.get(source).relationId() == table.id())
+                  .boxed()
+                  .toList();
+          List<ScanSpec> scans =
+              sourceIndexes.stream().map(source -> sources.get(source).scan()).toList();
           partitions.add(new Partition(table, index, sourceIndexes, scans));
+          restoreOffsets(partitions.getLast());
         }
       }
     }
-    switch (mode) {
-      case RestoreMode.NewView _ -> {}
-      case RestoreMode.Rebuild rebuild -> rewindOffsets(rebuild.offsets(), true);
-      case RestoreMode.WarmUp warmUp -> rewindOffsets(warmUp.offsets(), true);
-      case RestoreMode.FromState restore -> rewindOffsets(restore.epoch().offsets(), false);
-    }
   }
 
-  private void rewindOffsets(List<PartitionRange> offsets, boolean isStateEmpty) {
-    for (Partition partition : partitions) {
-      PartitionRange range = requireNonNull(partition.findRange(offsets));
-      partition.startOffset = range.startOffset();
-      partition.minOffset = range.endOffset();
-      // Compaction keeps the rows of a table with a primary key, whatever its oldest offset is.
-      long rebuildOffset = partition.hasPrimaryKey ? -1 : range.startOffset();
-      partition.offset = isStateEmpty ? rebuildOffset : range.endOffset();
+  private void restoreOffsets(Partition partition) {
+    switch (mode) {
+      case RestoreMode.NewView _ -> {}
+      case RestoreMode.Rebuild rebuild -> partition.rewindOffsets(rebuild.offsets(), true);
+      case RestoreMode.WarmUp warmUp -> partition.rewindOffsets(warmUp.offsets(), true);
+      case RestoreMode.FromState restore ->
+          partition.rewindOffsets(restore.epoch().offsets(), false);
     }
   }
 
@@ -175,6 +188,7 @@ final class SourceReader {
     epochMillis = Math.min(WorkerTiming.MAX_EPOCH.getMillis(), 2 * epochMillis);
     finishedSourceCount = 0;
     isEpochFetched = false;
+    addPartitions(input.partitionCounts());
     partitions.forEach(partition -> partition.setTarget(input));
     fetchAhead();
   }

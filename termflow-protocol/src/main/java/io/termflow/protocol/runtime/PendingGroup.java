@@ -1,0 +1,48 @@
+package io.termflow.protocol.runtime;
+
+import io.termflow.protocol.model.Address;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A member that starts later. Only a leader appends or reads, and it has started by then. */
+public final class PendingGroup implements ConsensusGroup {
+  private volatile @Nullable ConsensusGroup member;
+
+  public void setMember(ConsensusGroup started) {
+    member = started;
+  }
+
+  @Override
+  public CompletableFuture<?> appendEntry(long term, byte[] entry) {
+    return Objects.requireNonNull(member).appendEntry(term, entry);
+  }
+
+  @Override
+  public CompletableFuture<?> confirmLeadership(long term) {
+    return Objects.requireNonNull(member).confirmLeadership(term);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> transferLeadership(long term, int memberIndex) {
+    return Objects.requireNonNull(member).transferLeadership(term, memberIndex);
+  }
+
+  @Override
+  public CompletableFuture<?> setMembership(long term, Address address, boolean isMember) {
+    return Objects.requireNonNull(member).setMembership(term, address, isMember);
+  }
+
+  @Override
+  public List<Address> getMembers() {
+    ConsensusGroup started = member;
+    return started == null ? List.of() : started.getMembers();
+  }
+
+  @Override
+  public boolean isRecovering() {
+    ConsensusGroup started = member;
+    return started == null || started.isRecovering();
+  }
+}
