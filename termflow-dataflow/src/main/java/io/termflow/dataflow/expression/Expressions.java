@@ -112,6 +112,12 @@ public final class Expressions {
   /** Returns an array with [key, value] for each member of a json object. */
   public static final String JSON_MEMBERS = "json_to_members";
 
+  /** The exact product of an interval and a bigint. */
+  public static final String SUM_OF_COPIES = "sum_of_copies";
+
+  /** The shortest numeric that converts back to a given double; 0 unless that is finite. */
+  public static final String SHORTEST_DECIMAL = "shortest_decimal";
+
   public static final Literal TRUE = new Literal(Value.of(true), DataType.BOOLEAN);
   public static final Literal FALSE = new Literal(Value.of(false), DataType.BOOLEAN);
 

@@ -33,6 +33,17 @@ final class IntervalMath {
     }
   }
 
+  static Interval multiplyExactly(Interval interval, long factor) {
+    try {
+      return create(
+          Math.multiplyExact(factor, interval.months()),
+          Math.multiplyExact(factor, interval.days()),
+          Math.multiplyExact(factor, interval.micros()));
+    } catch (ArithmeticException _) {
+      throw DateTimes.createOverflow("interval");
+    }
+  }
+
   static Interval negate(Interval interval) {
     return add(new Interval(0, 0, 0), interval, -1);
   }

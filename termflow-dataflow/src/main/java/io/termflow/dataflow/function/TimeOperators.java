@@ -107,6 +107,11 @@ final class TimeOperators {
               .computeVector(Infinities::subtractOrMark);
         }
       }
+      case Expressions.SUM_OF_COPIES ->
+          functions
+              .define(INTERVAL, INTERVAL, TypeKind.BIGINT)
+              .computeObject(
+                  row -> IntervalMath.multiplyExactly(row.getInterval(0), row.getLong(1)));
       case Expressions.MICROSECONDS_TO_INTERVAL ->
           functions
               .define(INTERVAL, TypeKind.BIGINT)

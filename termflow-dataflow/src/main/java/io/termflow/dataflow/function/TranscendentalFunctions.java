@@ -39,6 +39,17 @@ final class TranscendentalFunctions {
                     BigDecimal value = row.getDecimal(0);
                     return DecimalMath.computeSquareRoot(value, value.scale());
                   });
+      case Expressions.SHORTEST_DECIMAL ->
+          functions
+              .define(NUMERIC, DOUBLE)
+              .markInfallible()
+              .computeObject(
+                  row -> {
+                    BigDecimal value =
+                        BigDecimal.valueOf(
+                            Double.isFinite(row.getDouble(0)) ? row.getDouble(0) : 0);
+                    return value.setScale(Math.max(0, value.scale()));
+                  });
       case Expressions.VARIANCE_OF_SUMS ->
           functions
               .define(NUMERIC, TypeKind.BIGINT, NUMERIC, NUMERIC, TypeKind.BOOLEAN)

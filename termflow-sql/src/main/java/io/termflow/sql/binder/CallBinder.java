@@ -42,6 +42,8 @@ final class CallBinder {
           Expressions.IS_NOT_DISTINCT,
           Expressions.SQRT_AT_SCALE,
           Expressions.VARIANCE_OF_SUMS,
+          Expressions.SHORTEST_DECIMAL,
+          Expressions.SUM_OF_COPIES,
           Expressions.CHECK_SINGLE_ROW);
 
   private static final Set<String> SYSTEM_SCHEMAS =

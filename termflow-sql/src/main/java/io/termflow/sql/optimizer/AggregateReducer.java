@@ -53,7 +53,7 @@ final class AggregateReducer {
     Expression result =
         switch (name) {
           case "count" ->
-              arguments.isEmpty()
+              arguments.isEmpty() || Expressions.canFail(arguments.getFirst())
                   ? sink.addCall(name, arguments, type)
                   : addCount(arguments.getFirst());
           case "bool_and", "every" -> sink.addCall("min", arguments, type);
@@ -102,6 +102,18 @@ final class AggregateReducer {
         "||",
         context.createCall("||", Expressions.createText(prefix), joined),
         Expressions.createText(suffix));
+  }
+
+  /** Returns a floating-point sum that does not depend on the order of its rows. */
+  Expression reduceToDecimalSum(Expression argument, DataType type) {
+    Expression value = Expressions.createCast(argument, DataType.DOUBLE);
+    Expression nonFiniteSum = addSum(keepIf(Expressions.createNot(isFinite(value)), value));
+    Expression decimalSum = addSum(context.createCall(Expressions.SHORTEST_DECIMAL, value));
+    return Expressions.createCall(
+        Expressions.COALESCE,
+        type,
+        Expressions.createCast(nonFiniteSum, type),
+        Expressions.createCast(decimalSum, type));
   }
 
   private Expression addCount(Expression argument) {

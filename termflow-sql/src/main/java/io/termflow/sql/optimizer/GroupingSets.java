@@ -67,6 +67,7 @@ final class GroupingSets {
   }
 
   private LogicalPlan createPlan(List<Column> columns) {
+    context.appliedRules().add(GroupingSets.class);
     List<Expression> keys =
         sets.stream()
             .flatMap(set -> Assignment.getExpressions(set.keys()).stream())

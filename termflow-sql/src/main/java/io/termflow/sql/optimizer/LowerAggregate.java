@@ -1,6 +1,7 @@
 package io.termflow.sql.optimizer;
 
 import io.termflow.core.type.DataType;
+import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Call;
@@ -37,6 +38,7 @@ final class LowerAggregate {
   private final Map<Expression, Assignment> keys = new LinkedHashMap<>();
   private final List<AggregateFunction> partials = new ArrayList<>();
   private boolean hasUnsuitableKey;
+  private boolean multipliesIntervals;
 
   LowerAggregate(
       PlannerContext context, LogicalPlan input, boolean isPadded, boolean allowsOperandKeys) {
@@ -55,6 +57,9 @@ final class LowerAggregate {
   }
 
   Aggregate createPlan() {
+    if (multipliesIntervals) {
+      context.avoidedDefects().add(PlanDefect.ROUNDED_INTERVAL_SUM);
+    }
     return new Aggregate(input, List.copyOf(keys.values()), partials);
   }
 
@@ -140,6 +145,11 @@ final class LowerAggregate {
       return value;
     }
     DataType type = PartialAggregation.getPartialType(function);
+    if (type.kind() == TypeKind.INTERVAL) {
+      // The operator * of an interval computes in double precision, which loses microseconds.
+      multipliesIntervals = true;
+      return context.createCall(Expressions.SUM_OF_COPIES, value, addRowCount());
+    }
     return Expressions.createCast(
         context.createCall("*", Expressions.createCast(value, type), addRowCount()), type);
   }

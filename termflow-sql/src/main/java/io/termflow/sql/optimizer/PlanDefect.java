@@ -7,7 +7,11 @@ public enum PlanDefect {
   SET_OPERATION_REPRESENTATION(
       1,
       "INTERSECT or EXCEPT ALL can return an equal value of its right input, such as 1.0 for 1.00"),
-  VARIANCE_SCALE(1, "a variance or standard deviation can have the wrong number of decimal digits");
+  VARIANCE_SCALE(1, "a variance or standard deviation can have the wrong number of decimal digits"),
+  ROUNDED_INTERVAL_SUM(2, "a sum of intervals over a join can lose microseconds"),
+  DIFFERENT_COPIES(
+      2,
+      "two evaluations of one floating-point sum or string_agg can differ where the query compares them");
 
   private final int correctedVersion;
   private final String description;

@@ -7,6 +7,7 @@ import io.termflow.sql.logical.ColumnAllocator;
 import io.termflow.sql.logical.LogicalPlan;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /** Turns logical plans into executable ones. The result has the root's columns, in order. */
 public final class Planner {
@@ -32,6 +33,16 @@ public final class Planner {
     return context.avoidedDefects().stream()
         .filter(defect -> defect.isPresentIn(stored.plannerVersion()))
         .toList();
+  }
+
+  /**
+   * Names the optional rewrites that change the plan of a view, to measure the coverage of tests.
+   */
+  public static List<String> listAppliedRules(LogicalPlan query, String timeZone) {
+    LogicalPlan root = OrderInheritance.rewritePlan(query);
+    PlannerContext context = PlannerContext.create(root, timeZone);
+    planView(root, context);
+    return context.appliedRules().stream().map(Class::getSimpleName).sorted().toList();
   }
 
   private static DataflowPlan planView(LogicalPlan root, PlannerContext context) {
@@ -63,8 +74,30 @@ public final class Planner {
   static LogicalPlan optimizePlan(LogicalPlan root, PlannerContext context) {
     LogicalPlan normalized = new Normalizer(context).normalizePlan(root);
     LogicalPlan plan =
-        ExtremeJoins.optimizePlan(new PredicatePushdown(context).optimizePlan(normalized));
-    return new EagerAggregation(context)
-        .optimizePlan(EagerTopN.optimizePlan(new ExistenceReduction(context).optimizePlan(plan)));
+        applyRule(
+            ReproducibleAggregates.class,
+            new ReproducibleAggregates(context)::rewritePlan,
+            normalized,
+            context);
+    plan = new PredicatePushdown(context).optimizePlan(plan);
+    plan = applyRule(ExtremeJoins.class, ExtremeJoins::optimizePlan, plan, context);
+    plan =
+        applyRule(
+            ExistenceReduction.class, new ExistenceReduction(context)::optimizePlan, plan, context);
+    plan = applyRule(EagerTopN.class, EagerTopN::optimizePlan, plan, context);
+    return applyRule(
+        EagerAggregation.class, new EagerAggregation(context)::optimizePlan, plan, context);
+  }
+
+  private static LogicalPlan applyRule(
+      Class<?> rule,
+      UnaryOperator<LogicalPlan> rewriter,
+      LogicalPlan plan,
+      PlannerContext context) {
+    LogicalPlan rewritten = rewriter.apply(plan);
+    if (!rewritten.equals(plan)) {
+      context.appliedRules().add(rule);
+    }
+    return rewritten;
   }
 }

@@ -15,6 +15,7 @@ import io.termflow.sql.logical.ColumnAllocator;
 import io.termflow.sql.logical.LogicalPlan;
 import java.time.ZoneId;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -22,19 +23,22 @@ import java.util.Set;
  * What the rewrites of one query share.
  *
  * @param avoidedDefects receives each defect whose correction this query needs
+ * @param appliedRules receives the class of each optional rewrite that changes the plan
  */
 record PlannerContext(
     ColumnAllocator allocator,
     ZoneId zone,
     FunctionResolver resolver,
-    Set<PlanDefect> avoidedDefects) {
+    Set<PlanDefect> avoidedDefects,
+    Set<Class<?>> appliedRules) {
   static PlannerContext create(LogicalPlan root, String timeZone) {
     ZoneId zone = ZoneId.of(timeZone);
     return new PlannerContext(
         Plans.createAllocator(root),
         zone,
         new FunctionResolver(zone),
-        EnumSet.noneOf(PlanDefect.class));
+        EnumSet.noneOf(PlanDefect.class),
+        new HashSet<>());
   }
 
   Column createColumn(DataType type) {

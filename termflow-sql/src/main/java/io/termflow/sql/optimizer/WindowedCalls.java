@@ -50,6 +50,7 @@ final class WindowedCalls {
         new AggregateNormalizer(context)
             .normalizeAggregate(new Aggregate(input, aggregate.keys(), plainCalls));
     for (Map.Entry<List<Expression>, List<AggregateFunction>> window : callsByWindow.entrySet()) {
+      context.appliedRules().add(WindowedCalls.class);
       List<Assignment> keys =
           Lists.mapList(Assignment.getExpressions(aggregate.keys()), context::createAssignment);
       plan =

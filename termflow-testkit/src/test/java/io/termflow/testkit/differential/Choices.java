@@ -5,10 +5,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Seeded random decisions of the generators. */
 record Choices(Random random) {
+  private static final Pattern ALTERNATIVES = Pattern.compile("\\[([^\\[\\]]*)]");
+
   boolean isChosen(int percent) {
     return random.nextInt(100) < percent;
   }
@@ -25,6 +28,15 @@ record Choices(Random random) {
   /** Chooses one of the parts of {@code alternatives}, which "|" separates. */
   String chooseAlternative(String alternatives) {
     return chooseItem(List.of(alternatives.split("\\|", -1)));
+  }
+
+  /** Replaces each [x|y] in {@code template}, which can be nested, by one alternative. */
+  String expandAlternatives(String template) {
+    String sql = template;
+    while (sql.contains("[")) {
+      sql = ALTERNATIVES.matcher(sql).replaceAll(match -> chooseAlternative(match.group(1)));
+    }
+    return sql;
   }
 
   <T> List<T> createList(int minimumSize, int maximumSize, Supplier<T> generator) {

@@ -13,10 +13,9 @@ import java.util.function.Function;
 final class DifferentialRun {
   static final int QUERY_COUNT = 10;
 
-  private static final int EPOCH_COUNT = 8;
   private static final int PROGRESS_SEED_COUNT = 100;
   private static final int MAX_QUERY_LENGTH = 3000;
-  private static final int SHAPE_PERCENT = Integer.getInteger("shapes", 30);
+
   private static final List<String> ZONES =
       List.of("UTC", "UTC", "America/New_York", "Asia/Kolkata");
 
@@ -26,6 +25,7 @@ final class DifferentialRun {
     final TestedDatabase.Subject view;
     boolean isViewFailed;
     boolean hasRows;
+    boolean hadFailingRows;
     Outcome worstOutcome;
     Runnable recordOutcome;
 
@@ -39,6 +39,11 @@ final class DifferentialRun {
     void checkEpoch(int epoch, boolean runsQuery, int resetTaskCount) throws SQLException {
       if (!isViewFailed) {
         isViewFailed = !compareSubject(view, false, "view at epoch " + epoch);
+        report.addToCounter("epochs with failing rows", view.hasFailingRows() ? 1 : 0);
+        report.addToCounter(
+            "recoveries from failing rows",
+            hadFailingRows && !view.hasFailingRows() && !isViewFailed ? 1 : 0);
+        hadFailingRows = view.hasFailingRows();
       }
       if (!isViewFailed && resetTaskCount > 0) {
         view.resetView(resetTaskCount);
@@ -62,7 +67,11 @@ final class DifferentialRun {
           expected instanceof Answer.Failure failure && failure.sqlState().matches("57014|54000");
       Answer actual = isTooLarge ? expected : subject.readAnswer();
       Outcome outcome =
-          isTooLarge ? Outcome.TOO_LARGE : Outcome.compareAnswers(expected, actual, isOrdered);
+          isTooLarge
+              ? Outcome.TOO_LARGE
+              : scenario.hasDeterministicErrors(query.sql())
+                  ? Outcome.compareAnswersAndErrors(expected, actual, isOrdered)
+                  : Outcome.compareAnswers(expected, actual, isOrdered);
       if (expected instanceof Answer.Table table && actual instanceof Answer.Table) {
         report.addToCounter("results compared", 1);
         report.addToCounter("rows compared", table.rows().size());
@@ -78,7 +87,7 @@ final class DifferentialRun {
                     actual,
                     "seed " + seed + ", " + position + ": " + query.sql());
       }
-      return actual instanceof Answer.Table;
+      return actual instanceof Answer.Table || (!isTooLarge && subject.hasFailingRows());
     }
   }
 
@@ -88,25 +97,32 @@ final class DifferentialRun {
   private final ReferenceDatabase reference;
   private final Report report;
 
-  /** Large tables fill batches and hash tables, and get shallow queries. */
-  private final boolean hasLargeTables;
+  private final Scenario scenario;
 
   private DifferentialRun(
-      long seed, TestedDatabase database, ReferenceDatabase reference, Report report) {
+      long seed,
+      Function<Choices, Scenario> scenarios,
+      TestedDatabase database,
+      ReferenceDatabase reference,
+      Report report) {
     this.seed = seed;
     this.choices = new Choices(new Random(new SplittableRandom(seed).nextLong()));
     this.database = database;
     this.reference = reference;
     this.report = report;
-    hasLargeTables = choices.isChosen(8);
+    scenario = scenarios.apply(choices);
   }
 
   static void runSeed(
-      long seed, PostgresServer server, Function<ZoneId, TestedDatabase> databases, Report report) {
+      long seed,
+      Function<Choices, Scenario> scenarios,
+      PostgresServer server,
+      Function<ZoneId, TestedDatabase> databases,
+      Report report) {
     ZoneId zone = ZoneId.of(ZONES.get((int) (seed % ZONES.size())));
     try (ReferenceDatabase reference = new ReferenceDatabase(server, zone);
         TestedDatabase database = databases.apply(zone)) {
-      new DifferentialRun(seed, database, reference, report).runEpochs();
+      new DifferentialRun(seed, scenarios, database, reference, report).runEpochs();
       if (seed % PROGRESS_SEED_COUNT == 0) {
         System.err.println("checked seed " + seed + "; defects so far: " + report.hasDefects());
       }
@@ -116,59 +132,47 @@ final class DifferentialRun {
   }
 
   private void runEpochs() throws SQLException {
-    List<GeneratedTable> tables =
-        List.of(
-            GeneratedTable.createTable("t_keyed", 1, choices),
-                GeneratedTable.createTable("t_composite", 2, choices),
-            GeneratedTable.createTable("t_stream", 0, choices),
-                GeneratedTable.createTable("t_events", 0, choices));
-    for (GeneratedTable table : tables) {
-      executeInReference(table.definition());
-      database.createTable(table.definition());
+    for (String definition : scenario.listTableDefinitions()) {
+      executeInReference(definition);
+      database.createTable(definition);
     }
     List<Check> checks = new ArrayList<>();
     while (checks.size() < QUERY_COUNT) {
-      QueryGenerator.Query query =
-          choices.isChosen(SHAPE_PERCENT)
-              ? new ShapeGenerator(choices, tables).createQuery()
-              : new QueryGenerator(choices, tables)
-                  .createQuery(null, List.of(), choices.chooseNumber(0, hasLargeTables ? 1 : 3));
+      QueryGenerator.Query query = scenario.createQuery();
       if (query.sql().length() <= MAX_QUERY_LENGTH) {
         checks.add(new Check(query));
       }
     }
-    for (int epoch = 1; epoch <= EPOCH_COUNT; epoch++) {
-      changeTables(tables, database.advanceTime(choices.random()));
+    for (int epoch = 1; epoch <= scenario.getEpochCount(); epoch++) {
+      changeTables(database.advanceTime(choices.random()));
       for (Check check : checks) {
         check.checkEpoch(
             epoch,
             epoch % 4 == 0,
-            epoch < EPOCH_COUNT && choices.isChosen(30) ? choices.chooseNumber(1, 3) : 0);
+            epoch < scenario.getEpochCount() && choices.isChosen(30)
+                ? choices.chooseNumber(1, 3)
+                : 0);
       }
     }
     for (Check check : checks) {
       check.recordOutcome.run();
+      check
+          .view
+          .listPlanFeatures()
+          .forEach(feature -> report.addToCounter("plans with " + feature, 1));
       report.addToCounter("queries with rows at some epoch", check.hasRows ? 1 : 0);
     }
   }
 
-  private void changeTables(List<GeneratedTable> tables, Instant time) throws SQLException {
+  private void changeTables(Instant time) throws SQLException {
     List<String> statements = new ArrayList<>();
-    for (GeneratedTable table : tables) {
-      for (int count =
-              choices.isChosen(25)
-                  ? 0
-                  : table.keyLength() == 0 ? 1 : choices.chooseNumber(1, hasLargeTables ? 60 : 8);
-          count > 0;
-          count--) {
-        String statement = table.createChange(choices, time, hasLargeTables);
-        try {
-          executeInReference(statement);
-          statements.add(statement);
-        } catch (SQLException failure) {
-          if (!failure.getSQLState().startsWith("23")) {
-            throw failure;
-          }
+    for (String statement : scenario.createChanges(time)) {
+      try {
+        executeInReference(statement);
+        statements.add(statement);
+      } catch (SQLException failure) {
+        if (!failure.getSQLState().startsWith("23")) {
+          throw failure;
         }
       }
     }

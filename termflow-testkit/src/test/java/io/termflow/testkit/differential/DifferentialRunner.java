@@ -8,7 +8,9 @@ import io.termflow.cli.cluster.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** The entry point of bin/termflow-differential. */
@@ -19,16 +21,25 @@ public final class DifferentialRunner {
 
   private DifferentialRunner() {}
 
-  /** The arguments are the first seed, the number of seeds and, optionally, --cluster. */
+  /**
+   * The arguments are the first seed, the number of seeds and, optionally, --cluster or
+   * --pipelines.
+   */
   public static void main(String[] arguments) throws Exception {
     long firstSeed = Long.parseLong(arguments[0]);
     int seedCount = Integer.parseInt(arguments[1]);
     runCommand(
         (server, report) -> {
-          if (arguments.length > 2) {
+          List<String> options = List.of(arguments);
+          if (options.contains("--cluster")) {
             runSeedsOnCluster(server, firstSeed, seedCount, report);
           } else {
-            runSeeds(server, firstSeed, seedCount, report);
+            runSeeds(
+                options.contains("--pipelines") ? PipelineScenario::new : RandomSchemaScenario::new,
+                server,
+                firstSeed,
+                seedCount,
+                report);
           }
         });
   }
@@ -42,7 +53,11 @@ public final class DifferentialRunner {
       LocalCluster.start(directory, layout);
       for (long seed = firstSeed; seed < firstSeed + seedCount; seed++) {
         DifferentialRun.runSeed(
-            seed, server, zone -> new ClusterDatabase(layout.getSqlAddresses(), zone), report);
+            seed,
+            RandomSchemaScenario::new,
+            server,
+            zone -> new ClusterDatabase(layout.getSqlAddresses(), zone),
+            report);
       }
     } finally {
       if (LocalCluster.exists(directory)) {
@@ -53,14 +68,19 @@ public final class DifferentialRunner {
     Directories.deleteTree(directory);
   }
 
-  static void runSeeds(PostgresServer server, long firstSeed, int seedCount, Report report) {
+  static void runSeeds(
+      Function<Choices, Scenario> scenarios,
+      PostgresServer server,
+      long firstSeed,
+      int seedCount,
+      Report report) {
     AtomicLong nextSeed = new AtomicLong(firstSeed);
     IntStream.range(0, seedCount)
         .parallel()
         .forEach(
             _ ->
                 DifferentialRun.runSeed(
-                    nextSeed.getAndIncrement(), server, InProcessDatabase::new, report));
+                    nextSeed.getAndIncrement(), scenarios, server, InProcessDatabase::new, report));
   }
 
   /** Prints the report of {@code command}, and exits with status 1 if it found a defect. */

@@ -42,8 +42,19 @@ final class DifferentialTest {
   @Test
   void generatedQueriesAgreeWithPostgres() {
     Report report = new Report();
-    DifferentialRunner.runSeeds(server, 1, SEED_COUNT, report);
+    DifferentialRunner.runSeeds(RandomSchemaScenario::new, server, 1, SEED_COUNT, report);
     checkReport(report, SEED_COUNT);
+  }
+
+  @Test
+  void pipelinesAndTheirErrorsAgreeWithPostgres() {
+    Report report = new Report();
+    DifferentialRunner.runSeeds(PipelineScenario::new, server, 1, SEED_COUNT, report);
+    assertFalse(report.hasDefects(), report::formatReport);
+    assertTrue(
+        report.getCount(Outcome.EQUAL) >= 0.7 * report.getQueryCount(), report::formatReport);
+    assertTrue(
+        report.getCount(Outcome.BOTH_FAILED) >= 0.1 * report.getQueryCount(), report::formatReport);
   }
 
   @Test

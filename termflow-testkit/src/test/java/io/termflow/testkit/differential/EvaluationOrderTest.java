@@ -31,6 +31,16 @@ final class EvaluationOrderTest {
       SELECT (SELECT max(label::integer) FROM t WHERE t.k = u.k) FROM u
       SELECT (SELECT 100 / a FROM t WHERE t.k = u.k ORDER BY 1 LIMIT 1) FROM u
       SELECT k, regr_count(k, k) FILTER (WHERE created_at > now()), regr_avgx(k, k) FILTER (WHERE created_at > now()), count(*) FILTER (WHERE created_at > now()) FROM events GROUP BY k
+      SELECT k, (SELECT count(*) FROM t WHERE a > v) FROM (SELECT k, min(round(1.0, x::integer % 3)) AS v FROM measures GROUP BY k) c
+      SELECT k, (SELECT count(*) FROM t WHERE a > v + w) FROM (SELECT k, min((x - 25) * 0) AS v, max((x - 25) * 0) AS w FROM measures GROUP BY k) c
+      SELECT k, (SELECT count(*) FROM t WHERE a > v + w) FROM (SELECT k, min((x - 25) * 0) AS v, max((x - 25) * 0) AS w FROM measures WHERE created_at > now() GROUP BY k) c
+      SELECT sum(duration) FROM measures JOIN tariffs USING (k)
+      WITH c AS (SELECT k, sum(x) AS total FROM measures GROUP BY k) SELECT count(*) FROM c l JOIN c r USING (total)
+      WITH c AS (SELECT k, avg(x) AS mean FROM measures WHERE created_at > now() GROUP BY k) SELECT k, (SELECT count(*) FROM c r WHERE r.mean > l.mean) FROM c l
+      SELECT k, (SELECT count(*) FROM t WHERE a < total) FROM (SELECT k, sum(x) AS total FROM measures GROUP BY k) c
+      SELECT k FROM measures GROUP BY k HAVING sum(x) IN (SELECT max(total) FROM (SELECT k, count(*), sum(x) AS total FROM measures GROUP BY k) c GROUP BY k / 2)
+      SELECT k, sum(x) FROM measures GROUP BY ROLLUP (k) EXCEPT SELECT k, sum(x) FROM measures GROUP BY ROLLUP (k)
+      SELECT length(p), (SELECT count(*) FROM t WHERE label < q || 'z' OR label > q) FROM (SELECT string_agg(a::text, '') AS p, string_agg(b::text, '') AS q FROM t) c
       """;
 
   @Test
@@ -44,6 +54,8 @@ final class EvaluationOrderTest {
           List.of(
               "CREATE TABLE t (k integer, a integer, b integer, label text)",
               "CREATE TABLE u (k integer)",
+              "CREATE TABLE measures (k integer, x float8, created_at timestamptz)",
+              "CREATE TABLE tariffs (k integer PRIMARY KEY, duration interval)",
               "CREATE TABLE events (k integer, created_at timestamptz)")) {
         reference.executeStatement(definition);
         database.createTable(definition);
@@ -52,6 +64,8 @@ final class EvaluationOrderTest {
           "INSERT INTO t VALUES (1, 1, 9, '1'), (1, 2, 8, '2'), (1, 4, 6, '3'), (2, 0, 10, 'x'); INSERT INTO u VALUES (1), (3)");
       reference.executeStatement(
           "INSERT INTO events VALUES (1, '1960-01-01Z'), (2, '2100-01-01Z')");
+      reference.executeStatement(
+          "INSERT INTO measures SELECT n % 20, sqrt(n), '2100-01-01Z' FROM generate_series(1, 2000) n; INSERT INTO tariffs VALUES (1, '2000000:00:00.000001')");
       database.applyChanges(List.of(), reference);
       List<String> differences = new ArrayList<>();
       for (String sql : QUERIES.lines().toList()) {

@@ -105,6 +105,11 @@ record GeneratedTable(String name, List<Term> columns, int keyLength, String def
     if (column.type() != SqlType.TIMESTAMPTZ || choices.isChosen(10)) {
       return "'" + column.type().createValue(choices) + "'";
     }
+    return createRecentTime(choices, time);
+  }
+
+  /** Returns a literal between 130 seconds before {@code time} and 10 seconds after it. */
+  static String createRecentTime(Choices choices, Instant time) {
     // Most times are a whole second or one microsecond beside it, where windows begin and end.
     long micros =
         choices.isChosen(25) ? choices.chooseNumber(0, 999_999) : choices.chooseNumber(-1, 1);

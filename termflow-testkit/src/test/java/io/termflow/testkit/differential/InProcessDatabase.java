@@ -4,6 +4,8 @@ import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Value;
 import io.termflow.core.codec.RecordCodec;
 import io.termflow.core.type.DataType;
+import io.termflow.dataflow.failure.FailedRow;
+import io.termflow.dataflow.failure.FailureReport;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.task.TaskPrograms;
 import io.termflow.dataflow.value.ValueFormat;
@@ -29,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -143,37 +146,7 @@ final class InProcessDatabase implements TestedDatabase, Catalog {
 
   @Override
   public Subject createView(String sql, int taskCount, Random random) {
-    return new InProcessSubject() {
-      private DataflowPlan plan;
-      private InProcessTasks tasks;
-      private int restoredTaskCount;
-
-      @Override
-      Answer computeAnswer() {
-        boolean isFirstEpoch = tasks == null;
-        if (isFirstEpoch) {
-          plan =
-              RecordCodec.decode(
-                  DataflowPlan.class,
-                  RecordCodec.encode(
-                      DataflowPlan.class, Planner.planView(bindQuery(sql).plan(), zone.getId())));
-          tasks = new InProcessTasks(plan, taskCount, random);
-        } else if (restoredTaskCount > 0) {
-          tasks.restoreTasks(restoredTaskCount);
-        }
-        restoredTaskCount = 0;
-        for (int source = 0; source < plan.sources().size(); source++) {
-          distributeRows(tasks, plan.sources().get(source), source, isFirstEpoch, random);
-        }
-        tasks.runEpoch(getTimeMicros());
-        return formatRows(tasks.readResult(), plan.root().getOutputTypes());
-      }
-
-      @Override
-      public void resetView(int newTaskCount) {
-        restoredTaskCount = newTaskCount;
-      }
-    };
+    return new InProcessView(sql, taskCount, random);
   }
 
   @Override
@@ -229,6 +202,100 @@ final class InProcessDatabase implements TestedDatabase, Catalog {
       } catch (RuntimeException | StackOverflowError failure) {
         return Answer.Failure.fromException(failure);
       }
+    }
+  }
+
+  private final class InProcessView extends InProcessSubject {
+    private final String sql;
+    private final Random random;
+    private DataflowPlan plan;
+    private InProcessTasks tasks;
+
+    /**
+     * The number of tasks that the next epoch starts or restores; 0 if the current ones continue.
+     */
+    private int nextTaskCount;
+
+    private boolean hasFailingRows;
+    private boolean hasEverFailed;
+
+    InProcessView(String sql, int taskCount, Random random) {
+      this.sql = sql;
+      this.random = random;
+      nextTaskCount = taskCount;
+    }
+
+    @Override
+    Answer computeAnswer() {
+      hasFailingRows = false;
+      boolean isFirstEpoch = tasks == null;
+      if (isFirstEpoch) {
+        plan =
+            RecordCodec.decode(
+                DataflowPlan.class,
+                RecordCodec.encode(
+                    DataflowPlan.class, Planner.planView(bindQuery(sql).plan(), zone.getId())));
+        tasks = new InProcessTasks(plan, nextTaskCount, random);
+      } else if (nextTaskCount > 0) {
+        tasks.restoreTasks(nextTaskCount);
+      }
+      nextTaskCount = 0;
+      Answer rows = runEpoch(tasks, isFirstEpoch);
+      FailureReport failures = tasks.getFailureReport();
+      hasEverFailed |= failures.rowCount() != 0;
+      if (hasEverFailed) {
+        compareWithNewView(rows, failures);
+      }
+      if (failures.rowCount() == 0) {
+        return rows;
+      }
+      hasFailingRows = true;
+      FailedRow first = failures.rows().getFirst();
+      return new Answer.Failure(first.sqlState().getCode(), first.message());
+    }
+
+    /** Neither the error nor the result without the failing rows may depend on earlier epochs. */
+    private void compareWithNewView(Answer rows, FailureReport failures) {
+      InProcessTasks newTasks = new InProcessTasks(plan, 1, random);
+      Answer expectedRows = runEpoch(newTasks, true);
+      FailureReport expectedFailures = newTasks.getFailureReport();
+      if (Long.signum(failures.rowCount()) != Long.signum(expectedFailures.rowCount())) {
+        throw new IllegalStateException(
+            "a new view has other failing rows:\n" + expectedFailures + " instead of " + failures);
+      }
+      if (Outcome.compareAnswers(expectedRows, rows, false).isDefect()) {
+        throw new IllegalStateException(
+            "a new view skips other rows:\n"
+                + RowComparison.describeDifference(expectedRows, rows));
+      }
+    }
+
+    private Answer runEpoch(InProcessTasks target, boolean isFirstEpoch) {
+      for (int source = 0; source < plan.sources().size(); source++) {
+        distributeRows(target, plan.sources().get(source), source, isFirstEpoch, random);
+      }
+      target.runEpoch(getTimeMicros());
+      return formatRows(target.readResult(), plan.root().getOutputTypes());
+    }
+
+    @Override
+    public boolean hasFailingRows() {
+      return hasFailingRows;
+    }
+
+    @Override
+    public Set<String> listPlanFeatures() {
+      if (plan == null) {
+        return Set.of();
+      }
+      Set<String> features = PlanFeatures.collectFeatures(plan.root());
+      features.addAll(Planner.listAppliedRules(bindQuery(sql).plan(), zone.getId()));
+      return features;
+    }
+
+    @Override
+    public void resetView(int taskCount) {
+      nextTaskCount = taskCount;
     }
   }
 

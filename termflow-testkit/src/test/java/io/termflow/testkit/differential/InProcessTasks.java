@@ -7,6 +7,7 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.codec.RecordCodec;
+import io.termflow.dataflow.failure.FailureReport;
 import io.termflow.dataflow.paging.PageSpace;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.plan.ScanSpec;
@@ -187,6 +188,7 @@ final class InProcessTasks {
   private void runSteps(long newTimeMicros, long stepLimit) {
     for (Task task : tasks) {
       task.program.beginEpoch(epoch + 1, newTimeMicros);
+      task.program.recordFailingRows();
       Arrays.setAll(
           task.missingBarrierCounts, input -> input < plan.sources().size() ? 0 : tasks.size());
     }
@@ -202,6 +204,11 @@ final class InProcessTasks {
             "the state of a task exceeds the test's limit of " + MAX_STATE_BYTES + " bytes");
       }
     }
+  }
+
+  FailureReport getFailureReport() {
+    return FailureReport.mergeReports(
+        tasks.stream().map(task -> task.program.getFailureReport()).toList());
   }
 
   /** Reads each task's result from its program or, as a checkpoint holder does, from its chain. */

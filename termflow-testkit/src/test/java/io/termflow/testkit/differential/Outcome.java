@@ -22,6 +22,15 @@ enum Outcome {
     return this == UNEXPECTED_ERROR || this == WRONG;
   }
 
+  /** Like {@link #compareAnswers}, but a data error in only one system is a wrong answer. */
+  static Outcome compareAnswersAndErrors(Answer expected, Answer actual, boolean isOrdered) {
+    Outcome outcome = compareAnswers(expected, actual, isOrdered);
+    return outcome == DATA_ERROR
+            || (outcome == POSTGRES_FAILED && ((Answer.Failure) expected).isDataError())
+        ? WRONG
+        : outcome;
+  }
+
   static Outcome compareAnswers(Answer expected, Answer actual, boolean isOrdered) {
     if (actual instanceof Answer.Failure failure) {
       if (failure.sqlState().startsWith("XX")) {

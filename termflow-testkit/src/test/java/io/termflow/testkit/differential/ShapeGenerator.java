@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class ShapeGenerator {
   private static final Pattern PLACEHOLDER =
       Pattern.compile("\\{([a-z])(?:\\.([A-Za-z?]+)(\\d)?)?}");
-  private static final Pattern ALTERNATIVES = Pattern.compile("\\[([^\\[\\]]*)]");
+
   private static final List<String> EQUAL_VALUES =
       List.of(
           "interval|1 month|30 days|720 hours",
@@ -30,7 +30,7 @@ final class ShapeGenerator {
           "float8|0|-0|1",
           "jsonb|1|1.0|2",
           "bpchar|a|a |a  ");
-  private static final List<String> TEMPLATES = loadTemplates();
+  private static final List<String> TEMPLATES = loadTemplates("shapes.sql");
 
   private final Choices choices;
   private final List<GeneratedTable> tables;
@@ -45,11 +45,7 @@ final class ShapeGenerator {
   }
 
   QueryGenerator.Query createQuery() {
-    String sql = choices.chooseItem(TEMPLATES);
-    while (sql.contains("[")) {
-      sql =
-          ALTERNATIVES.matcher(sql).replaceAll(match -> choices.chooseAlternative(match.group(1)));
-    }
+    String sql = choices.expandAlternatives(choices.chooseItem(TEMPLATES));
     sql =
         PLACEHOLDER
             .matcher(sql)
@@ -96,8 +92,9 @@ final class ShapeGenerator {
             .toList());
   }
 
-  private static List<String> loadTemplates() {
-    try (InputStream input = ShapeGenerator.class.getResourceAsStream("/differential/shapes.sql")) {
+  static List<String> loadTemplates(String fileName) {
+    try (InputStream input =
+        ShapeGenerator.class.getResourceAsStream("/differential/" + fileName)) {
       return new String(input.readAllBytes(), StandardCharsets.UTF_8)
           .lines()
           .filter(line -> !line.isBlank() && !line.startsWith("--"))

@@ -4,6 +4,7 @@ import java.sql.SQLException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Termflow, in process or as a cluster. */
@@ -14,6 +15,16 @@ interface TestedDatabase extends AutoCloseable {
     @Nullable Instant beginRead() throws SQLException;
 
     Answer readAnswer() throws SQLException;
+
+    /** Returns whether the last answer was an error that a later epoch can retract. */
+    default boolean hasFailingRows() {
+      return false;
+    }
+
+    /** Names the planner rules and operator variants that the view uses, if they are known. */
+    default Set<String> listPlanFeatures() {
+      return Set.of();
+    }
 
     /** Restores a view from its checkpoint, with {@code taskCount} tasks. */
     default void resetView(int taskCount) throws SQLException {}

@@ -13,6 +13,7 @@ import io.termflow.dataflow.state.RowStore;
 import io.termflow.dataflow.state.StateTable;
 import io.termflow.dataflow.value.ValueOrder;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * The groups that an aggregate emits for {@link PlanNode.TopCandidates}: those whose rank reaches a
@@ -25,6 +26,22 @@ final class CandidateSet {
 
   /** A scan of this many groups costs about as much as one emitted change. */
   private static final int GROUPS_PER_CHANGE = 16;
+
+  private static final long OMITTED = 0;
+  private static final long CANDIDATE = 1;
+
+  /** The group is emitted to record its failure. It yields no row, so it counts as no candidate. */
+  private static final long FAILING = 2;
+
+  /** A group with a greater rank precedes in the order; equal ranks say nothing. */
+  private static final class Ranks {
+    final long[] values;
+    final BitSet failedIndexes = new BitSet();
+
+    Ranks(long[] values) {
+      this.values = values;
+    }
+  }
 
   private enum Scan {
     NONE,
@@ -40,7 +57,7 @@ final class CandidateSet {
   private final ValueOrder order;
   private long threshold = Long.MIN_VALUE;
 
-  /** The number of flagged groups; meaningless before the first scan. */
+  /** The number of candidates; meaningless before the first scan. */
   private long candidateCount;
 
   /** The value of {@code candidateCount} after the last scan; -1 before the first. */
@@ -76,17 +93,18 @@ final class CandidateSet {
 
   /** Updates the flags of changed groups. */
   void updateGroups(int[] rows, int count) {
-    long[] ranks = computeRanks(rows, count);
+    Ranks ranks = computeRanks(rows, count);
     for (int index = 0; index < count; index++) {
-      setFlag(rows[index], ranks[index] >= threshold);
-      changeCount += ranks[index] >= threshold ? 1 : 0;
+      long flag = selectFlag(ranks, index);
+      setFlag(rows[index], flag);
+      changeCount += flag & CANDIDATE;
     }
   }
 
   /** Announces the deletion of groups. */
   void removeGroups(int[] rows, int count) {
     for (int index = 0; index < count; index++) {
-      setFlag(rows[index], false);
+      setFlag(rows[index], OMITTED);
     }
   }
 
@@ -115,7 +133,7 @@ final class CandidateSet {
     int count = table.scanRows(nextRow, rows);
     nextRow = count == 0 ? 0 : rows[count - 1] + 1;
     if (count > 0 && scan == Scan.SELECT_THRESHOLD) {
-      collectRanks(computeRanks(rows, count));
+      collectRanks(computeRanks(rows, count).values);
     } else if (count > 0) {
       emitFlagChanges(rows, computeRanks(rows, count));
     } else if (scan == Scan.SELECT_THRESHOLD) {
@@ -147,54 +165,70 @@ final class CandidateSet {
     }
   }
 
-  private void emitFlagChanges(int[] rows, long[] ranks) {
-    long[] weights = new long[ranks.length];
+  private void emitFlagChanges(int[] rows, Ranks ranks) {
+    long[] weights = new long[ranks.values.length];
     int count = 0;
-    for (int index = 0; index < ranks.length; index++) {
+    for (int index = 0; index < weights.length; index++) {
       int row = rows[index];
-      long flag = ranks[index] >= threshold ? 1 : 0;
-      candidateCount += flag;
-      if (flag != table.getWord(row, flagColumn)) {
+      long flag = selectFlag(ranks, index);
+      long oldFlag = table.getWord(row, flagColumn);
+      candidateCount += flag & CANDIDATE;
+      if (flag != oldFlag) {
         table.markUpdated(row);
         table.setWord(row, flagColumn, flag);
-        weights[count] = 2 * flag - 1;
+      }
+      if ((flag == OMITTED) != (oldFlag == OMITTED)) {
+        weights[count] = flag == OMITTED ? -1 : 1;
         rows[count++] = row;
       }
     }
     failures.emitRows(table, rows, count, weights);
   }
 
-  private void setFlag(int row, boolean isCandidate) {
-    if (isCandidate != isCandidate(table, row)) {
+  private void setFlag(int row, long flag) {
+    long oldFlag = table.getWord(row, flagColumn);
+    if (flag != oldFlag) {
       table.markUpdated(row);
-      table.setWord(row, flagColumn, isCandidate ? 1 : 0);
-      candidateCount += isCandidate ? 1 : -1;
+      table.setWord(row, flagColumn, flag);
+      candidateCount += (flag & CANDIDATE) - (oldFlag & CANDIDATE);
     }
   }
 
-  /** A group with a greater rank precedes in the order; equal ranks say nothing. */
-  private long[] computeRanks(int[] rows, int count) {
+  private long selectFlag(Ranks ranks, int index) {
+    return ranks.failedIndexes.get(index)
+        ? FAILING
+        : ranks.values[index] >= threshold ? CANDIDATE : OMITTED;
+  }
+
+  private Ranks computeRanks(int[] rows, int count) {
     try {
-      return readRanks(rows, count);
+      return new Ranks(readRanks(rows, count));
     } catch (TermflowException _) {
-      // A group whose key fails becomes a candidate, so that emitting it records the failure.
-      long[] ranks = new long[count];
-      Arrays.fill(ranks, Long.MAX_VALUE);
+      Ranks ranks = new Ranks(new long[count]);
+      Arrays.fill(ranks.values, Long.MIN_VALUE);
       FailureSearch.findFailures(
-          count,
-          (start, end) ->
-              System.arraycopy(
-                  readRanks(Arrays.copyOfRange(rows, start, end), end - start),
-                  0,
-                  ranks,
-                  start,
-                  end - start));
+              count,
+              (start, end) ->
+                  System.arraycopy(
+                      readRanks(Arrays.copyOfRange(rows, start, end), end - start),
+                      0,
+                      ranks.values,
+                      start,
+                      end - start))
+          .keySet()
+          .forEach(ranks.failedIndexes::set);
       return ranks;
     }
   }
 
+  /** Fails if any output column of one of the groups fails. */
   private long[] readRanks(int[] rows, int count) {
     SortKey key = node.key();
+    for (int call = 0; call < layout.outputs.size(); call++) {
+      if (layout.keyCount + call != key.column()) {
+        layout.outputs.get(call).checkOutput(table, rows, count);
+      }
+    }
     Vector vector = layout.readColumn(key.column(), table, rows, count);
     long mask = key.isDescending() ? 0 : -1;
     long[] ranks = new long[count];

@@ -14,6 +14,8 @@ import java.util.List;
 
 /**
  * Keeps the minimum or maximum of an append-only input, or the current one of a {@link ValueHeap}.
+ * Like that heap, it prefers the physically least of equal values, so the order of arrival does not
+ * matter.
  */
 final class ExtremeAccumulator extends Accumulator {
   /** A buffered value has at most this many bits besides its sign. */
@@ -96,6 +98,13 @@ final class ExtremeAccumulator extends Accumulator {
     return sign > 0 ? 0 : -1;
   }
 
+  /** Of two LONG values, the one with the greater rank wins. */
+  long computeRank(long value) {
+    // No float has the sort key -1, so it separates the two zeros in favor of -0.
+    boolean isLowerZero = order == ValueOrder.FLOAT && value == (sign > 0 ? 0 : Long.MIN_VALUE);
+    return (isLowerZero ? -1 : order.toSortKey(value)) ^ getMask();
+  }
+
   void addValues(StateTable table, int[] rows, int count, Vector vector) {
     if (vector instanceof BytesVector bytes) {
       addBytes(table, rows, count, bytes);
@@ -103,11 +112,10 @@ final class ExtremeAccumulator extends Accumulator {
     }
     long[] values = ((LongVector) vector).values();
     boolean[] nulls = vector.nulls();
-    long mask = getMask();
     for (int position = 0; position < count; position++) {
       int row = rows[position];
       long word = table.getWord(row, column);
-      if (((order.toSortKey(values[position]) ^ mask) > (order.toSortKey(word) ^ mask)
+      if ((computeRank(values[position]) > computeRank(word)
               || (word == RowStore.NULL_WORD && table.isNull(row, column)))
           && (nulls == null || !nulls[position])) {
         table.markUpdated(row);
@@ -124,19 +132,29 @@ final class ExtremeAccumulator extends Accumulator {
       int code = vector.codes()[position];
       long id = table.getWord(row, column);
       if (!vector.isNull(position)
-          && (id == RowStore.NULL_WORD
-              || sign
-                      * order.compareBytes(
-                          dictionary.data(),
-                          dictionary.getStart(code),
-                          dictionary.getEnd(code),
-                          pool.getData(id),
-                          pool.getStart(id),
-                          pool.getEnd(id))
-                  > 0)) {
+          && (id == RowStore.NULL_WORD || isBetter(dictionary, code, pool, id))) {
         table.markUpdated(row);
         table.setValue(row, column, vector, position);
       }
     }
+  }
+
+  private boolean isBetter(BytesDictionary dictionary, int code, BytesPool pool, long id) {
+    int comparison = sign * compareBytes(order, dictionary, code, pool, id);
+    return comparison > 0
+        || (comparison == 0
+            && order != ValueOrder.BYTES
+            && compareBytes(ValueOrder.BYTES, dictionary, code, pool, id) < 0);
+  }
+
+  private static int compareBytes(
+      ValueOrder order, BytesDictionary dictionary, int code, BytesPool pool, long id) {
+    return order.compareBytes(
+        dictionary.data(),
+        dictionary.getStart(code),
+        dictionary.getEnd(code),
+        pool.getData(id),
+        pool.getStart(id),
+        pool.getEnd(id));
   }
 }

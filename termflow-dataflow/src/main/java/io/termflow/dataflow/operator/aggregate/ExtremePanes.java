@@ -4,7 +4,6 @@ import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.LongVector;
 import io.termflow.dataflow.state.StateStore;
 import io.termflow.dataflow.state.StateTable;
-import io.termflow.dataflow.value.ValueOrder;
 
 /**
  * The values that can still become the minimum or maximum of a sliding window. A value is dropped
@@ -13,10 +12,6 @@ import io.termflow.dataflow.value.ValueOrder;
 final class ExtremePanes extends PaneLists {
   private final ExtremeAccumulator input;
   private final int resultColumn;
-  private final ValueOrder order;
-
-  /** Complementing values reverses their order, so a greater rank is always better. */
-  private final long rankMask;
 
   /** {@code input} is the call's accumulator in the layout of the partial states. */
   ExtremePanes(
@@ -29,8 +24,6 @@ final class ExtremePanes extends PaneLists {
     super(state, layout, groups, endsWord, 1);
     this.input = input;
     this.resultColumn = resultColumn;
-    order = ValueOrder.of(layout.types.get(resultColumn));
-    rankMask = input.isMaximum() ? 0 : -1;
   }
 
   @Override
@@ -54,7 +47,7 @@ final class ExtremePanes extends PaneLists {
   }
 
   private void addValue(int group, long second, long value) {
-    long rank = order.toSortKey(value) ^ rankMask;
+    long rank = input.computeRank(value);
     boolean hasEarlierPane = seekPane(group, second);
     if (hasEarlierPane && current[0] == second
         ? getRank(current) >= rank
@@ -107,6 +100,6 @@ final class ExtremePanes extends PaneLists {
   }
 
   private long getRank(long[] pane) {
-    return order.toSortKey(PaneChunks.decodeSigned(pane[1])) ^ rankMask;
+    return input.computeRank(PaneChunks.decodeSigned(pane[1]));
   }
 }

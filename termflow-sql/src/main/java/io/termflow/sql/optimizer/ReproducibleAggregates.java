@@ -1,0 +1,98 @@
+package io.termflow.sql.optimizer;
+
+import io.termflow.dataflow.plan.Expression.Column;
+import io.termflow.dataflow.value.ValueOrder;
+import io.termflow.sql.logical.AggregateFunction;
+import io.termflow.sql.logical.Assignment;
+import io.termflow.sql.logical.LogicalPlan;
+import io.termflow.sql.logical.LogicalPlan.Aggregate;
+import io.termflow.sql.logical.OrderKey;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Makes the {@link ComparedCopies} of an aggregate call agree. A floating-point sum depends on the
+ * order in which its rows arrive, and the ties of string_agg on the other calls that a copy
+ * retains.
+ */
+final class ReproducibleAggregates {
+  private final PlannerContext context;
+
+  ReproducibleAggregates(PlannerContext context) {
+    this.context = context;
+  }
+
+  LogicalPlan rewritePlan(LogicalPlan plan) {
+    BitSet comparedIds =
+        ComparedCopies.findCalls(plan, call -> isFloatSum(call) || call.name().endsWith("_agg"));
+    return comparedIds.isEmpty()
+        ? plan
+        : Plans.rewriteNodes(
+            plan,
+            node -> {
+              if (!(node instanceof Aggregate aggregate)
+                  || aggregate.functions().stream()
+                      .noneMatch(call -> comparedIds.get(call.column().index()))) {
+                return node;
+              }
+              return PartialAggregation.isMergeable(aggregate.functions().getFirst())
+                  ? sumAsDecimals(aggregate, comparedIds)
+                  : breakTies(aggregate);
+            });
+  }
+
+  private static boolean isFloatSum(AggregateFunction call) {
+    return call.name().equals("sum") && ValueOrder.of(call.column().type()) == ValueOrder.FLOAT;
+  }
+
+  private LogicalPlan sumAsDecimals(Aggregate aggregate, BitSet comparedIds) {
+    context.avoidedDefects().add(PlanDefect.DIFFERENT_COPIES);
+    List<AggregateFunction> calls = new ArrayList<>(aggregate.functions());
+    List<AggregateFunction> sums =
+        Lists.extractItems(calls, call -> comparedIds.get(call.column().index()));
+    AggregateReducer reducer =
+        new AggregateReducer(
+            context,
+            new BitSet(),
+            (name, arguments, type) -> {
+              Column column = context.createColumn(type);
+              calls.add(new AggregateFunction(column, name, arguments));
+              return column;
+            });
+    List<Assignment> results =
+        Lists.mapList(
+            sums,
+            sum ->
+                new Assignment(
+                    sum.column(),
+                    reducer.reduceToDecimalSum(sum.arguments().getFirst(), sum.column().type())));
+    return Plans.addColumns(new Aggregate(aggregate.input(), aggregate.keys(), calls), results);
+  }
+
+  /** The calls of {@code aggregate} share one order. */
+  private LogicalPlan breakTies(Aggregate aggregate) {
+    if (aggregate.functions().size() == 1) {
+      return aggregate;
+    }
+    context.avoidedDefects().add(PlanDefect.DIFFERENT_COPIES);
+    List<OrderKey> tieBreakers =
+        aggregate.functions().stream()
+            .flatMap(call -> call.arguments().stream())
+            .map(argument -> new OrderKey(argument, false, false))
+            .toList();
+    return new Aggregate(
+        aggregate.input(),
+        aggregate.keys(),
+        Lists.mapList(
+            aggregate.functions(),
+            call ->
+                new AggregateFunction(
+                    call.column(),
+                    call.name(),
+                    call.arguments(),
+                    false,
+                    null,
+                    Lists.concatenate(call.order(), tieBreakers))));
+  }
+}
