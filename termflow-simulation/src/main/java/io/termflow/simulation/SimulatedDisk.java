@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
-import io.termflow.core.codec.ByteWriter;
 import io.termflow.protocol.runtime.Disk;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -154,8 +153,8 @@ public final class SimulatedDisk implements Disk {
   }
 
   private final class MemoryFile implements File {
-    private final ByteWriter content = new ByteWriter(64);
-    private final ByteWriter syncedContent = new ByteWriter(64);
+    private final FileContent content = new FileContent();
+    private final FileContent syncedContent = new FileContent();
     private final List<Change> unsyncedWrites = new ArrayList<>();
 
     @Override
@@ -169,7 +168,7 @@ public final class SimulatedDisk implements Disk {
         throw new TermflowException(
             SqlState.DATA_CORRUPTED, "file ends before byte " + (position + length));
       }
-      return Arrays.copyOfRange(content.getBuffer(), (int) position, (int) position + length);
+      return content.readBytes((int) position, length);
     }
 
     @Override
@@ -227,20 +226,16 @@ public final class SimulatedDisk implements Disk {
                 Arrays.copyOf(torn.bytes(), random.nextInt(torn.bytes().length + 1))));
       }
       sync();
-      content.truncate(0);
-      content.writeRaw(syncedContent.getBuffer(), 0, syncedContent.getLength());
+      content.copyFrom(syncedContent);
     }
 
-    private static void applyChange(ByteWriter target, Change change) {
+    private static void applyChange(FileContent target, Change change) {
       byte[] bytes = change.bytes();
       if (bytes == null) {
-        target.truncate(Math.min(change.position(), target.getLength()));
-        return;
+        target.truncate(change.position());
+      } else {
+        target.writeBytes(change.position(), bytes);
       }
-      int oldLength =
-          target.reserveBytes(Math.max(0, change.position() + bytes.length - target.getLength()));
-      Arrays.fill(target.getBuffer(), oldLength, target.getLength(), (byte) 0);
-      System.arraycopy(bytes, 0, target.getBuffer(), change.position(), bytes.length);
     }
   }
 }
