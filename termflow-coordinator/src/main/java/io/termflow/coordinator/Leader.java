@@ -1,5 +1,6 @@
 package io.termflow.coordinator;
 
+import io.termflow.protocol.message.MembershipMessage.GetHostWorkers;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.coordinator.context.LeaderContext;
@@ -226,7 +227,8 @@ final class Leader {
           proposer.confirmLeadership().thenCompose(_ -> changeParallelism(change));
       case ChangeMembership command ->
           proposer.confirmLeadership().thenCompose(_ -> commands.handleCommand(command));
-      case GetRetention _ -> readState(() -> queries.getRetention(loop.getWallMicros()));
+      case GetHostWorkers(String hostId) -> readState(() -> queries.getHostWorkers(hostId));
+case GetRetention _ -> readState(() -> queries.getRetention(loop.getWallMicros()));
 
       case GetClusterStatus _ ->
           readState(() -> queries.getClusterStatus(config.nodeId(), loop.getWallMicros()));

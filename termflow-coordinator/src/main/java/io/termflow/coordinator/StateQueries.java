@@ -1,5 +1,6 @@
 package io.termflow.coordinator;
 
+import io.termflow.protocol.message.MembershipMessage.HostWorkers;
 import io.termflow.coordinator.membership.Membership;
 import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.NodeRecord;
@@ -90,7 +91,11 @@ final class StateQueries {
         && views.getIdleMillis(view.viewId()) < CoordinatorTiming.STALLED_VIEW_AGE.getMillis();
   }
 
-  ClusterStatus getClusterStatus(String leaderId, long wallMicros) {
+  HostWorkers getHostWorkers(String hostId) {
+return new HostWorkers(state.getNodes().getNodes().stream().filter(node -> node.isWorker() && node.isAlive() && node.getHostId().equals(hostId)).sorted(Comparator.comparing(NodeRecord::getNodeId)).map(node -> node.info().address()).toList());
+}
+
+ClusterStatus getClusterStatus(String leaderId, long wallMicros) {
     List<NodeStatus> nodes =
         state.getNodes().getNodes().stream()
             .filter(node -> node.isAlive() || isMember(node))

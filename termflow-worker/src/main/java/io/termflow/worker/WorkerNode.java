@@ -1,5 +1,11 @@
 package io.termflow.worker;
 
+import io.termflow.protocol.message.LogMessage.FetchCached;
+import io.termflow.protocol.message.LogMessage.ReportFetchRate;
+import io.termflow.log.host.HostCacheClient;
+import io.termflow.log.host.HostCachePolicy;
+import io.termflow.log.host.HostCache;
+import io.termflow.protocol.message.MembershipMessage.GetHostWorkers;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.dataflow.task.TaskProgram;
@@ -64,14 +70,16 @@ import org.jspecify.annotations.Nullable;
  * machine with several cores runs several workers.
  */
 public final class WorkerNode {
-  private final boolean isFaultInjectionEnabled;
+  private static final long LOOKUP_TIMEOUT_MILLIS = 5_000;
+
+private final boolean isFaultInjectionEnabled;
   private final ChannelHold hold = new ChannelHold();
   private final WorkerServices services;
   private final ChannelGate gate;
   private final ChunkStore store;
   private final DiskReporter diskReporter;
   private final TaskManager tasks;
-  private final ResultServer results;
+  private final ResultServer results; private final HostCache hostCache; private final HostCachePolicy hostCachePolicy;
   private @Nullable NodeSession session;
   private long incarnation;
 
@@ -85,14 +93,16 @@ public final class WorkerNode {
     // The identity is checked first, so that the files of another node are never touched.
     NodeIdentity.loadNodeInfo(environment, environment.getSeedSource(), config.listenAddress());
     WorkerDisk diskSpace = new WorkerDisk(loop, environment.getDisk());
-    services =
-        new WorkerServices(
+    var log = new RemoteLogClient(loop, coordinator);
+hostCache = new HostCache(loop, () -> new RemoteLogClient(loop, coordinator), environment.getMemoryBudget().createReservation("host_cache"), environment.getMemoryBytes() / 16);
+hostCachePolicy = new HostCachePolicy(loop);
+services = new WorkerServices(
             loop,
             new Scheduler(loop),
             new WorkerMemory(
                 loop, environment, new DiskSpillFile(environment.getDisk(), diskSpace)),
             peers,
-            new RemoteLogClient(loop, coordinator),
+            log,
             coordinator,
             new ViewReader(loop, new EpochClient(loop, coordinator), peers::getConnection),
             programs,
@@ -104,7 +114,8 @@ public final class WorkerNode {
     tasks = new TaskManager(services, gate);
     results = new ResultServer(services, tasks, coordinator);
     Address address = environment.listen(List.of(new NodeEnvironment.Acceptor(loop, peerHandler)));
-    NodeSession.start(environment, loop, address, new SessionListener());
+    log.setFetchInterceptor(new HostCacheClient(loop, address, () -> coordinator.call(new GetHostWorkers(config.hostId()), LOOKUP_TIMEOUT_MILLIS)));
+NodeSession.start(environment, loop, address, new SessionListener());
     loop.execute(
         () -> {
           tasks.startMonitoring();
@@ -198,7 +209,9 @@ public final class WorkerNode {
               () -> gate.handleOpen(connection, open).thenAccept(response::complete));
           yield response;
         }
-        case StoreChunks chunks -> store.storeChunks(chunks);
+        case FetchCached fetch -> hostCache.fetchPartitions(fetch.reads());
+case ReportFetchRate rates -> CompletableFuture.completedFuture(hostCachePolicy.recordRates(rates));
+case StoreChunks chunks -> store.storeChunks(chunks);
         case FetchChunks fetch -> store.fetchChunks(fetch);
         case ReadResult read -> results.readResult(connection, read, 0);
         case ReadResultOrWhole(ReadResult read, int maxValueCount) ->

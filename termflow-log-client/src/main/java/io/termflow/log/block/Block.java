@@ -34,14 +34,16 @@ public final class Block implements ColumnSource {
   /** A selection of more than one in this many rows is already dense. */
   private static final int MIN_SUBSET_DIVISOR = 4;
 
-  private final StoredBlock stored;
+  private final StoredBlock stored; private final long logBytes;
   private final AtomicReferenceArray<@Nullable EncodedVector> columns;
   private final Map<Long, Selection> selections = new ConcurrentHashMap<>();
   private final AtomicInteger selectionCapacity;
   private final AtomicInteger subsetRowCapacity = new AtomicInteger();
 
-  public Block(StoredBlock stored) {
-    this.stored = stored;
+  public Block(StoredBlock stored) { this(stored, EncodedBatches.countBytes(stored.rows())); }
+
+/** {@code logBytes} is the size of the rows in the log, where they may have more columns. */
+public Block(StoredBlock stored, long logBytes) { this.stored = stored; this.logBytes = logBytes;
     columns = new AtomicReferenceArray<>(stored.rows().columns().size());
     selectionCapacity = new AtomicInteger(SELECTION_INDEXES_PER_ROW * getRowCount());
   }
@@ -62,7 +64,9 @@ public final class Block implements ColumnSource {
                 stored.timeMicros()));
   }
 
-  public long getStartOffset() {
+  long getLogBytes() { return logBytes; }
+
+public long getStartOffset() {
     return stored.startOffset();
   }
 

@@ -40,13 +40,15 @@ public final class BlockScanner {
     }
     long offset = range.startOffset();
     boolean isStatementEnd = false;
+long scannedBytes = 0;
     for (Block stored : blocks) {
       Block block = stored.addMissingColumns(read.missingValues());
       int startRow = (int) (offset - block.getStartOffset());
       offset = Math.min(block.getEndOffset(), range.stopOffset());
       int endRow = (int) (offset - block.getStartOffset());
       isStatementEnd = block.getStored().isStatementEnd();
-      long byteCount = 0;
+      scannedBytes += block.getLogBytes() * (endRow - startRow) / block.getRowCount();
+long byteCount = 0;
       for (int scan = 0; scan < scans.size(); scan++) {
         outputs
             .get(scan)
@@ -65,8 +67,7 @@ public final class BlockScanner {
         range.startOffset(),
         range.getNextOffset(offset),
         isStatementEnd || offset == range.stopOffset(),
-        range.endOffset(),
-        batches);
+        range.endOffset(), batches, scannedBytes);
   }
 
   private CompiledFilter getFilter(ScanSpec scan) {

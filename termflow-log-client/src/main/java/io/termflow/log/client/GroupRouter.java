@@ -30,7 +30,8 @@ final class GroupRouter {
   private final Map<Integer, ServerDirectory> directories = new HashMap<>();
 
   private LogServers layout = new LogServers(-1, List.of(), Map.of(), -1);
-  private CompletableFuture<LogServers> refresh = CompletableFuture.completedFuture(layout);
+  private FetchInterceptor interceptor = FetchInterceptor.NONE;
+private CompletableFuture<LogServers> refresh = CompletableFuture.completedFuture(layout);
 
   GroupRouter(EventLoop loop, Supplier<CompletableFuture<LogServers>> serverLookup) {
     this.loop = loop;
@@ -80,7 +81,9 @@ final class GroupRouter {
     }.runAttempts();
   }
 
-  ServerDirectory getGroup(long tableId, int partition) {
+  void setInterceptor(FetchInterceptor newInterceptor) { interceptor = newInterceptor; }
+
+ServerDirectory getGroup(long tableId, int partition) {
     return getDirectory(layout.getGroup(tableId, partition));
   }
 
@@ -141,9 +144,7 @@ final class GroupRouter {
 
   private CompletableFuture<List<EncodedPartitionData>> fetchFromGroup(
       int group, List<PartitionRead> reads) {
-    return new FetchCall(loop, getDirectory(group), reads)
-        .runAttempts()
-        .thenApply(FetchedPartitions::partitions);
+    return interceptor.fetchPartitions(group, layout.groups().get(group), reads, () -> new FetchCall(loop, getDirectory(group), reads).runAttempts().thenApply(FetchedPartitions::partitions));
   }
 
   <R extends Message> CompletableFuture<R> queryLeader(int group, Request<R> request) {

@@ -191,10 +191,12 @@ public final class RemoteLogClient implements LogClient {
         .submitWrite(EncodedBatches.countBytes(write.payload()), call);
   }
 
-  @Override
-  public CompletableFuture<List<PartitionData>> fetch(List<PartitionRead> reads) {
-    return router
-        .fetchPartitions(reads)
+  public void setFetchInterceptor(FetchInterceptor interceptor) { router.setInterceptor(interceptor); }
+
+/** Like {@link #fetch}, without decoding. */
+public CompletableFuture<List<EncodedPartitionData>> fetchEncoded(List<PartitionRead> reads) { return router.fetchPartitions(reads); }
+
+@Override public CompletableFuture<List<PartitionData>> fetch(List<PartitionRead> reads) { return fetchEncoded(reads)
         .thenApply(
             fetched -> {
               List<PartitionData> partitions = new ArrayList<>(reads.size());

@@ -1,5 +1,6 @@
 package io.termflow.protocol.message;
 
+import io.termflow.protocol.model.Address;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Value;
 import io.termflow.core.codec.RecordCodec;
@@ -278,13 +279,27 @@ public sealed interface LogMessage extends Message {
   record FetchedPartitions(List<EncodedPartitionData> partitions, long penaltyMillis)
       implements LogMessage {}
 
-  /** The wire form of {@link PartitionData}. */
+  /** The wire form of {@link PartitionData}. {@code scannedBytes} is the stored size of its rows, with all columns and before any filter. */
   record EncodedPartitionData(
       long startOffset,
       long nextOffset,
       boolean isStatementEnd,
       long endOffset,
-      List<List<EncodedBatch>> batches) {}
+      List<List<EncodedBatch>> batches, long scannedBytes) {}
+
+/** To the worker that caches a log group for the sender's host. */
+record FetchCached(List<PartitionRead> reads) implements LogMessage, Request<CachedPartitions> {}
+
+/** {@code partitions} is null unless the cache could serve every read. */
+record CachedPartitions(@Nullable List<EncodedPartitionData> partitions) implements LogMessage {}
+
+/** To the same worker: what the sender has recently fetched from {@code group}. */
+record ReportFetchRate(Address worker, int group, long bytesPerSecond, List<PartitionRate> partitions) implements LogMessage, Request<CacheDecision> {}
+
+/** How fast a partition grows. */
+record PartitionRate(long tableId, int partition, long bytesPerSecond) {}
+
+record CacheDecision(boolean shouldUseCache) implements LogMessage {}
 
   /** To the leader; linearizable. */
   record GetLogOffsets(List<Long> tableIds, List<Integer> partitionCounts)

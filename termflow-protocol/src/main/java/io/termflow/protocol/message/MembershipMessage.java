@@ -174,7 +174,12 @@ public sealed interface MembershipMessage extends Message {
   /** {@code groups} is by partition, and includes those for the errors of a Kafka input. */
   record TableGroups(int initialGroupCount, List<Integer> groups) {}
 
-  record GetClusterStatus() implements MembershipMessage, Request<ClusterStatus> {}
+  record GetHostWorkers(String hostId) implements MembershipMessage, Request<HostWorkers> {}
+
+/** The live workers of one host, in the order of their ids. */
+record HostWorkers(List<Address> addresses) implements MembershipMessage {}
+
+record GetClusterStatus() implements MembershipMessage, Request<ClusterStatus> {}
 
   /** The content of the system tables. */
   record ClusterStatus(List<NodeStatus> nodes, List<ViewStatus> views, List<ResetStatus> resets)

@@ -1,0 +1,128 @@
+package io.termflow.log.host;
+
+import java.util.List;
+import io.termflow.log.block.ReadRange;
+import io.termflow.log.block.BlockScanner;
+import io.termflow.protocol.message.LogMessage.EncodedBatch;
+import io.termflow.protocol.message.Message;
+import io.termflow.dataflow.plan.ScanSpec;
+import io.termflow.protocol.message.LogMessage.EncodedPartitionData;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.NavigableMap;
+import io.termflow.protocol.message.LogMessage.PartitionRead;
+import io.termflow.log.block.Block;
+import org.jspecify.annotations.Nullable;
+import io.termflow.dataflow.expression.Expressions;
+import java.util.concurrent.CompletableFuture;
+import java.util.TreeMap;
+import io.termflow.protocol.message.LogMessage.StoredBlock;
+import io.termflow.dataflow.plan.Expression;
+/** The latest rows of one partition, with only the columns that the host's readers use. */
+final class CachedPartition {
+  private static final byte[] UNUSED_COLUMN = {};
+
+  private final PartitionKey key;
+  private final BitSet columns;
+  private final List<Expression.Literal> missingValues;
+  private final NavigableMap<Long, Block> blocksByEnd = new TreeMap<>();
+  private long startOffset = PartitionRead.END;
+  private long endOffset = PartitionRead.END;
+  private long byteCount;
+
+  /** The log's end as of {@link #logEndMillis}; unlike {@link #endOffset}, it ends a statement. */
+  private long logEndOffset = PartitionRead.END;
+
+  private long logEndMillis = Long.MIN_VALUE;
+
+  CompletableFuture<?> refresh = CompletableFuture.completedFuture(Message.DONE);
+  long lastUseMillis;
+
+  private CachedPartition(PartitionKey key, BitSet columns, List<Expression.Literal> missingValues) { this.key = key; this.missingValues = missingValues;
+    this.columns = columns;
+  }
+
+  /** Returns {@code cached} if it has the columns of {@code read}, or else an empty replacement. */
+  static CachedPartition includeColumns(@Nullable CachedPartition cached, PartitionRead read) {
+    BitSet columns = cached == null ? new BitSet() : (BitSet) cached.columns.clone();
+    for (ScanSpec scan : read.scans()) {
+      scan.columns().forEach(columns::set);
+      Expression filter = scan.filter();
+      if (filter != null) { columns.or(Expressions.collectColumns(filter)); }
+    }
+    if (cached != null && columns.equals(cached.columns)) { return cached; }
+    // A reader with an older definition of the table does not know the columns added since.
+    return new CachedPartition(new PartitionKey(read), columns,
+        cached != null && cached.missingValues.size() > read.missingValues().size() ? cached.missingValues : read.missingValues());
+  }
+
+  long getByteCount() { return byteCount; }
+
+  /** Returns whether {@code read} starts before the cached rows. */
+  boolean startsAfter(PartitionRead read) { return read.fromOffset() < startOffset; }
+
+  /** A read of the latest rows needs an end that was requested at {@code minMillis} or later. */
+  boolean needsRefresh(PartitionRead read, long minMillis) {
+    return logEndMillis < minMillis && (read.toOffset() < 0 || read.toOffset() > logEndOffset);
+  }
+
+  boolean containsRange(PartitionRead read) {
+    return !startsAfter(read) && Math.max(read.fromOffset(), read.toOffset()) <= logEndOffset;
+  }
+
+  PartitionRead createRefreshRead() {
+    return new PartitionRead(key.tableId(), key.partition(), endOffset, -1,
+        List.of(new ScanSpec(columns.stream().boxed().toList(), null, List.of(), -1, "UTC")), missingValues);
+  }
+
+  /** Adds the response to {@link #createRefreshRead}, which was sent at {@code requestMillis}. */
+  void appendRows(EncodedPartitionData data, long requestMillis) {
+    List<EncodedBatch> batches = data.batches().getFirst();
+    long rowCount = batches.stream().mapToLong(EncodedBatch::rowCount).sum();
+    if (endOffset + rowCount == data.nextOffset()) {
+      for (EncodedBatch batch : batches) {
+        boolean isStatementEnd = data.isStatementEnd() && endOffset + batch.rowCount() == data.nextOffset();
+        var block = new Block(new StoredBlock(endOffset, expandColumns(batch), isStatementEnd, 0), data.scannedBytes() * batch.rowCount() / rowCount);
+        endOffset = block.getEndOffset();
+        blocksByEnd.put(endOffset, block);
+        byteCount += block.estimateBytes();
+      }
+    } else {
+      // This is the first response, or the offsets of a table with a primary key have jumped.
+      blocksByEnd.clear();
+      byteCount = 0;
+      startOffset = data.nextOffset();
+      endOffset = data.nextOffset();
+    }
+    if (endOffset == data.endOffset()) {
+      logEndOffset = endOffset;
+      logEndMillis = requestMillis;
+    }
+  }
+
+  void evictOldestBlock() {
+    Block oldest = blocksByEnd.pollFirstEntry().getValue();
+    byteCount -= oldest.estimateBytes();
+    startOffset = oldest.getEndOffset();
+  }
+
+  /** Requires {@link #containsRange}. */
+  EncodedPartitionData scanRows(PartitionRead read, BlockScanner scanner, long maxBytes) {
+    long stopOffset = read.toOffset() < 0 ? logEndOffset : read.toOffset();
+    List<Block> blocks = new ArrayList<>();
+    for (Block block : blocksByEnd.tailMap(read.fromOffset(), false).values()) {
+      if (Math.max(block.getStartOffset(), read.fromOffset()) >= stopOffset) { break; }
+      blocks.add(block);
+    }
+    return scanner.scanBlocks(new ReadRange(read.fromOffset(), stopOffset, stopOffset, logEndOffset), blocks, read, Long.MAX_VALUE, maxBytes);
+  }
+
+  /** Gives each fetched column its index in the table. */
+  private EncodedBatch expandColumns(EncodedBatch batch) {
+    List<byte[]> expanded = new ArrayList<>(columns.length());
+    for (int column = 0, index = 0; column < Math.max(columns.length(), missingValues.size()); column++) {
+      expanded.add(columns.get(column) ? batch.columns().get(index++) : UNUSED_COLUMN);
+    }
+    return new EncodedBatch(batch.rowCount(), expanded, batch.weights());
+  }
+}

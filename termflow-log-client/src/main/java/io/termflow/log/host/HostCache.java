@@ -1,0 +1,123 @@
+package io.termflow.log.host;
+
+import java.util.List;
+import java.util.Comparator;
+import io.termflow.log.block.BlockScanner;
+import java.util.Set;
+import io.termflow.protocol.message.LogMessage.EncodedPartitionData;
+import io.termflow.core.budget.Reservation;
+import java.util.ArrayList;
+import io.termflow.log.client.RemoteLogClient;
+import io.termflow.protocol.runtime.EventLoop;
+import java.util.LinkedHashSet;
+import io.termflow.protocol.message.LogMessage.PartitionRead;
+import java.util.LinkedHashMap;
+import java.util.Collections;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
+import io.termflow.log.block.FilterRegistry;
+import io.termflow.protocol.message.LogMessage.CachedPartitions;
+import java.util.concurrent.CompletableFuture;
+/**
+ * Fetches the latest rows of some partitions once, and evaluates the scans of all workers of its
+ * host on them. It fetches only when asked, and a reader that it cannot serve uses the log instead.
+ */
+public final class HostCache {
+  /** Readers within this time share one fetch from the log. */
+  private static final long MAX_END_AGE_MILLIS = 20;
+
+  private static final long IDLE_TIMEOUT_MILLIS = 5_000;
+  private static final long MAX_RESPONSE_BYTES = 4 << 20;
+  private static final CachedPartitions MISS = new CachedPartitions(null);
+
+  private final EventLoop loop;
+  private final Supplier<RemoteLogClient> logFactory;
+  private final Reservation memory;
+  private final long capacityBytes;
+  private final Map<PartitionKey, CachedPartition> partitions = new LinkedHashMap<>();
+  private @Nullable RemoteLogClient log;
+  private @Nullable BlockScanner scanner;
+
+  /** {@code logFactory} is called at the first fetch, and returns a client without a cache. */
+  public HostCache(EventLoop loop, Supplier<RemoteLogClient> logFactory, Reservation memory, long capacityBytes) {
+    this.loop = loop; this.logFactory = logFactory; this.memory = memory; this.capacityBytes = capacityBytes;
+  }
+
+  /** No {@code fromOffset} is negative. */
+  public CompletableFuture<CachedPartitions> fetchPartitions(List<PartitionRead> reads) {
+    long nowMillis = loop.getMonotonicMillis();
+    List<CachedPartition> cached = new ArrayList<>(reads.size());
+    for (PartitionRead read : reads) {
+      cached.add(partitions.compute(new PartitionKey(read), (_, known) -> CachedPartition.includeColumns(known, read)));
+      cached.getLast().lastUseMillis = nowMillis;
+    }
+    return serveReads(reads, cached, nowMillis);
+  }
+
+  private CompletableFuture<CachedPartitions> serveReads(List<PartitionRead> reads, List<CachedPartition> cached, long arrivalMillis) {
+    Set<CachedPartition> stale = new LinkedHashSet<>();
+    for (int index = 0; index < reads.size(); index++) {
+      PartitionRead read = reads.get(index);
+      CachedPartition partition = cached.get(index);
+      boolean hasRange = partition.containsRange(read);
+      if (!partition.startsAfter(read) && partition.needsRefresh(read, arrivalMillis - (hasRange ? MAX_END_AGE_MILLIS : 0))) {
+        stale.add(partition);
+      } else if (!hasRange) {
+        return CompletableFuture.completedFuture(MISS);
+      }
+    }
+    if (loop.getMonotonicMillis() > arrivalMillis + HostCacheClient.TIMEOUT_MILLIS) {
+      return CompletableFuture.completedFuture(MISS);
+    }
+    return stale.isEmpty()
+        ? CompletableFuture.completedFuture(scanPartitions(reads, cached))
+        : refreshPartitions(stale).thenCompose(_ -> serveReads(reads, cached, arrivalMillis));
+  }
+
+  private CachedPartitions scanPartitions(List<PartitionRead> reads, List<CachedPartition> cached) {
+    if (scanner == null) { scanner = new BlockScanner(new FilterRegistry()); }
+    List<EncodedPartitionData> data = new ArrayList<>(reads.size());
+    for (int index = 0; index < reads.size(); index++) {
+      data.add(cached.get(index).scanRows(reads.get(index), scanner, MAX_RESPONSE_BYTES / reads.size()));
+    }
+    return new CachedPartitions(data);
+  }
+
+  /** A partition has one fetch in progress at most. */
+  private CompletableFuture<?> refreshPartitions(Set<CachedPartition> stale) {
+    if (log == null) {
+      log = logFactory.get();
+      loop.scheduleRepeating(IDLE_TIMEOUT_MILLIS, this::removeIdlePartitions);
+    }
+    List<CachedPartition> idle = stale.stream().filter(partition -> partition.refresh.isDone()).toList();
+    if (!idle.isEmpty()) {
+      long requestMillis = loop.getMonotonicMillis();
+      CompletableFuture<?> refresh = log.fetchEncoded(idle.stream().map(CachedPartition::createRefreshRead).toList())
+          .whenComplete((data, failure) -> {
+            if (failure != null) { partitions.values().removeAll(idle); }
+            for (int index = 0; failure == null && index < idle.size(); index++) {
+              idle.get(index).appendRows(data.get(index), requestMillis);
+            }
+            evictBlocks();
+          });
+      idle.forEach(partition -> partition.refresh = refresh);
+    }
+    return CompletableFuture.allOf(stale.stream().map(partition -> partition.refresh).toArray(CompletableFuture<?>[]::new));
+  }
+
+  private void removeIdlePartitions() {
+    long minMillis = loop.getMonotonicMillis() - IDLE_TIMEOUT_MILLIS;
+    partitions.values().removeIf(partition -> partition.lastUseMillis < minMillis);
+    evictBlocks();
+  }
+
+  private void evictBlocks() {
+    while (countBytes() > capacityBytes) {
+      Collections.max(partitions.values(), Comparator.comparingLong(CachedPartition::getByteCount)).evictOldestBlock();
+    }
+    memory.setReservedBytes(countBytes());
+  }
+
+  private long countBytes() { return partitions.values().stream().mapToLong(CachedPartition::getByteCount).sum(); }
+}
