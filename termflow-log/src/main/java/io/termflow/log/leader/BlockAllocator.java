@@ -1,5 +1,6 @@
 package io.termflow.log.leader;
 
+import io.termflow.protocol.runtime.Disk;
 import io.termflow.log.state.LogCommand;
 import io.termflow.log.state.LogState;
 import io.termflow.log.state.RowFileTable.RowFile;
@@ -41,7 +42,7 @@ final class BlockAllocator {
 
   StoreBlock allocateBlock(long tableId, EncodedBatch rows) {
     BlockAddress last = lastAddressesByTable.get(tableId);
-    int length = RowFiles.getFrameBytes(rows);
+    int length = Math.ceilDiv(RowFiles.getFrameBytes(rows), Disk.ALIGNMENT_BYTES) * Disk.ALIGNMENT_BYTES;
     BlockAddress address =
         last == null || last.position() + last.length() >= fileBytes
             ? new BlockAddress(nextFileId++, 0, length, rows.rowCount())

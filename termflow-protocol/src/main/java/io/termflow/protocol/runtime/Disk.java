@@ -9,6 +9,9 @@ import java.util.List;
  * deletion of files, survive a power loss only after the corresponding sync.
  */
 public interface Disk {
+int ALIGNMENT_BYTES = 4096;
+
+
   /** An open file, usable from several threads. */
   interface File extends AutoCloseable {
     long getSize();
@@ -21,7 +24,10 @@ public interface Disk {
 
     void write(long position, byte[] bytes, int start, int length);
 
-    void truncate(long size);
+    /** Like {@link #write}, but bypasses the page cache if the file system can, and if {@code position} and {@code length} are multiples of {@link #ALIGNMENT_BYTES}. */
+default void writeUncached(long position, byte[] bytes, int start, int length) { write(position, bytes, start, length); }
+
+void truncate(long size);
 
     void sync();
 

@@ -28,6 +28,7 @@ public final class FileSystemDisk implements Disk {
 
   private final Path root;
   private final long limitBytes;
+private final DirectWriter directWriter = new DirectWriter();
 
   public FileSystemDisk(Path root) {
     this(root, Long.MAX_VALUE);
@@ -145,7 +146,7 @@ public final class FileSystemDisk implements Disk {
     }
   }
 
-  private static final class ChannelFile implements File {
+  private final class ChannelFile implements File {
     private final Path path;
     private final FileChannel channel;
     private @Nullable FilePrefetcher prefetcher;
@@ -204,8 +205,10 @@ public final class FileSystemDisk implements Disk {
           });
     }
 
-    @Override
-    public void truncate(long size) {
+    @Override public void writeUncached(long position, byte[] bytes, int start, int length) {
+if (!runOperation(() -> directWriter.tryWrite(path, position, bytes, start, length))) { write(position, bytes, start, length); } }
+
+@Override public void truncate(long size) {
       runOperation(() -> channel.truncate(size));
     }
 
