@@ -1,5 +1,7 @@
 package io.termflow.frontend;
 
+import io.termflow.protocol.message.LogMessage.InsertEncodedRows;
+import io.termflow.log.client.EncodedBatches;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.frontend.cluster.ClusterGateway;
@@ -174,7 +176,7 @@ final class FrontendFixture implements AutoCloseable {
       }
       writeIds.add(writeId == null ? "none" : writeId.producer() + ":" + writeId.sequence());
       long startOffset = getEndOffset(table.id());
-      for (Batch batch : ((InsertRows) mutation).rows()) {
+      for (Batch batch : mutation instanceof InsertEncodedRows encoded ? encoded.rows().stream().map(EncodedBatches::decodeBatch).toList() : ((InsertRows) mutation).rows()) {
         batchesByEndOffset.get(table.id()).put(getEndOffset(table.id()) + batch.rowCount(), batch);
       }
       return CompletableFuture.completedFuture(

@@ -1,5 +1,6 @@
 package io.termflow.log.client;
 
+import io.termflow.protocol.message.LogMessage.InsertEncodedRows;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.SqlState;
@@ -85,12 +86,11 @@ public final class RemoteLogClient implements LogClient {
     Mutation statement =
         mutation instanceof CheckedMutation checked ? checked.mutation() : mutation;
     List<EncodedBatch> payload =
-        EncodedBatches.encodeRows(
-            switch (statement) {
-              case InsertRows insert -> insert.rows();
-              case MutationSequence sequence -> sequence.rows();
-              default -> List.of();
-            });
+switch (statement) {
+case InsertEncodedRows insert -> insert.rows();
+case InsertRows insert -> EncodedBatches.encodeRows(insert.rows());
+case MutationSequence sequence -> EncodedBatches.encodeRows(sequence.rows());
+default -> List.of(); };
     long payloadBytes = EncodedBatches.countBytes(payload);
     if (payloadBytes > MAX_STATEMENT_BYTES) {
       return CompletableFuture.failedFuture(
@@ -121,7 +121,8 @@ public final class RemoteLogClient implements LogClient {
   private static Mutation removeRows(Mutation mutation) {
     return switch (mutation) {
       case InsertRows insert -> new InsertRows(List.of(), insert.onConflict(), insert.timeZone());
-      case MutationSequence sequence -> new MutationSequence(List.of(), sequence.steps());
+      case InsertEncodedRows insert -> new InsertRows(List.of(), null, insert.timeZone());
+case MutationSequence sequence -> new MutationSequence(List.of(), sequence.steps());
       case CheckedMutation checked ->
           new CheckedMutation(removeRows(checked.mutation()), checked.expectedRowCount());
       default -> mutation;

@@ -1,5 +1,7 @@
 package io.termflow.log.table;
 
+import io.termflow.protocol.message.LogMessage.InsertEncodedRows;
+import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Value;
@@ -134,7 +136,7 @@ public final class KeyedTable {
 
   private boolean isQuick(Mutation mutation, long inputRowCount) {
     return switch (mutation) {
-      case InsertRows _, MergeRows _ -> inputRowCount <= MAX_QUICK_ROW_COUNT;
+      case InsertRows _, InsertEncodedRows _, MergeRows _ -> inputRowCount <= MAX_QUICK_ROW_COUNT;
       case UpdateRows update -> KeyLookup.findKeys(table, update.filter()) != null;
       case DeleteRows delete -> KeyLookup.findKeys(table, delete.filter()) != null;
       case RecordWriteId _ -> true;
@@ -227,7 +229,8 @@ public final class KeyedTable {
         changes = new ChangeSet(rows, "Z", memory);
         changes.mergeRows(input, inputRowCount, merge);
       }
-      case RecordWriteId _ -> changes = new ChangeSet(rows, "Z", memory);
+      case InsertEncodedRows _ -> throw new TermflowException(SqlState.PROTOCOL_VIOLATION, "InsertEncodedRows must be sent as InsertRows");
+case RecordWriteId _ -> changes = new ChangeSet(rows, "Z", memory);
       case ReturnRows returning -> {
         changes = computeChanges(returning.mutation(), input, inputRowCount, memory);
         changes.collectReturnedRows(returning);

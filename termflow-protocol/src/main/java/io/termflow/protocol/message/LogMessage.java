@@ -82,8 +82,11 @@ public sealed interface LogMessage extends Message {
   record InsertRows(List<Batch> rows, @Nullable ConflictAction onConflict, String timeZone)
       implements Mutation {}
 
-  /**
-   * ON CONFLICT. Expressions see the existing row followed by the excluded one.
+  /** {@link InsertRows} without ON CONFLICT, whose caller has encoded the rows. It is never sent. */
+record InsertEncodedRows(List<EncodedBatch> rows, String timeZone) implements Mutation {}
+
+/**
+ * ON CONFLICT. Expressions see the existing row followed by the excluded one.
    *
    * @param newValues one per column; empty for DO NOTHING
    */
