@@ -87,7 +87,7 @@ final class HostCacheTest {
     table = SimulatedLog.createTable(1, 1, true, -1);
     startCache(200 << 10);
     addReaders();
-    statementEnds.add(log.insertRows(table, 0, 3_000).endOffset());
+    statementEnds.add(log.insertRows(table, 0, 30_000).endOffset());
     Expression id = new Expression.Column(0, DataType.BIGINT);
     runLoad(400, () -> log.await(log.client.write(table,
         new UpdateRows(createLessThan(0, 1 + random.nextInt(1_500)),
@@ -193,7 +193,7 @@ final class HostCacheTest {
             reportedEnds.add(data.isStatementEnd() ? offset : 0);
             fetchCount++;
             maxFetchMicros = Math.max(maxFetchMicros, log.cluster.getTimeMicros() - startMicros);
-            log.cluster.scheduleMicros(random.nextInt(100_000), this::fetchNext);
+            log.cluster.scheduleMicros(offset < data.endOffset() ? 0 : random.nextInt(100_000), this::fetchNext);
           })
           .exceptionally(failure -> { failures.add(failure); return null; });
     }
