@@ -63,12 +63,7 @@ final class CachedPartition {
 
   /** A read of the latest rows needs an end that was requested at {@code minMillis} or later. */
   boolean needsRefresh(PartitionRead read, long minMillis) {
-    return logEndMillis < minMillis && (read.toOffset() < 0 || read.toOffset() > logEndOffset);
-  }
-
-  boolean containsRange(PartitionRead read) {
-    return !startsAfter(read) && Math.max(read.fromOffset(), read.toOffset()) <= logEndOffset;
-  }
+return Math.max(read.fromOffset(), read.toOffset()) > logEndOffset || (read.toOffset() < 0 && logEndMillis < minMillis); }
 
   PartitionRead createRefreshRead() {
     return new PartitionRead(key.tableId(), key.partition(), endOffset, -1,
@@ -106,7 +101,7 @@ final class CachedPartition {
     startOffset = oldest.getEndOffset();
   }
 
-  /** Requires {@link #containsRange}. */
+  /** Requires that neither {@link #startsAfter} nor {@link #needsRefresh} is true. */
   EncodedPartitionData scanRows(PartitionRead read, BlockScanner scanner, long maxBytes) {
     long stopOffset = read.toOffset() < 0 ? logEndOffset : read.toOffset();
     List<Block> blocks = new ArrayList<>();

@@ -27,7 +27,10 @@ public final class HostCache {
   /** Readers within this time share one fetch from the log. */
   private static final long MAX_END_AGE_MILLIS = 20;
 
-  private static final long IDLE_TIMEOUT_MILLIS = 5_000;
+  /** A reader can know an offset before the replica that the cache uses has applied it. */
+private static final long RETRY_DELAY_MILLIS = 5;
+
+private static final long IDLE_TIMEOUT_MILLIS = 5_000;
   private static final long MAX_RESPONSE_BYTES = 4 << 20;
   private static final CachedPartitions MISS = new CachedPartitions(null);
 
@@ -52,27 +55,23 @@ public final class HostCache {
       cached.add(partitions.compute(new PartitionKey(read), (_, known) -> CachedPartition.includeColumns(known, read)));
       cached.getLast().lastUseMillis = nowMillis;
     }
-    return serveReads(reads, cached, nowMillis);
+    return serveReads(reads, cached, nowMillis, false);
   }
 
-  private CompletableFuture<CachedPartitions> serveReads(List<PartitionRead> reads, List<CachedPartition> cached, long arrivalMillis) {
+  private CompletableFuture<CachedPartitions> serveReads(List<PartitionRead> reads, List<CachedPartition> cached, long arrivalMillis, boolean isRepeat) {
     Set<CachedPartition> stale = new LinkedHashSet<>();
     for (int index = 0; index < reads.size(); index++) {
       PartitionRead read = reads.get(index);
       CachedPartition partition = cached.get(index);
-      boolean hasRange = partition.containsRange(read);
-      if (!partition.startsAfter(read) && partition.needsRefresh(read, arrivalMillis - (hasRange ? MAX_END_AGE_MILLIS : 0))) {
-        stale.add(partition);
-      } else if (!hasRange) {
-        return CompletableFuture.completedFuture(MISS);
-      }
-    }
+if (partition.startsAfter(read)) { return CompletableFuture.completedFuture(MISS); }
+if (partition.needsRefresh(read, arrivalMillis - MAX_END_AGE_MILLIS)) { stale.add(partition); }
+}
     if (loop.getMonotonicMillis() > arrivalMillis + HostCacheClient.TIMEOUT_MILLIS) {
       return CompletableFuture.completedFuture(MISS);
     }
     return stale.isEmpty()
         ? CompletableFuture.completedFuture(scanPartitions(reads, cached))
-        : refreshPartitions(stale).thenCompose(_ -> serveReads(reads, cached, arrivalMillis));
+        : (isRepeat ? loop.createDelay(RETRY_DELAY_MILLIS) : CompletableFuture.completedFuture(Message.DONE)).thenCompose(_ -> refreshPartitions(stale)).thenCompose(_ -> serveReads(reads, cached, arrivalMillis, true));
   }
 
   private CachedPartitions scanPartitions(List<PartitionRead> reads, List<CachedPartition> cached) {
