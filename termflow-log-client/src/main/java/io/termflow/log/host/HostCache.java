@@ -1,5 +1,6 @@
 package io.termflow.log.host;
 
+import io.termflow.protocol.message.Message;
 import java.util.List;
 import java.util.Comparator;
 import io.termflow.log.block.BlockScanner;
