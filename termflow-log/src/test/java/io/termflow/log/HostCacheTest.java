@@ -68,7 +68,8 @@ final class HostCacheTest {
     addReaders();
     runLoad(300, this::appendRows);
     assertMostFetchesHit();
-    readers.add(new Reader(SimulatedLog.createScan(List.of(1, 0), null)));
+    maxFetchMicros = 0;
+readers.add(new Reader(SimulatedLog.createScan(List.of(1, 0), null)));
     cacheMachine.setPaused(true);
     runLoad(150, this::appendRows);
     cacheMachine.setPaused(false);
@@ -92,9 +93,9 @@ final class HostCacheTest {
     runLoad(400, () -> log.await(log.client.write(table,
         new UpdateRows(createLessThan(0, 1 + random.nextInt(1_500)),
             List.of(id, new Expression.Column(1, DataType.TEXT), new Expression.Literal(Value.of(random.nextLong(100)), DataType.BIGINT)), "UTC"), null)));
-    assertTrue(hitCount > 100, "only " + hitCount + " hits");
-    assertTrue(log.getRange(table, 0).startOffset() > 0);
     checkReaders();
+assertTrue(hitCount > 100, "only " + hitCount + " hits");
+    assertTrue(log.getRange(table, 0).startOffset() > 0);
   }
 
   private void assertMostFetchesHit() {
@@ -157,7 +158,7 @@ final class HostCacheTest {
       @Override
       public CompletableFuture<? extends Message> handleRequest(Connection connection, Request<?> request) {
         return request instanceof FetchCached fetch
-            ? cache.fetchPartitions(fetch.reads()).thenApply(cached -> { hitCount += cached.partitions() == null ? 0 : 1; return cached; })
+            ? cache.fetchPartitions(fetch.reads()).thenApply(cached -> { hitCount += cached.partitions() == null ? 0 : 1; return cached; }).whenComplete((_, failure) -> { if (failure != null) { failures.add(failure); } })
             : CompletableFuture.completedFuture(policy.recordRates((ReportFetchRate) request));
       }
     })));

@@ -21,6 +21,7 @@ import io.termflow.dataflow.plan.Expression;
 /** The latest rows of one partition, with only the columns that the host's readers use. */
 final class CachedPartition {
   private static final byte[] UNUSED_COLUMN = {};
+private static final long MAX_PAUSE_MILLIS = 1_500;
 
   private final PartitionKey key;
   private final BitSet columns;
@@ -58,7 +59,12 @@ final class CachedPartition {
 
   long getByteCount() { return byteCount; }
 
-  /** Returns whether {@code read} starts before the cached rows. */
+  /** After a pause, the readers have fetched from the log what the cache lacks. */
+void skipMissedRows(PartitionRead read, long nowMillis) {
+if (refresh.isDone() && endOffset >= 0 && read.fromOffset() > endOffset && logEndMillis < nowMillis - MAX_PAUSE_MILLIS) { restartAt(read.fromOffset()); }
+}
+
+/** Returns whether {@code read} starts before the cached rows. */
   boolean startsAfter(PartitionRead read) { return read.fromOffset() < startOffset; }
 
   /** A read of the latest rows needs an end that was requested at {@code minMillis} or later. */
@@ -84,10 +90,7 @@ return Math.max(read.fromOffset(), read.toOffset()) > logEndOffset || (read.toOf
       }
     } else {
       // This is the first response, or the offsets of a table with a primary key have jumped.
-      blocksByEnd.clear();
-      byteCount = 0;
-      startOffset = data.nextOffset();
-      endOffset = data.nextOffset();
+      restartAt(data.nextOffset());
     }
     if (endOffset == data.endOffset()) {
       logEndOffset = endOffset;
@@ -112,7 +115,9 @@ return Math.max(read.fromOffset(), read.toOffset()) > logEndOffset || (read.toOf
     return scanner.scanBlocks(new ReadRange(read.fromOffset(), stopOffset, stopOffset, logEndOffset), blocks, read, Long.MAX_VALUE, maxBytes);
   }
 
-  /** Gives each fetched column its index in the table. */
+  private void restartAt(long offset) { blocksByEnd.clear(); byteCount = 0; startOffset = offset; endOffset = offset; }
+
+/** Gives each fetched column its index in the table. */
   private EncodedBatch expandColumns(EncodedBatch batch) {
     List<byte[]> expanded = new ArrayList<>(columns.length());
     for (int column = 0, index = 0; column < Math.max(columns.length(), missingValues.size()); column++) {

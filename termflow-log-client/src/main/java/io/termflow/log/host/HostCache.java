@@ -55,6 +55,7 @@ private static final long IDLE_TIMEOUT_MILLIS = 5_000;
     for (PartitionRead read : reads) {
       cached.add(partitions.compute(new PartitionKey(read), (_, known) -> CachedPartition.includeColumns(known, read)));
       cached.getLast().lastUseMillis = nowMillis;
+cached.getLast().skipMissedRows(read, nowMillis);
     }
     return serveReads(reads, cached, nowMillis, false);
   }
