@@ -1,6 +1,5 @@
 package io.termflow.coordinator;
 
-import io.termflow.protocol.message.MembershipMessage.GetHostWorkers;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.coordinator.context.LeaderContext;
@@ -40,6 +39,7 @@ import io.termflow.protocol.message.ChangeMessage.GetNeededChunks;
 import io.termflow.protocol.message.KafkaMessage.GetKafkaTables;
 import io.termflow.protocol.message.MembershipMessage.AdmitLogServer;
 import io.termflow.protocol.message.MembershipMessage.GetClusterStatus;
+import io.termflow.protocol.message.MembershipMessage.GetHostWorkers;
 import io.termflow.protocol.message.MembershipMessage.GetLogServers;
 import io.termflow.protocol.message.MembershipMessage.Heartbeat;
 import io.termflow.protocol.message.MembershipMessage.LogEntrySynced;
@@ -228,7 +228,7 @@ final class Leader {
       case ChangeMembership command ->
           proposer.confirmLeadership().thenCompose(_ -> commands.handleCommand(command));
       case GetHostWorkers(String hostId) -> readState(() -> queries.getHostWorkers(hostId));
-case GetRetention _ -> readState(() -> queries.getRetention(loop.getWallMicros()));
+      case GetRetention _ -> readState(() -> queries.getRetention(loop.getWallMicros()));
 
       case GetClusterStatus _ ->
           readState(() -> queries.getClusterStatus(config.nodeId(), loop.getWallMicros()));

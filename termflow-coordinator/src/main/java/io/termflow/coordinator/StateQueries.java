@@ -1,6 +1,5 @@
 package io.termflow.coordinator;
 
-import io.termflow.protocol.message.MembershipMessage.HostWorkers;
 import io.termflow.coordinator.membership.Membership;
 import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.NodeRecord;
@@ -11,6 +10,7 @@ import io.termflow.protocol.message.CatalogMessage.Retention;
 import io.termflow.protocol.message.CatalogMessage.TableRetention;
 import io.termflow.protocol.message.KafkaMessage.KafkaTables;
 import io.termflow.protocol.message.MembershipMessage.ClusterStatus;
+import io.termflow.protocol.message.MembershipMessage.HostWorkers;
 import io.termflow.protocol.message.MembershipMessage.NodeInfo;
 import io.termflow.protocol.message.MembershipMessage.NodeState;
 import io.termflow.protocol.message.MembershipMessage.NodeStatus;
@@ -92,10 +92,15 @@ final class StateQueries {
   }
 
   HostWorkers getHostWorkers(String hostId) {
-return new HostWorkers(state.getNodes().getNodes().stream().filter(node -> node.isWorker() && node.isAlive() && node.getHostId().equals(hostId)).sorted(Comparator.comparing(NodeRecord::getNodeId)).map(node -> node.info().address()).toList());
-}
+    return new HostWorkers(
+        state.getNodes().getNodes().stream()
+            .filter(node -> node.isWorker() && node.isAlive() && node.getHostId().equals(hostId))
+            .sorted(Comparator.comparing(NodeRecord::getNodeId))
+            .map(node -> node.info().address())
+            .toList());
+  }
 
-ClusterStatus getClusterStatus(String leaderId, long wallMicros) {
+  ClusterStatus getClusterStatus(String leaderId, long wallMicros) {
     List<NodeStatus> nodes =
         state.getNodes().getNodes().stream()
             .filter(node -> node.isAlive() || isMember(node))

@@ -1,13 +1,12 @@
 package io.termflow.frontend;
 
-import io.termflow.protocol.message.LogMessage.InsertEncodedRows;
-import io.termflow.log.client.EncodedBatches;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.frontend.cluster.ClusterGateway;
 import io.termflow.frontend.query.BatchSource;
 import io.termflow.frontend.session.Services;
 import io.termflow.frontend.wire.SqlServer;
+import io.termflow.log.client.EncodedBatches;
 import io.termflow.log.client.LogClient;
 import io.termflow.protocol.message.CatalogMessage.CatalogChange;
 import io.termflow.protocol.message.CatalogMessage.CatalogChanged;
@@ -18,6 +17,7 @@ import io.termflow.protocol.message.CatalogMessage.DropRelations;
 import io.termflow.protocol.message.CatalogMessage.Epochs;
 import io.termflow.protocol.message.CatalogMessage.GetCatalog;
 import io.termflow.protocol.message.CatalogMessage.GetEpochs;
+import io.termflow.protocol.message.LogMessage.InsertEncodedRows;
 import io.termflow.protocol.message.LogMessage.InsertRows;
 import io.termflow.protocol.message.LogMessage.LogPositions;
 import io.termflow.protocol.message.LogMessage.Mutation;
@@ -176,7 +176,10 @@ final class FrontendFixture implements AutoCloseable {
       }
       writeIds.add(writeId == null ? "none" : writeId.producer() + ":" + writeId.sequence());
       long startOffset = getEndOffset(table.id());
-      for (Batch batch : mutation instanceof InsertEncodedRows encoded ? encoded.rows().stream().map(EncodedBatches::decodeBatch).toList() : ((InsertRows) mutation).rows()) {
+      for (Batch batch :
+          mutation instanceof InsertEncodedRows encoded
+              ? encoded.rows().stream().map(EncodedBatches::decodeBatch).toList()
+              : ((InsertRows) mutation).rows()) {
         batchesByEndOffset.get(table.id()).put(getEndOffset(table.id()) + batch.rowCount(), batch);
       }
       return CompletableFuture.completedFuture(

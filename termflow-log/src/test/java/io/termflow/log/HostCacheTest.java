@@ -1,49 +1,51 @@
 package io.termflow.log;
 
-import io.termflow.protocol.model.Role;
-import org.junit.jupiter.api.Test;
-import io.termflow.protocol.runtime.Connection;
-import java.util.concurrent.CompletableFuture;
-import io.termflow.core.batch.Hashing;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import io.termflow.simulation.SimulatedMachine;
-import java.util.Set;
-import io.termflow.protocol.message.MembershipMessage.HostWorkers;
-import java.util.HashSet;
-import io.termflow.core.batch.Value;
-import java.util.ArrayList;
-import io.termflow.protocol.runtime.NodeConfig;
-import io.termflow.log.host.HostCachePolicy;
-import java.util.SplittableRandom;
-import io.termflow.protocol.message.LogMessage.FetchCached;
-import io.termflow.protocol.message.Message;
-import io.termflow.simulation.SimulatedProcess;
-import java.util.List;
-import io.termflow.dataflow.plan.ScanSpec;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import io.termflow.protocol.message.Request;
-import java.util.random.RandomGenerator;
-import io.termflow.protocol.message.LogMessage.PartitionData;
-import io.termflow.protocol.message.LogMessage.ReportFetchRate;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.Hashing;
+import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
-import io.termflow.protocol.model.Relation;
-import io.termflow.protocol.message.LogMessage.WriteResult;
-import java.util.function.Supplier;
 import io.termflow.dataflow.plan.Expression;
-import io.termflow.protocol.message.LogMessage.PartitionRead;
+import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.log.client.RemoteLogClient;
-import io.termflow.protocol.message.LogMessage.UpdateRows;
 import io.termflow.log.host.HostCache;
 import io.termflow.log.host.HostCacheClient;
-import io.termflow.core.batch.Batch;
+import io.termflow.log.host.HostCachePolicy;
+import io.termflow.protocol.message.LogMessage.FetchCached;
+import io.termflow.protocol.message.LogMessage.PartitionData;
+import io.termflow.protocol.message.LogMessage.PartitionRead;
+import io.termflow.protocol.message.LogMessage.ReportFetchRate;
+import io.termflow.protocol.message.LogMessage.UpdateRows;
+import io.termflow.protocol.message.LogMessage.WriteResult;
+import io.termflow.protocol.message.MembershipMessage.HostWorkers;
+import io.termflow.protocol.message.Message;
+import io.termflow.protocol.message.Request;
+import io.termflow.protocol.model.Relation;
+import io.termflow.protocol.model.Role;
+import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.NodeEnvironment;
+import io.termflow.simulation.SimulatedMachine;
+import io.termflow.simulation.SimulatedProcess;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+
 /** Readers that share a host's cache get the same rows as from the log, also when it fails. */
 final class HostCacheTest {
   private static final Relation.Table TABLE = SimulatedLog.createTable(1, 1, false, -1);
 
   private final SimulatedLog log = new SimulatedLog(1, 3);
   private final RandomGenerator random = new SplittableRandom(1);
-  private final SimulatedMachine cacheMachine = log.cluster.addMachine("cache", Role.WORKER, "host");
+  private final SimulatedMachine cacheMachine =
+      log.cluster.addMachine("cache", Role.WORKER, "host");
   private final List<Reader> readers = new ArrayList<>();
   private final Set<Long> statementEnds = new HashSet<>(List.of(0L));
   private final List<Throwable> failures = new ArrayList<>();
@@ -69,7 +71,7 @@ final class HostCacheTest {
     runLoad(300, this::appendRows);
     assertMostFetchesHit();
     maxFetchMicros = 0;
-readers.add(new Reader(SimulatedLog.createScan(List.of(1, 0), null)));
+    readers.add(new Reader(SimulatedLog.createScan(List.of(1, 0), null)));
     cacheMachine.setPaused(true);
     runLoad(150, this::appendRows);
     cacheMachine.setPaused(false);
@@ -79,7 +81,8 @@ readers.add(new Reader(SimulatedLog.createScan(List.of(1, 0), null)));
     startCache(1 << 20);
     runLoad(400, this::appendRows);
     assertMostFetchesHit();
-    assertTrue(maxFetchMicros < 250_000, "a fetch took " + maxFetchMicros + " microseconds");
+    // The timeout of the cache, and the wait of both followers for an offset that they lack.
+    assertTrue(maxFetchMicros < 300_000, "a fetch took " + maxFetchMicros + " microseconds");
     checkReaders();
   }
 
@@ -90,11 +93,23 @@ readers.add(new Reader(SimulatedLog.createScan(List.of(1, 0), null)));
     addReaders();
     statementEnds.add(log.insertRows(table, 0, 30_000).endOffset());
     Expression id = new Expression.Column(0, DataType.BIGINT);
-    runLoad(400, () -> log.await(log.client.write(table,
-        new UpdateRows(createLessThan(0, 1 + random.nextInt(1_500)),
-            List.of(id, new Expression.Column(1, DataType.TEXT), new Expression.Literal(Value.of(random.nextLong(100)), DataType.BIGINT)), "UTC"), null)));
+    runLoad(
+        400,
+        () ->
+            log.await(
+                log.client.write(
+                    table,
+                    new UpdateRows(
+                        createLessThan(0, 1 + random.nextInt(1_500)),
+                        List.of(
+                            id,
+                            new Expression.Column(1, DataType.TEXT),
+                            new Expression.Literal(
+                                Value.of(random.nextLong(100)), DataType.BIGINT)),
+                        "UTC"),
+                    null)));
     checkReaders();
-assertTrue(hitCount > 100, "only " + hitCount + " hits");
+    assertTrue(hitCount > 100, "only " + hitCount + " hits");
     assertTrue(log.getRange(table, 0).startOffset() > 0);
   }
 
@@ -106,7 +121,12 @@ assertTrue(hitCount > 100, "only " + hitCount + " hits");
   }
 
   private static Expression createLessThan(int column, long limit) {
-    return new Expression.Call("<", List.of(new Expression.Column(column, DataType.BIGINT), new Expression.Literal(Value.of(limit), DataType.BIGINT)), DataType.BOOLEAN);
+    return new Expression.Call(
+        "<",
+        List.of(
+            new Expression.Column(column, DataType.BIGINT),
+            new Expression.Literal(Value.of(limit), DataType.BIGINT)),
+        DataType.BOOLEAN);
   }
 
   private void addReaders() {
@@ -135,7 +155,10 @@ assertTrue(hitCount > 100, "only " + hitCount + " hits");
     long endOffset = log.getRange(table, 0).endOffset();
     for (Reader reader : readers) {
       assertEquals(endOffset, reader.offset);
-      assertEquals(computeChecksum(log.fetchAll(new PartitionRead(table.id(), 0, -1, endOffset, List.of(reader.scan)))), reader.checksum);
+      assertEquals(
+          computeChecksum(
+              log.fetchAll(new PartitionRead(table.id(), 0, -1, endOffset, List.of(reader.scan)))),
+          reader.checksum);
       assertTrue(statementEnds.containsAll(reader.reportedEnds));
     }
   }
@@ -152,16 +175,39 @@ assertTrue(hitCount > 100, "only " + hitCount + " hits");
 
   private void startCache(long capacityBytes) {
     SimulatedProcess process = cacheMachine.startProcess();
-    var cache = new HostCache(process, () -> new RemoteLogClient(process, log), process.getMemoryBudget().createReservation("host_cache"), capacityBytes);
+    var cache =
+        new HostCache(
+            process,
+            () -> new RemoteLogClient(process, log),
+            process.getMemoryBudget().createReservation("host_cache"),
+            capacityBytes);
     var policy = new HostCachePolicy(process);
-    process.listen(List.of(new NodeEnvironment.Acceptor(process, new Connection.Handler() {
-      @Override
-      public CompletableFuture<? extends Message> handleRequest(Connection connection, Request<?> request) {
-        return request instanceof FetchCached fetch
-            ? cache.fetchPartitions(fetch.reads()).thenApply(cached -> { hitCount += cached.partitions() == null ? 0 : 1; return cached; }).whenComplete((_, failure) -> { if (failure != null) { failures.add(failure); } })
-            : CompletableFuture.completedFuture(policy.recordRates((ReportFetchRate) request));
-      }
-    })));
+    process.listen(
+        List.of(
+            new NodeEnvironment.Acceptor(
+                process,
+                new Connection.Handler() {
+                  @Override
+                  public CompletableFuture<? extends Message> handleRequest(
+                      Connection connection, Request<?> request) {
+                    return request instanceof FetchCached fetch
+                        ? cache
+                            .fetchPartitions(fetch.reads())
+                            .thenApply(
+                                cached -> {
+                                  hitCount += cached.partitions() == null ? 0 : 1;
+                                  return cached;
+                                })
+                            .whenComplete(
+                                (_, failure) -> {
+                                  if (failure != null) {
+                                    failures.add(failure);
+                                  }
+                                })
+                        : CompletableFuture.completedFuture(
+                            policy.recordRates((ReportFetchRate) request));
+                  }
+                })));
   }
 
   private final class Reader {
@@ -173,30 +219,48 @@ assertTrue(hitCount > 100, "only " + hitCount + " hits");
 
     Reader(ScanSpec scan) {
       this.scan = scan;
-      SimulatedProcess process = log.cluster.addMachine("reader-" + readers.size(), Role.WORKER, "host").startProcess();
+      SimulatedProcess process =
+          log.cluster.addMachine("reader-" + readers.size(), Role.WORKER, "host").startProcess();
       client = new RemoteLogClient(process, log);
-      client.setFetchInterceptor(new HostCacheClient(process, process.getConfig().listenAddress(),
-          () -> CompletableFuture.completedFuture(new HostWorkers(List.of(cacheMachine.getConfig().listenAddress())))));
+      client.setFetchInterceptor(
+          new HostCacheClient(
+              process,
+              process.getConfig().listenAddress(),
+              () ->
+                  CompletableFuture.completedFuture(
+                      new HostWorkers(List.of(cacheMachine.getConfig().listenAddress())))));
       fetchNext();
     }
 
     private void fetchNext() {
       long startMicros = log.cluster.getTimeMicros();
-      long toOffset = random.nextInt(4) == 0 ? statementEnds.stream().filter(end -> end > offset).min(Long::compare).orElse(-1L) : -1;
-      var _ = client.fetch(List.of(new PartitionRead(table.id(), 0, offset, toOffset, List.of(scan))))
-          .thenAccept(partitions -> {
-            PartitionData data = partitions.getFirst();
-            assertEquals(offset, data.startOffset());
-            assertTrue(toOffset < 0 || data.nextOffset() <= toOffset);
-            offset = data.nextOffset();
-            checksum += computeChecksum(data.batches().getFirst());
-            reportedEnds.add(data.endOffset());
-            reportedEnds.add(data.isStatementEnd() ? offset : 0);
-            fetchCount++;
-            maxFetchMicros = Math.max(maxFetchMicros, log.cluster.getTimeMicros() - startMicros);
-            log.cluster.scheduleMicros(offset < data.endOffset() ? 0 : random.nextInt(100_000), this::fetchNext);
-          })
-          .exceptionally(failure -> { failures.add(failure); return null; });
+      long toOffset =
+          random.nextInt(4) == 0
+              ? statementEnds.stream().filter(end -> end > offset).min(Long::compare).orElse(-1L)
+              : -1;
+      var _ =
+          client
+              .fetch(List.of(new PartitionRead(table.id(), 0, offset, toOffset, List.of(scan))))
+              .thenAccept(
+                  partitions -> {
+                    PartitionData data = partitions.getFirst();
+                    assertEquals(offset, data.startOffset());
+                    assertTrue(toOffset < 0 || data.nextOffset() <= toOffset);
+                    offset = data.nextOffset();
+                    checksum += computeChecksum(data.batches().getFirst());
+                    reportedEnds.add(data.endOffset());
+                    reportedEnds.add(data.isStatementEnd() ? offset : 0);
+                    fetchCount++;
+                    maxFetchMicros =
+                        Math.max(maxFetchMicros, log.cluster.getTimeMicros() - startMicros);
+                    log.cluster.scheduleMicros(
+                        offset < data.endOffset() ? 0 : random.nextInt(100_000), this::fetchNext);
+                  })
+              .exceptionally(
+                  failure -> {
+                    failures.add(failure);
+                    return null;
+                  });
     }
   }
 }

@@ -1,16 +1,13 @@
 package io.termflow.worker;
 
-import io.termflow.protocol.message.LogMessage.FetchCached;
-import io.termflow.protocol.message.LogMessage.ReportFetchRate;
-import io.termflow.log.host.HostCacheClient;
-import io.termflow.log.host.HostCachePolicy;
-import io.termflow.log.host.HostCache;
-import io.termflow.protocol.message.MembershipMessage.GetHostWorkers;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.dataflow.task.TaskProgram;
 import io.termflow.dataflow.task.TaskPrograms;
 import io.termflow.log.client.RemoteLogClient;
+import io.termflow.log.host.HostCache;
+import io.termflow.log.host.HostCacheClient;
+import io.termflow.log.host.HostCachePolicy;
 import io.termflow.protocol.client.CoordinatorClient;
 import io.termflow.protocol.client.LeaderClient;
 import io.termflow.protocol.client.NodeIdentity;
@@ -22,6 +19,9 @@ import io.termflow.protocol.message.CheckpointMessage.CopyChunks;
 import io.termflow.protocol.message.CheckpointMessage.FetchChunks;
 import io.termflow.protocol.message.CheckpointMessage.ListChunks;
 import io.termflow.protocol.message.CheckpointMessage.StoreChunks;
+import io.termflow.protocol.message.LogMessage.FetchCached;
+import io.termflow.protocol.message.LogMessage.ReportFetchRate;
+import io.termflow.protocol.message.MembershipMessage.GetHostWorkers;
 import io.termflow.protocol.message.MembershipMessage.ProbePeers;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.ReadMessage.CloseCursor;
@@ -72,14 +72,16 @@ import org.jspecify.annotations.Nullable;
 public final class WorkerNode {
   private static final long LOOKUP_TIMEOUT_MILLIS = 5_000;
 
-private final boolean isFaultInjectionEnabled;
+  private final boolean isFaultInjectionEnabled;
   private final ChannelHold hold = new ChannelHold();
   private final WorkerServices services;
   private final ChannelGate gate;
   private final ChunkStore store;
   private final DiskReporter diskReporter;
   private final TaskManager tasks;
-  private final ResultServer results; private final HostCache hostCache; private final HostCachePolicy hostCachePolicy;
+  private final ResultServer results;
+  private final HostCache hostCache;
+  private final HostCachePolicy hostCachePolicy;
   private @Nullable NodeSession session;
   private long incarnation;
 
@@ -94,9 +96,15 @@ private final boolean isFaultInjectionEnabled;
     NodeIdentity.loadNodeInfo(environment, environment.getSeedSource(), config.listenAddress());
     WorkerDisk diskSpace = new WorkerDisk(loop, environment.getDisk());
     var log = new RemoteLogClient(loop, coordinator);
-hostCache = new HostCache(loop, () -> new RemoteLogClient(loop, coordinator), environment.getMemoryBudget().createReservation("host_cache"), environment.getMemoryBytes() / 16);
-hostCachePolicy = new HostCachePolicy(loop);
-services = new WorkerServices(
+    hostCache =
+        new HostCache(
+            loop,
+            () -> new RemoteLogClient(loop, coordinator),
+            environment.getMemoryBudget().createReservation("host_cache"),
+            environment.getMemoryBytes() / 16);
+    hostCachePolicy = new HostCachePolicy(loop);
+    services =
+        new WorkerServices(
             loop,
             new Scheduler(loop),
             new WorkerMemory(
@@ -114,8 +122,12 @@ services = new WorkerServices(
     tasks = new TaskManager(services, gate);
     results = new ResultServer(services, tasks, coordinator);
     Address address = environment.listen(List.of(new NodeEnvironment.Acceptor(loop, peerHandler)));
-    log.setFetchInterceptor(new HostCacheClient(loop, address, () -> coordinator.call(new GetHostWorkers(config.hostId()), LOOKUP_TIMEOUT_MILLIS)));
-NodeSession.start(environment, loop, address, new SessionListener());
+    log.setFetchInterceptor(
+        new HostCacheClient(
+            loop,
+            address,
+            () -> coordinator.call(new GetHostWorkers(config.hostId()), LOOKUP_TIMEOUT_MILLIS)));
+    NodeSession.start(environment, loop, address, new SessionListener());
     loop.execute(
         () -> {
           tasks.startMonitoring();
@@ -210,8 +222,9 @@ NodeSession.start(environment, loop, address, new SessionListener());
           yield response;
         }
         case FetchCached fetch -> hostCache.fetchPartitions(fetch.reads());
-case ReportFetchRate rates -> CompletableFuture.completedFuture(hostCachePolicy.recordRates(rates));
-case StoreChunks chunks -> store.storeChunks(chunks);
+        case ReportFetchRate rates ->
+            CompletableFuture.completedFuture(hostCachePolicy.recordRates(rates));
+        case StoreChunks chunks -> store.storeChunks(chunks);
         case FetchChunks fetch -> store.fetchChunks(fetch);
         case ReadResult read -> results.readResult(connection, read, 0);
         case ReadResultOrWhole(ReadResult read, int maxValueCount) ->

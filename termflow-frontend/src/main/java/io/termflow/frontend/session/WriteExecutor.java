@@ -1,8 +1,5 @@
 package io.termflow.frontend.session;
 
-import io.termflow.protocol.message.LogMessage.EncodedBatch;
-import io.termflow.protocol.message.LogMessage.InsertEncodedRows;
-import io.termflow.log.client.EncodedBatches;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
@@ -16,8 +13,11 @@ import io.termflow.frontend.copy.CopyDecoder;
 import io.termflow.frontend.copy.CopyInput;
 import io.termflow.frontend.limits.Limits;
 import io.termflow.frontend.query.BatchSource;
+import io.termflow.log.client.EncodedBatches;
 import io.termflow.protocol.message.LogMessage.ConflictAction;
 import io.termflow.protocol.message.LogMessage.DeleteRows;
+import io.termflow.protocol.message.LogMessage.EncodedBatch;
+import io.termflow.protocol.message.LogMessage.InsertEncodedRows;
 import io.termflow.protocol.message.LogMessage.InsertRows;
 import io.termflow.protocol.message.LogMessage.Mutation;
 import io.termflow.protocol.message.LogMessage.MutationStep;
@@ -180,17 +180,24 @@ final class WriteExecutor {
             session.getZone(),
             input);
     decoder.setExpectedRowCount(session.lastCopyRowCount);
-List<EncodedBatch> encodedRows = new ArrayList<>();
+    List<EncodedBatch> encodedRows = new ArrayList<>();
     for (Batch fields = decoder.readBatch(); fields != null; fields = decoder.readBatch()) {
       Batch batch = addDefaults(table, copy.columns(), fields);
       checkNotNull(table, batch);
-if (session.transaction == null) { encodedRows.addAll(encodeRows(table, batch)); } else { addRows(table, batch); }
+      if (session.transaction == null) {
+        encodedRows.addAll(encodeRows(table, batch));
+      } else {
+        addRows(table, batch);
+      }
     }
     String warning = decoder.getHeaderWarning();
     if (warning != null) {
       session.client.sendWarning(SqlState.WARNING, warning);
     }
-    session.lastCopyRowCount = session.transaction == null ? writeMutation(table, new InsertEncodedRows(encodedRows, timeZone)) : appendRows(table);
+    session.lastCopyRowCount =
+        session.transaction == null
+            ? writeMutation(table, new InsertEncodedRows(encodedRows, timeZone))
+            : appendRows(table);
     return Result.fromTag("COPY " + session.lastCopyRowCount);
   }
 
@@ -206,16 +213,21 @@ if (session.transaction == null) { encodedRows.addAll(encodeRows(table, batch));
     }
   }
 
-  private void countBatch(Relation.Table table, Batch batch) { execution.cancellation.throwIfCanceled(); rowBytes += batch.estimateBytes(); checkWriteSize(table, rowBytes); }
+  private void countBatch(Relation.Table table, Batch batch) {
+    execution.cancellation.throwIfCanceled();
+    rowBytes += batch.estimateBytes();
+    checkWriteSize(table, rowBytes);
+  }
 
-/** Decoded rows that waited for the log would survive collections, at three times the size. */
-private List<EncodedBatch> encodeRows(Relation.Table table, Batch batch) {
-countBatch(table, batch);
-execution.memory.reserveWrittenRows(batch);
-return EncodedBatches.encodeRows(List.of(batch));
-}
+  /** Decoded rows that waited for the log would survive collections, at three times the size. */
+  private List<EncodedBatch> encodeRows(Relation.Table table, Batch batch) {
+    countBatch(table, batch);
+    execution.memory.reserveWrittenRows(batch);
+    return EncodedBatches.encodeRows(List.of(batch));
+  }
 
-private void addRows(Relation.Table table, Batch batch) { countBatch(table, batch);
+  private void addRows(Relation.Table table, Batch batch) {
+    countBatch(table, batch);
     execution.memory.reserveWrittenRows(batch);
     rows.add(batch);
   }

@@ -34,16 +34,21 @@ public final class Block implements ColumnSource {
   /** A selection of more than one in this many rows is already dense. */
   private static final int MIN_SUBSET_DIVISOR = 4;
 
-  private final StoredBlock stored; private final long logBytes;
+  private final StoredBlock stored;
+  private final long logBytes;
   private final AtomicReferenceArray<@Nullable EncodedVector> columns;
   private final Map<Long, Selection> selections = new ConcurrentHashMap<>();
   private final AtomicInteger selectionCapacity;
   private final AtomicInteger subsetRowCapacity = new AtomicInteger();
 
-  public Block(StoredBlock stored) { this(stored, EncodedBatches.countBytes(stored.rows())); }
+  public Block(StoredBlock stored) {
+    this(stored, EncodedBatches.countBytes(stored.rows()));
+  }
 
-/** {@code logBytes} is the size of the rows in the log, where they may have more columns. */
-public Block(StoredBlock stored, long logBytes) { this.stored = stored; this.logBytes = logBytes;
+  /** {@code logBytes} is the size of the rows in the log, where they may have more columns. */
+  public Block(StoredBlock stored, long logBytes) {
+    this.stored = stored;
+    this.logBytes = logBytes;
     columns = new AtomicReferenceArray<>(stored.rows().columns().size());
     selectionCapacity = new AtomicInteger(SELECTION_INDEXES_PER_ROW * getRowCount());
   }
@@ -64,9 +69,11 @@ public Block(StoredBlock stored, long logBytes) { this.stored = stored; this.log
                 stored.timeMicros()));
   }
 
-  long getLogBytes() { return logBytes; }
+  long getLogBytes() {
+    return logBytes;
+  }
 
-public long getStartOffset() {
+  public long getStartOffset() {
     return stored.startOffset();
   }
 

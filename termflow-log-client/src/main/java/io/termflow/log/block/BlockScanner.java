@@ -40,7 +40,7 @@ public final class BlockScanner {
     }
     long offset = range.startOffset();
     boolean isStatementEnd = false;
-long scannedBytes = 0;
+    long scannedBytes = 0;
     for (Block stored : blocks) {
       Block block = stored.addMissingColumns(read.missingValues());
       int startRow = (int) (offset - block.getStartOffset());
@@ -48,7 +48,7 @@ long scannedBytes = 0;
       int endRow = (int) (offset - block.getStartOffset());
       isStatementEnd = block.getStored().isStatementEnd();
       scannedBytes += block.getLogBytes() * (endRow - startRow) / block.getRowCount();
-long byteCount = 0;
+      long byteCount = 0;
       for (int scan = 0; scan < scans.size(); scan++) {
         outputs
             .get(scan)
@@ -67,7 +67,9 @@ long byteCount = 0;
         range.startOffset(),
         range.getNextOffset(offset),
         isStatementEnd || offset == range.stopOffset(),
-        range.endOffset(), batches, scannedBytes);
+        range.endOffset(),
+        batches,
+        scannedBytes);
   }
 
   private CompiledFilter getFilter(ScanSpec scan) {

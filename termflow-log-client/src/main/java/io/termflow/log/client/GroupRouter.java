@@ -31,7 +31,7 @@ final class GroupRouter {
 
   private LogServers layout = new LogServers(-1, List.of(), Map.of(), -1);
   private FetchInterceptor interceptor = FetchInterceptor.NONE;
-private CompletableFuture<LogServers> refresh = CompletableFuture.completedFuture(layout);
+  private CompletableFuture<LogServers> refresh = CompletableFuture.completedFuture(layout);
 
   GroupRouter(EventLoop loop, Supplier<CompletableFuture<LogServers>> serverLookup) {
     this.loop = loop;
@@ -81,9 +81,11 @@ private CompletableFuture<LogServers> refresh = CompletableFuture.completedFutur
     }.runAttempts();
   }
 
-  void setInterceptor(FetchInterceptor newInterceptor) { interceptor = newInterceptor; }
+  void setInterceptor(FetchInterceptor newInterceptor) {
+    interceptor = newInterceptor;
+  }
 
-ServerDirectory getGroup(long tableId, int partition) {
+  ServerDirectory getGroup(long tableId, int partition) {
     return getDirectory(layout.getGroup(tableId, partition));
   }
 
@@ -144,7 +146,14 @@ ServerDirectory getGroup(long tableId, int partition) {
 
   private CompletableFuture<List<EncodedPartitionData>> fetchFromGroup(
       int group, List<PartitionRead> reads) {
-    return interceptor.fetchPartitions(group, layout.groups().get(group), reads, () -> new FetchCall(loop, getDirectory(group), reads).runAttempts().thenApply(FetchedPartitions::partitions));
+    return interceptor.fetchPartitions(
+        group,
+        layout.groups().get(group),
+        reads,
+        () ->
+            new FetchCall(loop, getDirectory(group), reads)
+                .runAttempts()
+                .thenApply(FetchedPartitions::partitions));
   }
 
   <R extends Message> CompletableFuture<R> queryLeader(int group, Request<R> request) {

@@ -1,6 +1,5 @@
 package io.termflow.log.client;
 
-import io.termflow.protocol.message.LogMessage.InsertEncodedRows;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.SqlState;
@@ -13,6 +12,7 @@ import io.termflow.protocol.message.LogMessage.EncodedPartitionData;
 import io.termflow.protocol.message.LogMessage.GetLogOffsets;
 import io.termflow.protocol.message.LogMessage.GetLogPositions;
 import io.termflow.protocol.message.LogMessage.GetSequences;
+import io.termflow.protocol.message.LogMessage.InsertEncodedRows;
 import io.termflow.protocol.message.LogMessage.InsertRows;
 import io.termflow.protocol.message.LogMessage.LogOffsets;
 import io.termflow.protocol.message.LogMessage.LogPositions;
@@ -86,11 +86,12 @@ public final class RemoteLogClient implements LogClient {
     Mutation statement =
         mutation instanceof CheckedMutation checked ? checked.mutation() : mutation;
     List<EncodedBatch> payload =
-switch (statement) {
-case InsertEncodedRows insert -> insert.rows();
-case InsertRows insert -> EncodedBatches.encodeRows(insert.rows());
-case MutationSequence sequence -> EncodedBatches.encodeRows(sequence.rows());
-default -> List.of(); };
+        switch (statement) {
+          case InsertEncodedRows insert -> insert.rows();
+          case InsertRows insert -> EncodedBatches.encodeRows(insert.rows());
+          case MutationSequence sequence -> EncodedBatches.encodeRows(sequence.rows());
+          default -> List.of();
+        };
     long payloadBytes = EncodedBatches.countBytes(payload);
     if (payloadBytes > MAX_STATEMENT_BYTES) {
       return CompletableFuture.failedFuture(
@@ -122,7 +123,7 @@ default -> List.of(); };
     return switch (mutation) {
       case InsertRows insert -> new InsertRows(List.of(), insert.onConflict(), insert.timeZone());
       case InsertEncodedRows insert -> new InsertRows(List.of(), null, insert.timeZone());
-case MutationSequence sequence -> new MutationSequence(List.of(), sequence.steps());
+      case MutationSequence sequence -> new MutationSequence(List.of(), sequence.steps());
       case CheckedMutation checked ->
           new CheckedMutation(removeRows(checked.mutation()), checked.expectedRowCount());
       default -> mutation;
@@ -192,12 +193,18 @@ case MutationSequence sequence -> new MutationSequence(List.of(), sequence.steps
         .submitWrite(EncodedBatches.countBytes(write.payload()), call);
   }
 
-  public void setFetchInterceptor(FetchInterceptor interceptor) { router.setInterceptor(interceptor); }
+  public void setFetchInterceptor(FetchInterceptor interceptor) {
+    router.setInterceptor(interceptor);
+  }
 
-/** Like {@link #fetch}, without decoding. */
-public CompletableFuture<List<EncodedPartitionData>> fetchEncoded(List<PartitionRead> reads) { return router.fetchPartitions(reads); }
+  /** Like {@link #fetch}, without decoding. */
+  public CompletableFuture<List<EncodedPartitionData>> fetchEncoded(List<PartitionRead> reads) {
+    return router.fetchPartitions(reads);
+  }
 
-@Override public CompletableFuture<List<PartitionData>> fetch(List<PartitionRead> reads) { return fetchEncoded(reads)
+  @Override
+  public CompletableFuture<List<PartitionData>> fetch(List<PartitionRead> reads) {
+    return fetchEncoded(reads)
         .thenApply(
             fetched -> {
               List<PartitionData> partitions = new ArrayList<>(reads.size());

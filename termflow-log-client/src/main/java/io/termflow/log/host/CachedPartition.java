@@ -1,27 +1,28 @@
 package io.termflow.log.host;
 
-import java.util.List;
-import io.termflow.log.block.ReadRange;
-import io.termflow.log.block.BlockScanner;
-import io.termflow.protocol.message.LogMessage.EncodedBatch;
-import io.termflow.protocol.message.Message;
+import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.ScanSpec;
+import io.termflow.log.block.Block;
+import io.termflow.log.block.BlockScanner;
+import io.termflow.log.block.ReadRange;
+import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import io.termflow.protocol.message.LogMessage.EncodedPartitionData;
+import io.termflow.protocol.message.LogMessage.PartitionRead;
+import io.termflow.protocol.message.LogMessage.StoredBlock;
+import io.termflow.protocol.message.Message;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import java.util.NavigableMap;
-import io.termflow.protocol.message.LogMessage.PartitionRead;
-import io.termflow.log.block.Block;
-import org.jspecify.annotations.Nullable;
-import io.termflow.dataflow.expression.Expressions;
-import java.util.concurrent.CompletableFuture;
 import java.util.TreeMap;
-import io.termflow.protocol.message.LogMessage.StoredBlock;
-import io.termflow.dataflow.plan.Expression;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
 /** The latest rows of one partition, with only the columns that the host's readers use. */
 final class CachedPartition {
   private static final byte[] UNUSED_COLUMN = {};
-private static final long MAX_PAUSE_MILLIS = 1_500;
+  private static final long MAX_PAUSE_MILLIS = 1_500;
 
   private final PartitionKey key;
   private final BitSet columns;
@@ -39,7 +40,10 @@ private static final long MAX_PAUSE_MILLIS = 1_500;
   CompletableFuture<?> refresh = CompletableFuture.completedFuture(Message.DONE);
   long lastUseMillis;
 
-  private CachedPartition(PartitionKey key, BitSet columns, List<Expression.Literal> missingValues) { this.key = key; this.missingValues = missingValues;
+  private CachedPartition(
+      PartitionKey key, BitSet columns, List<Expression.Literal> missingValues) {
+    this.key = key;
+    this.missingValues = missingValues;
     this.columns = columns;
   }
 
@@ -49,31 +53,55 @@ private static final long MAX_PAUSE_MILLIS = 1_500;
     for (ScanSpec scan : read.scans()) {
       scan.columns().forEach(columns::set);
       Expression filter = scan.filter();
-      if (filter != null) { columns.or(Expressions.collectColumns(filter)); }
+      if (filter != null) {
+        columns.or(Expressions.collectColumns(filter));
+      }
     }
-    if (cached != null && columns.equals(cached.columns)) { return cached; }
+    if (cached != null && columns.equals(cached.columns)) {
+      return cached;
+    }
     // A reader with an older definition of the table does not know the columns added since.
-    return new CachedPartition(new PartitionKey(read), columns,
-        cached != null && cached.missingValues.size() > read.missingValues().size() ? cached.missingValues : read.missingValues());
+    return new CachedPartition(
+        new PartitionKey(read),
+        columns,
+        cached != null && cached.missingValues.size() > read.missingValues().size()
+            ? cached.missingValues
+            : read.missingValues());
   }
 
-  long getByteCount() { return byteCount; }
+  long getByteCount() {
+    return byteCount;
+  }
 
   /** After a pause, the readers have fetched from the log what the cache lacks. */
-void skipMissedRows(PartitionRead read, long nowMillis) {
-if (refresh.isDone() && endOffset >= 0 && read.fromOffset() > endOffset && logEndMillis < nowMillis - MAX_PAUSE_MILLIS) { restartAt(read.fromOffset()); }
-}
+  void skipMissedRows(PartitionRead read, long nowMillis) {
+    if (refresh.isDone()
+        && endOffset >= 0
+        && read.fromOffset() > endOffset
+        && logEndMillis < nowMillis - MAX_PAUSE_MILLIS) {
+      restartAt(read.fromOffset());
+    }
+  }
 
-/** Returns whether {@code read} starts before the cached rows. */
-  boolean startsAfter(PartitionRead read) { return read.fromOffset() < startOffset; }
+  /** Returns whether {@code read} starts before the cached rows. */
+  boolean startsAfter(PartitionRead read) {
+    return read.fromOffset() < startOffset;
+  }
 
   /** A read of the latest rows needs an end that was requested at {@code minMillis} or later. */
   boolean needsRefresh(PartitionRead read, long minMillis) {
-return Math.max(read.fromOffset(), read.toOffset()) > logEndOffset || (read.toOffset() < 0 && logEndMillis < minMillis); }
+    return Math.max(read.fromOffset(), read.toOffset()) > logEndOffset
+        || (read.toOffset() < 0 && logEndMillis < minMillis);
+  }
 
   PartitionRead createRefreshRead() {
-    return new PartitionRead(key.tableId(), key.partition(), endOffset, -1,
-        List.of(new ScanSpec(columns.stream().boxed().toList(), null, List.of(), -1, "UTC")), missingValues);
+    return new PartitionRead(
+        key.tableId(),
+        key.partition(),
+        endOffset,
+        -1,
+        List.of(new ScanSpec(columns.stream().boxed().toList(), null, List.of(), -1, "UTC")),
+        missingValues);
   }
 
   /** Adds the response to {@link #createRefreshRead}, which was sent at {@code requestMillis}. */
@@ -82,8 +110,12 @@ return Math.max(read.fromOffset(), read.toOffset()) > logEndOffset || (read.toOf
     long rowCount = batches.stream().mapToLong(EncodedBatch::rowCount).sum();
     if (endOffset + rowCount == data.nextOffset()) {
       for (EncodedBatch batch : batches) {
-        boolean isStatementEnd = data.isStatementEnd() && endOffset + batch.rowCount() == data.nextOffset();
-        var block = new Block(new StoredBlock(endOffset, expandColumns(batch), isStatementEnd, 0), data.scannedBytes() * batch.rowCount() / rowCount);
+        boolean isStatementEnd =
+            data.isStatementEnd() && endOffset + batch.rowCount() == data.nextOffset();
+        var block =
+            new Block(
+                new StoredBlock(endOffset, expandColumns(batch), isStatementEnd, 0),
+                data.scannedBytes() * batch.rowCount() / rowCount);
         endOffset = block.getEndOffset();
         blocksByEnd.put(endOffset, block);
         byteCount += block.estimateBytes();
@@ -109,18 +141,32 @@ return Math.max(read.fromOffset(), read.toOffset()) > logEndOffset || (read.toOf
     long stopOffset = read.toOffset() < 0 ? logEndOffset : read.toOffset();
     List<Block> blocks = new ArrayList<>();
     for (Block block : blocksByEnd.tailMap(read.fromOffset(), false).values()) {
-      if (Math.max(block.getStartOffset(), read.fromOffset()) >= stopOffset) { break; }
+      if (Math.max(block.getStartOffset(), read.fromOffset()) >= stopOffset) {
+        break;
+      }
       blocks.add(block);
     }
-    return scanner.scanBlocks(new ReadRange(read.fromOffset(), stopOffset, stopOffset, logEndOffset), blocks, read, Long.MAX_VALUE, maxBytes);
+    return scanner.scanBlocks(
+        new ReadRange(read.fromOffset(), stopOffset, stopOffset, logEndOffset),
+        blocks,
+        read,
+        Long.MAX_VALUE,
+        maxBytes);
   }
 
-  private void restartAt(long offset) { blocksByEnd.clear(); byteCount = 0; startOffset = offset; endOffset = offset; }
+  private void restartAt(long offset) {
+    blocksByEnd.clear();
+    byteCount = 0;
+    startOffset = offset;
+    endOffset = offset;
+  }
 
-/** Gives each fetched column its index in the table. */
+  /** Gives each fetched column its index in the table. */
   private EncodedBatch expandColumns(EncodedBatch batch) {
     List<byte[]> expanded = new ArrayList<>(columns.length());
-    for (int column = 0, index = 0; column < Math.max(columns.length(), missingValues.size()); column++) {
+    for (int column = 0, index = 0;
+        column < Math.max(columns.length(), missingValues.size());
+        column++) {
       expanded.add(columns.get(column) ? batch.columns().get(index++) : UNUSED_COLUMN);
     }
     return new EncodedBatch(batch.rowCount(), expanded, batch.weights());

@@ -1,25 +1,26 @@
 package io.termflow.log.host;
 
-import io.termflow.protocol.message.Message;
-import java.util.List;
-import java.util.Comparator;
-import io.termflow.log.block.BlockScanner;
-import java.util.Set;
-import io.termflow.protocol.message.LogMessage.EncodedPartitionData;
 import io.termflow.core.budget.Reservation;
-import java.util.ArrayList;
-import io.termflow.log.client.RemoteLogClient;
-import io.termflow.protocol.runtime.EventLoop;
-import java.util.LinkedHashSet;
-import io.termflow.protocol.message.LogMessage.PartitionRead;
-import java.util.LinkedHashMap;
-import java.util.Collections;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
+import io.termflow.log.block.BlockScanner;
 import io.termflow.log.block.FilterRegistry;
+import io.termflow.log.client.RemoteLogClient;
 import io.termflow.protocol.message.LogMessage.CachedPartitions;
+import io.termflow.protocol.message.LogMessage.EncodedPartitionData;
+import io.termflow.protocol.message.LogMessage.PartitionRead;
+import io.termflow.protocol.message.Message;
+import io.termflow.protocol.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Fetches the latest rows of some partitions once, and evaluates the scans of all workers of its
  * host on them. It fetches only when asked, and a reader that it cannot serve uses the log instead.
@@ -29,9 +30,10 @@ public final class HostCache {
   private static final long MAX_END_AGE_MILLIS = 20;
 
   /** A reader can know an offset before the replica that the cache uses has applied it. */
-private static final long RETRY_DELAY_MILLIS = 5;
+  private static final long RETRY_DELAY_MILLIS = 5;
 
-private static final long IDLE_TIMEOUT_MILLIS = 5_000;
+  private static final long RETRY_TIMEOUT_MILLIS = 25;
+  private static final long IDLE_TIMEOUT_MILLIS = 5_000;
   private static final long MAX_RESPONSE_BYTES = 4 << 20;
   private static final CachedPartitions MISS = new CachedPartitions(null);
 
@@ -44,8 +46,15 @@ private static final long IDLE_TIMEOUT_MILLIS = 5_000;
   private @Nullable BlockScanner scanner;
 
   /** {@code logFactory} is called at the first fetch, and returns a client without a cache. */
-  public HostCache(EventLoop loop, Supplier<RemoteLogClient> logFactory, Reservation memory, long capacityBytes) {
-    this.loop = loop; this.logFactory = logFactory; this.memory = memory; this.capacityBytes = capacityBytes;
+  public HostCache(
+      EventLoop loop,
+      Supplier<RemoteLogClient> logFactory,
+      Reservation memory,
+      long capacityBytes) {
+    this.loop = loop;
+    this.logFactory = logFactory;
+    this.memory = memory;
+    this.capacityBytes = capacityBytes;
   }
 
   /** No {@code fromOffset} is negative. */
@@ -53,34 +62,51 @@ private static final long IDLE_TIMEOUT_MILLIS = 5_000;
     long nowMillis = loop.getMonotonicMillis();
     List<CachedPartition> cached = new ArrayList<>(reads.size());
     for (PartitionRead read : reads) {
-      cached.add(partitions.compute(new PartitionKey(read), (_, known) -> CachedPartition.includeColumns(known, read)));
+      cached.add(
+          partitions.compute(
+              new PartitionKey(read), (_, known) -> CachedPartition.includeColumns(known, read)));
       cached.getLast().lastUseMillis = nowMillis;
-cached.getLast().skipMissedRows(read, nowMillis);
+      cached.getLast().skipMissedRows(read, nowMillis);
     }
     return serveReads(reads, cached, nowMillis, false);
   }
 
-  private CompletableFuture<CachedPartitions> serveReads(List<PartitionRead> reads, List<CachedPartition> cached, long arrivalMillis, boolean isRepeat) {
+  private CompletableFuture<CachedPartitions> serveReads(
+      List<PartitionRead> reads,
+      List<CachedPartition> cached,
+      long arrivalMillis,
+      boolean isRepeat) {
     Set<CachedPartition> stale = new LinkedHashSet<>();
     for (int index = 0; index < reads.size(); index++) {
       PartitionRead read = reads.get(index);
       CachedPartition partition = cached.get(index);
-if (partition.startsAfter(read)) { return CompletableFuture.completedFuture(MISS); }
-if (partition.needsRefresh(read, arrivalMillis - MAX_END_AGE_MILLIS)) { stale.add(partition); }
-}
-    if (loop.getMonotonicMillis() > arrivalMillis + HostCacheClient.TIMEOUT_MILLIS) {
+      if (partition.startsAfter(read)) {
+        return CompletableFuture.completedFuture(MISS);
+      }
+      if (partition.needsRefresh(read, arrivalMillis - MAX_END_AGE_MILLIS)) {
+        stale.add(partition);
+      }
+    }
+    if (!stale.isEmpty() && loop.getMonotonicMillis() > arrivalMillis + RETRY_TIMEOUT_MILLIS) {
       return CompletableFuture.completedFuture(MISS);
     }
     return stale.isEmpty()
         ? CompletableFuture.completedFuture(scanPartitions(reads, cached))
-        : (isRepeat ? loop.createDelay(RETRY_DELAY_MILLIS) : CompletableFuture.completedFuture(Message.DONE)).thenCompose(_ -> refreshPartitions(stale)).thenCompose(_ -> serveReads(reads, cached, arrivalMillis, true));
+        : (isRepeat
+                ? loop.createDelay(RETRY_DELAY_MILLIS)
+                : CompletableFuture.completedFuture(Message.DONE))
+            .thenCompose(_ -> refreshPartitions(stale))
+            .thenCompose(_ -> serveReads(reads, cached, arrivalMillis, true));
   }
 
   private CachedPartitions scanPartitions(List<PartitionRead> reads, List<CachedPartition> cached) {
-    if (scanner == null) { scanner = new BlockScanner(new FilterRegistry()); }
+    if (scanner == null) {
+      scanner = new BlockScanner(new FilterRegistry());
+    }
     List<EncodedPartitionData> data = new ArrayList<>(reads.size());
     for (int index = 0; index < reads.size(); index++) {
-      data.add(cached.get(index).scanRows(reads.get(index), scanner, MAX_RESPONSE_BYTES / reads.size()));
+      data.add(
+          cached.get(index).scanRows(reads.get(index), scanner, MAX_RESPONSE_BYTES / reads.size()));
     }
     return new CachedPartitions(data);
   }
@@ -91,20 +117,26 @@ if (partition.needsRefresh(read, arrivalMillis - MAX_END_AGE_MILLIS)) { stale.ad
       log = logFactory.get();
       loop.scheduleRepeating(IDLE_TIMEOUT_MILLIS, this::removeIdlePartitions);
     }
-    List<CachedPartition> idle = stale.stream().filter(partition -> partition.refresh.isDone()).toList();
+    List<CachedPartition> idle =
+        stale.stream().filter(partition -> partition.refresh.isDone()).toList();
     if (!idle.isEmpty()) {
       long requestMillis = loop.getMonotonicMillis();
-      CompletableFuture<?> refresh = log.fetchEncoded(idle.stream().map(CachedPartition::createRefreshRead).toList())
-          .whenComplete((data, failure) -> {
-            if (failure != null) { partitions.values().removeAll(idle); }
-            for (int index = 0; failure == null && index < idle.size(); index++) {
-              idle.get(index).appendRows(data.get(index), requestMillis);
-            }
-            evictBlocks();
-          });
+      CompletableFuture<?> refresh =
+          log.fetchEncoded(idle.stream().map(CachedPartition::createRefreshRead).toList())
+              .whenComplete(
+                  (data, failure) -> {
+                    if (failure != null) {
+                      partitions.values().removeAll(idle);
+                    }
+                    for (int index = 0; failure == null && index < idle.size(); index++) {
+                      idle.get(index).appendRows(data.get(index), requestMillis);
+                    }
+                    evictBlocks();
+                  });
       idle.forEach(partition -> partition.refresh = refresh);
     }
-    return CompletableFuture.allOf(stale.stream().map(partition -> partition.refresh).toArray(CompletableFuture<?>[]::new));
+    return CompletableFuture.allOf(
+        stale.stream().map(partition -> partition.refresh).toArray(CompletableFuture<?>[]::new));
   }
 
   private void removeIdlePartitions() {
@@ -115,10 +147,13 @@ if (partition.needsRefresh(read, arrivalMillis - MAX_END_AGE_MILLIS)) { stale.ad
 
   private void evictBlocks() {
     while (countBytes() > capacityBytes) {
-      Collections.max(partitions.values(), Comparator.comparingLong(CachedPartition::getByteCount)).evictOldestBlock();
+      Collections.max(partitions.values(), Comparator.comparingLong(CachedPartition::getByteCount))
+          .evictOldestBlock();
     }
     memory.setReservedBytes(countBytes());
   }
 
-  private long countBytes() { return partitions.values().stream().mapToLong(CachedPartition::getByteCount).sum(); }
+  private long countBytes() {
+    return partitions.values().stream().mapToLong(CachedPartition::getByteCount).sum();
+  }
 }

@@ -1,29 +1,30 @@
 package io.termflow.log.host;
 
-import io.termflow.protocol.message.MembershipMessage.HostWorkers;
-import java.util.List;
-import io.termflow.log.client.FetchInterceptor;
-import org.slf4j.Logger;
-import io.termflow.protocol.message.LogMessage.EncodedBatch;
-import java.util.HashMap;
-import io.termflow.protocol.runtime.ConnectionPool;
-import io.termflow.protocol.message.LogMessage.EncodedPartitionData;
-import io.termflow.protocol.message.LogMessage.PartitionRate;
-import org.slf4j.LoggerFactory;
-import java.util.ArrayList;
 import io.termflow.log.client.EncodedBatches;
-import io.termflow.protocol.runtime.Connection;
-import io.termflow.protocol.runtime.EventLoop;
-import io.termflow.protocol.message.LogMessage.FetchCached;
-import io.termflow.protocol.message.LogMessage.PartitionRead;
-import java.util.LinkedHashMap;
-import io.termflow.protocol.model.Address;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
-import io.termflow.protocol.message.LogMessage.ReportFetchRate;
+import io.termflow.log.client.FetchInterceptor;
 import io.termflow.protocol.message.LogMessage.CachedPartitions;
+import io.termflow.protocol.message.LogMessage.EncodedBatch;
+import io.termflow.protocol.message.LogMessage.EncodedPartitionData;
+import io.termflow.protocol.message.LogMessage.FetchCached;
+import io.termflow.protocol.message.LogMessage.PartitionRate;
+import io.termflow.protocol.message.LogMessage.PartitionRead;
+import io.termflow.protocol.message.LogMessage.ReportFetchRate;
+import io.termflow.protocol.message.MembershipMessage.HostWorkers;
+import io.termflow.protocol.model.Address;
+import io.termflow.protocol.runtime.Connection;
+import io.termflow.protocol.runtime.ConnectionPool;
+import io.termflow.protocol.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Sends a worker's fetches to the {@link HostCache} of its host while the {@link HostCachePolicy}
  * says so. The host's workers divide the log groups between them. No view depends on the caching
@@ -43,7 +44,9 @@ public final class HostCacheClient implements FetchInterceptor {
     long highestOffset;
     long addedBytes;
 
-    PartitionUsage(long highestOffset) { this.highestOffset = highestOffset; }
+    PartitionUsage(long highestOffset) {
+      this.highestOffset = highestOffset;
+    }
   }
 
   private static final class GroupUsage {
@@ -55,7 +58,9 @@ public final class HostCacheClient implements FetchInterceptor {
     /** Null while the group is fetched directly. */
     @Nullable Address cache;
 
-    GroupUsage(long startMillis) { this.startMillis = startMillis; }
+    GroupUsage(long startMillis) {
+      this.startMillis = startMillis;
+    }
   }
 
   private final EventLoop loop;
@@ -66,33 +71,70 @@ public final class HostCacheClient implements FetchInterceptor {
   private CompletableFuture<HostWorkers> workers = new CompletableFuture<>();
   private long nextLookupMillis = Long.MIN_VALUE;
 
-  public HostCacheClient(EventLoop loop, Address ownAddress, Supplier<CompletableFuture<HostWorkers>> workerLookup) {
-    this.loop = loop; this.ownAddress = ownAddress; this.workerLookup = workerLookup;
+  public HostCacheClient(
+      EventLoop loop, Address ownAddress, Supplier<CompletableFuture<HostWorkers>> workerLookup) {
+    this.loop = loop;
+    this.ownAddress = ownAddress;
+    this.workerLookup = workerLookup;
     connections = new ConnectionPool(loop, Connection.Handler.NONE);
   }
 
   @Override
-  public boolean isLocal(Address server) { return server.host().equals(ownAddress.host()); }
+  public boolean isLocal(Address server) {
+    return server.host().equals(ownAddress.host());
+  }
 
   @Override
-  public CompletableFuture<List<EncodedPartitionData>> fetchPartitions(int group, List<Address> servers, List<PartitionRead> reads, Supplier<CompletableFuture<List<EncodedPartitionData>>> directFetch) {
-    if (!canUseCache(servers, reads)) { return directFetch.get(); }
-    GroupUsage usage = usageByGroup.computeIfAbsent(group, _ -> new GroupUsage(loop.getMonotonicMillis()));
+  public CompletableFuture<List<EncodedPartitionData>> fetchPartitions(
+      int group,
+      List<Address> servers,
+      List<PartitionRead> reads,
+      Supplier<CompletableFuture<List<EncodedPartitionData>>> directFetch) {
+    if (!canUseCache(servers, reads)) {
+      return directFetch.get();
+    }
+    GroupUsage usage =
+        usageByGroup.computeIfAbsent(group, _ -> new GroupUsage(loop.getMonotonicMillis()));
     Address cache = usage.cache;
-    CompletableFuture<List<EncodedPartitionData>> response = cache == null ? directFetch.get()
-        : connections.getConnection(cache).call(new FetchCached(reads), TIMEOUT_MILLIS)
-            .exceptionally(_ -> { usage.cache = null; return new CachedPartitions(null); })
-            .thenCompose(cached -> cached.partitions() == null ? directFetch.get() : CompletableFuture.completedFuture(cached.partitions()));
-    return response.thenApply(data -> {
-      for (int index = 0; index < reads.size(); index++) { recordRead(usage, reads.get(index), data.get(index)); }
-      if (loop.getMonotonicMillis() >= usage.startMillis + REPORT_INTERVAL_MILLIS) { reportRates(group, usage); }
-      return data;
-    });
+    CompletableFuture<List<EncodedPartitionData>> response =
+        cache == null
+            ? directFetch.get()
+            : connections
+                .getConnection(cache)
+                .call(new FetchCached(reads), TIMEOUT_MILLIS)
+                .exceptionally(
+                    _ -> {
+                      usage.cache = null;
+                      return new CachedPartitions(null);
+                    })
+                .thenCompose(
+                    cached ->
+                        cached.partitions() == null
+                            ? directFetch.get()
+                            : CompletableFuture.completedFuture(cached.partitions()));
+    return response.thenApply(
+        data -> {
+          for (int index = 0; index < reads.size(); index++) {
+            recordRead(usage, reads.get(index), data.get(index));
+          }
+          if (loop.getMonotonicMillis() >= usage.startMillis + REPORT_INTERVAL_MILLIS) {
+            reportRates(group, usage);
+          }
+          return data;
+        });
   }
 
   private boolean canUseCache(List<Address> servers, List<PartitionRead> reads) {
-    for (Address server : servers) { if (isLocal(server)) { return false; } }
-    for (PartitionRead read : reads) { if (read.fromOffset() < 0) { return false; } }
+    for (Address server : servers) {
+      if (isLocal(server)) {
+        return false;
+      }
+    }
+    for (PartitionRead read : reads) {
+      if (read.fromOffset() < 0) {
+        return false;
+      }
+    }
     return true;
   }
 
@@ -101,11 +143,16 @@ public final class HostCacheClient implements FetchInterceptor {
       // No cache holds a backlog.
       return;
     }
-    for (List<EncodedBatch> batches : data.batches()) { usage.fetchedBytes += EncodedBatches.countBytes(batches); }
-    PartitionUsage partition = usage.partitions.computeIfAbsent(new PartitionKey(read), _ -> new PartitionUsage(data.startOffset()));
+    for (List<EncodedBatch> batches : data.batches()) {
+      usage.fetchedBytes += EncodedBatches.countBytes(batches);
+    }
+    PartitionUsage partition =
+        usage.partitions.computeIfAbsent(
+            new PartitionKey(read), _ -> new PartitionUsage(data.startOffset()));
     long addedRowCount = data.nextOffset() - Math.max(data.startOffset(), partition.highestOffset);
     if (addedRowCount > 0) {
-      partition.addedBytes += data.scannedBytes() * addedRowCount / (data.nextOffset() - data.startOffset());
+      partition.addedBytes +=
+          data.scannedBytes() * addedRowCount / (data.nextOffset() - data.startOffset());
       partition.highestOffset = data.nextOffset();
     }
   }
@@ -114,28 +161,43 @@ public final class HostCacheClient implements FetchInterceptor {
     long elapsedMillis = loop.getMonotonicMillis() - usage.startMillis;
     List<PartitionRate> rates = new ArrayList<>();
     usage.partitions.values().removeIf(partition -> partition.addedBytes == 0);
-    usage.partitions.forEach((key, partition) -> {
-      rates.add(new PartitionRate(key.tableId(), key.partition(), 1000 * partition.addedBytes / elapsedMillis));
-      partition.addedBytes = 0;
-    });
-    var report = new ReportFetchRate(ownAddress, group, 1000 * usage.fetchedBytes / elapsedMillis, rates);
+    usage.partitions.forEach(
+        (key, partition) -> {
+          rates.add(
+              new PartitionRate(
+                  key.tableId(), key.partition(), 1000 * partition.addedBytes / elapsedMillis));
+          partition.addedBytes = 0;
+        });
+    var report =
+        new ReportFetchRate(ownAddress, group, 1000 * usage.fetchedBytes / elapsedMillis, rates);
     usage.fetchedBytes = 0;
     usage.startMillis += elapsedMillis;
-    if (report.bytesPerSecond() < MIN_BYTES_PER_SECOND) { usage.cache = null; return; }
+    if (report.bytesPerSecond() < MIN_BYTES_PER_SECOND) {
+      usage.cache = null;
+      return;
+    }
     var _ = findCache(group).thenAccept(cache -> sendReport(cache, report, usage));
   }
 
   private void sendReport(Address cache, ReportFetchRate report, GroupUsage usage) {
     Connection connection = connections.getConnection(cache);
-    loop.observe(connection.call(report, REPORT_INTERVAL_MILLIS),
+    loop.observe(
+        connection.call(report, REPORT_INTERVAL_MILLIS),
         decision -> {
           if (decision.shouldUseCache() != usage.shouldUseCache) {
-            LOGGER.info("Log group {} is fetched {}", report.group(), decision.shouldUseCache() ? "through the host's cache at " + cache : "directly");
+            LOGGER.info(
+                "Log group {} is fetched {}",
+                report.group(),
+                decision.shouldUseCache() ? "through the host's cache at " + cache : "directly");
           }
           usage.shouldUseCache = decision.shouldUseCache();
           usage.cache = decision.shouldUseCache() ? cache : null;
         },
-        _ -> { usage.cache = null; nextLookupMillis = Long.MIN_VALUE; connection.close(); });
+        _ -> {
+          usage.cache = null;
+          nextLookupMillis = Long.MIN_VALUE;
+          connection.close();
+        });
   }
 
   private CompletableFuture<Address> findCache(int group) {
@@ -143,6 +205,10 @@ public final class HostCacheClient implements FetchInterceptor {
       nextLookupMillis = loop.getMonotonicMillis() + WORKER_LOOKUP_INTERVAL_MILLIS;
       workers = workerLookup.get();
     }
-    return workers.thenApply(host -> host.addresses().isEmpty() ? ownAddress : host.addresses().get(group % host.addresses().size()));
+    return workers.thenApply(
+        host ->
+            host.addresses().isEmpty()
+                ? ownAddress
+                : host.addresses().get(group % host.addresses().size()));
   }
 }

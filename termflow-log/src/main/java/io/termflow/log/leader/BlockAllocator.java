@@ -1,6 +1,5 @@
 package io.termflow.log.leader;
 
-import io.termflow.protocol.runtime.Disk;
 import io.termflow.log.state.LogCommand;
 import io.termflow.log.state.LogState;
 import io.termflow.log.state.RowFileTable.RowFile;
@@ -9,6 +8,7 @@ import io.termflow.log.storage.RowFiles;
 import io.termflow.protocol.message.LogMessage.BlockAddress;
 import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import io.termflow.protocol.message.LogMessage.StoreBlock;
+import io.termflow.protocol.runtime.Disk;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +42,8 @@ final class BlockAllocator {
 
   StoreBlock allocateBlock(long tableId, EncodedBatch rows) {
     BlockAddress last = lastAddressesByTable.get(tableId);
-    int length = Math.ceilDiv(RowFiles.getFrameBytes(rows), Disk.ALIGNMENT_BYTES) * Disk.ALIGNMENT_BYTES;
+    int length =
+        Math.ceilDiv(RowFiles.getFrameBytes(rows), Disk.ALIGNMENT_BYTES) * Disk.ALIGNMENT_BYTES;
     BlockAddress address =
         last == null || last.position() + last.length() >= fileBytes
             ? new BlockAddress(nextFileId++, 0, length, rows.rowCount())

@@ -25,9 +25,9 @@ public final class RowFiles {
   private static final int MAX_LENGTH_FIELD_BYTES = 5;
 
   /** Adjacent blocks share a write until it has this size. */
-private static final int MIN_WRITE_BYTES = 1 << 20;
+  private static final int MIN_WRITE_BYTES = 1 << 20;
 
-private final Disk disk;
+  private final Disk disk;
   private final NumberedFiles files;
   private final ByteWriter buffer = new ByteWriter(1024);
 
@@ -81,29 +81,39 @@ private final Disk disk;
     String path = files.getPath(fileId);
     try (Disk.File file = disk.openFile(path)) {
       long syncedBytes = file.getSize();
-buffer.truncate(0);
-for (int index = 0; index < blocks.size(); index++) {
-BlockAddress address = blocks.get(index).address();
-appendFrame(blocks.get(index));
-long endPosition = address.position() + address.length();
-if (index + 1 == blocks.size() || blocks.get(index + 1).address().position() != endPosition || buffer.getLength() >= MIN_WRITE_BYTES) {
-// Recent blocks are read from the heap, so the page cache would only add a copy.
-file.writeUncached(endPosition - buffer.getLength(), buffer.getBuffer(), 0, buffer.getLength());
-buffer.truncate(0);
-}}
+      buffer.truncate(0);
+      for (int index = 0; index < blocks.size(); index++) {
+        BlockAddress address = blocks.get(index).address();
+        appendFrame(blocks.get(index));
+        long endPosition = address.position() + address.length();
+        if (index + 1 == blocks.size()
+            || blocks.get(index + 1).address().position() != endPosition
+            || buffer.getLength() >= MIN_WRITE_BYTES) {
+          // Recent blocks are read from the heap, so the page cache would only add a copy.
+          file.writeUncached(
+              endPosition - buffer.getLength(), buffer.getBuffer(), 0, buffer.getLength());
+          buffer.truncate(0);
+        }
+      }
       DiskQueue.syncFile(file, path, syncedBytes);
     }
     syncName(fileId);
   }
 
   private void appendFrame(StoreBlock block) {
-int endPosition = buffer.getLength() + block.address().length();
-Frame.writeFrame(buffer, block.address().position(), block.rows().rowCount(), 0, 0, writer -> RecordCodec.write(writer, EncodedBatch.class, block.rows()));
-int frameEnd = buffer.reserveBytes(endPosition - buffer.getLength());
-Arrays.fill(buffer.getBuffer(), frameEnd, endPosition, (byte) 0);
-}
+    int endPosition = buffer.getLength() + block.address().length();
+    Frame.writeFrame(
+        buffer,
+        block.address().position(),
+        block.rows().rowCount(),
+        0,
+        0,
+        writer -> RecordCodec.write(writer, EncodedBatch.class, block.rows()));
+    int frameEnd = buffer.reserveBytes(endPosition - buffer.getLength());
+    Arrays.fill(buffer.getBuffer(), frameEnd, endPosition, (byte) 0);
+  }
 
-private void syncName(long fileId) {
+  private void syncName(long fileId) {
     if (!durableFileIds.contains(fileId)) {
       disk.syncDirectory(files.directory());
       durableFileIds.add(fileId);

@@ -1,6 +1,5 @@
 package io.termflow.log.table;
 
-import io.termflow.protocol.message.LogMessage.InsertEncodedRows;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
@@ -15,6 +14,7 @@ import io.termflow.log.storage.PartitionId;
 import io.termflow.protocol.message.LogMessage.CheckedMutation;
 import io.termflow.protocol.message.LogMessage.DeleteRows;
 import io.termflow.protocol.message.LogMessage.EncodedBatch;
+import io.termflow.protocol.message.LogMessage.InsertEncodedRows;
 import io.termflow.protocol.message.LogMessage.InsertRows;
 import io.termflow.protocol.message.LogMessage.MergeRows;
 import io.termflow.protocol.message.LogMessage.Mutation;
@@ -229,8 +229,10 @@ public final class KeyedTable {
         changes = new ChangeSet(rows, "Z", memory);
         changes.mergeRows(input, inputRowCount, merge);
       }
-      case InsertEncodedRows _ -> throw new TermflowException(SqlState.PROTOCOL_VIOLATION, "InsertEncodedRows must be sent as InsertRows");
-case RecordWriteId _ -> changes = new ChangeSet(rows, "Z", memory);
+      case InsertEncodedRows _ ->
+          throw new TermflowException(
+              SqlState.PROTOCOL_VIOLATION, "InsertEncodedRows must be sent as InsertRows");
+      case RecordWriteId _ -> changes = new ChangeSet(rows, "Z", memory);
       case ReturnRows returning -> {
         changes = computeChanges(returning.mutation(), input, inputRowCount, memory);
         changes.collectReturnedRows(returning);

@@ -1,6 +1,5 @@
 package io.termflow.protocol.message;
 
-import io.termflow.protocol.model.Address;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Value;
 import io.termflow.core.codec.RecordCodec;
@@ -8,6 +7,7 @@ import io.termflow.core.schema.Added;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.protocol.message.Message.Done;
+import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import java.util.List;
@@ -82,11 +82,13 @@ public sealed interface LogMessage extends Message {
   record InsertRows(List<Batch> rows, @Nullable ConflictAction onConflict, String timeZone)
       implements Mutation {}
 
-  /** {@link InsertRows} without ON CONFLICT, whose caller has encoded the rows. It is never sent. */
-record InsertEncodedRows(List<EncodedBatch> rows, String timeZone) implements Mutation {}
+  /**
+   * {@link InsertRows} without ON CONFLICT, whose caller has encoded the rows. It is never sent.
+   */
+  record InsertEncodedRows(List<EncodedBatch> rows, String timeZone) implements Mutation {}
 
-/**
- * ON CONFLICT. Expressions see the existing row followed by the excluded one.
+  /**
+   * ON CONFLICT. Expressions see the existing row followed by the excluded one.
    *
    * @param newValues one per column; empty for DO NOTHING
    */
@@ -282,27 +284,33 @@ record InsertEncodedRows(List<EncodedBatch> rows, String timeZone) implements Mu
   record FetchedPartitions(List<EncodedPartitionData> partitions, long penaltyMillis)
       implements LogMessage {}
 
-  /** The wire form of {@link PartitionData}. {@code scannedBytes} is the stored size of its rows, with all columns and before any filter. */
+  /**
+   * The wire form of {@link PartitionData}. {@code scannedBytes} is the stored size of its rows,
+   * with all columns and before any filter.
+   */
   record EncodedPartitionData(
       long startOffset,
       long nextOffset,
       boolean isStatementEnd,
       long endOffset,
-      List<List<EncodedBatch>> batches, long scannedBytes) {}
+      List<List<EncodedBatch>> batches,
+      long scannedBytes) {}
 
-/** To the worker that caches a log group for the sender's host. */
-record FetchCached(List<PartitionRead> reads) implements LogMessage, Request<CachedPartitions> {}
+  /** To the worker that caches a log group for the sender's host. */
+  record FetchCached(List<PartitionRead> reads) implements LogMessage, Request<CachedPartitions> {}
 
-/** {@code partitions} is null unless the cache could serve every read. */
-record CachedPartitions(@Nullable List<EncodedPartitionData> partitions) implements LogMessage {}
+  /** {@code partitions} is null unless the cache could serve every read. */
+  record CachedPartitions(@Nullable List<EncodedPartitionData> partitions) implements LogMessage {}
 
-/** To the same worker: what the sender has recently fetched from {@code group}. */
-record ReportFetchRate(Address worker, int group, long bytesPerSecond, List<PartitionRate> partitions) implements LogMessage, Request<CacheDecision> {}
+  /** To the same worker: what the sender has recently fetched from {@code group}. */
+  record ReportFetchRate(
+      Address worker, int group, long bytesPerSecond, List<PartitionRate> partitions)
+      implements LogMessage, Request<CacheDecision> {}
 
-/** How fast a partition grows. */
-record PartitionRate(long tableId, int partition, long bytesPerSecond) {}
+  /** How fast a partition grows. */
+  record PartitionRate(long tableId, int partition, long bytesPerSecond) {}
 
-record CacheDecision(boolean shouldUseCache) implements LogMessage {}
+  record CacheDecision(boolean shouldUseCache) implements LogMessage {}
 
   /** To the leader; linearizable. */
   record GetLogOffsets(List<Long> tableIds, List<Integer> partitionCounts)

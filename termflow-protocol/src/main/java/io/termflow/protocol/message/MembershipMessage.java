@@ -176,10 +176,10 @@ public sealed interface MembershipMessage extends Message {
 
   record GetHostWorkers(String hostId) implements MembershipMessage, Request<HostWorkers> {}
 
-/** The live workers of one host, in the order of their ids. */
-record HostWorkers(List<Address> addresses) implements MembershipMessage {}
+  /** The live workers of one host, in the order of their ids. */
+  record HostWorkers(List<Address> addresses) implements MembershipMessage {}
 
-record GetClusterStatus() implements MembershipMessage, Request<ClusterStatus> {}
+  record GetClusterStatus() implements MembershipMessage, Request<ClusterStatus> {}
 
   /** The content of the system tables. */
   record ClusterStatus(List<NodeStatus> nodes, List<ViewStatus> views, List<ResetStatus> resets)

@@ -9,8 +9,7 @@ import java.util.List;
  * deletion of files, survive a power loss only after the corresponding sync.
  */
 public interface Disk {
-int ALIGNMENT_BYTES = 4096;
-
+  int ALIGNMENT_BYTES = 4096;
 
   /** An open file, usable from several threads. */
   interface File extends AutoCloseable {
@@ -24,10 +23,15 @@ int ALIGNMENT_BYTES = 4096;
 
     void write(long position, byte[] bytes, int start, int length);
 
-    /** Like {@link #write}, but bypasses the page cache if the file system can, and if {@code position} and {@code length} are multiples of {@link #ALIGNMENT_BYTES}. */
-default void writeUncached(long position, byte[] bytes, int start, int length) { write(position, bytes, start, length); }
+    /**
+     * Like {@link #write}, but bypasses the page cache if the file system can, and if {@code
+     * position} and {@code length} are multiples of {@link #ALIGNMENT_BYTES}.
+     */
+    default void writeUncached(long position, byte[] bytes, int start, int length) {
+      write(position, bytes, start, length);
+    }
 
-void truncate(long size);
+    void truncate(long size);
 
     void sync();
 

@@ -1,17 +1,18 @@
 package io.termflow.protocol.system;
 
 import com.sun.nio.file.ExtendedOpenOption;
-import java.nio.ByteBuffer;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import org.slf4j.LoggerFactory;
-import java.lang.foreign.Arena;
-import java.nio.file.StandardOpenOption;
 import io.termflow.protocol.runtime.Disk;
-import org.jspecify.annotations.Nullable;
-import java.nio.channels.FileChannel;
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** Writes to the files of one file system with O_DIRECT, one call at a time. */
 final class DirectWriter {
   private static final Logger LOGGER = LoggerFactory.getLogger(DirectWriter.class);
@@ -21,11 +22,16 @@ final class DirectWriter {
   private boolean isSupported = true;
 
   /** Returns false, having written nothing, if the range or the file system is unsuitable. */
-  synchronized boolean tryWrite(Path file, long position, byte[] bytes, int start, int length) throws IOException {
-    if (!isSupported || (position | length) % Disk.ALIGNMENT_BYTES != 0) { return false; }
+  synchronized boolean tryWrite(Path file, long position, byte[] bytes, int start, int length)
+      throws IOException {
+    if (!isSupported || (position | length) % Disk.ALIGNMENT_BYTES != 0) {
+      return false;
+    }
     if (buffer == null) {
       isSupported = supportsDirectWrites(file);
-      if (!isSupported) { return false; }
+      if (!isSupported) {
+        return false;
+      }
       buffer = Arena.ofAuto().allocate(BUFFER_BYTES, Disk.ALIGNMENT_BYTES).asByteBuffer();
     }
     try (FileChannel channel = openChannel(file)) {
@@ -42,7 +48,10 @@ final class DirectWriter {
       openChannel(file).close();
       return Disk.ALIGNMENT_BYTES % Files.getFileStore(file).getBlockSize() == 0;
     } catch (IOException | UnsupportedOperationException failure) {
-      LOGGER.info("Writes use the page cache, because {} cannot be opened with O_DIRECT: {}", file, failure.getMessage());
+      LOGGER.info(
+          "Writes use the page cache, because {} cannot be opened with O_DIRECT: {}",
+          file,
+          failure.getMessage());
       return false;
     }
   }

@@ -28,7 +28,7 @@ public final class FileSystemDisk implements Disk {
 
   private final Path root;
   private final long limitBytes;
-private final DirectWriter directWriter = new DirectWriter();
+  private final DirectWriter directWriter = new DirectWriter();
 
   public FileSystemDisk(Path root) {
     this(root, Long.MAX_VALUE);
@@ -205,10 +205,15 @@ private final DirectWriter directWriter = new DirectWriter();
           });
     }
 
-    @Override public void writeUncached(long position, byte[] bytes, int start, int length) {
-if (!runOperation(() -> directWriter.tryWrite(path, position, bytes, start, length))) { write(position, bytes, start, length); } }
+    @Override
+    public void writeUncached(long position, byte[] bytes, int start, int length) {
+      if (!runOperation(() -> directWriter.tryWrite(path, position, bytes, start, length))) {
+        write(position, bytes, start, length);
+      }
+    }
 
-@Override public void truncate(long size) {
+    @Override
+    public void truncate(long size) {
       runOperation(() -> channel.truncate(size));
     }
 
