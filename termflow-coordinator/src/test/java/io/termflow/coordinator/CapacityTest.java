@@ -68,7 +68,7 @@ class CapacityTest {
 
   @Test
   void returnedAndNewWorkersGetTheirShareOnceTheClusterIsStable() {
-    TestCluster cluster = new TestCluster(1, 1, 5, 5, 30);
+    TestCluster cluster = new TestCluster(1, 1, 5, 5, 30, TestCluster.TWO_TASKS_PER_VIEW);
     cluster.getMachine("worker-0").killProcess();
     cluster.simulation.runFor(3000);
     cluster.startNode("worker-0");
@@ -118,7 +118,7 @@ class CapacityTest {
 
   @Test
   void returnedWorkerGetsOnlyViewsThatAFailureDisplaced() {
-    TestCluster cluster = new TestCluster(1, 1, 5, 5, 30);
+    TestCluster cluster = new TestCluster(1, 1, 5, 5, 30, TestCluster.TWO_TASKS_PER_VIEW);
     Map<Long, Long> terms = cluster.getTerms();
     Set<Long> hostedIds = cluster.findHostedViews("worker-0");
     cluster.simulation.runFor(2000);

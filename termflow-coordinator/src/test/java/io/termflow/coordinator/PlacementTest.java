@@ -86,7 +86,7 @@ class PlacementTest {
 
   @Test
   void packedViewsOfTheDefaultParallelismUseOneHostEach() {
-    TestCluster cluster = new TestCluster(1, 1, 16, 4, 8, new SchedulingSettings(4, true, 0));
+    TestCluster cluster = new TestCluster(1, 1, 16, 4, 8, new SchedulingSettings(4, true, 0, 4));
     for (ViewStatus view : cluster.getStatus().views()) {
       assertEquals(4, view.taskNodeIds().size());
       assertEquals(
@@ -104,7 +104,7 @@ class PlacementTest {
 
   @Test
   void fixedIntervalSetsTheEpochRate() {
-    TestCluster cluster = new TestCluster(1, 1, 4, 4, 1, new SchedulingSettings(2, false, 1000));
+    TestCluster cluster = new TestCluster(1, 1, 4, 4, 1, new SchedulingSettings(2, false, 1000, 4));
     long viewId = cluster.viewIds.getFirst();
     long firstEpoch = cluster.readEpochs().get(viewId).epoch();
     cluster.simulation.runFor(30_000);
@@ -192,7 +192,7 @@ class PlacementTest {
   void rebalanceWaitsForAWorkerThatIsBrieflyLate() {
     // One of the offsets makes the worker late during the check that follows the request.
     for (int offsetMillis = 0; offsetMillis < 1000; offsetMillis += 100) {
-      TestCluster cluster = new TestCluster(1, 1, 2, 2, 9);
+      TestCluster cluster = new TestCluster(1, 1, 2, 2, 9, TestCluster.TWO_TASKS_PER_VIEW);
       String addedId = cluster.addWorker("host-2");
       cluster.simulation.runFor(1000 + offsetMillis);
       cluster.getMachine(addedId).setPaused(true);
@@ -207,7 +207,7 @@ class PlacementTest {
 
   @Test
   void probeOfAWorkersPreviousProcessBreaksNoLink() {
-    TestCluster cluster = new TestCluster(1, 1, 2, 2, 9);
+    TestCluster cluster = new TestCluster(1, 1, 2, 2, 9, TestCluster.TWO_TASKS_PER_VIEW);
     String addedId = cluster.addWorker("host-2");
     cluster.simulation.runFor(1000);
     CompletableFuture<SilentPeers> response = new CompletableFuture<>();

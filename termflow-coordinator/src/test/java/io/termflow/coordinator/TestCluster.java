@@ -33,6 +33,9 @@ import java.util.stream.Collectors;
 
 /** Production coordinators and scripted workers in the simulator, with one table and a client. */
 final class TestCluster {
+  static final SchedulingSettings TWO_TASKS_PER_VIEW =
+      new SchedulingSettings(2, false, 0, Integer.MAX_VALUE);
+
   static final long TIMEOUT_MILLIS = 60_000;
 
   static {

@@ -14,6 +14,7 @@ import io.termflow.protocol.client.NodeIdentity;
 import io.termflow.protocol.client.NodeSession;
 import io.termflow.protocol.message.CatalogMessage.HoldChannels;
 import io.termflow.protocol.message.ChannelMessage;
+import io.termflow.protocol.message.ChannelMessage.ChannelId;
 import io.termflow.protocol.message.ChannelMessage.OpenChannel;
 import io.termflow.protocol.message.CheckpointMessage.CopyChunks;
 import io.termflow.protocol.message.CheckpointMessage.FetchChunks;
@@ -165,7 +166,12 @@ public final class WorkerNode {
 
     @Override
     public void handleMessage(Message message) {
-      if (message instanceof TaskMessage command) {
+      if (message instanceof TaskMessage.Barrier barrier && tasks.isOnlyTask(barrier.task())) {
+        // Without a channel, nothing else would stall the view.
+        hold.deliver(
+            new ChannelId(barrier.task().viewId(), barrier.task().term(), 0, 0),
+            () -> tasks.handleMessage(barrier));
+      } else if (message instanceof TaskMessage command) {
         tasks.handleMessage(command);
         if (command instanceof FenceView(long viewId, long term) && term == Long.MAX_VALUE) {
           // Nobody can release the channels of a dropped view.

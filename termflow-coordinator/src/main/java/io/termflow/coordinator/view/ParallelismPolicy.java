@@ -6,6 +6,7 @@ import io.termflow.coordinator.state.NodeTable;
 import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.runtime.MemoryShares;
+import io.termflow.protocol.runtime.SchedulingSettings;
 import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -44,6 +45,12 @@ final class ParallelismPolicy {
   private static final int MERGE_MARGIN_FACTOR = 4;
 
   static final int MAX_AUTOMATIC_PARALLELISM = 64;
+
+  /**
+   * A view with fewer tasks than the default is divided when it cannot catch up at 5 times its
+   * input.
+   */
+  private static final double MAX_UNDIVIDED_BUSY_FRACTION = 0.2;
 
   /** If the largest task exceeds the mean by more, a hot key dominates and cannot be divided. */
   private static final double MAX_SKEW = 1.75;
@@ -98,6 +105,14 @@ final class ParallelismPolicy {
 
   ParallelismPolicy(int minTaskCount) {
     this.minTaskCount = minTaskCount;
+  }
+
+  /** Returns the task count of a new view, whose load is not known yet. */
+  static int chooseInitialTaskCount(SchedulingSettings settings, double meanTasksPerWorker) {
+    int defaultCount = settings.defaultParallelism();
+    return meanTasksPerWorker >= settings.denseTaskCount()
+        ? Math.ceilDiv(defaultCount, 2)
+        : defaultCount;
   }
 
   /** Returns at most one view whose tasks should be halved. */
@@ -173,7 +188,7 @@ final class ParallelismPolicy {
     return dueViews.isEmpty() ? null : chooseRaise(dueViews, samples, workerCount, busyLimit);
   }
 
-  private static @Nullable Decision chooseRaise(
+  private @Nullable Decision chooseRaise(
       List<Sample> dueViews, List<Sample> samples, int workerCount, double busyLimit) {
     // The budget keeps the number of views that one worker's death resets small.
     int spareTaskCount =
@@ -210,12 +225,14 @@ final class ParallelismPolicy {
     return count;
   }
 
-  private static boolean isTooBusy(Sample sample, double busyLimit) {
+  private boolean isTooBusy(Sample sample, double busyLimit) {
     boolean isLagging = sample.lagMillis() > CoordinatorTiming.LAGGING_STALENESS.getMillis();
     boolean isSaturated = isLagging && sample.maxBusyFraction() > SATURATED_BUSY_FRACTION;
     boolean isOutlier =
         sample.maxBusyFraction() > busyLimit && 2 * sample.taskCount() <= MAX_PARALLELISM_FOR_LOAD;
-    return (isSaturated || isOutlier)
+    boolean needsDefaultCount =
+        sample.taskCount() < minTaskCount && sample.maxBusyFraction() > MAX_UNDIVIDED_BUSY_FRACTION;
+    return (isSaturated || isOutlier || needsDefaultCount)
         && sample.maxBusyFraction() * sample.taskCount() <= MAX_SKEW * sample.totalBusyFraction();
   }
 

@@ -465,7 +465,8 @@ final class ViewSupervisor {
     int parallelism =
         view.parallelism() > 0
             ? view.parallelism()
-            : context.schedulingSettings().defaultParallelism();
+            : ParallelismPolicy.chooseInitialTaskCount(
+                context.schedulingSettings(), placer.getMeanTaskCount());
     planMembers(view, placer, parallelism, view.isParallelismFixed());
     if (!plannedMembers.isEmpty()) {
       proposeChange(

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 
 import io.termflow.coordinator.view.ParallelismPolicy.Decision;
 import io.termflow.coordinator.view.ParallelismPolicy.Sample;
+import io.termflow.protocol.runtime.SchedulingSettings;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -46,6 +47,32 @@ class ParallelismPolicyTest {
             .toList();
     assertEquals(8, findDecision(busyViews.subList(0, 1), 100).parallelism());
     assertNull(findDecision(busyViews, 100));
+  }
+
+  @Test
+  void viewOnDenseWorkersHasOneTaskUntilItIsBusy() {
+    assertEquals(2, ParallelismPolicy.chooseInitialTaskCount(SchedulingSettings.DEFAULT, 3.9));
+    assertEquals(1, ParallelismPolicy.chooseInitialTaskCount(SchedulingSettings.DEFAULT, 4));
+    List<Sample> views =
+        LongStream.range(0, 20)
+            .mapToObj(
+                id -> {
+                  double busyFraction = id == 0 ? 0.25 : 0.18;
+                  return new Sample(
+                      id,
+                      1,
+                      true,
+                      WORKER_BYTES,
+                      100_000,
+                      100,
+                      busyFraction,
+                      busyFraction,
+                      1000,
+                      1000);
+                })
+            .toList();
+    assertEquals(2, findDecision(views, 100).parallelism());
+    assertNull(findDecision(views.subList(1, 20), 100));
   }
 
   @Test

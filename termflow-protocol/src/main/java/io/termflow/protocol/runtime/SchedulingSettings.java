@@ -19,12 +19,18 @@ import io.termflow.core.TermflowException;
  *     interval saves CPU time and adds staleness. It is off because a fixed interval cannot give
  *     way on a saturated machine; see journal/epoch-interval.md. Set it if the users' staleness
  *     limit is not the default's half second
+ * @param denseTaskCount the tasks of the average worker from which a new view starts with half of
+ *     {@code defaultParallelism}. A further task would use no idle processor, and only add its
+ *     exchange and its fixed cost per epoch; see journal/automatic-parallelism.md. Raise it if most
+ *     views are heavy
  */
-public record SchedulingSettings(int defaultParallelism, boolean isPacked, int fixedEpochMillis) {
-  public static final SchedulingSettings DEFAULT = new SchedulingSettings(2, false, 0);
+public record SchedulingSettings(
+    int defaultParallelism, boolean isPacked, int fixedEpochMillis, int denseTaskCount) {
+  public static final SchedulingSettings DEFAULT = new SchedulingSettings(2, false, 0, 4);
   private static final int MAX_DEFAULT_PARALLELISM = 64;
   private static final int MIN_FIXED_EPOCH_MILLIS = 50;
   private static final int MAX_FIXED_EPOCH_MILLIS = 1000;
+  private static final int MAX_DENSE_TASK_COUNT = 1_000_000;
 
   /**
    * Reads the system properties {@code termflow.default.parallelism}, {@code termflow.placement}
@@ -45,7 +51,8 @@ public record SchedulingSettings(int defaultParallelism, boolean isPacked, int f
             "termflow.epoch.ms",
             DEFAULT.fixedEpochMillis,
             MIN_FIXED_EPOCH_MILLIS,
-            MAX_FIXED_EPOCH_MILLIS));
+            MAX_FIXED_EPOCH_MILLIS),
+        readInteger("termflow.dense.tasks", DEFAULT.denseTaskCount, 0, MAX_DENSE_TASK_COUNT));
   }
 
   private static int readInteger(String property, int defaultValue, int minimum, int maximum) {

@@ -417,6 +417,24 @@ class WorkerFaultTest {
     assertTrue(getEpoch().committed().epoch() > stalledEpoch + 2, getEpoch().toString());
   }
 
+  @Test
+  void holdStallsAViewWithOneTask() {
+    startEmptyCluster(3);
+    writer.writeEvents("producer", 1, 200, false);
+    administrator.createView(Workload.SHAPES.getFirst(), 1, views::add);
+    cluster.runFor(5000);
+    long viewId = views.getFirst().id();
+    cluster.await(
+        administrator.callCoordinator(new HoldChannels(viewId, Long.MAX_VALUE)), TIMEOUT_MILLIS);
+    cluster.runFor(1000);
+    long stalledEpoch = getEpoch().committed().epoch();
+    cluster.runFor(60_000);
+    assertEquals(stalledEpoch, getEpoch().committed().epoch());
+    cluster.await(administrator.callCoordinator(new HoldChannels(viewId, 0)), TIMEOUT_MILLIS);
+    cluster.runFor(5000);
+    assertTrue(getEpoch().committed().epoch() > stalledEpoch + 2, getEpoch().toString());
+  }
+
   private void replaceDisksSuccessively() {
     for (String name : List.copyOf(workers.keySet())) {
       SimulatedMachine machine = cluster.getMachine(name);

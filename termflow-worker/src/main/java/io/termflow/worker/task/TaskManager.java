@@ -256,6 +256,12 @@ public final class TaskManager {
     }
   }
 
+  /** Returns whether this worker runs {@code id}, and its term has no other task. */
+  public boolean isOnlyTask(TaskId id) {
+    Task task = findTask(id);
+    return task != null && task.getDeployment().members().size() == 1;
+  }
+
   private void withTask(TaskId id, Consumer<Task> action) {
     Task task = findTask(id);
     if (task != null) {
