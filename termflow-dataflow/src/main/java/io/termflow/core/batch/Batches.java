@@ -77,4 +77,33 @@ public final class Batches {
     }
     return byteCount;
   }
+
+  /** Returns whether two rows have the same physical values, with NULL equal to NULL. */
+  public static boolean areRowsIdentical(Batch left, int leftRow, Batch right, int rightRow) {
+    for (int column = 0; column < left.columns().size(); column++) {
+      if (!areValuesIdentical(left.getColumn(column), leftRow, right.getColumn(column), rightRow)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  public static boolean areValuesIdentical(Vector left, int leftRow, Vector right, int rightRow) {
+    if (left.isNull(leftRow) || right.isNull(rightRow)) {
+      return left.isNull(leftRow) == right.isNull(rightRow);
+    }
+    if (left instanceof LongVector longs) {
+      return longs.values()[leftRow] == ((LongVector) right).values()[rightRow];
+    }
+    BytesVector first = (BytesVector) left;
+    BytesVector second = (BytesVector) right;
+    int length = first.getEnd(leftRow) - first.getStart(leftRow);
+    return length == second.getEnd(rightRow) - second.getStart(rightRow)
+        && ShortBytes.areEqual(
+            first.dictionary().data(),
+            first.getStart(leftRow),
+            second.dictionary().data(),
+            second.getStart(rightRow),
+            length);
+  }
 }

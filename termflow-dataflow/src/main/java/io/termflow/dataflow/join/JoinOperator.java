@@ -34,8 +34,8 @@ public final class JoinOperator implements Operator {
 
   private final OperatorContext context;
   private final PlanNode.Join join;
-  private final KeyedRows left;
-  private final KeyedRows right;
+  private final JoinSide left;
+  private final JoinSide right;
   private final JoinProbe probe;
   private final MultiplicityLimiter limiter;
   private final int[] rows = new int[Batch.TARGET_ROW_COUNT];
@@ -45,10 +45,16 @@ public final class JoinOperator implements Operator {
   public JoinOperator(OperatorContext context, PlanNode.Join join) {
     this.context = context;
     this.join = join;
-    left = new KeyedRows(context, join.left(), JoinProbe.countsMatches(join.kind(), true));
-    right = new KeyedRows(context, join.right(), JoinProbe.countsMatches(join.kind(), false));
+    left = createSide(join.left(), true);
+    right = createSide(join.right(), false);
     limiter = new MultiplicityLimiter(context, join, join.left().partitionKeys());
     probe = new JoinProbe(context, join, left, right, limiter);
+  }
+
+  private JoinSide createSide(PlanNode.JoinInput input, boolean isLeft) {
+    return input.isSealed()
+        ? new SealedSide(context, input)
+        : new KeyedRows(context, input, join.kind().dependsOnMatches(isLeft));
   }
 
   @Override
@@ -75,13 +81,13 @@ public final class JoinOperator implements Operator {
 
   @Override
   public boolean hasPendingWork() {
-    return phase != Phase.COLLECT || left.hasExpiredRows() || right.hasExpiredRows();
+    return phase != Phase.COLLECT || hasExpiredRows(left) || hasExpiredRows(right);
   }
 
   @Override
   public void runStep() {
     switch (phase) {
-      case COLLECT -> (left.hasExpiredRows() ? left : right).expireRows();
+      case COLLECT -> ((KeyedRows) (hasExpiredRows(left) ? left : right)).expireRows();
       case RETRACT_LEFT, RETRACT_RIGHT, INSERT_LEFT, INSERT_RIGHT -> probe.runStep();
       case FINISH_LEFT, FINISH_RIGHT -> finishRows(phase == Phase.FINISH_LEFT);
     }
@@ -90,12 +96,21 @@ public final class JoinOperator implements Operator {
     }
   }
 
+  /** A sealed input finds its expired rows during its retraction pass instead. */
+  private static boolean hasExpiredRows(JoinSide side) {
+    return side instanceof KeyedRows keyedRows && keyedRows.hasExpiredRows();
+  }
+
+  private static boolean hasTouchedRows(JoinSide side) {
+    return side instanceof KeyedRows keyedRows && !keyedRows.getTouchedRows().isEmpty();
+  }
+
   private boolean isPhaseComplete() {
     return switch (phase) {
       case COLLECT -> false;
       case RETRACT_LEFT, RETRACT_RIGHT, INSERT_LEFT, INSERT_RIGHT -> !probe.hasPendingWork();
-      case FINISH_LEFT -> left.getTouchedRows().isEmpty();
-      case FINISH_RIGHT -> right.getTouchedRows().isEmpty();
+      case FINISH_LEFT -> !hasTouchedRows(left);
+      case FINISH_RIGHT -> !hasTouchedRows(right);
     };
   }
 
@@ -125,7 +140,7 @@ public final class JoinOperator implements Operator {
   }
 
   private void finishRows(boolean isLeft) {
-    KeyedRows side = isLeft ? left : right;
+    KeyedRows side = (KeyedRows) (isLeft ? left : right);
     int count = side.takeTouchedRows(rows);
     JoinKind kind = join.kind();
     if (isLeft ? kind.isLeftPreserved() : kind.isRightPreserved()) {
@@ -139,7 +154,7 @@ public final class JoinOperator implements Operator {
 
   /** Emits the change in the rows of one input that have a match, or that have none. */
   private void emitChanges(boolean isLeft, int count, boolean isMatched) {
-    KeyedRows side = isLeft ? left : right;
+    KeyedRows side = (KeyedRows) (isLeft ? left : right);
     long[] weights = new long[count];
     int changedCount = 0;
     for (int index = 0; index < count; index++) {

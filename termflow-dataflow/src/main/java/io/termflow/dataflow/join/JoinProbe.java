@@ -8,9 +8,7 @@ import io.termflow.dataflow.expression.ExpressionCompiler;
 import io.termflow.dataflow.failure.FailureSearch;
 import io.termflow.dataflow.operator.FailureSite;
 import io.termflow.dataflow.operator.OperatorContext;
-import io.termflow.dataflow.plan.JoinKind;
 import io.termflow.dataflow.plan.PlanNode;
-import io.termflow.dataflow.state.ChainWalker;
 import io.termflow.dataflow.state.IntList;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -26,10 +24,12 @@ final class JoinProbe {
 
   private final MultiplicityLimiter limiter;
   private final PlanNode.Join join;
-  private final KeyedRows left;
-  private final KeyedRows right;
+  private final JoinSide left;
+  private final JoinSide right;
   private final @Nullable CompiledPredicate residual;
   private final FailureSite failures;
+  private final List<ValueRange.Condition> leftBounds;
+  private final List<ValueRange.Condition> rightBounds;
 
   // Indexed by the position of a changed row in the current probe batch.
   private final int[] probeRows = new int[BATCH_SIZE];
@@ -39,59 +39,56 @@ final class JoinProbe {
   /** 1 if the row has become present, -1 if it has become absent, and otherwise 0. */
   private final byte[] presenceChanges = new byte[BATCH_SIZE];
 
-  private final ChainWalker walker = new ChainWalker();
-
   // Indexed by candidate pair.
-  private final int[] pairProbes = walker.pairProbes;
+  private final int[] pairProbes = new int[BATCH_SIZE];
   private final int[] ownRows = new int[BATCH_SIZE];
-  private final int[] otherRows = walker.pairRows;
+  private final int[] otherRows = new int[BATCH_SIZE];
   private final int[] selectedPairs = new int[BATCH_SIZE];
 
   private boolean isLeft;
   private boolean isRetraction;
-  private int touchedIndex;
-  private int touchedLimit;
+  private boolean hasChanges;
+  private boolean hasPairs;
 
   JoinProbe(
       OperatorContext context,
       PlanNode.Join join,
-      KeyedRows left,
-      KeyedRows right,
+      JoinSide left,
+      JoinSide right,
       MultiplicityLimiter limiter) {
     this.limiter = limiter;
     this.join = join;
     failures = context.failures().createPairSite(join);
     this.left = left;
     this.right = right;
+    int leftWidth = join.left().node().getOutputTypes().size();
+    leftBounds = ValueRange.Condition.findConditions(join.residual(), leftWidth, true);
+    rightBounds = ValueRange.Condition.findConditions(join.residual(), leftWidth, false);
     residual =
         join.residual() == null
             ? null
             : ExpressionCompiler.compilePredicate(join.residual(), ZoneId.of(context.timeZone()));
   }
 
-  /** Returns whether the result depends on which rows of that input have a match. */
-  static boolean countsMatches(JoinKind kind, boolean isLeft) {
-    return isLeft ? kind.isLeftPreserved() || kind == JoinKind.SEMI : kind.isRightPreserved();
-  }
-
   void startPass(boolean isLeftPass, boolean isRetractionPass) {
     isLeft = isLeftPass;
     isRetraction = isRetractionPass;
-    touchedIndex = 0;
-    touchedLimit = (isLeft ? left : right).getTouchedRows().size();
+    hasChanges = true;
+    (isLeft ? left : right).startPass(isRetraction);
   }
 
   boolean hasPendingWork() {
-    return walker.hasRows() || touchedIndex < touchedLimit;
+    return hasChanges;
   }
 
   void runStep() {
-    KeyedRows own = isLeft ? left : right;
-    KeyedRows other = isLeft ? right : left;
-    if (!walker.hasRows()) {
-      loadProbes(own, other);
+    JoinSide own = isLeft ? left : right;
+    JoinSide other = isLeft ? right : left;
+    if (!hasPairs && !loadProbes(own, other)) {
+      return;
     }
-    int pairCount = other.collectPairs(walker);
+    int pairCount = other.collectPairs(pairProbes, otherRows);
+    hasPairs = pairCount >= 0;
     for (int pair = 0; pair < pairCount; pair++) {
       ownRows[pair] = probeRows[pairProbes[pair]];
     }
@@ -100,50 +97,59 @@ final class JoinProbe {
     }
   }
 
-  private void loadProbes(KeyedRows own, KeyedRows other) {
-    int[] touchedRows = own.getTouchedRows().getArray();
+  /** Applies some changes; returns whether it has started a lookup for them. */
+  private boolean loadProbes(JoinSide own, JoinSide other) {
     boolean emitsPairs = join.kind().hasRightColumns();
-    int changedCount = 0;
-    for (int end = Math.min(touchedLimit, touchedIndex + BATCH_SIZE);
-        touchedIndex < end;
-        touchedIndex++) {
-      long delta = own.getDeltaAt(touchedIndex);
-      probeRows[changedCount] = touchedRows[touchedIndex];
-      probeDeltas[changedCount] = delta;
-      changedCount += (isRetraction ? delta < 0 : delta > 0) ? 1 : 0;
+    int changedCount = own.applyChanges(probeRows, probeDeltas);
+    hasChanges = changedCount >= 0;
+    if (changedCount <= 0) {
+      return false;
     }
-    own.getStore().prefetchRows(probeRows, changedCount);
+    Batch keys = own.gatherKeys(probeRows, changedCount);
     int count = 0;
     for (int index = 0; index < changedCount; index++) {
       int row = probeRows[index];
       long delta = probeDeltas[index];
-      long weight = own.applyDelta(row);
+      long weight = own.getWeight(row);
       int presenceChange = weight == 0 ? -1 : weight == delta ? 1 : 0;
-      if (emitsPairs
-          || presenceChange > 0
-          || (presenceChange < 0 && (!isLeft || own.hasFailedMatch(row)))) {
+      if ((emitsPairs
+              || presenceChange > 0
+              || (presenceChange < 0 && (!isLeft || ((KeyedRows) own).hasFailedMatch(row))))
+          && canMatch(keys, index)) {
+        selectedPairs[count] = index;
         probeRows[count] = row;
         probeDeltas[count] = delta;
         probeWeights[count] = weight;
         presenceChanges[count++] = (byte) presenceChange;
       }
     }
-    if (count == 0) {
-      return;
+    int probeCount = count;
+    if (probeCount > 0) {
+      other.startLookup(
+          keys.gather(selectedPairs, probeCount), () -> createRanges(own, probeCount));
     }
-    Batch keys = own.gatherKeys(probeRows, count);
-    int[] cursors = walker.cursors;
-    other.findChains(keys, cursors);
-    for (int key = 0; key < keys.columns().size(); key++) {
-      boolean[] nulls = join.areNullsEqual().get(key) ? null : keys.getColumn(key).nulls();
-      for (int probe = 0; nulls != null && probe < count; probe++) {
-        cursors[probe] = nulls[probe] ? -1 : cursors[probe];
-      }
-    }
-    walker.startChains(count);
+    return probeCount > 0;
   }
 
-  private void processPairs(KeyedRows own, KeyedRows other, int pairCount) {
+  private boolean canMatch(Batch keys, int position) {
+    for (int key = 0; key < keys.columns().size(); key++) {
+      if (keys.getColumn(key).isNull(position) && !join.areNullsEqual().get(key)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private List<ValueRange> createRanges(JoinSide own, int probeCount) {
+    List<ValueRange.Condition> bounds = isLeft ? rightBounds : leftBounds;
+    if (bounds.isEmpty()) {
+      return List.of();
+    }
+    Batch probes = own.gatherRows(probeRows, probeCount);
+    return bounds.stream().map(bound -> bound.createRange(probes)).toList();
+  }
+
+  private void processPairs(JoinSide own, JoinSide other, int pairCount) {
     Batch pairs = null;
     int matchCount = pairCount;
     if (residual != null) {
@@ -173,16 +179,16 @@ final class JoinProbe {
   }
 
   /** A row's counter is the number of distinct present rows that it matches. */
-  private void countMatches(KeyedRows own, KeyedRows other, int startPair, int endPair, long unit) {
-    boolean countsOwn = countsMatches(join.kind(), isLeft) && !isRetraction;
-    boolean countsOther = countsMatches(join.kind(), !isLeft);
+  private void countMatches(JoinSide own, JoinSide other, int startPair, int endPair, long unit) {
+    boolean countsOwn = join.kind().dependsOnMatches(isLeft) && !isRetraction;
+    boolean countsOther = join.kind().dependsOnMatches(!isLeft);
     for (int index = startPair; (countsOwn || countsOther) && index < endPair; index++) {
       int presenceChange = presenceChanges[pairProbes[index]];
       if (presenceChange != 0 && countsOwn) {
-        own.addMatches(ownRows[index], unit);
+        ((KeyedRows) own).addMatches(ownRows[index], unit);
       }
       if (presenceChange != 0 && countsOther) {
-        other.addMatches(otherRows[index], presenceChange * unit);
+        ((KeyedRows) other).addMatches(otherRows[index], presenceChange * unit);
       }
     }
   }
@@ -191,8 +197,7 @@ final class JoinProbe {
    * Stores the matching pairs in {@code selectedPairs}. A pair on which the condition fails is no
    * match.
    */
-  private int selectPairs(
-      CompiledPredicate condition, Batch pairs, KeyedRows own, KeyedRows other) {
+  private int selectPairs(CompiledPredicate condition, Batch pairs, JoinSide own, JoinSide other) {
     try {
       return condition.selectRows(pairs, 0, selectedPairs);
     } catch (TermflowException _) {

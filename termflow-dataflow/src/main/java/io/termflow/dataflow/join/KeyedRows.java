@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * Collecting the changes first cancels rows that arrive and are retracted within an epoch, and lets
  * the operator choose the order in which it applies the rest.
  */
-public final class KeyedRows {
+public final class KeyedRows implements JoinSide {
   private static final long HAD_MATCH = 1;
   private static final int PREVIOUS_WEIGHT_SHIFT = 1;
 
@@ -57,6 +58,10 @@ public final class KeyedRows {
   private final PagedLongArray touchStates;
 
   private long timeMicros;
+  private final ChainWalker lookupWalker = new ChainWalker();
+  private boolean isRetractionPass;
+  private int passIndex;
+  private int passLimit;
 
   /** With {@code countsMatches}, each row also has a checkpointed counter. */
   public KeyedRows(OperatorContext context, PlanNode.JoinInput input, boolean countsMatches) {
@@ -105,6 +110,7 @@ public final class KeyedRows {
     table.setDerivedWordCleaner(this::clearTouchWords);
   }
 
+  @Override
   public void beginEpoch(long newTimeMicros) {
     timeMicros = newTimeMicros;
   }
@@ -123,6 +129,7 @@ public final class KeyedRows {
   }
 
   /** Records the changes of {@code input}, except those of rows that have expired. */
+  @Override
   public void addChanges(Batch input) {
     CompiledExpression times = expiry;
     Batch batch =
@@ -147,6 +154,7 @@ public final class KeyedRows {
   }
 
   /** Returns the weight without the change that has yet to be applied; it is 0 for a new row. */
+  @Override
   public long getWeight(int row) {
     return table.getWord(row, weightColumn);
   }
@@ -177,9 +185,36 @@ public final class KeyedRows {
     return state < 0 ? 0 : touchStates.getWord(state);
   }
 
-  /** Returns the pending change of the row at {@code index} of {@link #getTouchedRows}. */
-  long getDeltaAt(int index) {
-    return touchStates.getWord(2 * index);
+  @Override
+  public void startPass(boolean isRetraction) {
+    isRetractionPass = isRetraction;
+    passIndex = 0;
+    passLimit = touchedRows.size();
+  }
+
+  @Override
+  public int applyChanges(int[] rows, long[] deltas) {
+    if (passIndex == passLimit) {
+      return -1;
+    }
+    int count = 0;
+    for (int end = Math.min(passLimit, passIndex + rows.length); passIndex < end; passIndex++) {
+      long delta = touchStates.getWord(2 * passIndex);
+      rows[count] = touchedRows.get(passIndex);
+      deltas[count] = delta;
+      count += (isRetractionPass ? delta < 0 : delta > 0) ? 1 : 0;
+    }
+    table.prefetchRows(rows, count);
+    for (int index = 0; index < count; index++) {
+      applyDelta(rows[index]);
+    }
+    return count;
+  }
+
+  @Override
+  public void startLookup(Batch lookupKeys, Supplier<List<ValueRange>> ranges) {
+    findChains(lookupKeys, lookupWalker.cursors);
+    lookupWalker.startChains(lookupKeys.rowCount());
   }
 
   /** Adds the row's change to its weight, and returns the new weight. */
@@ -210,6 +245,18 @@ public final class KeyedRows {
     return walker.collectPairs(table, weightColumn);
   }
 
+  @Override
+  public int collectPairs(int[] probes, int[] rows) {
+    if (!lookupWalker.hasRows()) {
+      return -1;
+    }
+    int count = collectPairs(lookupWalker);
+    System.arraycopy(lookupWalker.pairProbes, 0, probes, 0, count);
+    System.arraycopy(lookupWalker.pairRows, 0, rows, 0, count);
+    return count;
+  }
+
+  @Override
   public Batch gatherKeys(int[] rows, int count) {
     List<Vector> columns = new ArrayList<>(keys.length);
     for (int key : keys) {
@@ -218,6 +265,7 @@ public final class KeyedRows {
     return new Batch(count, columns, null);
   }
 
+  @Override
   public Batch gatherRows(int[] rows, int count) {
     return table.gatherRows(columnCount, rows, count, null);
   }

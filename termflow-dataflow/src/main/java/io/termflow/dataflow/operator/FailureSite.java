@@ -5,6 +5,7 @@ import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.CompiledExpression;
+import io.termflow.dataflow.expression.CompiledPredicate;
 import io.termflow.dataflow.expression.ExpressionCompiler;
 import io.termflow.dataflow.failure.FailureSearch;
 import io.termflow.dataflow.plan.Expression;
@@ -66,6 +67,28 @@ public final class FailureSite {
       T result = function.apply(batch.gather(positions, positions.length));
       failures.forEach((row, error) -> addRow(batch, row, batch.getWeight(row), error));
       return result;
+    }
+  }
+
+  /**
+   * Stores the positions of the rows that satisfy {@code predicate}, and returns their number. The
+   * rows on which it fails are recorded.
+   */
+  public int selectValidRows(Batch batch, CompiledPredicate predicate, int[] positions) {
+    try {
+      return predicate.selectRows(batch, 0, positions);
+    } catch (TermflowException _) {
+      Map<Integer, TermflowException> failures =
+          FailureSearch.findFailures(
+              batch.rowCount(),
+              (start, end) -> predicate.selectRows(batch.slice(start, end), 0, positions));
+      failures.forEach((row, error) -> addRow(batch, row, batch.getWeight(row), error));
+      int[] validRows = FailureSearch.listValidPositions(batch.rowCount(), failures);
+      int count = predicate.selectRows(batch.gather(validRows, validRows.length), 0, positions);
+      for (int index = 0; index < count; index++) {
+        positions[index] = validRows[positions[index]];
+      }
+      return count;
     }
   }
 

@@ -90,6 +90,8 @@ public final class FailureSites {
       case PlanNode.SlidingAggregate aggregate ->
           setExpiry(aggregate.input(), aggregate.getPanes().expiry());
       case PlanNode.PackedJoin join -> setExpiry(join.stream().node(), join.stream().expiry());
+      case PlanNode.LookupJoin join -> setExpiry(join.left().node(), join.left().expiry());
+      case PlanNode.Expire expire -> setExpiry(expire.input(), expire.expiry());
       case PlanNode.TopN topN -> setExpiry(topN.input(), topN.expiry());
       case PlanNode.Window window -> setExpiry(window.input(), window.expiry());
       case PlanNode.Join join -> {
@@ -132,7 +134,7 @@ public final class FailureSites {
   }
 
   /** Creates the site for failures on a left row followed by a right one. */
-  public FailureSite createPairSite(PlanNode.Join join) {
+  public FailureSite createPairSite(PlanNode join) {
     return new FailureSite(
         table,
         requireNonNull(nodeIndexes.get(join)),

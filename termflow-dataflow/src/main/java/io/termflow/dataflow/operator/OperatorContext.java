@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param output the batches that the operator has emitted and its consumer has yet to take
  * @param resultColumns if the task's result is a projection of the operator's output, its
  *     expressions
+ * @param lookupKeys if the consumer reads a {@link SharedTable}, the output columns that it
+ *     searches
  */
 public record OperatorContext(
     StateStore state,
@@ -23,11 +25,16 @@ public record OperatorContext(
     int taskIndex,
     String timeZone,
     ArrayDeque<Batch> output,
-    @Nullable List<Expression> resultColumns) {
+    @Nullable List<Expression> resultColumns,
+    @Nullable List<Integer> lookupKeys) {
   private static final long MICROS_PER_SECOND = 1_000_000;
 
   public OperatorContext withResultColumns(@Nullable List<Expression> columns) {
-    return new OperatorContext(state, failures, taskIndex, timeZone, output, columns);
+    return new OperatorContext(state, failures, taskIndex, timeZone, output, columns, lookupKeys);
+  }
+
+  public OperatorContext withLookupKeys(@Nullable List<Integer> keys) {
+    return new OperatorContext(state, failures, taskIndex, timeZone, output, resultColumns, keys);
   }
 
   public CompiledExpression compileExpression(Expression expression) {

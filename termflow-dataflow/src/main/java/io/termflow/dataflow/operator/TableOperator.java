@@ -1,12 +1,16 @@
 package io.termflow.dataflow.operator;
 
+import static java.util.Objects.requireNonNull;
+
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.failure.FailureSearch;
+import io.termflow.dataflow.plan.ColumnLists;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.result.ResultTable;
+import io.termflow.dataflow.state.IntList;
 import io.termflow.dataflow.state.RowReader;
 import io.termflow.dataflow.state.RowStore;
 import io.termflow.dataflow.state.StateTable;
@@ -20,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * An operator whose output is a function of the rows of one table. It expires rows when an epoch
  * begins, and when the input ends it emits the difference between each changed row and its image in
- * the undo log, so its output is consolidated. If the table itself serves as the task's result, it
- * emits nothing.
+ * the undo log, so its output is consolidated. If the table itself serves as the task's result, or
+ * as a {@link SharedTable}, it emits nothing.
  */
 public abstract class TableOperator implements Operator {
   protected final OperatorContext context;
@@ -34,6 +38,7 @@ public abstract class TableOperator implements Operator {
   private final ProjectedReader projection;
 
   private final @Nullable ResultTable resultTable;
+  private final @Nullable SharedTable sharedTable;
   private boolean isExpiring;
 
   /** Whether the result could have failing rows when the epoch began. */
@@ -67,6 +72,10 @@ public abstract class TableOperator implements Operator {
         resultColumns.isEmpty()
             || keyColumns.isEmpty()
             || keyColumns.contains(resultColumns.getFirst());
+    List<Integer> lookupKeys = context.lookupKeys();
+    if (lookupKeys != null && lookupKeys.size() < keyColumns.size()) {
+      spec.setChainColumns(ColumnLists.findIndexes(keyColumns, lookupKeys));
+    }
     if (expressions != null && isResult) {
       if (keyColumns.size() > 1 && !resultColumns.isEmpty()) {
         spec.setChainColumns(List.of(keyColumns.indexOf(resultColumns.getFirst())));
@@ -84,6 +93,15 @@ public abstract class TableOperator implements Operator {
       table = context.state().createTable(spec.setHistory(TableSpec.History.EPOCH));
       resultTable = null;
     }
+    sharedTable =
+        lookupKeys == null
+            ? null
+            : new SharedTable(table, reader, keyColumns, lookupKeys, this::hasOutput);
+  }
+
+  /** Requires a context with {@link OperatorContext#lookupKeys}. */
+  public final SharedTable getSharedTable() {
+    return requireNonNull(sharedTable);
   }
 
   /** Returns null unless the operator's table is the task's result. */
@@ -111,6 +129,11 @@ public abstract class TableOperator implements Operator {
    */
   protected void finishChanges() {}
 
+  /** Returns whether {@link #isVisible} can be false. */
+  protected boolean canHideRows() {
+    return false;
+  }
+
   /** Returns whether an existing row yields output. */
   protected boolean isVisible(RowStore store, int row) {
     return true;
@@ -133,6 +156,10 @@ public abstract class TableOperator implements Operator {
   @Override
   public final void finishInputs() {
     canImagesFail = failureTable.hasResultFailed();
+    if (sharedTable != null) {
+      sharedTable.clearChanges();
+      sharedTable.setEveryRowOutput(!canHideRows() && !canImagesFail);
+    }
     nextChange = table.getUndoLog().getChangeCount() > 0 ? 0 : -1;
     if (nextChange < 0) {
       finishChanges();
@@ -189,6 +216,7 @@ public abstract class TableOperator implements Operator {
 
   private void emitChanges(UndoLog undoLog, int endChange) {
     RowStore imageStore = undoLog.getImages();
+    IntList sharedChanges = new IntList();
     int imageCount = 0;
     int rowCount = 0;
     for (int change = nextChange; change < endChange; change++) {
@@ -207,6 +235,9 @@ public abstract class TableOperator implements Operator {
           continue;
         }
       }
+      if (sharedTable != null) {
+        sharedChanges.add(image);
+      }
       if (wasLive && isVisible(imageStore, image)) {
         images[imageCount++] = image;
       }
@@ -214,11 +245,14 @@ public abstract class TableOperator implements Operator {
         rows[rowCount++] = row;
       }
     }
-    if (resultTable != null) {
+    if (resultTable != null || sharedTable != null) {
       if (canImagesFail) {
         recordResultFailures(imageStore, images, imageCount, -1);
       }
       recordResultFailures(table, rows, rowCount, 1);
+      for (int index = 0; index < sharedChanges.size(); index++) {
+        getSharedTable().addChange(sharedChanges.get(index));
+      }
       return;
     }
     failures.retractRows(imageStore, images, imageCount);
@@ -242,6 +276,9 @@ public abstract class TableOperator implements Operator {
             (position, error) -> {
               failures.addRow(store, checkedRows[position], sign, error);
               failureTable.markResultFailed();
+              if (sharedTable != null) {
+                sharedTable.setEveryRowOutput(false);
+              }
             });
   }
 
@@ -249,5 +286,11 @@ public abstract class TableOperator implements Operator {
     return failureTable.hasResultFailed()
         ? FailureSearch.removePositions(readRows, count, findResultFailures(store, readRows, count))
         : count;
+  }
+
+  private boolean hasOutput(RowStore store, int row) {
+    return isVisible(store, row)
+        && (!failureTable.hasResultFailed()
+            || findResultFailures(store, new int[] {row}, 1).isEmpty());
   }
 }

@@ -75,6 +75,11 @@ public final class TemporalFilterOperator extends TableOperator {
   }
 
   @Override
+  protected boolean canHideRows() {
+    return validFrom != null;
+  }
+
+  @Override
   protected boolean isVisible(RowStore store, int row) {
     return store.getWord(row, transitionColumn) == store.getWord(row, expiryColumn);
   }

@@ -9,12 +9,21 @@ public record Inequality(int boundColumn, boolean isUpperBound, boolean isStrict
    * Returns null unless the residual condition is such a bound of the 64-bit output {@code column}.
    */
   public static @Nullable Inequality matchJoin(PlanNode.Join join, int column) {
-    int leftWidth = join.left().node().getOutputTypes().size();
-    if (join.residual() instanceof Expression.Call call
+    return join.residual() instanceof Expression.Call call
+            && call.arguments().stream().allMatch(operand -> operand.type().isLong())
+        ? matchConjunct(call, join.left().node().getOutputTypes().size(), column)
+        : null;
+  }
+
+  /**
+   * Returns null unless {@code conjunct}, on the columns of both inputs, is such a bound of {@code
+   * column}.
+   */
+  public static @Nullable Inequality matchConjunct(Expression conjunct, int leftWidth, int column) {
+    if (conjunct instanceof Expression.Call call
         && Set.of("<", "<=", ">", ">=").contains(call.name())
         && call.arguments().getFirst() instanceof Expression.Column first
         && call.arguments().getLast() instanceof Expression.Column second
-        && first.type().isLong()
         && (first.index() < leftWidth) != (second.index() < leftWidth)
         && (first.index() == column || second.index() == column)) {
       boolean isFirst = first.index() == column;

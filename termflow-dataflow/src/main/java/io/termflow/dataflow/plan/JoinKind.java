@@ -26,4 +26,9 @@ public enum JoinKind {
   public boolean isRightPreserved() {
     return this == RIGHT || this == FULL;
   }
+
+  /** Returns whether the result depends on which rows of that input have a match. */
+  public boolean dependsOnMatches(boolean isLeft) {
+    return isLeft ? isLeftPreserved() || this == SEMI : isRightPreserved();
+  }
 }

@@ -251,6 +251,8 @@ public sealed interface PlanNode {
    *
    * @param ignoresDuplicates whether a row may just postpone the expiry of an otherwise equal one;
    *     only for an append-only input whose last column is its expiry
+   * @param isSealed whether the join stores the rows as packed segments; only for an append-only
+   *     input with an expiry, and unless the result depends on which of its rows have a match
    */
   record JoinInput(
       PlanNode node,
@@ -258,14 +260,15 @@ public sealed interface PlanNode {
       @Nullable Expression expiry,
       List<Integer> partitionKeys,
       boolean isAppendOnly,
-      @Added boolean ignoresDuplicates) {
+      @Added boolean ignoresDuplicates,
+      @Added boolean isSealed) {
     public JoinInput(
         PlanNode node,
         List<Integer> keys,
         @Nullable Expression expiry,
         List<Integer> partitionKeys,
         boolean isAppendOnly) {
-      this(node, keys, expiry, partitionKeys, isAppendOnly, false);
+      this(node, keys, expiry, partitionKeys, isAppendOnly, false, false);
     }
 
     public JoinInput(
@@ -447,4 +450,46 @@ public sealed interface PlanNode {
       return List.of(stream.node(), table.node());
     }
   }
+
+  /** Stores an input in which no two rows have equal {@code keys}, for a {@link LookupJoin}. */
+  @StoredName("KeyedTable")
+  record KeyedTable(PlanNode input, List<Integer> keys, List<Integer> partitionKeys)
+      implements Unary {}
+
+  /**
+   * A join with at most one right row per key. Except for a sealed left input, it stores nothing,
+   * but reads the tables of the nodes below it; see {@link PlanTables}. It emits the left columns,
+   * the right ones, and whether they match. The keys of {@code right} are those of its table, and
+   * the keys of {@code left} are among those of its table.
+   *
+   * @param kind INNER, LEFT or ANTI
+   * @param residual a further condition on the left columns followed by the right ones
+   */
+  @StoredName("LookupJoin")
+  record LookupJoin(
+      JoinKind kind,
+      JoinInput left,
+      JoinInput right,
+      List<Boolean> areNullsEqual,
+      @Nullable Expression residual)
+      implements PlanNode {
+    @Override
+    public List<DataType> getOutputTypes() {
+      List<DataType> types = new ArrayList<>(left.node().getOutputTypes());
+      types.addAll(right.node().getOutputTypes());
+      types.add(DataType.BOOLEAN);
+      return types;
+    }
+
+    @Override
+    public List<PlanNode> getInputs() {
+      return List.of(left.node(), right.node());
+    }
+  }
+
+  /**
+   * Passes each row of an append-only input on, and retracts it on any task at its {@code expiry}.
+   */
+  @StoredName("Expire")
+  record Expire(PlanNode input, Expression expiry) implements Unary {}
 }

@@ -31,8 +31,8 @@ public final class ChainWalker {
   }
 
   /**
-   * Stores the next pairs whose row has a positive {@code weightColumn}, and returns their number.
-   * All chains advance by one row per round, so that their cache misses overlap.
+   * Stores the next pairs whose row has a positive {@code weightColumn}, or all for -1, and returns
+   * their number. All chains advance by one row per round, so that their cache misses overlap.
    */
   public int collectPairs(StateTable table, int weightColumn) {
     int pairCount = 0;
@@ -47,7 +47,7 @@ public final class ChainWalker {
         int row = cursors[probe];
         pairProbes[pairCount] = probe;
         pairRows[pairCount] = row;
-        pairCount += table.getWord(row, weightColumn) > 0 ? 1 : 0;
+        pairCount += weightColumn < 0 || table.getWord(row, weightColumn) > 0 ? 1 : 0;
         int next = table.getNextInChain(row);
         cursors[probe] = next;
         activeProbes[remainingCount] = probe;

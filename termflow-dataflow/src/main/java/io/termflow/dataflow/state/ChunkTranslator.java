@@ -109,6 +109,9 @@ public final class ChunkTranslator {
       columns.add(ColumnCodec.readColumn(input, count, new long[count]));
     }
     Batch batch = new Batch(count, columns, null);
+    if (kind == SectionKind.ROWS && table.spec.rowSplitter != null) {
+      batch = table.spec.rowSplitter.selectShares(batch, taskIndex, taskCount);
+    }
     RowMapping mapping = table.getMapping(writerIndex);
     IntPredicate isOwned =
         switch (kind) {
@@ -136,6 +139,9 @@ public final class ChunkTranslator {
   }
 
   private IntPredicate createOwnershipTest(int writerIndex, TableSpec spec, Batch rows) {
+    if (spec.rowSplitter != null) {
+      return position -> !rows.getColumn(0).isNull(position);
+    }
     if (spec.partitionColumns == null) {
       boolean isInherited = spec.isResultMetadata || inheritsWriter(writerIndex);
       return _ -> isInherited;

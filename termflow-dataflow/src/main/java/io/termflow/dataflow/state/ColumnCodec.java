@@ -23,7 +23,7 @@ final class ColumnCodec {
   private static final int BYTES = 2;
 
   /** The widest value that one unaligned 8-byte access covers at every bit offset. */
-  private static final int MAX_PACKED_WIDTH = 56;
+  static final int MAX_PACKED_WIDTH = 56;
 
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -108,7 +108,7 @@ final class ColumnCodec {
   }
 
   /** Stores whole words, so it overwrites up to 8 bytes after the values. */
-  private static void packValues(
+  static void packValues(
       long[] values,
       int start,
       int end,

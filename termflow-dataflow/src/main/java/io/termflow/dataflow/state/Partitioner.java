@@ -22,6 +22,16 @@ public final class Partitioner {
     if (keys.isEmpty()) {
       return tasks;
     }
+    long[] hashes = hashRows(batch, keys);
+    for (int row = 0; row < rowCount; row++) {
+      tasks[row] = (int) (((hashes[row] >>> Integer.SIZE) * taskCount) >>> Integer.SIZE);
+    }
+    return tasks;
+  }
+
+  /** Hashes the physical values of {@code keys}. The high 32 bits of a hash select the task. */
+  public static long[] hashRows(Batch batch, List<Integer> keys) {
+    int rowCount = batch.rowCount();
     long[] hashes = new long[rowCount];
     for (int key : keys) {
       Vector vector = batch.getColumn(key);
@@ -38,10 +48,7 @@ public final class Partitioner {
       }
       combineHashes(hashes, words);
     }
-    for (int row = 0; row < rowCount; row++) {
-      tasks[row] = (int) (((hashes[row] >>> Integer.SIZE) * taskCount) >>> Integer.SIZE);
-    }
-    return tasks;
+    return hashes;
   }
 
   /** Returns whether the hash ranges of two tasks, of different task counts, overlap. */

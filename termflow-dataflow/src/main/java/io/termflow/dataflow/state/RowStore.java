@@ -155,10 +155,17 @@ public sealed class RowStore permits StateTable {
       int row, int column, RowStore source, int sourceRow, int sourceColumn) {
     if (source.isNull(sourceRow, sourceColumn)) {
       setNull(row, column);
-    } else if (isBytes[column]) {
-      replaceId(row, column, source.getWord(sourceRow, sourceColumn));
     } else {
-      setLong(row, column, source.getWord(sourceRow, sourceColumn));
+      replaceWord(row, column, source.getWord(sourceRow, sourceColumn));
+    }
+  }
+
+  /** Sets a column to a LONG value or to the id of a BYTES value. */
+  final void replaceWord(int row, int column, long word) {
+    if (isBytes[column]) {
+      replaceId(row, column, word);
+    } else {
+      setLong(row, column, word);
     }
   }
 

@@ -38,6 +38,9 @@ public final class StateTable extends RowStore {
   /** The row ids whose immutable columns the next checkpoint must write too. */
   final RowSet insertedRows = new RowSet();
 
+  /** The mean size of a row's BYTES values in words, if it is large and known. */
+  long valueWordCount;
+
   private final KeyBatch keys;
   private final int[] insertedIndexes = new int[Batch.TARGET_ROW_COUNT];
   private final @Nullable KeyIndex keyIndex;
@@ -98,6 +101,11 @@ public final class StateTable extends RowStore {
 
   public boolean isLive(int row) {
     return liveRows.contains(row);
+  }
+
+  /** Lets checkpoints weigh rows with large BYTES values by their mean size. */
+  public void setMeanValueBytes(long byteCount) {
+    valueWordCount = byteCount / Long.BYTES;
   }
 
   public boolean hasChains() {

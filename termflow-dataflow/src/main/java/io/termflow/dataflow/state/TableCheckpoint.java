@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("EnumOrdinal")
 final class TableCheckpoint {
 
+  private static final int MAX_SECTION_VALUE_WORD_COUNT = 1 << 15;
+
   final StateTable table;
 
   /** The rows that were live at the last checkpoint. */
@@ -109,6 +111,7 @@ final class TableCheckpoint {
         pendingRows.get(pendingKindIndex).clear();
         continue;
       }
+      count = Math.clamp(MAX_SECTION_VALUE_WORD_COUNT / (table.valueWordCount + 1), 1, count);
       nextRow = rows[count - 1] + 1;
       for (int index = 0;
           writtenRows != null && pendingKindIndex == SectionKind.ROWS.ordinal() && index < count;
@@ -217,7 +220,10 @@ final class TableCheckpoint {
   }
 
   private long countCells(SectionKind kind) {
-    return 1L + table.types.size() - kind.getFirstColumn(table.spec);
+    return 1L
+        + table.types.size()
+        - kind.getFirstColumn(table.spec)
+        + (kind == SectionKind.ROWS ? table.valueWordCount : 0);
   }
 
   private int getWordCount() {

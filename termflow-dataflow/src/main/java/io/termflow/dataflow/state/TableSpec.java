@@ -1,5 +1,6 @@
 package io.termflow.dataflow.state;
 
+import io.termflow.core.batch.Batch;
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
 import java.util.List;
@@ -19,7 +20,17 @@ public final class TableSpec {
     VERSIONS
   }
 
+  /** Splits table rows that each hold the rows of many keys, when the parallelism changes. */
+  public interface RowSplitter {
+    /**
+     * Returns the share of each of {@code rows} that one task owns, whose first column is NULL if
+     * it is empty.
+     */
+    Batch selectShares(Batch rows, int taskIndex, int taskCount);
+  }
+
   final List<DataType> types;
+  @Nullable RowSplitter rowSplitter;
   int keyCount = -1;
   boolean isKeyPartial;
   boolean isResultMetadata;
@@ -108,5 +119,11 @@ public final class TableSpec {
   public TableSpec setResultMetadata() {
     isResultMetadata = true;
     return this;
+  }
+
+  /** Makes {@code splitter} distribute the rows, in place of partition columns. */
+  public TableSpec setRowSplitter(RowSplitter splitter) {
+    rowSplitter = splitter;
+    return setPartitionColumns(List.of(0));
   }
 }

@@ -1,17 +1,23 @@
 package io.termflow.dataflow.task;
 
+import static java.util.Objects.requireNonNull;
+
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.join.ExpireOperator;
 import io.termflow.dataflow.join.JoinOperator;
+import io.termflow.dataflow.join.LookupJoinOperator;
 import io.termflow.dataflow.join.TableFunctionOperator;
 import io.termflow.dataflow.operator.DelayOperator;
 import io.termflow.dataflow.operator.FailureSites;
 import io.termflow.dataflow.operator.FailureTable;
+import io.termflow.dataflow.operator.KeyedTableOperator;
 import io.termflow.dataflow.operator.Operator;
 import io.termflow.dataflow.operator.OperatorContext;
 import io.termflow.dataflow.operator.ProjectedReader;
 import io.termflow.dataflow.operator.ResultWriter;
 import io.termflow.dataflow.operator.RowMerger;
+import io.termflow.dataflow.operator.SharedTable;
 import io.termflow.dataflow.operator.StatelessOperators;
 import io.termflow.dataflow.operator.TableOperator;
 import io.termflow.dataflow.operator.TemporalFilterOperator;
@@ -27,6 +33,7 @@ import io.termflow.dataflow.plan.ColumnLists;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.PlanNode;
+import io.termflow.dataflow.plan.PlanTables;
 import io.termflow.dataflow.result.ResultTable;
 import io.termflow.dataflow.result.VersionedResultStore;
 import io.termflow.dataflow.state.StateStore;
@@ -139,12 +146,43 @@ final class ProgramBuilder {
   }
 
   private BatchQueue buildNode(PlanNode node, @Nullable List<Expression> resultColumns) {
-    BatchQueue output = buildOperators(node, resultColumns);
+    BatchQueue output = buildOperators(node, resultColumns, null);
     profile.assignOperators(node, output, drivers);
     return output;
   }
 
-  private BatchQueue buildOperators(PlanNode node, @Nullable List<Expression> resultColumns) {
+  /**
+   * Builds {@code input} and appends its queue; returns null if it is sealed, and so emits rows.
+   */
+  private @Nullable SharedTable buildSharedTable(
+      PlanNode.JoinInput input, List<BatchQueue> queues) {
+    if (input.isSealed()) {
+      queues.add(buildNode(input.node(), null));
+      return null;
+    }
+    queues.add(buildOperators(input.node(), null, input.keys()));
+    profile.assignOperators(input.node(), queues.getLast(), drivers);
+    return ((TableOperator) drivers.getLast().operator).getSharedTable();
+  }
+
+  private BatchQueue buildLookupJoin(PlanNode.LookupJoin join, List<Integer> columns) {
+    List<BatchQueue> queues = new ArrayList<>();
+    SharedTable left = buildSharedTable(join.left(), queues);
+    SharedTable right = requireNonNull(buildSharedTable(join.right(), queues));
+    return addOperator(
+        queues, null, context -> new LookupJoinOperator(context, join, columns, left, right));
+  }
+
+  private BatchQueue buildOperators(
+      PlanNode node, @Nullable List<Expression> resultColumns, @Nullable List<Integer> lookupKeys) {
+    if (node instanceof PlanNode.LookupJoin join) {
+      return buildLookupJoin(join, ColumnLists.createRange(join.getOutputTypes().size()));
+    }
+    if (node instanceof PlanNode.Project(PlanNode.LookupJoin join, List<Expression> columns)
+        && columns.stream().allMatch(Expression.Column.class::isInstance)) {
+      return buildLookupJoin(
+          join, columns.stream().map(column -> ((Expression.Column) column).index()).toList());
+    }
     if (node instanceof PlanNode.Scan scan) {
       return inputs.get(scan.sourceIndex());
     }
@@ -184,7 +222,9 @@ final class ProgramBuilder {
               context -> new RowMerger(context, function.input().getOutputTypes())));
     }
     return addOperator(
-        nodeInputs, resultColumns, context -> createOperator(context, node, reducedInput != null));
+        nodeInputs,
+        resultColumns,
+        context -> createOperator(context.withLookupKeys(lookupKeys), node, reducedInput != null));
   }
 
   private static Operator createOperator(
@@ -207,7 +247,7 @@ final class ProgramBuilder {
       case PlanNode.PackedJoin join -> new PackedJoinOperator(context, join);
       case PlanNode.RankFilter filter -> new RankFilterOperator(context, filter);
       case PlanNode.TopN topN ->
-          FirstRowOperator.canExecute(topN)
+          PlanTables.storesOnlyFirstRows(topN)
               ? new FirstRowOperator(context, topN)
               : new TopNOperator(context, topN, false);
       case PlanNode.Join join ->
@@ -219,9 +259,11 @@ final class ProgramBuilder {
               ? new PercentileOperator(context, window)
               : new WindowOperator(context, window);
       case PlanNode.TableFunction function -> new TableFunctionOperator(context, function);
-      case PlanNode.Scan _, PlanNode.Exchange _ ->
+      case PlanNode.Expire expire -> new ExpireOperator(context, expire);
+      case PlanNode.KeyedTable table -> new KeyedTableOperator(context, table);
+      case PlanNode.Scan _, PlanNode.Exchange _, PlanNode.LookupJoin _ ->
           throw new IllegalArgumentException(
-              node.getClass().getSimpleName() + " is a queue, not an operator");
+              node.getClass().getSimpleName() + " is built with its inputs");
     };
   }
 
@@ -245,7 +287,7 @@ final class ProgramBuilder {
     if (node instanceof PlanNode.Aggregate aggregate && AggregateOperator.canPreReduce(aggregate)) {
       keys = ColumnLists.findIndexes(aggregate.groupKeys(), keys);
       reduction = context -> AggregateOperator.createPreReduction(context, aggregate);
-    } else if (node instanceof PlanNode.TopN topN && FirstRowOperator.canExecute(topN)) {
+    } else if (node instanceof PlanNode.TopN topN && PlanTables.storesOnlyFirstRows(topN)) {
       reduction = context -> FirstRowOperator.createPreReduction(context, topN);
     } else if (node instanceof PlanNode.TopN topN
         && topN.isInputAppendOnly()
@@ -287,6 +329,6 @@ final class ProgramBuilder {
   private OperatorContext createContext(
       BatchQueue output, @Nullable List<Expression> resultColumns) {
     return new OperatorContext(
-        state, failures, taskIndex, plan.timeZone(), output.batches, resultColumns);
+        state, failures, taskIndex, plan.timeZone(), output.batches, resultColumns, null);
   }
 }

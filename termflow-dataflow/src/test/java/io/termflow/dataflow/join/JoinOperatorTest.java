@@ -236,7 +236,13 @@ class JoinOperatorTest {
 
   private OperatorContext createContext(StateStore state, PlanNode root) {
     return new OperatorContext(
-        state, new FailureSites(root, "UTC", 1, new FailureTable(state)), 0, "UTC", output, null);
+        state,
+        new FailureSites(root, "UTC", 1, new FailureTable(state)),
+        0,
+        "UTC",
+        output,
+        null,
+        null);
   }
 
   /** Applies the output to {@code result}, and returns the distinct emitted rows. */

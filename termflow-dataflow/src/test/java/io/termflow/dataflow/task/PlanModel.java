@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
+import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.AggregateCall;
 import io.termflow.dataflow.plan.ColumnLists;
 import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.JoinKind;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.plan.Ranking;
 import io.termflow.dataflow.plan.SortKey;
@@ -16,6 +18,7 @@ import io.termflow.dataflow.value.Numerics;
 import io.termflow.dataflow.value.ValueOrder;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -72,6 +75,8 @@ final class PlanModel {
                   null,
                   null));
       case PlanNode.PackedJoin join -> evaluateJoin(join.stream(), join.table());
+      case PlanNode.KeyedTable table -> evaluateNode(table.input());
+      case PlanNode.LookupJoin join -> evaluateLookupJoin(join);
       case PlanNode.TopN topN -> evaluateTopN(topN);
       case PlanNode.Window window ->
           groupRows(window, window.groupKeys(), window.expiry()).values().stream()
@@ -279,5 +284,46 @@ final class PlanModel {
       pairsByDistance.values().stream().findFirst().ifPresent(output::addAll);
     }
     return output;
+  }
+
+  /** The residual is absent, or bounds one column by another. */
+  private List<List<Value>> evaluateLookupJoin(PlanNode.LookupJoin join) {
+    Map<List<Value>, List<Value>> rightRows =
+        evaluateInput(join.right()).stream()
+            .collect(
+                Collectors.toMap(
+                    row -> ColumnLists.selectItems(row, join.right().keys()), row -> row));
+    List<List<Value>> output = new ArrayList<>();
+    for (List<Value> left : evaluateInput(join.left())) {
+      List<Value> key = ColumnLists.selectItems(left, join.left().keys());
+      List<Value> pair = new ArrayList<>(left);
+      pair.addAll(
+          rightRows.getOrDefault(
+              key, Collections.nCopies(join.right().node().getOutputTypes().size(), Value.NULL)));
+      boolean isMatch =
+          rightRows.containsKey(key)
+              && (!key.contains(Value.NULL) || join.areNullsEqual().getFirst())
+              && isAtMost(pair, join.residual());
+      if (!isMatch) {
+        Collections.fill(pair.subList(left.size(), pair.size()), Value.NULL);
+      }
+      pair.add(Value.of(isMatch));
+      if (join.kind() != (isMatch ? JoinKind.ANTI : JoinKind.INNER)) {
+        output.add(pair);
+      }
+    }
+    return output;
+  }
+
+  private static boolean isAtMost(List<Value> row, @Nullable Expression comparison) {
+    if (comparison == null) {
+      return true;
+    }
+    List<Expression> operands = Expressions.getArguments(comparison);
+    Value left = getValue(row, operands.getFirst());
+    Value right = getValue(row, operands.getLast());
+    return !left.isNull()
+        && !right.isNull()
+        && ValueOrder.of(operands.getFirst().type()).compareValues(left, right) <= 0;
   }
 }

@@ -42,14 +42,7 @@ final class RandomOrderedPlans {
           case 2 -> createPercentiles();
           default -> createNearestJoin();
         };
-    PlanNode root = new PlanNode.Exchange(node, List.of(0));
-    return new DataflowPlan(
-        Collections.nCopies(
-            node.getInputs().size(), RandomPlans.createPlan(root, null, null).sources().getFirst()),
-        root,
-        null,
-        List.of(0),
-        "UTC");
+    return RandomPlans.createDistributedPlan(node, node.getInputs().size());
   }
 
   private PlanNode.JoinInput createInput(int sourceIndex, int columnCount) {

@@ -61,33 +61,26 @@ class RandomPlanTest {
   }
 
   @Test
+  void lookupJoinsMatchModel() {
+    checkPlans(RandomPlans::createLookupPlan);
+  }
+
+  @Test
   void orderedOperatorsMatchModel() {
+    checkPlans(RandomPlans::createOrderedPlan);
+  }
+
+  private static void checkPlans(Function<RandomPlans, DataflowPlan> planFactory) {
     for (int seed = 0; seed < SEED_COUNT / 2; seed++) {
       Supplier<PageSpace> spaceFactory =
           seed % 32 == 0
               ? new MemorySpillFile().createPool(0)::createSpace
               : PageSpace::createResidentSpace;
-      new Scenario(
-              seed,
-              60,
-              2 + seed % 5,
-              seed % 3 == 0 ? 4 : 1,
-              spaceFactory,
-              RandomPlans::createOrderedPlan)
+      new Scenario(seed, 60, 2 + seed % 5, seed % 3 == 0 ? 4 : 1, spaceFactory, planFactory)
           .runEpochs(14);
     }
-  }
-
-  @Test
-  void orderedOperatorsMatchModelWithSeveralBatchesAndPages() {
     for (int seed = 0; seed < SEED_COUNT / 50; seed++) {
-      new Scenario(
-              -1 - seed,
-              12_000,
-              500,
-              1,
-              PageSpace::createResidentSpace,
-              RandomPlans::createOrderedPlan)
+      new Scenario(-1 - seed, 12_000, 500, 1, PageSpace::createResidentSpace, planFactory)
           .runEpochs(5);
     }
   }

@@ -1,11 +1,15 @@
 package io.termflow.dataflow.task;
 
+import static java.util.Objects.requireNonNull;
+
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
+import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.AggregateCall;
 import io.termflow.dataflow.plan.ColumnLists;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.JoinKind;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.plan.Ranking;
 import io.termflow.dataflow.plan.ScanSpec;
@@ -108,13 +112,7 @@ final class RandomPlans {
 
   DataflowPlan createRandomPlan() {
     if (isAppendOnly && random.nextInt(5) == 0) {
-      List<DataType> sourceTypes = node.getOutputTypes();
-      PlanNode projection =
-          new PlanNode.Project(
-              node,
-              pickColumns(random.nextInt(1, 6), _ -> true).stream()
-                  .<Expression>map(column -> new Expression.Column(column, sourceTypes.get(column)))
-                  .toList());
+      PlanNode projection = projectColumns(pickColumns(random.nextInt(1, 6), _ -> true));
       return new DataflowPlan(
           createPlan(projection, null, null).sources(), projection, null, null, "UTC", true);
     }
@@ -148,14 +146,8 @@ final class RandomPlans {
     if (random.nextBoolean()) {
       return createPlan(node, uniqueKey, partitionKeys);
     }
-    List<DataType> types = node.getOutputTypes();
     List<Integer> columns = pickColumns(random.nextInt(1, 9), _ -> true);
-    PlanNode root =
-        new PlanNode.Project(
-            node,
-            columns.stream()
-                .<Expression>map(column -> new Expression.Column(column, types.get(column)))
-                .toList());
+    PlanNode root = projectColumns(columns);
     List<Integer> key =
         uniqueKey != null && columns.containsAll(uniqueKey)
             ? ColumnLists.findIndexes(columns, uniqueKey)
@@ -167,6 +159,85 @@ final class RandomPlans {
   DataflowPlan createOrderedPlan() {
     return new RandomOrderedPlans(random, isAppendOnly, /* requiresKey= */ keyCount > 100)
         .createPlan();
+  }
+
+  /** Joins a table of any kind with an aggregate, by an integer, a text or no key. */
+  DataflowPlan createLookupPlan() {
+    List<Integer> keys = random.nextInt(5) == 0 ? List.of() : List.of(random.nextInt(2));
+    PlanNode.JoinInput left = createTableInput(0, keys, false);
+    PlanNode.JoinInput right = createTableInput(1, keys, true);
+    List<DataType> types = new ArrayList<>(left.node().getOutputTypes());
+    types.addAll(right.node().getOutputTypes());
+    DataType type = types.getLast();
+    Expression residual =
+        random.nextBoolean()
+            ? null
+            : Expressions.createCall(
+                "<=",
+                DataType.BOOLEAN,
+                new Expression.Column(types.indexOf(type), type),
+                new Expression.Column(types.size() - 1, type));
+    node =
+        new PlanNode.LookupJoin(
+            List.of(JoinKind.INNER, JoinKind.LEFT, JoinKind.ANTI).get(random.nextInt(3)),
+            left,
+            right,
+            Collections.nCopies(keys.size(), random.nextBoolean()),
+            residual);
+    return createDistributedPlan(projectColumns(pickColumns(random.nextInt(1, 6), _ -> true)), 2);
+  }
+
+  /** Returns the plan of a {@code node} that has {@code sourceCount} scans. */
+  static DataflowPlan createDistributedPlan(PlanNode node, int sourceCount) {
+    PlanNode root = new PlanNode.Exchange(node, List.of(0));
+    return new DataflowPlan(
+        Collections.nCopies(sourceCount, createPlan(root, null, null).sources().getFirst()),
+        root,
+        null,
+        List.of(0),
+        "UTC");
+  }
+
+  private PlanNode.JoinInput createTableInput(
+      int sourceIndex, List<Integer> keys, boolean isUnique) {
+    node = new PlanNode.Scan(sourceIndex, TYPES);
+    PlanNode input = new PlanNode.Exchange(node, keys);
+    if (!isUnique && isAppendOnly && random.nextBoolean()) {
+      return new PlanNode.JoinInput(input, keys, pickTime(), keys, true, false, true);
+    }
+    if (!isUnique && random.nextBoolean()) {
+      return new PlanNode.JoinInput(
+          new PlanNode.TemporalFilter(
+              input,
+              random.nextBoolean() ? null : pickTime(),
+              random.nextBoolean() ? null : pickTime(),
+              keys),
+          keys,
+          null,
+          keys);
+    }
+    addAggregate(
+        input,
+        ColumnLists.appendMissing(
+            keys, pickColumns(isUnique ? 0 : random.nextInt(3), ValueOrder::isCanonical)),
+        keys);
+    List<Integer> outputKeys = ColumnLists.createRange(keys.size());
+    return new PlanNode.JoinInput(
+        random.nextBoolean()
+            ? node
+            : new PlanNode.KeyedTable(node, requireNonNull(uniqueKey), outputKeys),
+        outputKeys,
+        null,
+        outputKeys);
+  }
+
+  private PlanNode projectColumns(List<Integer> columns) {
+    List<DataType> types = node.getOutputTypes();
+    return new PlanNode.Project(
+        node,
+        columns.stream()
+            .<Expression>map(column -> new Expression.Column(column, types.get(column)))
+            .toList());
   }
 
   List<SortKey> pickOrder(int count) {

@@ -17,31 +17,59 @@ final class AdditiveJoins {
 
   /** Returns {@code input} with such a join marked, for an aggregate with these keys and calls. */
   static PlanNode markJoin(PlanNode input, List<Integer> groupKeys, List<AggregateCall> calls) {
-    PlanNode.Project project = input instanceof PlanNode.Project node ? node : null;
-    if (!((project == null ? input : project.input()) instanceof PlanNode.Join join)) {
+    List<DataType> types = input.getOutputTypes();
+    List<Expression> expressions =
+        IntStream.range(0, types.size())
+            .<Expression>mapToObj(index -> new Column(index, types.get(index)))
+            .toList();
+    PlanNode node = input;
+    // A lookup join has a projection of its own.
+    for (int depth = 0; depth < 2 && node instanceof PlanNode.Project project; depth++) {
+      node = project.input();
+      expressions =
+          Lists.mapList(
+              expressions,
+              value ->
+                  Expressions.substituteColumns(
+                      value, column -> project.expressions().get(column.index())));
+    }
+    if (!(toHashJoin(node) instanceof PlanNode.Join join)) {
       return input;
     }
     BitSet sumColumns = findSumColumns(join);
-    List<Expression> expressions =
-        project != null
-            ? project.expressions()
-            : IntStream.range(0, join.getOutputTypes().size())
-                .<Expression>mapToObj(index -> new Column(index, join.getOutputTypes().get(index)))
-                .toList();
+    return isOnlyAddedUp(sumColumns, expressions, groupKeys, calls)
+        ? Layout.createProjection(new PlanNode.AdditiveJoin(join), expressions)
+        : input;
+  }
+
+  private static PlanNode toHashJoin(PlanNode node) {
+    if (!(node instanceof PlanNode.LookupJoin join
+        && join.right().node() instanceof PlanNode.KeyedTable table)) {
+      return node;
+    }
+    return new PlanNode.Join(
+        join.kind(),
+        join.left(),
+        new PlanNode.JoinInput(table.input(), join.right().keys(), null, table.partitionKeys()),
+        join.areNullsEqual(),
+        join.residual());
+  }
+
+  private static boolean isOnlyAddedUp(
+      BitSet sumColumns,
+      List<Expression> expressions,
+      List<Integer> groupKeys,
+      List<AggregateCall> calls) {
     // The join can emit a pair that belongs to no epoch, so nothing may fail on it.
-    if (sumColumns.isEmpty()
-        || expressions.stream().anyMatch(Expressions::canFail)
-        || groupKeys.stream().anyMatch(key -> Columns.readsAny(expressions.get(key), sumColumns))
-        || !calls.stream()
+    return !sumColumns.isEmpty()
+        && expressions.stream().noneMatch(Expressions::canFail)
+        && groupKeys.stream().noneMatch(key -> Columns.readsAny(expressions.get(key), sumColumns))
+        && calls.stream()
             .allMatch(
                 call ->
                     call.kind() == AggregateCall.Kind.SUM
                         && expressions.get(call.argumentColumn()) instanceof Column column
-                        && sumColumns.get(column.index()))) {
-      return input;
-    }
-    PlanNode marked = new PlanNode.AdditiveJoin(join);
-    return project == null ? marked : new PlanNode.Project(marked, expressions);
+                        && sumColumns.get(column.index()));
   }
 
   /** Returns the columns of {@code join} that hold the sums; none if it cannot be additive. */

@@ -225,6 +225,9 @@ final class AggregateNormalizer {
       Branch branch,
       List<AggregateFunction> functions,
       List<AggregateFunction> plain) {
+    if (plain.isEmpty() && functions.size() == 1 && functions.getFirst().name().equals("mode")) {
+      return createMode(input, keys, functions.getFirst());
+    }
     if (branch.distinctArguments().isEmpty()) {
       return new Aggregate(input, keys, Lists.concatenate(plain, functions));
     }
@@ -246,6 +249,26 @@ final class AggregateNormalizer {
                 argument -> replaceValues(argument, values));
     return levels.createAggregate(
         lower, Assignment.createIdentities(Assignment.getColumns(keys)), upper.functions());
+  }
+
+  /** Counts each value, and selects the most frequent one. The count of NULL is 0. */
+  private LogicalPlan createMode(LogicalPlan input, List<Assignment> keys, AggregateFunction mode) {
+    Assignment value =
+        new Assignment(
+            mode.column(),
+            Expressions.createCast(mode.arguments().getFirst(), mode.column().type()));
+    Column count = context.createColumn(DataType.BIGINT);
+    return new LogicalPlan.TopN(
+        new Aggregate(
+            input,
+            Lists.concatenate(keys, List.of(value)),
+            List.of(new AggregateFunction(count, "count", List.of(value.expression())))),
+        List.copyOf(Assignment.getColumns(keys)),
+        List.of(
+            new OrderKey(count, true, true), mode.order().getFirst().withExpression(mode.column())),
+        0,
+        1,
+        null);
   }
 
   /** Replaces the outermost occurrences of the assigned expressions by their columns. */

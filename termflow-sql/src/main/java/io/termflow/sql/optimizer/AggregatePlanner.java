@@ -71,9 +71,7 @@ final class AggregatePlanner {
     }
     Column pane = context.createColumn(DataType.TIMESTAMPTZ);
     Expression paneExpiry = TemporalBounds.roundUpToSecond(expiry);
-    Map<Integer, Expression> definitions = new TreeMap<>(input.definitions());
-    definitions.put(pane.index(), paneExpiry);
-    Dataflow panedInput = input.withDefinitions(definitions).withExpiry(paneExpiry);
+    Dataflow panedInput = input.addDefinition(pane, paneExpiry).withExpiry(paneExpiry);
 
     PartialAggregation levels = PartialAggregation.split(functions, context);
     Dataflow panes =

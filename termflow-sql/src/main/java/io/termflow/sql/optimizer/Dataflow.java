@@ -51,12 +51,23 @@ record Dataflow(
             requireNonNull(definitions.get(column.index()), () -> "undefined column " + column));
   }
 
+  /** Returns whether rows leave by expiry, and in no other way. */
+  boolean isExpiringStream() {
+    return isAppendOnly && expiry != null;
+  }
+
   Dataflow withNode(PlanNode replacement) {
     return new Dataflow(replacement, definitions, expiry, isAppendOnly, partitionings);
   }
 
   Dataflow withDefinitions(Map<Integer, Expression> replacement) {
     return new Dataflow(node, replacement, expiry, isAppendOnly, partitionings);
+  }
+
+  Dataflow addDefinition(Column logicalColumn, Expression definition) {
+    Map<Integer, Expression> extended = new TreeMap<>(definitions);
+    extended.put(logicalColumn.index(), definition);
+    return withDefinitions(extended);
   }
 
   Dataflow withExpiry(@Nullable Expression replacement) {
@@ -76,14 +87,23 @@ record Dataflow(
           new Column(
               layout.addColumn(TemporalBounds.roundUpToSecond(expiry)), DataType.TIMESTAMPTZ);
     }
-    List<List<Integer>> keptPartitionings =
-        partitionings.stream()
-            .map(keys -> Lists.mapList(keys, layout::findInputColumn))
-            .filter(keys -> !keys.contains(-1))
-            .toList();
     Dataflow input = skipExpiredRows(layout.getExpressions());
     return new Dataflow(
-        layout.createProjection(input.node), kept, keptExpiry, isAppendOnly, keptPartitionings);
+        layout.createProjection(input.node),
+        kept,
+        keptExpiry,
+        isAppendOnly,
+        translatePartitionings(layout));
+  }
+
+  /**
+   * Returns the partitionings whose columns {@code layout} passes through, by their new positions.
+   */
+  List<List<Integer>> translatePartitionings(Layout layout) {
+    return partitionings.stream()
+        .map(keys -> Lists.mapList(keys, layout::findInputColumn))
+        .filter(keys -> !keys.contains(-1))
+        .toList();
   }
 
   /**
@@ -193,6 +213,20 @@ record Dataflow(
         null,
         false,
         input.partitionings);
+  }
+
+  /** Applies the pending expiry for a consumer that distributes the rows itself. */
+  Dataflow retractExpiredRows(BitSet keptIds) {
+    if (!isExpiringStream()) {
+      return enforceBounds(null, keptIds);
+    }
+    Dataflow input = materializeColumns(new Layout(), keptIds);
+    return new Dataflow(
+        new PlanNode.Expire(input.node, requireNonNull(input.expiry)),
+        input.definitions,
+        null,
+        false,
+        List.of());
   }
 
   /**

@@ -35,11 +35,41 @@ final class Decorrelator {
     this.context = context;
   }
 
-  /** Turns ANY into EXISTS where the filter requires it to be true, so NULL counts as false. */
-  static Filter simplifyRequiredMarks(Filter filter) {
-    return new Filter(
-        simplifyMarks(filter.input(), Expressions.splitConjuncts(filter.predicate())),
-        filter.predicate());
+  /**
+   * Turns ANY into EXISTS where the filter requires it to be true, so NULL counts as false. Moves
+   * the conjuncts on the outer rows below the dependent joins, where they also limit the domain.
+   */
+  static Filter prepareFilter(Filter filter) {
+    List<Expression> conjuncts = new ArrayList<>(Expressions.splitConjuncts(filter.predicate()));
+    LogicalPlan input = filterOuterRows(simplifyMarks(filter.input(), conjuncts), conjuncts);
+    return new Filter(input, Expressions.joinConjuncts(conjuncts));
+  }
+
+  /** Removes the conjuncts that it moves from {@code conjuncts}. */
+  private static LogicalPlan filterOuterRows(LogicalPlan plan, List<Expression> conjuncts) {
+    if (plan instanceof Join join && !join.kind().isRightPreserved()) {
+      return new Join(
+          join.kind(),
+          filterOuterRows(join.left(), conjuncts),
+          join.right(),
+          join.condition(),
+          join.markColumn());
+    }
+    if (!(plan instanceof Apply apply)) {
+      return plan;
+    }
+    LogicalPlan left = filterOuterRows(apply.left(), conjuncts);
+    BitSet ids = Columns.getOutputIds(left);
+    List<Expression> moved =
+        Lists.extractItems(
+            conjuncts,
+            conjunct -> Columns.readsOnly(conjunct, ids) && Failures.isSafeInside(conjunct, left));
+    return new Apply(
+        apply.kind(),
+        Plans.addFilter(left, moved),
+        apply.right(),
+        apply.condition(),
+        apply.markColumn());
   }
 
   private static LogicalPlan simplifyMarks(LogicalPlan plan, List<Expression> conjuncts) {

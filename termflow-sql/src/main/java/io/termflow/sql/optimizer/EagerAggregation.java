@@ -71,7 +71,9 @@ final class EagerAggregation {
 
     // Packed rows cost less than sliding groups for each operand; see journal/small-state-rules.md.
     boolean canPackRows =
-        join.kind() == JoinKind.INNER
+        (join.kind() == JoinKind.INNER
+                || (!join.kind().isRightPreserved()
+                    && PlanProperties.hasAtMostOneMatch(other, join.condition())))
             && Streams.isStream(input)
             && Streams.usesNow(input)
             && Streams.readsOnlyKeyedTables(other);

@@ -1,8 +1,11 @@
 package io.termflow.sql.optimizer;
 
+import static java.util.Objects.requireNonNull;
+
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Column;
+import io.termflow.dataflow.plan.JoinKind;
 import io.termflow.dataflow.plan.Ranking;
 import io.termflow.dataflow.value.ValueOrder;
 import io.termflow.sql.logical.Assignment;
@@ -19,6 +22,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,21 +42,73 @@ final class ExtremeJoins {
   private ExtremeJoins() {}
 
   static LogicalPlan optimizePlan(LogicalPlan plan) {
-    return Plans.rewriteNodes(
-        plan,
-        node ->
-            node instanceof Join join
-                ? new Join(
-                    join.kind(),
-                    join.kind().isLeftPreserved()
-                        ? join.left()
-                        : limitInput(join.left(), join.right(), join.condition()),
-                    join.kind().isRightPreserved()
-                        ? join.right()
-                        : limitInput(join.right(), join.left(), join.condition()),
-                    join.condition(),
-                    join.markColumn())
-                : node);
+    return Plans.rewriteNodes(plan, node -> node instanceof Join join ? optimizeJoin(join) : node);
+  }
+
+  private static LogicalPlan optimizeJoin(Join join) {
+    LogicalPlan left =
+        join.kind().isLeftPreserved()
+            ? join.left()
+            : limitInput(join.left(), join.right(), join.condition());
+    LogicalPlan right =
+        join.kind().isRightPreserved()
+            ? join.right()
+            : limitInput(join.right(), join.left(), join.condition());
+    LogicalPlan pairs =
+        join.kind() != JoinKind.INNER
+            ? null
+            : !left.equals(join.left())
+                ? replaceAggregate(right, (TopN) left)
+                : !right.equals(join.right()) ? replaceAggregate(left, (TopN) right) : null;
+    return pairs == null
+        ? new Join(join.kind(), left, right, join.condition(), join.markColumn())
+        : new Filter(pairs, join.condition());
+  }
+
+  /**
+   * Pairs each of {@code firstRows} with the row of {@code other} for its key, without a join.
+   * Returns null unless the aggregate in {@code other} computes only the extreme of the same rows.
+   */
+  private static @Nullable LogicalPlan replaceAggregate(LogicalPlan other, TopN firstRows) {
+    if (Columns.getOutputIds(other).intersects(Columns.getOutputIds(firstRows))) {
+      return null;
+    }
+    if (other instanceof Project project) {
+      LogicalPlan input = replaceAggregate(project.input(), firstRows);
+      return input == null
+          ? null
+          : new Project(
+              input,
+              Lists.concatenate(
+                  Assignment.createIdentities(firstRows.getColumns()), project.assignments()));
+    }
+    List<Expression> values =
+        Lists.concatenate(firstRows.keys(), List.of(firstRows.order().getFirst().expression()));
+    List<Column> columns = other.getColumns();
+    if (!(other instanceof Aggregate aggregate)
+        || !Lists.mapList(values, Expression::type).equals(Lists.mapList(columns, Column::type))
+        || !values.stream().allMatch(value -> ValueOrder.isCanonical(value.type()))
+        || !selectsSameRows(firstRows.input(), aggregate.input(), values)) {
+      return null;
+    }
+    return Plans.addColumns(
+        firstRows,
+        IntStream.range(0, columns.size())
+            .mapToObj(index -> new Assignment(columns.get(index), values.get(index)))
+            .toList());
+  }
+
+  /** {@code stream} may lack the rows of {@code other} in which one of {@code values} is NULL. */
+  private static boolean selectsSameRows(
+      LogicalPlan stream, LogicalPlan other, List<Expression> values) {
+    Selection rows = requireNonNull(findSelection(stream));
+    List<Expression> conjuncts = requireNonNull(findSelection(other)).conjuncts();
+    return rows.conjuncts().containsAll(conjuncts)
+        && Lists.concatenate(
+                conjuncts,
+                Lists.mapList(
+                    values, value -> Expressions.createIsNotNull(rows.resolver().apply(value))))
+            .containsAll(rows.conjuncts());
   }
 
   private static LogicalPlan limitInput(

@@ -1,5 +1,6 @@
 package io.termflow.sql.optimizer;
 
+import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.expression.Expressions;
@@ -13,7 +14,6 @@ import io.termflow.sql.logical.LogicalPlan.Union;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -57,9 +57,26 @@ final class Failures {
   static boolean canFailInRange(Expression expression) {
     return expression instanceof Call call
             && call.type().equals(DataType.NUMERIC)
-            && Set.of("+", "-", "*").contains(call.name())
+            && isTotalOnNumerics(call)
         ? call.arguments().stream().anyMatch(Failures::canFailInRange)
         : Expressions.canFail(expression);
+  }
+
+  private static boolean isTotalOnNumerics(Call call) {
+    return switch (call.name()) {
+      case "+", "-", "*", Expressions.VARIANCE_OF_SUMS, Expressions.SQRT_AT_SCALE -> true;
+      case "/" -> excludesZero(call.arguments().getLast());
+      default -> false;
+    };
+  }
+
+  private static boolean excludesZero(Expression divisor) {
+    List<Expression> operands = Expressions.getArguments(divisor);
+    return Expressions.isCall(divisor, Expressions.CAST)
+        ? operands.getFirst().type().equals(DataType.BIGINT) && excludesZero(operands.getFirst())
+        : Expressions.isCall(divisor, Expressions.NULLIF)
+            && operands.getLast() instanceof Expression.Literal(Value.LongValue(long value), _)
+            && value == 0;
   }
 
   private static List<Assignment> listDefinitions(LogicalPlan plan) {

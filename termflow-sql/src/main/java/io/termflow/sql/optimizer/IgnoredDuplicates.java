@@ -60,7 +60,8 @@ final class IgnoredDuplicates {
         input.expiry(),
         input.partitionKeys(),
         input.isAppendOnly(),
-        ignoresDuplicates);
+        ignoresDuplicates,
+        input.isSealed() && !ignoresDuplicates);
   }
 
   private static BitSet addColumns(BitSet columns, List<Integer> addedColumns) {

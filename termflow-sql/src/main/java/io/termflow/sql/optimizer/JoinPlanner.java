@@ -19,22 +19,12 @@ final class JoinPlanner {
   static Dataflow planJoin(
       Dataflow leftSource, Dataflow rightSource, LogicalPlan.Join join, BitSet usedIds) {
     BitSet leftIds = Columns.getOutputIds(join.left());
-    List<EquiCondition> equalities = new ArrayList<>();
-    List<Expression> conjuncts = new ArrayList<>();
-    for (Expression conjunct : Expressions.splitConjuncts(join.condition())) {
-      EquiCondition equality = EquiCondition.matchJoinKey(conjunct, leftIds);
-      if (equality == null) {
-        conjuncts.add(conjunct);
-      } else {
-        equalities.add(equality);
-      }
-    }
+    JoinCondition condition = JoinCondition.split(join);
+    List<Expression> conjuncts = condition.residuals();
     Layout leftLayout = new Layout();
     Layout rightLayout = new Layout();
-    List<Integer> leftKeys =
-        leftLayout.addKeys(leftSource, Lists.mapList(equalities, EquiCondition::inside));
-    List<Integer> rightKeys =
-        rightLayout.addKeys(rightSource, Lists.mapList(equalities, EquiCondition::outside));
+    List<Integer> leftKeys = leftLayout.addKeys(leftSource, condition.listLeftKeys());
+    List<Integer> rightKeys = rightLayout.addKeys(rightSource, condition.listRightKeys());
     BitSet leftKeptIds = Columns.addIds(usedIds, conjuncts);
     leftKeptIds.and(leftIds);
     BitSet rightKeptIds =
@@ -52,13 +42,7 @@ final class JoinPlanner {
     right = right.exchangeRows(rightPartitionKeys);
 
     int leftWidth = left.node().getOutputTypes().size();
-    Map<Integer, Expression> definitions = new TreeMap<>(left.definitions());
-    right
-        .definitions()
-        .forEach(
-            (id, value) ->
-                definitions.put(
-                    id, Expressions.remapColumns(value, position -> leftWidth + position)));
+    Map<Integer, Expression> definitions = definePairColumns(left, right);
     Expression residual =
         conjuncts.isEmpty()
             ? null
@@ -78,11 +62,9 @@ final class JoinPlanner {
     PlanNode node =
         new PlanNode.Join(
             join.kind(),
-            new PlanNode.JoinInput(
-                left.node(), leftKeys, left.expiry(), leftPartitionKeys, left.isAppendOnly()),
-            new PlanNode.JoinInput(
-                right.node(), rightKeys, right.expiry(), rightPartitionKeys, right.isAppendOnly()),
-            Lists.mapList(equalities, EquiCondition::areNullsEqual),
+            createInput(left, leftKeys, leftPartitionKeys, !join.kind().dependsOnMatches(true)),
+            createInput(right, rightKeys, rightPartitionKeys, !join.kind().dependsOnMatches(false)),
+            condition.listNullEqualities(),
             residual);
     boolean isAppendOnly =
         (join.kind() == JoinKind.INNER || join.kind() == JoinKind.SEMI)
@@ -98,14 +80,14 @@ final class JoinPlanner {
    * Stores the columns {@code keptIds}. On a side that is never padded with NULLs, an expression
    * that can fail stays pending, so rows without a match raise no error.
    */
-  private static Dataflow materializeInput(
+  static Dataflow materializeInput(
       Dataflow source, Layout layout, BitSet keptIds, boolean isNeverPadded) {
     Map<Integer, Expression> definitions = source.addColumns(layout, keptIds, isNeverPadded);
     return source.materializeColumns(layout, new BitSet()).withDefinitions(definitions);
   }
 
   /** Returns the indexes of the keys to distribute by, preferring those that need no exchange. */
-  private static List<Integer> choosePartitioning(
+  static List<Integer> choosePartitioning(
       Dataflow left, List<Integer> leftKeys, Dataflow right, List<Integer> rightKeys) {
     List<Integer> leftExisting = left.findPartitioning(leftKeys);
     List<Integer> rightExisting = right.findPartitioning(rightKeys);
@@ -116,5 +98,30 @@ final class JoinPlanner {
       return Lists.mapList(rightExisting, rightKeys::indexOf);
     }
     return IntStream.range(0, leftKeys.size()).boxed().toList();
+  }
+
+  /** Returns the definitions of both inputs on the left columns followed by the right ones. */
+  static Map<Integer, Expression> definePairColumns(Dataflow left, Dataflow right) {
+    int leftWidth = left.node().getOutputTypes().size();
+    Map<Integer, Expression> definitions = new TreeMap<>(left.definitions());
+    right
+        .definitions()
+        .forEach(
+            (id, value) ->
+                definitions.put(
+                    id, Expressions.remapColumns(value, position -> leftWidth + position)));
+    return definitions;
+  }
+
+  static PlanNode.JoinInput createInput(
+      Dataflow flow, List<Integer> keys, List<Integer> partitionKeys, boolean canSeal) {
+    return new PlanNode.JoinInput(
+        flow.node(),
+        keys,
+        flow.expiry(),
+        partitionKeys,
+        flow.isAppendOnly(),
+        false,
+        canSeal && flow.isExpiringStream());
   }
 }

@@ -54,13 +54,18 @@ final class NearestJoins {
                   join, keys.subList(0, keys.size() - 1), column.index(), isDescending) ->
           new PlanNode.Join(
               join.kind(),
-              join.left(),
-              join.right(),
+              unsealInput(join.left()),
+              unsealInput(join.right()),
               join.areNullsEqual(),
               join.residual(),
               column.index());
       default -> node;
     };
+  }
+
+  private static PlanNode.JoinInput unsealInput(PlanNode.JoinInput input) {
+    return new PlanNode.JoinInput(
+        input.node(), input.keys(), input.expiry(), input.partitionKeys(), input.isAppendOnly());
   }
 
   private static boolean isNearestFirst(

@@ -49,7 +49,7 @@ final class Normalizer {
       return normalizeSetOperation(operation);
     }
     LogicalPlan prepared =
-        plan instanceof Filter filter ? Decorrelator.simplifyRequiredMarks(filter) : plan;
+        plan instanceof Filter filter ? Decorrelator.prepareFilter(filter) : plan;
     LogicalPlan node =
         Plans.mapExpressions(
             Plans.mapInputs(prepared, this::normalizePlan), context::foldConstants);

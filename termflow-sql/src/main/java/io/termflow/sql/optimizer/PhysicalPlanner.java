@@ -39,13 +39,9 @@ final class PhysicalPlanner {
   private final PlannerContext context;
   private final boolean isOneOff;
   private final ScanPlanner scans;
-  private boolean isBelowTopOne;
 
   /** The columns that a join above uses as keys; an aggregate distributes its rows by them. */
   private final BitSet joinKeyIds = new BitSet();
-
-  /** The columns that an aggregate above groups by. */
-  private final BitSet groupKeyIds = new BitSet();
 
   /** A one-off plan runs for a single epoch, so none of its operators retracts a row. */
   PhysicalPlanner(PlannerContext context, boolean isOneOff) {
@@ -141,12 +137,13 @@ final class PhysicalPlanner {
           case Filter filter -> planFilter(filter, usedIds);
           case Project project -> planProject(project, usedIds);
           case Union union -> planUnion(union, usedIds);
-          case Join join ->
-              PackedJoins.packEvents(planJoin(join, usedIds), join, groupKeyIds, isBelowTopOne);
+          case Join join -> planJoin(join, usedIds);
           case Aggregate aggregate -> planAggregate(aggregate, usedIds);
           case TopN topN ->
               TopNPlanner.planTopN(
-                  TopNPruning.pruneGroups(planTopNInput(topN, usedIds), topN), topN, usedIds);
+                  TopNPruning.pruneGroups(planInput(topN.input(), topN, usedIds), topN),
+                  topN,
+                  usedIds);
           case Window window -> planWindow(window, usedIds);
           case TableFunction function -> planTableFunction(function, usedIds);
           case Apply _, Sort _, DistinctOn _, SetOperation _ ->
@@ -162,14 +159,6 @@ final class PhysicalPlanner {
     return planNode(input, Columns.addIds(usedIds, Plans.getExpressions(parent)));
   }
 
-  private Dataflow planTopNInput(TopN topN, BitSet usedIds) {
-    boolean wasBelowTopOne = isBelowTopOne;
-    isBelowTopOne = topN.offset() == 0 && topN.limit() == 1;
-    Dataflow input = planInput(topN.input(), topN, usedIds);
-    isBelowTopOne = wasBelowTopOne;
-    return input;
-  }
-
   private Dataflow planJoin(Join join, BitSet usedIds) {
     for (Expression conjunct : Expressions.splitConjuncts(join.condition())) {
       EquiCondition key = EquiCondition.matchJoinKey(conjunct, Columns.getOutputIds(join.left()));
@@ -177,11 +166,19 @@ final class PhysicalPlanner {
         joinKeyIds.or(Expressions.collectColumns(conjunct));
       }
     }
-    return JoinPlanner.planJoin(
-        planInput(join.left(), join, usedIds),
-        planInput(join.right(), join, usedIds),
-        join,
-        usedIds);
+    JoinOperands inputs =
+        new JoinOperands(
+            context,
+            planInput(join.left(), join, usedIds),
+            planInput(join.right(), join, usedIds),
+            join);
+    Dataflow lookupJoin =
+        isOneOff
+            ? null
+            : LookupJoinPlanner.planJoin(inputs.left, inputs.right, inputs.join, usedIds);
+    return lookupJoin != null
+        ? lookupJoin
+        : JoinPlanner.planJoin(inputs.left, inputs.right, inputs.join, usedIds);
   }
 
   private Dataflow planFilter(Filter filter, BitSet usedIds) {
@@ -282,7 +279,7 @@ final class PhysicalPlanner {
                   Lists.mapList(aggregate.functions(), AggregatePlanner::aggregateSingleRow))),
           usedIds);
     }
-    groupKeyIds.or(Columns.collectIds(Assignment.getExpressions(aggregate.keys())));
+
     Dataflow input = planInput(aggregate.input(), aggregate, new BitSet());
     return isMergeable
         ? new AggregatePlanner(context, isOneOff, joinKeyIds)

@@ -79,12 +79,14 @@ final class PlanExplainer {
     boolean isUnbounded =
         switch (node) {
           case Scan scan -> isUnbounded(getRelation(scan));
-          case PlanNode.SlidingAggregate _, PlanNode.PackedJoin _ -> false;
+          case PlanNode.SlidingAggregate _, PlanNode.PackedJoin _, PlanNode.Expire _ -> false;
           case TemporalFilter filter -> isInputUnbounded && filter.expiry() == null;
           case Aggregate aggregate -> growth != null && !aggregate.groupKeys().isEmpty();
           case TopN topN -> growth != null && (!topN.groupKeys().isEmpty() || topN.limit() < 0);
           case Window window ->
               growth != null && !(window.isRowPerGroup() && window.groupKeys().isEmpty());
+          case PlanNode.LookupJoin join ->
+              inputs.getFirst().isUnbounded() && join.left().expiry() == null;
           case Join join ->
               join.kind().hasRightColumns()
                   ? growth != null
@@ -123,6 +125,8 @@ final class PlanExplainer {
               ? "every row"
               : topN.groupKeys().isEmpty() ? null : "every group";
       case Window window when window.expiry() == null -> "every row";
+      case TemporalFilter filter when filter.expiry() == null -> "every row";
+      case PlanNode.KeyedTable _ -> "every row";
       case Join join -> {
         boolean isLeft = inputs.getFirst().isUnbounded() && join.left().expiry() == null;
         boolean isRight = inputs.getLast().isUnbounded() && join.right().expiry() == null;
@@ -150,6 +154,19 @@ final class PlanExplainer {
               + formatColumns("left_keys", join.stream().keys(), names)
               + formatColumns("right_keys", join.table().keys(), inputs.getLast().names())
               + formatOption("left_expiry", join.stream().expiry(), names);
+      case PlanNode.Expire expire -> "Expire" + formatOption("expiry", expire.expiry(), names);
+      case PlanNode.KeyedTable table -> "KeyedTable" + formatColumns("keys", table.keys(), names);
+      case PlanNode.LookupJoin join ->
+          "Lookup"
+              + formatNode(
+                  new Join(
+                      join.kind(),
+                      join.left(),
+                      join.right(),
+                      join.areNullsEqual(),
+                      join.residual()),
+                  names,
+                  inputs);
       case PlanNode.Delay delay -> "Delay until=" + names.get(delay.startColumn());
       case PlanNode.SlidingAggregate aggregate ->
           "SlidingAggregate"
@@ -217,6 +234,8 @@ final class PlanExplainer {
             + (join.nearestColumn() < 0
                 ? ""
                 : " nearest=" + Lists.concatenate(names, rightNames).get(join.nearestColumn()))
+            + (join.left().isSealed() ? " left_sealed" : "")
+            + (join.right().isSealed() ? " right_sealed" : "")
             + formatOption("left_expiry", join.left().expiry(), names)
             + formatOption("right_expiry", join.right().expiry(), rightNames);
       }
@@ -232,6 +251,9 @@ final class PlanExplainer {
                   .mapToObj(number -> "column" + number)
                   .toList();
           case Clock _ -> List.of("now");
+          case PlanNode.LookupJoin _ ->
+              Lists.concatenate(
+                  Lists.concatenate(names, inputs.getLast().names()), List.of("has_match"));
           case PlanNode.PackedJoin _ -> Lists.concatenate(names, inputs.getLast().names());
           case PlanNode.SlidingAggregate aggregate ->
               Lists.concatenate(
@@ -265,6 +287,8 @@ final class PlanExplainer {
               PlanNode.AdditiveJoin _,
               PlanNode.TopCandidates _,
               PlanNode.Delay _,
+              PlanNode.KeyedTable _,
+              PlanNode.Expire _,
               PlanNode.RankFilter _ ->
               names;
         };

@@ -47,7 +47,10 @@ public final class Planner {
 
   private static DataflowPlan planView(LogicalPlan root, PlannerContext context) {
     List<Column> columns = root.getColumns();
-    LogicalPlan plan = new ClockJoins(context).rewritePlan(optimizePlan(root, context));
+    LogicalPlan plan =
+        new ClockJoins(context)
+            .rewritePlan(
+                new PartitionAggregates(context).optimizePlan(optimizePlan(root, context)));
     return new PhysicalPlanner(context, false).planView(plan, columns);
   }
 

@@ -130,10 +130,23 @@ final class PredicatePushdown {
                     Expressions.splitDisjuncts(Expressions.createNot(conjunct)),
                     Expressions::createNot)));
       } else {
-        conjuncts.addAll(factorDisjunction(conjunct));
+        conjuncts.addAll(factorDisjunction(removeNegation(conjunct)));
       }
     }
     return new ArrayList<>(conjuncts);
+  }
+
+  /** Rewrites NOT (a > b), which a comparison with ALL produces, as b >= a. */
+  private static Expression removeNegation(Expression conjunct) {
+    if (Expressions.isCall(conjunct, Expressions.NOT)
+        && Expressions.createNot(conjunct) instanceof Expression.Call call
+        && Set.of("<", "<=", ">", ">=").contains(call.name())) {
+      return new Expression.Call(
+          call.name().endsWith("=") ? call.name().substring(0, 1) : call.name() + "=",
+          List.copyOf(call.arguments().reversed()),
+          call.type());
+    }
+    return conjunct;
   }
 
   /** Rewrites (a AND b) OR (a AND c) as a, b OR c, which can expose a join key. */

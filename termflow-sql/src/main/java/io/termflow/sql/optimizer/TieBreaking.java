@@ -1,6 +1,7 @@
 package io.termflow.sql.optimizer;
 
 import io.termflow.dataflow.plan.Expression.Column;
+import io.termflow.dataflow.plan.Ranking;
 import io.termflow.sql.logical.LogicalPlan;
 import io.termflow.sql.logical.LogicalPlan.DistinctOn;
 import io.termflow.sql.logical.LogicalPlan.Sort;
@@ -23,7 +24,7 @@ final class TieBreaking {
         plan,
         node ->
             switch (node) {
-              case TopN topN ->
+              case TopN topN when topN.ranking() == Ranking.ROW_NUMBER ->
                   new TopN(
                       topN.input(),
                       topN.keys(),

@@ -80,7 +80,7 @@ final class WindowPlanner {
   Dataflow planOrderedAggregate(Dataflow expiringSource, LogicalPlan.Aggregate aggregate) {
     // Expiring the rows first leaves one sorted row per value, instead of one per value and second.
     Dataflow source =
-        expiringSource.enforceBounds(null, Columns.collectIds(Plans.getExpressions(aggregate)));
+        expiringSource.retractExpiredRows(Columns.collectIds(Plans.getExpressions(aggregate)));
     List<Integer> keyPositions =
         layout.addKeys(source, Assignment.getExpressions(aggregate.keys()));
     List<Integer> groupKeys = keyPositions.stream().distinct().toList();

@@ -75,8 +75,8 @@ final class FailingRowsTest {
       delimiter = '|',
       textBlock =
 """
-SELECT max(n) FROM (SELECT count(*) OVER (PARTITION BY g) n FROM copies) c | 1
-SELECT mode() WITHIN GROUP (ORDER BY g) FROM copies | 1
+SELECT max(n) FROM (SELECT count(*) OVER (ORDER BY g) n FROM copies) c | 1
+SELECT bit_or(g) FROM copies | 1
 SELECT count(*) FILTER (WHERE n IS NULL) FROM (SELECT lag(g) OVER () n FROM copies) c | 0
 """)
   void oversizedPartitionFailsOnlyUntilRowsLeave(String query, long expectedFailureCount) {

@@ -38,7 +38,7 @@ class PlannerTest {
     String window = "ts > now() - INTERVAL '1 minute'";
     assertOperators(
         "SELECT id FROM t WHERE NOT EXISTS (SELECT FROM e WHERE a = t.id AND " + window + ")",
-        "Join Exchange Scan SlidingAggregate Exchange Scan");
+        "LookupJoin KeyedTable Exchange Scan SlidingAggregate Exchange Scan");
     assertOperators(
         "SELECT DISTINCT ON (a) a, b FROM e WHERE ts <= now() AND "
             + window
@@ -46,13 +46,13 @@ class PlannerTest {
         "TopN Exchange Delay Scan");
     assertOperators(
         "SELECT a, b FROM e JOIN (SELECT a, max(ts) AS ts FROM e GROUP BY a) m USING (a, ts)",
-        "Join TopN Exchange Scan Aggregate Exchange Scan");
+        "TopN Exchange Scan");
     assertOperators(
         "SELECT DISTINCT ON (e.a) e.a, t.s FROM e JOIN t ON e.a = t.id ORDER BY e.a, e.ts DESC",
-        "TopN Join TopN Exchange Scan Exchange Scan");
+        "TopN LookupJoin TopN Exchange Scan KeyedTable Exchange Scan");
     assertOperators(
         "SELECT e.a, e.b, t.s FROM e JOIN t ON e.a = t.id WHERE e." + window,
-        "PackedJoin Exchange Scan Exchange Scan");
+        "LookupJoin Exchange Scan KeyedTable Exchange Scan");
   }
 
   @Test
@@ -72,10 +72,10 @@ class PlannerTest {
         "Aggregate Exchange AdditiveJoin Join Aggregate Exchange Scan Exchange Scan");
     assertOperators(
         "SELECT t.s, max(e.b) FROM e JOIN t ON t.id = e.a GROUP BY 1",
-        "Aggregate Exchange Join Aggregate Exchange Scan Exchange Scan");
+        "Aggregate Exchange LookupJoin Aggregate Exchange Scan KeyedTable Exchange Scan");
     assertOperators(
         "SELECT t.s, sum(1 / e.b) FROM e JOIN t ON t.id = e.a GROUP BY 1",
-        "Aggregate Exchange Join Aggregate Exchange Scan Exchange Scan");
+        "Aggregate Exchange LookupJoin Aggregate Exchange Scan KeyedTable Exchange Scan");
   }
 
   @Test

@@ -94,6 +94,11 @@ public final class AggregateOperator extends TableOperator {
   }
 
   @Override
+  protected boolean canHideRows() {
+    return candidates != null;
+  }
+
+  @Override
   protected boolean isVisible(RowStore store, int row) {
     return candidates == null || candidates.isCandidate(store, row);
   }

@@ -9,7 +9,6 @@ import io.termflow.dataflow.operator.OperatorContext;
 import io.termflow.dataflow.operator.PreReduction;
 import io.termflow.dataflow.operator.TableOperator;
 import io.termflow.dataflow.plan.PlanNode;
-import io.termflow.dataflow.plan.Ranking;
 import io.termflow.dataflow.state.RowReader;
 import io.termflow.dataflow.state.TableSpec;
 import java.util.Arrays;
@@ -31,14 +30,6 @@ public final class FirstRowOperator extends TableOperator {
     this.layout = layout;
     writer = new FirstRowWriter(layout, table);
     expiry = new ExpiryFilter(node.input(), node.expiry(), context);
-  }
-
-  public static boolean canExecute(PlanNode.TopN node) {
-    return node.isInputAppendOnly()
-        && node.offset() == 0
-        && node.limit() == 1
-        && node.ranking() == Ranking.ROW_NUMBER
-        && !node.isExpiryUnordered();
   }
 
   /** Creates the operator that passes only each group's first row to the exchange below a node. */

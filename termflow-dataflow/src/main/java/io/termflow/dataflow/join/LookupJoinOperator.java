@@ -1,0 +1,226 @@
+package io.termflow.dataflow.join;
+
+import static java.util.Objects.requireNonNull;
+
+import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.BytesVector;
+import io.termflow.core.batch.LongVector;
+import io.termflow.core.batch.Vector;
+import io.termflow.dataflow.expression.CompiledPredicate;
+import io.termflow.dataflow.expression.ExpressionCompiler;
+import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.operator.FailureSite;
+import io.termflow.dataflow.operator.Operator;
+import io.termflow.dataflow.operator.OperatorContext;
+import io.termflow.dataflow.operator.RowVersion;
+import io.termflow.dataflow.operator.SharedTable;
+import io.termflow.dataflow.plan.JoinKind;
+import io.termflow.dataflow.plan.PlanNode;
+import io.termflow.dataflow.state.IntList;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Executes {@link PlanNode.LookupJoin}. A left row yields at most one output row, which depends
+ * only on the right row of its key. When both inputs have ended, the operator computes the old and
+ * the new output of each changed left row, and of each other left row whose right row changed.
+ */
+public final class LookupJoinOperator implements Operator {
+  private final OperatorContext context;
+  private final PlanNode.LookupJoin join;
+  private final VersionedInput left;
+  private final LookupTable right;
+  private final @Nullable CompiledPredicate residual;
+  private final FailureSite failures;
+  private final List<Integer> outputColumns;
+  private final List<ValueRange.Condition> bounds;
+
+  /** Whether a right row affects the output only as the single one of {@code bounds}. */
+  private final boolean isThresholdJoin;
+
+  private boolean isFinishing;
+
+  /**
+   * Creates an operator that emits only the changes of the join's {@code outputColumns}. {@code
+   * leftRows} is null for a sealed input.
+   */
+  public LookupJoinOperator(
+      OperatorContext context,
+      PlanNode.LookupJoin join,
+      List<Integer> outputColumns,
+      @Nullable SharedTable leftRows,
+      SharedTable rightRows) {
+    this.context = context;
+    this.join = join;
+    this.outputColumns = outputColumns;
+    int leftWidth = join.left().node().getOutputTypes().size();
+    left =
+        leftRows == null
+            ? new SealedInput(context, join.left())
+            : new TableInput(leftRows, leftWidth);
+    bounds = ValueRange.Condition.findConditions(join.residual(), leftWidth, true);
+    int markColumn = join.getOutputTypes().size() - 1;
+    isThresholdJoin =
+        bounds.size() == 1
+            && outputColumns.stream().allMatch(column -> column < leftWidth || column == markColumn)
+            && Expressions.splitConjuncts(requireNonNull(join.residual())).stream()
+                    .filter(conjunct -> Expressions.collectColumns(conjunct).length() > leftWidth)
+                    .count()
+                == 1;
+    right = new LookupTable(context.state(), join.right(), rightRows);
+    residual =
+        join.residual() == null
+            ? null
+            : ExpressionCompiler.compilePredicate(join.residual(), ZoneId.of(context.timeZone()));
+    failures = context.failures().createPairSite(join);
+  }
+
+  @Override
+  public void beginEpoch(long epoch, long timeMicros) {
+    left.beginEpoch(timeMicros);
+    right.beginEpoch();
+  }
+
+  @Override
+  public void addInput(int inputIndex, Batch batch) {
+    left.addRows(batch);
+  }
+
+  @Override
+  public void finishInputs() {
+    left.finishInput();
+    isFinishing = true;
+  }
+
+  @Override
+  public boolean hasPendingWork() {
+    return isFinishing;
+  }
+
+  @Override
+  public void runStep() {
+    if (right.indexChanges() || left.readChanges(this::emitDifference)) {
+      return;
+    }
+    Batch rows = left.readUnchangedRows();
+    if (rows != null) {
+      emitDifference(rows, rows);
+      return;
+    }
+    Batch keys = right.readChangedKeys();
+    if (keys != null) {
+      left.startLookup(keys, createRanges(keys));
+      return;
+    }
+    rows = left.readRemainingInsertions();
+    isFinishing = rows != null;
+    if (rows != null) {
+      emitDifference(null, rows);
+    }
+  }
+
+  /**
+   * Returns the values of the left rows whose output the change of each of {@code keys} can affect.
+   */
+  private List<ValueRange> createRanges(Batch keys) {
+    if (bounds.isEmpty()) {
+      return List.of();
+    }
+    right.findRows(keys, join.areNullsEqual(), true);
+    Batch oldRows = readPaddedRows(keys, true);
+    Batch newRows = readPaddedRows(keys, false);
+    return bounds.stream()
+        .map(bound -> bound.createRange(oldRows, newRows, isThresholdJoin))
+        .toList();
+  }
+
+  private Batch readPaddedRows(Batch keys, boolean isOld) {
+    IntList foundPositions = new IntList();
+    List<Vector> columns = right.readRows(keys, isOld, foundPositions);
+    long[] marks = new long[keys.rowCount()];
+    while (!foundPositions.isEmpty()) {
+      marks[foundPositions.removeLast()] = 1;
+    }
+    return new Batch(
+        marks.length,
+        columns.stream().map(column -> padUnmatchedRows(column, marks)).toList(),
+        null);
+  }
+
+  private void emitDifference(@Nullable Batch oldRows, @Nullable Batch newRows) {
+    Batch keys =
+        requireNonNull(newRows == null ? oldRows : newRows).selectColumns(join.left().keys());
+    right.findRows(keys, join.areNullsEqual(), oldRows != null);
+    List<RowVersion> versions = new ArrayList<>();
+    if (oldRows != null) {
+      versions.add(joinRows(oldRows.negateWeights(), keys, true));
+    }
+    if (newRows != null) {
+      versions.add(joinRows(newRows, keys, false));
+    }
+    if (versions.size() == 2) {
+      versions.getLast().mergeEqualRows(versions.getFirst());
+    }
+    versions.forEach(version -> context.emitBatch(version.toBatch()));
+  }
+
+  private RowVersion joinRows(Batch rows, Batch keys, boolean isOld) {
+    IntList foundPositions = new IntList();
+    List<Vector> pairColumns = new ArrayList<>(rows.columns());
+    pairColumns.addAll(right.readRows(keys, isOld, foundPositions));
+    long[] marks =
+        markMatches(new Batch(rows.rowCount(), pairColumns, rows.weights()), foundPositions);
+    long omittedMark = join.kind() == JoinKind.INNER ? 0 : join.kind() == JoinKind.ANTI ? 1 : -1;
+    long[] weights = new long[marks.length];
+    for (int position = 0; position < marks.length; position++) {
+      weights[position] = marks[position] == omittedMark ? 0 : rows.getWeight(position);
+    }
+    List<Vector> columns = new ArrayList<>();
+    for (int column : outputColumns) {
+      if (column == pairColumns.size()) {
+        columns.add(new LongVector(marks, null));
+      } else if (column < rows.columns().size() || join.kind() == JoinKind.INNER) {
+        columns.add(pairColumns.get(column));
+      } else {
+        columns.add(padUnmatchedRows(pairColumns.get(column), marks));
+      }
+    }
+    return new RowVersion(columns, weights);
+  }
+
+  /** Returns 1 for each of {@code foundPositions} that satisfies the residual, and 0 elsewhere. */
+  private long[] markMatches(Batch pairs, IntList foundPositions) {
+    long[] marks = new long[pairs.rowCount()];
+    int count = foundPositions.size();
+    int[] selection = null;
+    if (residual != null && count > 0) {
+      selection = new int[count];
+      count =
+          failures.selectValidRows(
+              count == marks.length ? pairs : pairs.gather(foundPositions.getArray(), count),
+              residual,
+              selection);
+    }
+    for (int index = 0; index < count; index++) {
+      marks[foundPositions.get(selection == null ? index : selection[index])] = 1;
+    }
+    return marks;
+  }
+
+  private static Vector padUnmatchedRows(Vector vector, long[] marks) {
+    boolean[] nulls = new boolean[marks.length];
+    boolean hasNull = false;
+    for (int position = 0; position < marks.length; position++) {
+      nulls[position] = marks[position] == 0 || vector.isNull(position);
+      hasNull |= nulls[position];
+    }
+    return !hasNull
+        ? vector
+        : switch (vector) {
+          case LongVector longs -> new LongVector(longs.values(), nulls);
+          case BytesVector bytes -> new BytesVector(bytes.codes(), bytes.dictionary(), nulls);
+        };
+  }
+}

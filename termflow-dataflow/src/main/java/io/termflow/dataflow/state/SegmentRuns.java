@@ -1,0 +1,112 @@
+package io.termflow.dataflow.state;
+
+import io.termflow.core.batch.BytesDictionary;
+import io.termflow.core.batch.BytesVector;
+import io.termflow.core.batch.LongVector;
+import io.termflow.core.batch.Vector;
+import io.termflow.core.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A list of row ranges of segments that have the same columns. */
+public final class SegmentRuns {
+  /** Looking for repeated values does not pay in a shorter run. */
+  private static final int MIN_DEDUPLICATED_ROW_COUNT = 32;
+
+  private record Run(Segment segment, int start, int end) {}
+
+  private final List<Run> runs = new ArrayList<>();
+  private int rowCount;
+
+  public void addRun(Segment segment, int startRow, int endRow) {
+    runs.add(new Run(segment, startRow, endRow));
+    rowCount += endRow - startRow;
+  }
+
+  public int getRowCount() {
+    return rowCount;
+  }
+
+  /** Returns the rows at the ascending {@code positions[0..count)}. */
+  public SegmentRuns selectRows(int[] positions, int count) {
+    SegmentRuns selection = new SegmentRuns();
+    int index = 0;
+    int runPosition = 0;
+    for (Run run : runs) {
+      int endPosition = runPosition + run.end - run.start;
+      while (index < count && positions[index] < endPosition) {
+        int first = positions[index];
+        int end = first;
+        for (; index < count && end < endPosition && positions[index] == end; index++) {
+          end++;
+        }
+        selection.addRun(
+            run.segment, run.start + first - runPosition, run.start + end - runPosition);
+      }
+      runPosition = endPosition;
+    }
+    return selection;
+  }
+
+  /** Requires at least one row. */
+  public Vector readColumn(int column) {
+    long[] values = readPart(column, Segment.VALUES);
+    boolean[] nulls = null;
+    if (runs.stream().anyMatch(run -> run.segment.hasPart(column, Segment.NULL_FLAGS))) {
+      long[] flags = readPart(column, Segment.NULL_FLAGS);
+      nulls = new boolean[rowCount];
+      for (int position = 0; position < rowCount; position++) {
+        nulls[position] = flags[position] != 0;
+      }
+    }
+    return runs.getFirst().segment.hasPart(column, Segment.ENTRY_BYTES)
+        ? readEntries(column, values, nulls)
+        : new LongVector(values, nulls);
+  }
+
+  private long[] readPart(int column, int part) {
+    long[] values = new long[rowCount];
+    int position = 0;
+    for (Run run : runs) {
+      if (run.segment.hasPart(column, part)) {
+        PackedLongs packed = run.segment.openPart(column, part);
+        for (int row = run.start; row < run.end; row++) {
+          values[position + row - run.start] = packed.getValue(row);
+        }
+      }
+      position += run.end - run.start;
+    }
+    return values;
+  }
+
+  private Vector readEntries(int column, long[] segmentCodes, boolean @Nullable [] nulls) {
+    ByteWriter bytes = new ByteWriter(256);
+    int[] offsets = new int[rowCount + 1];
+    int[] codes = new int[rowCount];
+    int entryCount = 0;
+    int position = 0;
+    for (Run run : runs) {
+      PackedLongs starts = run.segment.openPart(column, Segment.ENTRY_STARTS);
+      int[] codesPlusOne =
+          run.end - run.start < MIN_DEDUPLICATED_ROW_COUNT
+              ? null
+              : new int[(int) run.segment.openPart(column, Segment.VALUES).maximum + 1];
+      for (int row = run.start; row < run.end; row++, position++) {
+        int segmentCode = (int) segmentCodes[position];
+        if (codesPlusOne != null && codesPlusOne[segmentCode] != 0) {
+          codes[position] = codesPlusOne[segmentCode] - 1;
+          continue;
+        }
+        run.segment.copyEntry(column, starts, segmentCode, bytes);
+        codes[position] = entryCount++;
+        offsets[entryCount] = bytes.getLength();
+        if (codesPlusOne != null) {
+          codesPlusOne[segmentCode] = entryCount;
+        }
+      }
+    }
+    return new BytesVector(
+        codes, new BytesDictionary(bytes.getBuffer(), offsets, entryCount), nulls);
+  }
+}
