@@ -64,6 +64,48 @@ class ScanTest {
   }
 
   @Test
+  void returnsTextWithManyDistinctValuesAndCommonPrefixes() {
+    Random random = new Random(1);
+    SimulatedLog log = new SimulatedLog(1, 1, LogLimits.createDefault(1 << 30));
+    List<List<Value>> rows = new ArrayList<>();
+    for (int statement = 0; statement < 40; statement++) {
+      String prefix = "https://example.org/\u00e9/key-".substring(0, random.nextInt(26));
+      int valueCount = 1 + random.nextInt(20_000);
+      int nullPercentage = random.nextBoolean() ? 0 : 30;
+      int firstRow = rows.size();
+      for (int count = 1 + random.nextInt(10_000); count > 0; count--) {
+        String suffix = random.nextInt(500) == 0 ? "" : String.valueOf(random.nextInt(valueCount));
+        rows.add(
+            List.of(
+                Value.of((long) rows.size()),
+                Value.of(random.nextInt(100) < nullPercentage ? null : prefix + suffix),
+                Value.of(random.nextLong(10))));
+      }
+      log.await(
+          log.client.write(
+              TABLE, SimulatedLog.createInsert(TABLE, rows.subList(firstRow, rows.size())), null));
+    }
+    assertTrue(rows.equals(SimulatedLog.listRows(log.fetchPartition(TABLE, 0))));
+    for (Condition condition :
+        List.of(
+            new Condition(compare("=", AMOUNT, 3), row -> row.get(2).getLong() == 3),
+            new Condition(compare(">", AMOUNT, 0), row -> row.get(2).getLong() > 0))) {
+      var read =
+          new PartitionRead(
+              1,
+              0,
+              0,
+              rows.size(),
+              List.of(SimulatedLog.createScan(List.of(0, 1, 2), condition.expression())));
+      assertTrue(
+          rows.stream()
+              .filter(condition.model())
+              .toList()
+              .equals(SimulatedLog.listRows(log.fetchAll(read))));
+    }
+  }
+
+  @Test
   void mergesSmallStatementsIntoOneBatch() {
     SimulatedLog log = new SimulatedLog(1, 1, LogLimits.createDefault(1 << 30));
     for (int id = 0; id < 100; id++) {

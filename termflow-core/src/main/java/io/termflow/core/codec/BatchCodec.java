@@ -17,6 +17,11 @@ public final class BatchCodec {
   static final int HAS_NULLS = 1;
   static final int IS_BYTES = 2;
 
+  /** The dictionary starts with a prefix of all entries, which are stored without it. */
+  static final int HAS_PREFIX = 4;
+
+  private static final int MIN_PREFIX_SAVING_BYTES = 256;
+
   private BatchCodec() {}
 
   public static void writeBatch(ByteWriter output, Batch batch) {
@@ -44,15 +49,41 @@ public final class BatchCodec {
   }
 
   public static void writeVector(ByteWriter output, Vector vector, int rowCount) {
-    boolean[] nulls = vector.nulls();
-    output.writeByte(
-        (nulls == null ? 0 : HAS_NULLS) | (vector instanceof BytesVector ? IS_BYTES : 0));
-    if (nulls != null) {
-      writeNulls(output, nulls, rowCount);
-    }
+    writeFlagsAndNulls(output, vector, rowCount, 0);
     switch (vector) {
       case LongVector longs -> writeLongs(output, longs.values(), rowCount);
-      case BytesVector bytes -> writeDictionaryAndCodes(output, bytes, rowCount);
+      case BytesVector bytes -> DictionaryCodec.writeDictionaryAndCodes(output, bytes, rowCount);
+    }
+  }
+
+  /**
+   * Like {@link #writeVector}, but stores a common prefix of the values once, as keys and URLs
+   * have. That takes a copy of each entry to decode, so it is for data that is replicated.
+   */
+  public static void writeCompactVector(ByteWriter output, Vector vector, int rowCount) {
+    if (vector instanceof BytesVector bytes && bytes.dictionary().entryCount() <= rowCount) {
+      int prefixLength = DictionaryCodec.findPrefixLength(bytes.dictionary());
+      if (prefixLength * (bytes.dictionary().entryCount() - 1) >= MIN_PREFIX_SAVING_BYTES
+          && DictionaryCodec.usesAllEntriesInOrder(bytes, rowCount)) {
+        writeFlagsAndNulls(output, vector, rowCount, HAS_PREFIX);
+        output.writeVarLong(prefixLength);
+        output.writeRaw(bytes.dictionary().data(), bytes.dictionary().getStart(0), prefixLength);
+        DictionaryCodec.writeWholeDictionaryAndCodes(output, bytes, rowCount, prefixLength);
+        return;
+      }
+    }
+    writeVector(output, vector, rowCount);
+  }
+
+  private static void writeFlagsAndNulls(
+      ByteWriter output, Vector vector, int rowCount, int extraFlags) {
+    boolean[] nulls = vector.nulls();
+    output.writeByte(
+        (nulls == null ? 0 : HAS_NULLS)
+            | (vector instanceof BytesVector ? IS_BYTES : 0)
+            | extraFlags);
+    if (nulls != null) {
+      writeNulls(output, nulls, rowCount);
     }
   }
 
@@ -62,25 +93,13 @@ public final class BatchCodec {
     if ((flags & IS_BYTES) == 0) {
       return new LongVector(readLongs(input, rowCount), nulls);
     }
-    BytesDictionary dictionary = readDictionary(input);
+    BytesDictionary dictionary = DictionaryCodec.readDictionary(input, flags);
     long[] wideCodes = readLongs(input, rowCount);
     int[] codes = new int[rowCount];
     for (int row = 0; row < rowCount; row++) {
       codes[row] = (int) wideCodes[row];
     }
     return new BytesVector(codes, dictionary, nulls);
-  }
-
-  static BytesDictionary readDictionary(ByteReader input) {
-    int entryCount = input.readVarInt();
-    long[] lengths = readLongs(input, entryCount);
-    int[] offsets = new int[entryCount + 1];
-    for (int code = 0; code < entryCount; code++) {
-      offsets[code + 1] = offsets[code] + (int) lengths[code];
-    }
-    int dataStart = input.skipBytes(offsets[entryCount]);
-    byte[] data = Arrays.copyOfRange(input.getBuffer(), dataStart, input.getPosition());
-    return new BytesDictionary(data, offsets, entryCount);
   }
 
   public static void writeLongs(ByteWriter output, long[] values, int count) {
@@ -138,32 +157,6 @@ public final class BatchCodec {
       }
       values[index] = minimum + difference;
     }
-  }
-
-  /** Writes only the dictionary entries that the rows reference. */
-  private static void writeDictionaryAndCodes(ByteWriter output, BytesVector vector, int rowCount) {
-    BytesDictionary dictionary = vector.dictionary();
-    int[] newCodesPlusOne = new int[dictionary.entryCount()];
-    int[] usedCodes = new int[Math.min(rowCount, dictionary.entryCount())];
-    long[] lengths = new long[usedCodes.length];
-    long[] codes = new long[rowCount];
-    int usedCount = 0;
-    for (int row = 0; row < rowCount; row++) {
-      int code = vector.codes()[row];
-      if (newCodesPlusOne[code] == 0) {
-        usedCodes[usedCount] = code;
-        lengths[usedCount] = (long) dictionary.getEnd(code) - dictionary.getStart(code);
-        newCodesPlusOne[code] = ++usedCount;
-      }
-      codes[row] = newCodesPlusOne[code] - 1L;
-    }
-    output.writeVarLong(usedCount);
-    writeLongs(output, lengths, usedCount);
-    for (int index = 0; index < usedCount; index++) {
-      output.writeRaw(
-          dictionary.data(), dictionary.getStart(usedCodes[index]), (int) lengths[index]);
-    }
-    writeLongs(output, codes, rowCount);
   }
 
   private static void writeNulls(ByteWriter output, boolean[] nulls, int rowCount) {

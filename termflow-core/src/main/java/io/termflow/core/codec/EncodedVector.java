@@ -24,7 +24,8 @@ public final class EncodedVector {
     ByteReader input = new ByteReader(bytes);
     int flags = input.readByte();
     nullsPosition = (flags & BatchCodec.HAS_NULLS) == 0 ? -1 : input.skipBytes((rowCount + 7) / 8);
-    dictionary = (flags & BatchCodec.IS_BYTES) == 0 ? null : BatchCodec.readDictionary(input);
+    dictionary =
+        (flags & BatchCodec.IS_BYTES) == 0 ? null : DictionaryCodec.readDictionary(input, flags);
     minimum = input.readVarLong();
     width = input.readByte();
     valuesPosition = input.skipBytes((long) rowCount * width);
@@ -63,6 +64,10 @@ public final class EncodedVector {
 
   public boolean isLong() {
     return dictionary == null;
+  }
+
+  public @Nullable BytesDictionary getDictionary() {
+    return dictionary;
   }
 
   public boolean hasNulls() {

@@ -17,6 +17,7 @@ final class ScanBuffers {
   final int[] selectedRows = new int[MAX_BLOCK_ROW_COUNT];
   final long[] outputValues = new long[MAX_BLOCK_ROW_COUNT];
   final ByteWriter outputBytes = new ByteWriter(1 << 16);
+  final TextGatherer textGatherer = new TextGatherer();
   private final List<long[]> inputValues = new ArrayList<>();
 
   /** Returns an array that starts with the row indexes of {@code selection}. */

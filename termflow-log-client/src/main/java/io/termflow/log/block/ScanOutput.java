@@ -1,5 +1,7 @@
 package io.termflow.log.block;
 
+import static java.util.Objects.requireNonNull;
+
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.BytesVectorBuilder;
 import io.termflow.core.batch.LongVector;
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class ScanOutput {
 
   private static final int MIN_PASSED_ROW_COUNT = Batch.TARGET_ROW_COUNT / 4;
+  private static final int MIN_UNMERGED_ENTRY_COUNT = 256;
   private static final int MAX_PENDING_BYTES = 1 << 20;
 
   private final List<Integer> columns;
@@ -98,12 +101,26 @@ final class ScanOutput {
   }
 
   private Vector gatherLongs(int column) {
+    int position = 0;
+    for (Selection selection : pending) {
+      selection
+          .source()
+          .getColumn(column)
+          .gatherValues(
+              ScanBuffers.getRows(selection),
+              selection.getRowCount(),
+              buffers.outputValues,
+              position);
+      position += selection.getRowCount();
+    }
+    return new LongVector(buffers.outputValues, gatherNulls(column));
+  }
+
+  private boolean @Nullable [] gatherNulls(int column) {
     boolean[] nulls = null;
     int position = 0;
     for (Selection selection : pending) {
       EncodedVector source = selection.source().getColumn(column);
-      source.gatherValues(
-          ScanBuffers.getRows(selection), selection.getRowCount(), buffers.outputValues, position);
       if (source.hasNulls()) {
         nulls = nulls == null ? new boolean[pendingRowCount] : nulls;
         source.gatherNulls(
@@ -111,10 +128,20 @@ final class ScanOutput {
       }
       position += selection.getRowCount();
     }
-    return new LongVector(buffers.outputValues, nulls);
+    return nulls;
   }
 
   private Vector gatherBytes(int column) {
+    long entryCount = 0;
+    for (Selection selection : pending) {
+      entryCount +=
+          requireNonNull(selection.source().getColumn(column).getDictionary()).entryCount();
+    }
+    // Merging the dictionaries takes a hash per entry, and saves little if they are large.
+    if (entryCount >= (long) MIN_UNMERGED_ENTRY_COUNT * pending.size()) {
+      return buffers.textGatherer.gatherColumn(
+          pending, column, buffers.outputValues, gatherNulls(column));
+    }
     BytesVectorBuilder builder = new BytesVectorBuilder(pendingRowCount);
     for (Selection selection : pending) {
       builder.appendRange(

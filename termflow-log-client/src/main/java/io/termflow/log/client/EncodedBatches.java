@@ -69,7 +69,9 @@ public final class EncodedBatches {
     ByteWriter scratch = new ByteWriter(Long.BYTES * batch.rowCount() + 32);
     List<byte[]> columns = new ArrayList<>(batch.columns().size());
     for (Vector column : batch.columns()) {
-      columns.add(encodeVector(column, batch.rowCount(), scratch));
+      scratch.truncate(0);
+      BatchCodec.writeCompactVector(scratch, column, batch.rowCount());
+      columns.add(scratch.toByteArray());
     }
     long[] weights = batch.weights();
     return new EncodedBatch(
