@@ -68,8 +68,15 @@ with psycopg.connect() as connection:
     expect_error("23505", lambda: connection.execute("UPDATE py_items SET id = 3 WHERE id = 2"))
     connection.rollback()
     connection.execute("UPDATE py_items SET price = 0")
+    connection.execute("INSERT INTO py_items (id, price) VALUES (21, 1)")
+    connection.execute("DELETE FROM py_items WHERE id = 3")
+    assert connection.execute("SELECT id, price FROM py_items WHERE id IN (2, 3, 21) ORDER BY id").fetchall() == [(2, 0), (21, 1)]
+    connection.rollback()
+    connection.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
+    connection.execute("UPDATE py_items SET price = 0")
     expect_error("25001", lambda: connection.execute("TABLE py_items"))
     connection.commit()
+    assert fetch_values("SELECT conkey FROM pg_constraint WHERE conrelid = %s::regclass", "py_items") == [[1]]
     assert fetch_values("SELECT count(*) FROM py_items WHERE price = 0") == [0]
 
     connection.execute("CREATE TABLE py_arrays (ids bigint[], names text[], prices numeric[], opens time, body json)")

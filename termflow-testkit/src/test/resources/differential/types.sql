@@ -21,6 +21,7 @@ SELECT a::bigint[], a::text[], a::text, a::text::numeric(4,1)[], na::int[], na::
 SELECT a[1], a[id], a[0], a[NULL], a[1.6], a['2'], a[2:], a[:g], a[:], a[3:1], a[-5:2], a[1:NULL], (a[2:3])[1], ta[2] || 'x', na[1] * 2, (ARRAY[n, n * 2])[g] FROM t
 SELECT tags[1], prices[1] + 1, tags || 'long'::text, prices || 0.123, prices = '{1.30,2}', 'bc' = ANY (tags), tags @> '{bc}' FROM e
 SELECT (j::jsonb)['a'][2]['c'], (j::jsonb)[1], (j::jsonb)[-1] FROM t
+SELECT format_type(1231, 589830), format_type(1015, 9), format_type(1083, 3), format_type(23, NULL), format_type(1, 1)
 -- Array comparison
 SELECT x.id, y.id, x.a = y.a, x.a < y.a, x.ta >= y.ta, x.na = y.na, x.fa = y.fa, x.a IS DISTINCT FROM y.a, x.a @> y.a, x.a <@ y.a, x.ta && y.ta, x.na @> y.na, greatest(x.a, y.a) FROM t x, t y
 SELECT a, count(*) FROM t GROUP BY a

@@ -9,6 +9,7 @@ package io.termflow.core.type;
  */
 public record DataType(TypeKind kind, int precision, int scale) {
   public static final int MAX_LONG_PRECISION = 18;
+  private static final int MODIFIER_OFFSET = 4;
   public static final DataType BOOLEAN = of(TypeKind.BOOLEAN);
   public static final DataType SMALLINT = of(TypeKind.SMALLINT);
   public static final DataType INTEGER = of(TypeKind.INTEGER);
@@ -34,6 +35,29 @@ public record DataType(TypeKind kind, int precision, int scale) {
 
   public static DataType ofNumeric(int precision, int scale) {
     return new DataType(TypeKind.NUMERIC, precision, scale);
+  }
+
+  /** The inverse of {@link #getModifier}. */
+  public static DataType fromModifier(TypeKind kind, int modifier) {
+    int value = modifier - MODIFIER_OFFSET;
+    return modifier < 0
+        ? of(kind)
+        : switch (kind.getElementKind()) {
+          case NUMERIC -> new DataType(kind, value >> 16, value & 0xFFFF);
+          case VARCHAR, CHAR -> new DataType(kind, value, -1);
+          default -> new DataType(kind, modifier, -1);
+        };
+  }
+
+  /** Returns pg_attribute.atttypmod. */
+  public int getModifier() {
+    return precision < 0
+        ? -1
+        : switch (kind.getElementKind()) {
+          case NUMERIC -> scale < 0 ? -1 : (precision << 16 | scale) + MODIFIER_OFFSET;
+          case VARCHAR, CHAR -> precision + MODIFIER_OFFSET;
+          default -> precision;
+        };
   }
 
   /** Returns whether values are stored in a {@code LongVector} and not a {@code BytesVector}. */

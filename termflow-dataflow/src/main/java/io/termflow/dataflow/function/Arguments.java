@@ -24,6 +24,7 @@ import io.termflow.dataflow.value.ValueOrder;
 import java.math.BigDecimal;
 import java.time.ZoneId;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -163,10 +164,15 @@ public final class Arguments {
 
   /** Returns {@code parser} of a text argument; a constant is parsed once per batch. */
   <T> T parseString(int index, Class<T> resultClass, Function<String, T> parser) {
+    return decodeArgument(index, resultClass, () -> parser.apply(getString(index)));
+  }
+
+  /** Returns the result of {@code decoder}, which runs once per batch for a constant argument. */
+  <T> T decodeArgument(int index, Class<T> resultClass, Supplier<T> decoder) {
     Object cached = decodedConstants[index];
     return resultClass.isInstance(cached)
         ? resultClass.cast(requireNonNull(cached))
-        : cacheConstant(index, parser.apply(getString(index)));
+        : cacheConstant(index, decoder.get());
   }
 
   /** Returns the text output of an argument of any type. */

@@ -24,6 +24,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -78,19 +79,19 @@ final class ArrayFunctions {
               .get()
               .markInfallible()
               .computeBoolean(
-                  row -> row.getArray(1).stream().allMatch(createMembershipTest(row.getArray(0))));
+                  row -> row.getArray(1).stream().allMatch(createMembershipTest(row, 0)));
       case "arraycontained" ->
           strict
               .get()
               .markInfallible()
               .computeBoolean(
-                  row -> row.getArray(0).stream().allMatch(createMembershipTest(row.getArray(1))));
+                  row -> row.getArray(0).stream().allMatch(createMembershipTest(row, 1)));
       case "arrayoverlap" ->
           strict
               .get()
               .markInfallible()
               .computeBoolean(
-                  row -> row.getArray(0).stream().anyMatch(createMembershipTest(row.getArray(1))));
+                  row -> row.getArray(0).stream().anyMatch(createMembershipTest(row, 1)));
       case "cardinality" ->
           strict.get().markInfallible().computeLong(row -> row.getArray(0).size());
       case "array_ndims", "array_dims", "array_length", "array_lower", "array_upper" ->
@@ -226,9 +227,16 @@ final class ArrayFunctions {
   }
 
   /** NULL is a member of no array. */
-  private static Predicate<Value> createMembershipTest(ArrayValue array) {
-    TreeSet<Value> members = new TreeSet<>(array::compareElements);
-    members.addAll(array);
+  private static Predicate<Value> createMembershipTest(Arguments row, int index) {
+    TreeSet<?> members =
+        row.decodeArgument(
+            index,
+            TreeSet.class,
+            () -> {
+              ArrayValue array = row.getArray(index);
+              return array.stream()
+                  .collect(Collectors.toCollection(() -> new TreeSet<>(array::compareElements)));
+            });
     return value -> !value.isNull() && members.contains(value);
   }
 

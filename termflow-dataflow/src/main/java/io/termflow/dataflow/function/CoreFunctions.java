@@ -12,12 +12,14 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.LongVector;
 import io.termflow.core.batch.Vector;
+import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.value.Json;
 import io.termflow.dataflow.value.Utf8;
 import io.termflow.dataflow.value.ValueOrder;
+import java.util.Arrays;
 
 /** Casts, comparisons, and the functions that work on every type. */
 final class CoreFunctions {
@@ -87,6 +89,16 @@ final class CoreFunctions {
               .computeVector(CoreFunctions::canonicalizeKeys);
       case Expressions.CHECK_SINGLE_ROW ->
           functions.define(BOOLEAN, TypeKind.BIGINT).computeBoolean(CoreFunctions::checkSingleRow);
+      case "format_type" ->
+          functions
+              .define(TEXT, TypeKind.BIGINT, INTEGER)
+              .markNonStrict()
+              .markInfallible()
+              .computeObject(
+                  row ->
+                      row.isNull(0)
+                          ? null
+                          : formatType(row.getLong(0), row.isNull(1) ? -1 : row.getInt(1)));
       case "num_nulls" ->
           functions
               .define(INTEGER, ANY)
@@ -212,5 +224,13 @@ final class CoreFunctions {
             row.appendArgument(0, builder);
           }
         });
+  }
+
+  private static String formatType(long oid, int modifier) {
+    return Arrays.stream(TypeKind.values())
+        .filter(kind -> kind.getOid() == oid)
+        .map(kind -> DataType.fromModifier(kind, modifier).toString())
+        .findFirst()
+        .orElse("???");
   }
 }

@@ -75,7 +75,7 @@ final class PythonClientQueries {
           // ADBC: the types, which it identifies by the names of their receive functions.
           createRule(
               "SELECT oid, typname, typreceive, (typbasetype(?:, typrelid|, typarray)+) FROM pg_catalog.pg_type WHERE .*'array_recv'.*",
-              "SELECT oid, typname, typname || CASE WHEN typname ~ '^(bool|int[248]|float|text|varchar|bpchar|bytea|unknown)' THEN 'recv' ELSE '_recv' END AS typreceive, $1 FROM pg_type WHERE typelem = 0"));
+              "SELECT oid, typname, typreceive, $1 FROM pg_type WHERE typelem = 0"));
 
   private PythonClientQueries() {}
 

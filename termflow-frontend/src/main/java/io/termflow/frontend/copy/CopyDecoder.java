@@ -31,6 +31,9 @@ public final class CopyDecoder {
   private int capacity = BATCH_ROW_COUNT;
   private @Nullable String headerWarning;
 
+  /** Ends the message of an error, but is no reason for a warning. */
+  private String headerHint = "";
+
   /** The column being parsed, for error messages; -1 between fields. */
   private int currentColumn = -1;
 
@@ -87,7 +90,7 @@ public final class CopyDecoder {
               + splitter.lineNumber
               + column
               + ")"
-              + (headerWarning == null ? "" : "; " + headerWarning),
+              + (headerWarning == null ? headerHint : "; " + headerWarning),
           failure);
     }
   }
@@ -99,6 +102,14 @@ public final class CopyDecoder {
     }
     if (options.header() != CopyOptions.Header.MATCH) {
       headerWarning = findMisplacedName();
+      if (splitter.fieldCount != columns.size()) {
+        headerHint =
+            "; the header has "
+                + (splitter.fieldCount < columns.size() ? "fewer" : "more")
+                + " than "
+                + columns.size()
+                + " fields, so check line 1, the DELIMITER option and the column list";
+      }
       return;
     }
     checkFieldCount();

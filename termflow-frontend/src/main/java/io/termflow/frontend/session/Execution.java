@@ -52,7 +52,7 @@ final class Execution {
     this.cluster = session.services.cluster();
     this.cancellation = session.getCancellation();
     parameters = unboundPlan.parseParameters(rawParameters);
-    plan = unboundPlan.bindArrays(statement, parameters, session.getSettings());
+    plan = unboundPlan.inlineParameters(statement, parameters, session.getSettings());
     isPlanShared =
         statement.parsed.isShort
             && unboundPlan.binding().inlinedIndexes().isEmpty()

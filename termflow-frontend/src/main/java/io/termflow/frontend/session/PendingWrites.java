@@ -7,17 +7,23 @@ import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Value;
 import io.termflow.core.codec.RecordCodec;
+import io.termflow.dataflow.plan.ScanSpec;
+import io.termflow.frontend.cluster.ClusterGateway;
 import io.termflow.frontend.memory.MemoryPool;
+import io.termflow.frontend.query.BatchSource;
 import io.termflow.protocol.message.LogMessage.CheckedMutation;
+import io.termflow.protocol.message.LogMessage.DeleteRows;
 import io.termflow.protocol.message.LogMessage.InsertRows;
 import io.termflow.protocol.message.LogMessage.Mutation;
 import io.termflow.protocol.message.LogMessage.MutationSequence;
 import io.termflow.protocol.message.LogMessage.MutationStep;
+import io.termflow.protocol.message.LogMessage.ReturnRows;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.model.Relation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The writes of a transaction block, which are all to one table and commit as one mutation. */
@@ -149,14 +155,39 @@ final class PendingWrites {
     if (table == null || table.id() != tableId) {
       return List.of();
     }
-    if (!steps.isEmpty()) {
-      throw new TermflowException(
-          SqlState.ACTIVE_SQL_TRANSACTION,
-          "UPDATE, DELETE and ON CONFLICT take effect at COMMIT, so their transaction block cannot read \""
-              + table.name()
-              + "\" afterwards; commit first, or enable autocommit in the client");
-    }
     return listBatches();
+  }
+
+  /** Returns whether an UPDATE, DELETE or upsert of the table is pending. */
+  boolean hasSteps(long tableId) {
+    return table != null && table.id() == tableId && !steps.isEmpty();
+  }
+
+  /**
+   * Returns the rows of {@code scan} after the block's writes: those that a DELETE would return.
+   */
+  BatchSource readRows(
+      ClusterGateway cluster, ScanSpec scan, MemoryPool.Reservation statementMemory) {
+    Relation.Table written = requireNonNull(table);
+    Mutation read =
+        new ReturnRows(
+            new DeleteRows(scan.filter(), scan.timeZone()),
+            IntStream.range(0, written.columns().size()).boxed().toList(),
+            null);
+    finishAppendStep();
+    steps.add(new MutationStep(read, 0, CheckedMutation.DRY_RUN));
+    try {
+      List<Batch> rows =
+          requireNonNull(
+                  createDryRun(KeySteps.findKey(written, read, List.of()), List.of())
+                      .execute(cluster, written)
+                      .returned())
+              .toBatches(written.getColumnTypes());
+      rows.forEach(batch -> statementMemory.reserveBytes(batch.estimateBytes()));
+      return BatchSource.fromBatches(rows).applyScan(scan);
+    } finally {
+      steps.removeLast();
+    }
   }
 
   Position getPosition() {

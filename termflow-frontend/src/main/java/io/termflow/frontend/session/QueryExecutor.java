@@ -270,6 +270,11 @@ final class QueryExecutor {
 
   private BatchSource openTable(
       Relation.Table table, ScanSpec scan, Map<Long, List<PartitionRange>> tableRanges) {
+    Transaction transaction = session.transaction;
+    if (transaction != null && transaction.writes.hasSteps(table.id())) {
+      transaction.checkChangesAreReadable(table, session.getSettings());
+      return transaction.writes.readRows(cluster, scan, execution.memory);
+    }
     List<PartitionRange> ranges =
         tableRanges.computeIfAbsent(
             table.id(), _ -> cluster.getOffsets(List.of(table), execution.cancellation));

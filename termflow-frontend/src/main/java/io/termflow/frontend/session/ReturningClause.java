@@ -23,7 +23,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /**
@@ -103,11 +102,7 @@ final class ReturningClause {
         (step, dryRun) -> {
           ReturnedRows returned =
               requireNonNull(dryRun.get().execute(execution.cluster, table).returned());
-          evaluateRows(
-              returned.rows().stream()
-                  .gather(Gatherers.windowFixed(Batch.TARGET_ROW_COUNT))
-                  .map(part -> Batch.fromRows(types, part))
-                  .toList());
+          evaluateRows(returned.toBatches(types));
           return new MutationStep(
               new ReturnRows(mutation, readColumns, returned.computeDigest()),
               step.inputRowCount(),

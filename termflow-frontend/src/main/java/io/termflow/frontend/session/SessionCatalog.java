@@ -125,7 +125,12 @@ final class SessionCatalog implements Catalog {
               settings.getValue(getConstant(name, arguments.getFirst()).getString()));
       case "current_setting/2" ->
           findSetting(getConstant(name, arguments.getFirst()).getString(), arguments.get(1));
-      case "regclass/1" -> findOid(getConstant(name, arguments.getFirst()));
+      case "pg_typeof/1" -> Expressions.createText(arguments.getFirst().type().kind().getSqlName());
+      // The statement is bound again with the parameter's value.
+      case "regclass/1" ->
+          arguments.getFirst() instanceof Expression.Parameter
+              ? Expressions.createNull(DataType.BIGINT)
+              : findOid(getConstant(name, arguments.getFirst()));
       default -> null;
     };
   }

@@ -86,8 +86,9 @@ record StatementPlan(
         && !binding.usesSessionFunctions();
   }
 
-  /** Returns the plan for one execution, in which the elements of array parameters are literals. */
-  StatementPlan bindArrays(PreparedStatement statement, List<Value> parameters, Settings settings) {
+  /** Returns the plan for one execution, in which the inlined parameters are literals. */
+  StatementPlan inlineParameters(
+      PreparedStatement statement, List<Value> parameters, Settings settings) {
 
     if (binding.inlinedIndexes().isEmpty()) {
       return this;

@@ -100,6 +100,19 @@ final class Transaction implements AutoCloseable {
     }
   }
 
+  /** The dry run that reads the block's changes sees the latest rows, and a repeat's original. */
+  void checkChangesAreReadable(Relation.Table table, Settings settings) {
+    writes.beginStatement(table, null);
+    if (writes.getWriteId() != null
+        || settings.getValue("transaction_isolation").equals("repeatable read")) {
+      throw new TermflowException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "with REPEATABLE READ or termflow.write_id, a transaction block cannot read \""
+              + table.name()
+              + "\" after UPDATE, DELETE or ON CONFLICT; commit first");
+    }
+  }
+
   private static TermflowException createNotAtomicError(String command) {
     return new TermflowException(
         SqlState.ACTIVE_SQL_TRANSACTION,

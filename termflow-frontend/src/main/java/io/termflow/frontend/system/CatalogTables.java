@@ -3,11 +3,13 @@ package io.termflow.frontend.system;
 import static io.termflow.frontend.system.SystemTable.createRow;
 import static io.termflow.frontend.system.SystemTable.define;
 
+import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.function.Identifiers;
 import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.value.ArrayValue;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.binder.Catalog;
 import java.util.Arrays;
@@ -78,7 +80,7 @@ final class CatalogTables {
           define(
               PG_CATALOG,
               "pg_type",
-              "oid bigint, typname, typnamespace bigint, typlen smallint, typtype, typrelid bigint, typbasetype bigint, typelem bigint, typarray bigint, typdelim",
+              "oid bigint, typname, typnamespace bigint, typlen smallint, typtype, typrelid bigint, typbasetype bigint, typelem bigint, typarray bigint, typdelim, typreceive",
               _ -> Arrays.stream(TypeKind.values()).map(CatalogTables::describeType)),
           define(
               PG_CATALOG,
@@ -140,6 +142,19 @@ final class CatalogTables {
               snapshot -> snapshot.getRelations().stream().flatMap(CatalogTables::describeIndexes)),
           define(PG_CATALOG, "pg_am", "oid bigint, amname", _ -> Stream.of()),
           Descriptions.TABLE,
+          define(
+              PG_CATALOG,
+              "pg_constraint",
+              "oid bigint, conname, connamespace bigint, contype, conrelid bigint, conkey smallint_array",
+              snapshot ->
+                  snapshot.getRelations().stream()
+                      .filter(relation -> !getPrimaryKey(relation).isEmpty())
+                      .map(CatalogTables::describeConstraint)),
+          define(
+              PG_CATALOG,
+              "pg_range",
+              "rngtypid bigint, rngsubtype bigint, rngmultitypid bigint",
+              _ -> Stream.of()),
           define(PG_CATALOG, "pg_extension", "oid bigint, extname, extversion", _ -> Stream.of()),
           define(
               INFORMATION_SCHEMA,
@@ -241,6 +256,18 @@ final class CatalogTables {
                             .collect(Collectors.joining(", ", " USING hash (", ")"))));
   }
 
+  private static List<?> describeConstraint(Relation table) {
+    List<Value> columnNumbers =
+        getPrimaryKey(table).stream().map(index -> Value.of(index + 1L)).toList();
+    return createRow(
+        getOid(table),
+        table.name() + "_pkey",
+        getSchemaOid(PUBLIC),
+        "p",
+        getOid(table),
+        ArrayValue.toValue(columnNumbers, DataType.SMALLINT.getArrayType()));
+  }
+
   private static List<?> describeColumn(RelationColumn column) {
     Relation relation = column.relation();
     DataType type = column.definition().type();
@@ -251,9 +278,9 @@ final class CatalogTables {
         relation.name(),
         column.definition().name(),
         column.index() + 1,
-        PostgresTypes.getModifier(type) < 0 ? type.kind().getSqlName() : type,
+        type.getModifier() < 0 ? type.kind().getSqlName() : type,
         PostgresTypes.getOid(type),
-        PostgresTypes.getModifier(type),
+        type.getModifier(),
         PostgresTypes.getLength(type),
         column.definition().isNotNull(),
         formatDefault(column),
@@ -269,7 +296,7 @@ final class CatalogTables {
         PostgresTypes.getOid(type),
         PostgresTypes.getLength(type),
         column.index() + 1,
-        PostgresTypes.getModifier(type),
+        type.getModifier(),
         definition.isNotNull(),
         definition.defaultValue() != null,
         false,
@@ -279,7 +306,7 @@ final class CatalogTables {
 
   private static List<?> describeStandardColumn(RelationColumn column) {
     DataType type = column.definition().type();
-    boolean hasModifier = PostgresTypes.getModifier(type) >= 0;
+    boolean hasModifier = type.getModifier() >= 0;
     boolean isNumeric = hasModifier && type.kind() == TypeKind.NUMERIC;
     return createRow(
         Catalog.DATABASE_NAME,
@@ -309,7 +336,8 @@ final class CatalogTables {
         0,
         kind.isArray() ? kind.getElementKind().getOid() : 0,
         kind.isArray() || kind == TypeKind.UNKNOWN ? 0 : kind.getArrayKind().getOid(),
-        ",");
+        ",",
+        PostgresTypes.getReceiveFunction(kind));
   }
 
   private static @Nullable String formatDefault(RelationColumn column) {

@@ -14,8 +14,6 @@ public final class PostgresTypes {
   public static final int OID_ARRAY_OID = 1028;
   private static final int NAME_OID = 19;
 
-  private static final int MODIFIER_OFFSET = 4;
-
   private PostgresTypes() {}
 
   /** Returns the type of a parameter that a client declared; UNKNOWN for the OID 0. */
@@ -68,15 +66,10 @@ public final class PostgresTypes {
     };
   }
 
-  /** Returns pg_attribute.atttypmod. */
-  public static int getModifier(DataType type) {
-    if (type.precision() < 0 || (type.kind() == TypeKind.NUMERIC && type.scale() < 0)) {
-      return -1;
-    }
-    return switch (type.kind()) {
-      case NUMERIC -> (type.precision() << 16 | type.scale()) + MODIFIER_OFFSET;
-      case VARCHAR, CHAR -> type.precision() + MODIFIER_OFFSET;
-      default -> type.precision();
-    };
+  /** Returns pg_type.typreceive. */
+  static String getReceiveFunction(TypeKind kind) {
+    String name = kind.isArray() ? "array" : getInternalName(kind);
+    return name
+        + (name.matches("bool|int.|float.|text|varchar|bpchar|bytea|unknown") ? "recv" : "_recv");
   }
 }

@@ -57,6 +57,7 @@ record SystemTable(
   private static Value toValue(@Nullable Object value) {
     return switch (value) {
       case null -> Value.NULL;
+      case Value physical -> physical;
       case Boolean flag -> Value.of(flag.booleanValue());
       case Number number -> Value.of(number.longValue());
       default -> Value.of(value.toString());

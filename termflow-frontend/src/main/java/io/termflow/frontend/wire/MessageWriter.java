@@ -134,7 +134,7 @@ final class MessageWriter {
       writeString(columns.get(index).name()).writeInt(0).writeShort(0);
       writeInt(PostgresTypes.getOid(type))
           .writeShort(PostgresTypes.getLength(type))
-          .writeInt(PostgresTypes.getModifier(type));
+          .writeInt(type.getModifier());
       writeShort(formats.test(index) ? 1 : 0);
     }
     finishMessage();

@@ -4,6 +4,7 @@ import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Value;
 import io.termflow.core.codec.RecordCodec;
 import io.termflow.core.schema.Added;
+import io.termflow.core.type.DataType;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.protocol.message.Message.Done;
@@ -13,6 +14,7 @@ import io.termflow.protocol.model.Relation;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /** Requests to a log server. */
@@ -132,6 +134,13 @@ public sealed interface LogMessage extends Message {
 
   /** The values that a {@link ReturnRows} step reads. */
   record ReturnedRows(List<List<Value>> rows) {
+    public List<Batch> toBatches(List<DataType> types) {
+      return rows.stream()
+          .gather(Gatherers.windowFixed(Batch.TARGET_ROW_COUNT))
+          .map(part -> Batch.fromRows(types, part))
+          .toList();
+    }
+
     public String computeDigest() {
       return UUID.nameUUIDFromBytes(RecordCodec.encode(ReturnedRows.class, this)).toString();
     }

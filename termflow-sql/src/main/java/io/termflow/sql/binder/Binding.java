@@ -7,8 +7,8 @@ import java.util.List;
  * The result of binding a statement.
  *
  * @param parameterTypes the declared or inferred type of each parameter; none is UNKNOWN
- * @param inlinedIndexes the parameters that are the arrays of ANY and ALL; binding the statement
- *     again with their values enables key lookups
+ * @param inlinedIndexes the arrays of ANY and ALL, and the names cast to regclass; the statement
+ *     must be bound again with the values of these parameters
  * @param usesSessionFunctions whether the statement contains a result of {@link
  *     Catalog#findFunction}, which a later execution must compute again
  * @param expandedLength the characters of all uses of plain views, which the statement's own length

@@ -185,6 +185,9 @@ final class ExpressionBinder {
 
   private Expression bindCast(Cast cast) {
     if (TypeBinder.isObjectIdentifierType(cast.type()) && !cast.type().isArray()) {
+      if (cast.operand() instanceof ParameterReference(int number)) {
+        context.getParameters().markInlined(number);
+      }
       Expression result =
           context.findSessionFunction(cast.type().name(), List.of(bindExpression(cast.operand())));
       if (result != null) {

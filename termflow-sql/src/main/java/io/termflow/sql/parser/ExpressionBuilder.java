@@ -207,9 +207,13 @@ final class ExpressionBuilder {
                 : buildName(context.comparisonOperator());
     ExpressionNode left = buildExpression(context.expression(0));
     boolean isAll = hasText(context.quantifier, "all");
-    return context.query() == null
-        ? new ArrayComparison(left, symbol, isAll, buildExpression(context.expression(1)))
-        : new SubqueryComparison(left, symbol, isAll, queries.buildQuery(context.query()));
+    ExpressionNode array =
+        context.query() == null
+            ? buildExpression(context.expression(1))
+            : new ExpressionNode.ArraySubquery(queries.buildQuery(context.query()));
+    return array instanceof ExpressionNode.ArraySubquery subquery
+        ? new SubqueryComparison(left, symbol, isAll, subquery.query())
+        : new ArrayComparison(left, symbol, isAll, array);
   }
 
   private ExpressionNode buildLike(LikeContext context) {

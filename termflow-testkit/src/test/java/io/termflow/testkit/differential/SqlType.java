@@ -26,6 +26,9 @@ enum SqlType {
   INTERVAL(
       "interval",
       "0|1 day|24 hours|1 month|30 days|10 seconds|-90 minutes|1 year 2 days 00:00:03.5"),
+  TIME("time|time|time(0)", "00:00|08:30|08:30:00.5|23:59:59.999999"),
+  INTEGERS("integer[]", "{}|{1}|{1}|{1,2}|{2,1}|{1,NULL}|{-20,7,7}"),
+  TEXTS("text[]", "{}|{a}|{a,b}|{NULL}|{\"\",é}"),
   UUID(
       "uuid",
       "00000000-0000-0000-0000-000000000001|a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11|ffffffff-0000-4000-8000-000000000000"),

@@ -35,6 +35,12 @@ final class Templates {
       NUMERIC round((sind({FLOAT} * 30) + cosd({INTEGER} * 60) + tand({INTEGER} * 2 + 45))::numeric, 7) ; round((asind({INTEGER} % 3 / 2.0) + acosd({INTEGER} % 2) + atan2d({INTEGER}, {INTEGER}) + atand({FLOAT}))::numeric, 7) ; round((asinh({FLOAT}) + acosh(abs({FLOAT}) + 1) + atanh({INTEGER} % 3 / 3.0))::numeric, 7)
       INTERVAL make_interval(mins => {INTEGER}::integer) ; make_interval(1, secs => {FLOAT}, days => {INTEGER}::integer)
       UUID md5({TEXT})::uuid
+      TIME {TIME} + {INTERVAL} ; {TIMESTAMPTZ}::time
+      INTEGERS ARRAY[{INTEGER}, {INTEGER}]::integer[] ; {INTEGERS} || {INTEGERS} ; array_append({INTEGERS}, {INTEGER}::integer) ; ({INTEGERS})[2:] ; array_remove({INTEGERS}, 1) ; ARRAY(SELECT e + 1 FROM unnest({INTEGERS}) e)
+      TEXTS ARRAY[{TEXT}::text] ; string_to_array({TEXT}, ' ') ; {INTEGERS}::text[]
+      BOOLEAN {INTEGER} = ANY ({INTEGERS}::integer[]) ; {TEXT}::text < ALL ({TEXTS}::text[]) ; {INTEGERS} @> {INTEGERS} ; {TEXTS} && {TEXTS} ; isfinite({DATE})
+      INTEGER ({INTEGERS})[{INTEGER}] ; cardinality({TEXTS})
+      TEXT array_to_string({TEXTS}, ',', '-') ; json_build_object('a', {TEXTS}) ->> 'a'
       JSONB {JSONB} -> 'a' ; {JSONB} -> 0 ; {JSONB} || {JSONB} ; to_jsonb({TEXT}) ; jsonb_build_object('a', {INTEGER})
       """;
 
@@ -56,6 +62,8 @@ final class Templates {
       """
       TEXT string_agg({D}{TEXT}::text, ',' ORDER BY {S}::text DESC){F} ; string_agg(DISTINCT {TEXT}::varchar(40), ',' ORDER BY {S}::varchar(40)){F} ; string_agg({TEXT}, '' ORDER BY {T}, {S}){F}
       INTEGER count(DISTINCT ({T}, {INTEGER})){F}
+      INTEGERS array_agg({D}{INTEGER}::integer ORDER BY {S}::integer DESC){F} ; percentile_disc(ARRAY[0.25, 1]) WITHIN GROUP (ORDER BY {INTEGER}::integer){F}
+      TEXTS array_agg(DISTINCT {TEXT}::text){F} ; array_agg({TEXT}::text ORDER BY {T}, {S}::text){F}
       JSONB jsonb_agg({D}{INTEGER} ORDER BY {S} DESC){F} ; jsonb_agg(DISTINCT {DATE}){F} ; jsonb_object_agg(coalesce({TEXT}::text, ''), length(coalesce({S}::text, ''))){F}
       FLOAT percentile_cont(0.25) WITHIN GROUP (ORDER BY {FLOAT}){F} ; percentile_cont(0.5) WITHIN GROUP (ORDER BY {INTEGER} DESC){F}
       T percentile_disc(0.5) WITHIN GROUP (ORDER BY {T}){F} ; mode() WITHIN GROUP (ORDER BY {T}){F}
