@@ -9,8 +9,9 @@
   <artifactId>termflow-testkit</artifactId>
 
   <properties>
-    <!-- google-java-format uses javac's parser. -->
+    <!-- google-java-format uses javac's parser, and simulated disks are on the heap. -->
     <test.jvm.options>
+      -Xmx10g
       -Dtermflow.short.run=true
       --enable-native-access=ALL-UNNAMED
       --add-exports=jdk.compiler/com.sun.tools.javac.api=ALL-UNNAMED
