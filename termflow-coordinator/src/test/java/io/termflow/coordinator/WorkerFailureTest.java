@@ -82,6 +82,17 @@ class WorkerFailureTest {
   }
 
   @Test
+  void seriesOfShortCollectionsMovesNoViewUnlessItLasts() {
+    SimulatedMachine machine = cluster.getMachine(memberIds.get(1));
+    machine.getProcess().setPausedState(ProcessState.BUSY);
+    machine.throttleProcessor(100, 500);
+    simulation.runFor(2500);
+    assertEquals(initialTerms, cluster.getTerms());
+
+    assertTrue(cluster.waitUntil(() -> cluster.getView(viewId).term() == 2) < 5000);
+  }
+
+  @Test
   void cutOffWorkerIsReplaced() {
     simulation.getNetwork().isolateMachine(memberIds.get(1));
     assertTrue(cluster.waitUntil(() -> cluster.getView(viewId).term() == 2) < 1300);

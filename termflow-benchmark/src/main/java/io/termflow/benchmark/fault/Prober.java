@@ -49,7 +49,7 @@ final class Prober implements AutoCloseable {
   private final Deque<SqlClient> idleClients = new ConcurrentLinkedDeque<>();
   private final AtomicInteger clientCount = new AtomicInteger();
   private final TaskGroup timers = new TaskGroup("probe-timer", 2);
-  private final TaskGroup probes = new TaskGroup("probe", 32);
+  private final TaskGroup probes = new TaskGroup("probe", 96);
   private final TaskGroup samplers = new TaskGroup("probe-sample", 4);
   private volatile Map<String, ViewStatus> statuses;
   private volatile boolean isStopped;

@@ -48,6 +48,10 @@ public final class DegradedWorkers {
   private final Map<String, Long> suspicionEndMillis = new TreeMap<>();
   private final Map<String, Long> avoidanceEndMillis = new TreeMap<>();
   private List<String> referenceIds = List.of();
+
+  /** The probed workers whose process was busy during an overdue ping, as in a collection. */
+  private final Set<String> busyIds = new HashSet<>();
+
   private final Set<String> fastProbedIds = new HashSet<>();
 
   DegradedWorkers(
@@ -94,6 +98,7 @@ public final class DegradedWorkers {
     avoidanceEndMillis.values().removeIf(endMillis -> endMillis <= nowMillis);
     if (suspicionEndMillis.isEmpty()) {
       probes.clear();
+      busyIds.clear();
       return false;
     }
     Map<String, String> domains = mapLiveWorkersToDomains();
@@ -116,6 +121,8 @@ public final class DegradedWorkers {
     probedIds.addAll(referenceIds);
     probes.keySet().retainAll(probedIds);
     probedIds.forEach(this::probeWorker);
+    busyIds.removeIf(
+        nodeId -> !probes.containsKey(nodeId) || getProbe(nodeId).getDelayMillis() == 0);
 
     boolean hasDegraded = false;
     for (List<String> workerIds : slowDomains.values()) {
@@ -183,7 +190,7 @@ public final class DegradedWorkers {
   private long getWorkerDelayMillis(String nodeId) {
     DelayProbe probe = getProbe(nodeId);
     return Math.max(
-        probe.getDelayMillis(),
+        probe.getDelayMillis() / (busyIds.contains(nodeId) ? TOLERANCE_FACTOR : 1),
         Math.min(
             detector.getUnexplainedSilenceMillis(nodeId, clock.getMillis()),
             probe.getOverdueMillis() + CoordinatorTiming.LATE_BARRIER.getMillis()));
@@ -242,6 +249,9 @@ public final class DegradedWorkers {
     }
     if (probe.getOverdueMillis() >= CoordinatorTiming.INSPECTION_INTERVAL.getMillis()) {
       detector.requestInspection(nodeId);
+    }
+    if (detector.hasBeenBusy(nodeId)) {
+      busyIds.add(nodeId);
     }
     sendPing(nodeId, probe);
   }

@@ -114,6 +114,12 @@ final class FailureDetector {
         || nowMillis < history.warmUpEndMillis;
   }
 
+  /** Returns whether the process was found busy since the last contact. */
+  boolean hasBeenBusy(String nodeId) {
+    History history = histories.get(nodeId);
+    return history != null && history.hasBeenBusy;
+  }
+
   /** Returns the time since the last contact, or 0 if the process was found busy since then. */
   long getUnexplainedSilenceMillis(String nodeId, long nowMillis) {
     History history = histories.get(nodeId);
