@@ -7,33 +7,39 @@ import java.util.function.IntSupplier;
 /**
  * Detects a leader that lacks packets, bandwidth or processor time, but is not silent for long
  * enough to be replaced: its lease renewals are repeatedly slow with every follower. One slow
- * follower shows nothing about the leader, and neither does a single pause. Thread-safe.
+ * follower shows nothing about the leader, and neither does a single short pause. Thread-safe.
  */
 final class LeaderLinkMonitor {
-  /** Below the shortest retransmission timeout of TCP on Linux, which is 200 ms. */
-  static final long SLOW_MILLIS = 150;
+  /** Two retransmission timeouts of TCP, of 200 ms each, exceed this. */
+  static final long MAX_DELAY_MILLIS = 280;
 
-  private static final int SLOW_RENEWAL_COUNT = 2;
+  /** The part of a round trip, beyond the shortest, that does not count as delay. */
+  private static final long JITTER_MILLIS = 30;
 
-  /** This long a time of prompt renewals clears the slow ones before it. */
-  private static final long WINDOW_MILLIS = 1500;
+  /** The delay shrinks by 1 ms in this many of prompt renewals. */
+  private static final int DECAY_DIVISOR = 6;
+
+  /** A follower that is silent for this long is down, and could elect no other leader. */
+  private static final long MAX_SILENCE_MILLIS = 2000;
 
   /** If all members are overloaded, each resigns at most this often. */
   private static final long BACKOFF_MILLIS = 60_000;
 
   private static final class Follower {
-    int slowCount;
-    long lastSlowMillis;
+    long delayMillis;
     long lastResponseMillis;
     long minRoundTripMillis = Long.MAX_VALUE;
 
     /** Includes an overdue renewal. */
-    int countSlowRenewals(long nowMillis) {
-      return slowCount
-          + (nowMillis - lastResponseMillis - minRoundTripMillis
-                  >= LeaderLease.RENEWAL_INTERVAL_MILLIS + SLOW_MILLIS
-              ? 1
-              : 0);
+    boolean isDelayed(long nowMillis) {
+      long silenceMillis = nowMillis - lastResponseMillis;
+      return silenceMillis < MAX_SILENCE_MILLIS
+          && delayMillis + computeDelayMillis(silenceMillis - LeaderLease.RENEWAL_INTERVAL_MILLIS)
+              >= MAX_DELAY_MILLIS;
+    }
+
+    long computeDelayMillis(long roundTripMillis) {
+      return Math.max(0, roundTripMillis - minRoundTripMillis - JITTER_MILLIS);
     }
   }
 
@@ -53,22 +59,22 @@ final class LeaderLinkMonitor {
   synchronized boolean addRenewal(long term, int peerIndex, long dueMillis, long nowMillis) {
     if (term != sampledTerm) {
       sampledTerm = term;
-      followers.values().forEach(follower -> follower.slowCount = 0);
+      followers.values().forEach(follower -> follower.delayMillis = 0);
     }
     Follower sampled = followers.computeIfAbsent(peerIndex, _ -> new Follower());
     long roundTripMillis = nowMillis - dueMillis;
     sampled.minRoundTripMillis = Math.min(sampled.minRoundTripMillis, roundTripMillis);
+    long addedMillis = sampled.computeDelayMillis(roundTripMillis);
+    sampled.delayMillis =
+        addedMillis > 0
+            ? sampled.delayMillis + addedMillis
+            : Math.clamp(
+                sampled.delayMillis - (nowMillis - sampled.lastResponseMillis) / DECAY_DIVISOR,
+                0,
+                2 * MAX_DELAY_MILLIS);
     sampled.lastResponseMillis = nowMillis;
-    if (roundTripMillis >= sampled.minRoundTripMillis + SLOW_MILLIS) {
-      sampled.slowCount++;
-      sampled.lastSlowMillis = nowMillis;
-    } else if (nowMillis - sampled.lastSlowMillis > WINDOW_MILLIS) {
-      sampled.slowCount = 0;
-    }
     if (nowMillis < backoffEndMillis
-        || followers.values().stream()
-                .filter(follower -> follower.countSlowRenewals(nowMillis) >= SLOW_RENEWAL_COUNT)
-                .count()
+        || followers.values().stream().filter(follower -> follower.isDelayed(nowMillis)).count()
             < followerCount.getAsInt()) {
       return false;
     }

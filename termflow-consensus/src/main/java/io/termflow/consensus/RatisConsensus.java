@@ -180,6 +180,11 @@ public final class RatisConsensus implements ConsensusGroup.Factory, AutoCloseab
     }
   }
 
+  /** Lets other members lead at once, before this process ends. Blocks for under a second. */
+  public void yieldLeadership() {
+    groups.forEach(RestartingGroup::yieldLeadership);
+  }
+
   /** Stops every member that this factory started. */
   @Override
   public void close() {

@@ -316,6 +316,25 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
     }
   }
 
+  /**
+   * Transfers any leadership, and waits until a successor has asked for votes or the followers'
+   * timeout ends.
+   */
+  void yieldLeadership() {
+    RaftServer.Division member = division;
+    long term = member == null ? 0 : member.getInfo().getCurrentTerm();
+    if (member != null
+        && transferLeadership(term, ANY_MEMBER)
+            .completeOnTimeout(false, VoteGuard.VOTE_DELAY_MILLIS, TimeUnit.MILLISECONDS)
+            .join()) {
+      long deadlineMillis = loop.getMonotonicMillis() + VoteGuard.VOTE_DELAY_MILLIS;
+      while (member.getInfo().getCurrentTerm() == term
+          && loop.getMonotonicMillis() < deadlineMillis) {
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(ELECTION_POLL_MILLIS));
+      }
+    }
+  }
+
   /** Runs on the submitter, and so holds back later appends. */
   private boolean tryTransfer(long term, int memberIndex) {
     long deadlineMillis = loop.getMonotonicMillis() + TRANSFER_TIMEOUT_MILLIS;
@@ -490,10 +509,10 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
     lease.addGrant(peerIndex, term, requestMillis);
     if (linkMonitor.addRenewal(term, peerIndex, dueMillis, loop.getMonotonicMillis())) {
       LOGGER.warn(
-          "Raft member {} resigns in term {}: its requests to all followers are repeatedly delayed by {} ms or more",
+          "Raft member {} resigns in term {}: its requests to all followers were recently delayed by {} ms in all",
           layout.selfIndex(),
           term,
-          LeaderLinkMonitor.SLOW_MILLIS);
+          LeaderLinkMonitor.MAX_DELAY_MILLIS);
       resignAsSlow(term);
     }
     if (hasWaitingReads) {

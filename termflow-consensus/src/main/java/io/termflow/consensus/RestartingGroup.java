@@ -55,6 +55,10 @@ final class RestartingGroup implements ConsensusGroup {
     Thread.ofPlatform().daemon().name("raft-disk-space").start(this::monitorDiskSpace);
   }
 
+  void yieldLeadership() {
+    member.yieldLeadership();
+  }
+
   synchronized void close() {
     isClosed = true;
     member.close();

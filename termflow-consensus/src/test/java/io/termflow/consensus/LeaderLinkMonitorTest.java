@@ -30,6 +30,11 @@ final class LeaderLinkMonitorTest {
   }
 
   @Test
+  void leaderBehindAFullQueueResigns() {
+    assertEquals(List.of(500L), listResignations((_, round) -> round > 0 ? 100 : 1));
+  }
+
+  @Test
   void slowFollowerDistantFollowersAndRarePausesCauseNoResignation() {
     assertEquals(List.of(), listResignations((peer, round) -> peer == 0 && round > 0 ? 400 : 1));
     assertEquals(List.of(), listResignations((_, _) -> 180));

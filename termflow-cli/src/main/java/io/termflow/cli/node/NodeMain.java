@@ -7,6 +7,7 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.frontend.FrontendNode;
 import io.termflow.log.LogNode;
+import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.protocol.system.SystemEnvironment;
 import io.termflow.protocol.timing.TimingValidator;
@@ -38,8 +39,8 @@ public final class NodeMain {
               config.dataDirectory());
       haltOnUnhandledOutOfMemory(environment);
       switch (config.role()) {
-        case COORDINATOR -> CoordinatorNode.start(environment, new RatisConsensus());
-        case LOG -> LogNode.start(environment, new RatisConsensus());
+        case COORDINATOR -> CoordinatorNode.start(environment, createConsensus());
+        case LOG -> LogNode.start(environment, createConsensus());
         case WORKER -> WorkerNode.start(environment);
         case FRONTEND -> FrontendNode.start(environment);
       }
@@ -53,13 +54,20 @@ public final class NodeMain {
       System.exit(1);
       return;
     }
-    // Everything acknowledged is already on disk, so a signal ends the process with no shutdown
-    // step.
+    // Everything acknowledged is already on disk, so nothing is saved when a signal ends the
+    // process.
     try {
       Thread.currentThread().join();
     } finally {
       Reference.reachabilityFence(environment);
     }
+  }
+
+  private static ConsensusGroup.Factory createConsensus() {
+    RatisConsensus consensus = new RatisConsensus();
+    Runtime.getRuntime()
+        .addShutdownHook(new Thread(consensus::yieldLeadership, "yield-leadership"));
+    return consensus;
   }
 
   /** The thread could be one that the node cannot work without, such as an acceptor. */
