@@ -59,10 +59,14 @@ public record NodeResources(long memoryBytes, long diskBytes) {
           nodeCounts.applyAsInt(other)
               * (computeDefaultMemory(other, nodeCounts, machineBytes) + JVM_OVERHEAD_BYTES);
     }
-    return Math.clamp(
-        remainingBytes / nodeCount - JVM_OVERHEAD_BYTES,
-        Math.min(512L << 20, machineBytes / 8),
-        30L << 30);
+    long shareBytes = remainingBytes / nodeCount - JVM_OVERHEAD_BYTES;
+    long minimumBytes = Math.min(512L << 20, machineBytes / 8);
+    // Limits that exceed the machine in any case protect it only from a few growing workers. Most
+    // of
+    // these many workers are almost empty, and a low limit would make the others spill.
+    return Math.min(
+        30L << 30,
+        shareBytes >= minimumBytes ? shareBytes : Math.max(minimumBytes, machineBytes / 64));
   }
 
   private static long parseSetting(String optionName, String text, long minimumBytes) {

@@ -30,6 +30,14 @@ class NodeResourcesTest {
   }
 
   @Test
+  void eachOfHundredsOfWorkersCanHoldALargeTask() {
+    assertEquals(
+        2L << 30,
+        NodeResources.computeDefaultMemory(
+            Role.WORKER, role -> role == Role.WORKER ? 400 : 1, 128L << 30));
+  }
+
+  @Test
   void optionsKeepReplaceOrResetASetting() {
     NodeResources resources = NodeResources.DEFAULT.withOptions("2g", "10GB");
     assertEquals(new NodeResources(2L << 30, 0), resources.withOptions(null, "default"));
