@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * A coordinator: a replica of the cluster's state, and at times its {@link Leader}, on one loop.
  */
 public final class CoordinatorNode {
+private static final long SOCKET_DELAY_MILLIS = 2;
   /**
    * From this many sessions, system calls would take most of the loop's time; see
    * journal/coordinator-scale.md.
@@ -211,9 +212,9 @@ public final class CoordinatorNode {
         socketLoops.add(environment.createEventLoop("sockets"));
       }
       EventLoop socketLoop = socketLoops.get(Math.floorMod(nodeId.hashCode(), SOCKET_LOOP_COUNT));
-      heartbeats.moveSocket(socketLoop);
+      heartbeats.moveSocket(socketLoop, SOCKET_DELAY_MILLIS);
       if (session != null) {
-        session.moveSocket(socketLoop);
+        session.moveSocket(socketLoop, SOCKET_DELAY_MILLIS);
       }
     }
 

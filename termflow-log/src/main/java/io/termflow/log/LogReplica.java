@@ -118,7 +118,7 @@ final class LogReplica implements ConsensusGroup.StateMachine {
     pendingBlocks =
         new PendingBlocks(
             environment, loop, stores.getRowFiles(), limits.getReplicationWindowBytes());
-    replicator = new BlockReplicator(loop, pendingBlocks, limits.getReplicationWindowBytes());
+    replicator = new BlockReplicator(loop, () -> environment.createEventLoop("log-replication"), pendingBlocks, limits.getReplicationWindowBytes());
     steps = new OrderedSteps(loop, environment::halt);
     diskSpace = new DiskSpace(loop, environment.getDisk(), limits);
     copier = new PartitionCopier(loop, stores, diskSpace);

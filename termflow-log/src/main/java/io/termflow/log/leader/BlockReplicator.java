@@ -1,5 +1,6 @@
 package io.termflow.log.leader;
 
+import java.util.function.Supplier;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.log.storage.PendingBlocks;
@@ -38,12 +39,17 @@ public final class BlockReplicator {
   private final ConnectionPool connections;
   private final Map<Address, Long> unacknowledgedBytes = new HashMap<>();
 
-  /** Changes when a leadership ends, which fails its transfers. */
+  /** A loop per follower encrypts and sends its blocks, so that they do not delay commits. */
+private final Map<Address, EventLoop> socketLoops = new HashMap<>();
+
+private final Supplier<EventLoop> socketLoopFactory;
+
+/** Changes when a leadership ends, which fails its transfers. */
   private long leadershipCount;
 
   private boolean isLeading;
 
-  public BlockReplicator(EventLoop loop, PendingBlocks localBlocks, long windowBytes) {
+  public BlockReplicator(EventLoop loop, Supplier<EventLoop> socketLoopFactory, PendingBlocks localBlocks, long windowBytes) { this.socketLoopFactory = socketLoopFactory;
     this.loop = loop;
     this.localBlocks = localBlocks;
     this.windowBytes = windowBytes;
@@ -147,6 +153,7 @@ public final class BlockReplicator {
       inFlightCount++;
       unacknowledgedBytes.merge(peer, (long) block.address().length(), Long::sum);
       Connection connection = connections.getConnection(peer);
+connection.moveSocket(socketLoops.computeIfAbsent(peer, _ -> socketLoopFactory.get()), 0);
       loop.observe(
           connection
               .call(block, CALL_TIMEOUT_MILLIS)

@@ -43,9 +43,9 @@ public interface Connection {
   /**
    * Moves this connection's system calls to {@code socketLoop}, a loop of the same node, unless
    * they have been moved. Callbacks stay on the connection's loop, and received messages wait up to
-   * 2 ms for others to share the thread handoff.
+   * {@code delayMillis}, which is the same for all connections of a socket loop, for others to share the thread handoff.
    */
-  default void moveSocket(EventLoop socketLoop) {}
+  default void moveSocket(EventLoop socketLoop, long delayMillis) {}
 
   /**
    * Keeps this end open through a partition. It is for a session, whose close means that the node

@@ -93,13 +93,13 @@ final class NettyConnection extends FramedConnection {
   }
 
   @Override
-  public void moveSocket(EventLoop socketLoop) {
+  public void moveSocket(EventLoop socketLoop, long delayMillis) {
     if (relay != null || !isActive || !isOpen()) {
       return;
     }
     Channel target = requireNonNull(channel);
     NettyEventLoop destination = (NettyEventLoop) socketLoop;
-    relay = loop.getRelay(destination);
+    relay = loop.getRelay(destination, delayMillis);
     isMoving = true;
     target
         .deregister()

@@ -208,8 +208,8 @@ final class NettyEventLoop implements EventLoop {
     return sendBuffer;
   }
 
-  SocketRelay getRelay(NettyEventLoop socketLoop) {
-    return relays.computeIfAbsent(socketLoop, _ -> new SocketRelay(this, socketLoop));
+  SocketRelay getRelay(NettyEventLoop socketLoop, long delayMillis) {
+    return relays.computeIfAbsent(socketLoop, _ -> new SocketRelay(this, socketLoop, delayMillis));
   }
 
   StallDetector getStallDetector() {

@@ -8,11 +8,11 @@ import java.util.List;
  * loop that makes their system calls. A batch costs one wake-up, where each message would cost one.
  */
 final class SocketRelay {
-  private static final long INBOUND_DELAY_MILLIS = 2;
+  
   private static final int MAX_OUTBOUND_BATCH_SIZE = 64;
 
   private final NettyEventLoop ownerLoop;
-  private final NettyEventLoop socketLoop;
+  private final NettyEventLoop socketLoop; private final long inboundDelayMillis;
 
   /** Confined to the owner loop. */
   private List<Runnable> outboundActions = new ArrayList<>();
@@ -20,7 +20,7 @@ final class SocketRelay {
   /** Confined to the socket loop. */
   private List<Runnable> inboundActions = new ArrayList<>();
 
-  SocketRelay(NettyEventLoop ownerLoop, NettyEventLoop socketLoop) {
+  SocketRelay(NettyEventLoop ownerLoop, NettyEventLoop socketLoop, long inboundDelayMillis) { this.inboundDelayMillis = inboundDelayMillis;
     this.ownerLoop = ownerLoop;
     this.socketLoop = socketLoop;
   }
@@ -39,7 +39,7 @@ final class SocketRelay {
   /** Called on the socket loop. */
   void runOnOwnerLoop(Runnable action) {
     if (inboundActions.isEmpty()) {
-      socketLoop.schedule(INBOUND_DELAY_MILLIS, this::flushInbound);
+      socketLoop.schedule(inboundDelayMillis, this::flushInbound);
     }
     inboundActions.add(action);
   }

@@ -124,7 +124,7 @@ class SystemEnvironmentTest {
                           connection.send(message);
                           long value = ((CloseCursor) message).cursorId();
                           if (value == 1000) {
-                            connection.moveSocket(socketLoop);
+                            connection.moveSocket(socketLoop, 2);
                           } else if (value < 0) {
                             connection.close();
                           }
