@@ -50,6 +50,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LogReplica implements ConsensusGroup.StateMachine {
   private static final long PROGRESS_TIMEOUT_MILLIS = 2_000;
+private static final long MAX_LEADER_CATCH_UP_MILLIS = 300;
 
   /** Bounds the entries that wait behind one whose rows are being copied. */
   private static final long MAX_BACKLOG_BYTES = 16 << 20;
@@ -346,7 +347,9 @@ final class LogReplica implements ConsensusGroup.StateMachine {
 
   @Override
   public void handleLeadership(long term) {
-    steps.addAction(() -> acceptLeadership(term));
+    // A member can be elected with all entries but without their rows, which another member has.
+EventLoop.Timer transfer = loop.schedule(MAX_LEADER_CATCH_UP_MILLIS, () -> { var _ = requireNonNull(group).transferLeadership(term, ConsensusGroup.ANY_MEMBER); });
+steps.addAction(() -> { transfer.cancel(); acceptLeadership(term); });
   }
 
   private void acceptLeadership(long term) {

@@ -1,5 +1,7 @@
 package io.termflow.log;
 
+import io.termflow.protocol.model.Address;
+import io.termflow.protocol.message.ReconfigurationMessage.TransferLeadership;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.log.leader.LogLeader;
@@ -79,7 +81,8 @@ final class RequestHandler implements Connection.Handler {
                   });
       case WriteStatement write -> writeStatement(connection, write);
       case MoveProducer move -> replica.callLeader(loop, leader -> leader.moveProducer(move));
-      case UploadPiece piece -> {
+      case TransferLeadership(Address successor) -> replica.callLeader(loop, leader -> leader.transferLeadership(successor));
+case UploadPiece piece -> {
         uploads.addPiece(connection, piece.uploadId(), piece.rows());
         yield CompletableFuture.completedFuture(Message.DONE);
       }

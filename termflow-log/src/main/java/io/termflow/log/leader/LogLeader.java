@@ -1,5 +1,6 @@
 package io.termflow.log.leader;
 
+import io.termflow.protocol.model.Address;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.log.limits.LogLimits;
@@ -102,7 +103,9 @@ public final class LogLeader {
     return appender.submitCommand(new LogCommand.NoOperation());
   }
 
-  public CompletableFuture<LogProgress> getProgress() {
+  public CompletableFuture<Done> transferLeadership(Address successor) { return group.transferLeadership(term, successor).thenApply(_ -> Message.DONE); }
+
+public CompletableFuture<LogProgress> getProgress() {
     return confirmLeadership().thenApply(_ -> new LogProgress(state.getEntryCount()));
   }
 

@@ -41,7 +41,10 @@ public sealed interface ReconfigurationMessage extends Message {
   record SetMembership(Address address, boolean isMember)
       implements ReconfigurationMessage, Request<LogMessage.LogProgress> {}
 
-  /** A partition after {@code generation} moves. A request for an older one changes nothing. */
+  /** To a log group's leader, which ignores it if {@code successor} lags. */
+record TransferLeadership(Address successor) implements ReconfigurationMessage, Request<Done> {}
+
+/** A partition after {@code generation} moves. A request for an older one changes nothing. */
   record PartitionGeneration(long tableId, int partition, int generation) {}
 
   /** To the target's leader, which refuses the partition from now until it adopts it. */
