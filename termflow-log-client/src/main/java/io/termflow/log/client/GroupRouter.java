@@ -201,6 +201,6 @@ final class GroupRouter {
   }
 
   private ServerDirectory getDirectory(int group) {
-    return directories.computeIfAbsent(group, _ -> new ServerDirectory(loop, this::refreshLayout));
+    return directories.computeIfAbsent(group, _ -> new ServerDirectory(loop, this::refreshLayout, server -> interceptor.isLocal(server)));
   }
 }
