@@ -306,9 +306,17 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
     resignLeadership(term, -1);
   }
 
-  @Override public CompletableFuture<Boolean> transferLeadership(long term, Address successor) { return getMemberSet().getAddresses().entrySet().stream().filter(entry -> entry.getValue().equals(successor)).findFirst().map(entry -> transferLeadership(term, entry.getKey())).orElse(CompletableFuture.completedFuture(false)); }
+  @Override
+  public CompletableFuture<Boolean> transferLeadership(long term, Address successor) {
+    return getMemberSet().getAddresses().entrySet().stream()
+        .filter(entry -> entry.getValue().equals(successor))
+        .findFirst()
+        .map(entry -> transferLeadership(term, entry.getKey()))
+        .orElse(CompletableFuture.completedFuture(false));
+  }
 
-@Override public CompletableFuture<Boolean> transferLeadership(long term, int memberIndex) {
+  @Override
+  public CompletableFuture<Boolean> transferLeadership(long term, int memberIndex) {
     try {
       return CompletableFuture.supplyAsync(() -> tryTransfer(term, memberIndex), submitter)
           .thenApplyAsync(hasResigned -> hasResigned, loop);

@@ -74,9 +74,13 @@ final class RestartingGroup implements ConsensusGroup {
     return member.confirmLeadership(term);
   }
 
-  @Override public CompletableFuture<Boolean> transferLeadership(long term, Address successor) { return member.transferLeadership(term, successor); }
+  @Override
+  public CompletableFuture<Boolean> transferLeadership(long term, Address successor) {
+    return member.transferLeadership(term, successor);
+  }
 
-@Override public CompletableFuture<Boolean> transferLeadership(long term, int memberIndex) {
+  @Override
+  public CompletableFuture<Boolean> transferLeadership(long term, int memberIndex) {
     return member.transferLeadership(term, memberIndex);
   }
 

@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * A coordinator: a replica of the cluster's state, and at times its {@link Leader}, on one loop.
  */
 public final class CoordinatorNode {
-private static final long SOCKET_DELAY_MILLIS = 2;
+  private static final long SOCKET_DELAY_MILLIS = 2;
+
   /**
    * From this many sessions, system calls would take most of the loop's time; see
    * journal/coordinator-scale.md.

@@ -50,7 +50,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LogReplica implements ConsensusGroup.StateMachine {
   private static final long PROGRESS_TIMEOUT_MILLIS = 2_000;
-private static final long MAX_LEADER_CATCH_UP_MILLIS = 300;
+  private static final long MAX_LEADER_CATCH_UP_MILLIS = 300;
 
   /** Bounds the entries that wait behind one whose rows are being copied. */
   private static final long MAX_BACKLOG_BYTES = 16 << 20;
@@ -119,7 +119,12 @@ private static final long MAX_LEADER_CATCH_UP_MILLIS = 300;
     pendingBlocks =
         new PendingBlocks(
             environment, loop, stores.getRowFiles(), limits.getReplicationWindowBytes());
-    replicator = new BlockReplicator(loop, () -> environment.createEventLoop("log-replication"), pendingBlocks, limits.getReplicationWindowBytes());
+    replicator =
+        new BlockReplicator(
+            loop,
+            () -> environment.createEventLoop("log-replication"),
+            pendingBlocks,
+            limits.getReplicationWindowBytes());
     steps = new OrderedSteps(loop, environment::halt);
     diskSpace = new DiskSpace(loop, environment.getDisk(), limits);
     copier = new PartitionCopier(loop, stores, diskSpace);
@@ -348,8 +353,17 @@ private static final long MAX_LEADER_CATCH_UP_MILLIS = 300;
   @Override
   public void handleLeadership(long term) {
     // A member can be elected with all entries but without their rows, which another member has.
-EventLoop.Timer transfer = loop.schedule(MAX_LEADER_CATCH_UP_MILLIS, () -> { var _ = requireNonNull(group).transferLeadership(term, ConsensusGroup.ANY_MEMBER); });
-steps.addAction(() -> { transfer.cancel(); acceptLeadership(term); });
+    EventLoop.Timer transfer =
+        loop.schedule(
+            MAX_LEADER_CATCH_UP_MILLIS,
+            () -> {
+              var _ = requireNonNull(group).transferLeadership(term, ConsensusGroup.ANY_MEMBER);
+            });
+    steps.addAction(
+        () -> {
+          transfer.cancel();
+          acceptLeadership(term);
+        });
   }
 
   private void acceptLeadership(long term) {

@@ -1,7 +1,5 @@
 package io.termflow.log;
 
-import io.termflow.protocol.model.Address;
-import io.termflow.protocol.message.ReconfigurationMessage.TransferLeadership;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.log.leader.LogLeader;
@@ -34,8 +32,10 @@ import io.termflow.protocol.message.ReconfigurationMessage.PartitionGeneration;
 import io.termflow.protocol.message.ReconfigurationMessage.ReleasePartition;
 import io.termflow.protocol.message.ReconfigurationMessage.SealPartition;
 import io.termflow.protocol.message.ReconfigurationMessage.SetMembership;
+import io.termflow.protocol.message.ReconfigurationMessage.TransferLeadership;
 import io.termflow.protocol.message.Request;
 import io.termflow.protocol.message.StatusMessage.GetDiskUsage;
+import io.termflow.protocol.model.Address;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.EventLoop;
 import java.util.List;
@@ -81,8 +81,9 @@ final class RequestHandler implements Connection.Handler {
                   });
       case WriteStatement write -> writeStatement(connection, write);
       case MoveProducer move -> replica.callLeader(loop, leader -> leader.moveProducer(move));
-      case TransferLeadership(Address successor) -> replica.callLeader(loop, leader -> leader.transferLeadership(successor));
-case UploadPiece piece -> {
+      case TransferLeadership(Address successor) ->
+          replica.callLeader(loop, leader -> leader.transferLeadership(successor));
+      case UploadPiece piece -> {
         uploads.addPiece(connection, piece.uploadId(), piece.rows());
         yield CompletableFuture.completedFuture(Message.DONE);
       }

@@ -69,21 +69,24 @@ class RowFileFaultTest {
     assertRows(log, 4_000);
   }
 
-  @Test void electedFollowerWithoutTheRowsDoesNotStopWrites() {
-for (int seed = 0; seed < 6; seed++) {
-SimulatedLog log = new SimulatedLog(seed, 3);
-log.insertRows(TABLE, 0, 10);
-List<SimulatedMachine> servers = listLeaderFirst(log);
-servers.get(1).killProcess();
-log.insertRows(TABLE, 10, 100_000);
-log.cluster.getNetwork().setLinkBytesPerSecond(servers.get(1).getName(), 50_000);
-log.startServer(servers.get(1));
-log.cluster.runFor(300);
-servers.getFirst().killProcess();
-log.cluster.await(startWrite(log, 100_010, 1), 2_000);
-}}
+  @Test
+  void electedFollowerWithoutTheRowsDoesNotStopWrites() {
+    for (int seed = 0; seed < 6; seed++) {
+      SimulatedLog log = new SimulatedLog(seed, 3);
+      log.insertRows(TABLE, 0, 10);
+      List<SimulatedMachine> servers = listLeaderFirst(log);
+      servers.get(1).killProcess();
+      log.insertRows(TABLE, 10, 100_000);
+      log.cluster.getNetwork().setLinkBytesPerSecond(servers.get(1).getName(), 50_000);
+      log.startServer(servers.get(1));
+      log.cluster.runFor(300);
+      servers.getFirst().killProcess();
+      log.cluster.await(startWrite(log, 100_010, 1), 2_000);
+    }
+  }
 
-@Test void peerSuppliesTheRowsOfItsOpenTail() {
+  @Test
+  void peerSuppliesTheRowsOfItsOpenTail() {
     SimulatedLog log = new SimulatedLog(1, 3);
     log.insertRows(TABLE, 0, 10);
     log.cluster.runFor(200);

@@ -1,13 +1,12 @@
 package io.termflow.simulation;
 
-import io.termflow.protocol.runtime.ConsensusGroup.StateMachine;
-import java.util.function.Predicate;
 import io.termflow.core.Checks;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.codec.RecordCodec;
 import io.termflow.protocol.model.Address;
 import io.termflow.protocol.runtime.ConsensusGroup;
+import io.termflow.protocol.runtime.ConsensusGroup.StateMachine;
 import io.termflow.protocol.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -212,22 +212,42 @@ final class SimulatedConsensus {
           .thenCompose(_ -> confirmLeadership(expectedTerm));
     }
 
-    @Override public CompletableFuture<Boolean> transferLeadership(long expectedTerm, int memberIndex) {
-return transferLeadership(expectedTerm, other -> memberIndex == ANY_MEMBER); }
+    @Override
+    public CompletableFuture<Boolean> transferLeadership(long expectedTerm, int memberIndex) {
+      return transferLeadership(expectedTerm, other -> memberIndex == ANY_MEMBER);
+    }
 
-@Override public CompletableFuture<Boolean> transferLeadership(long expectedTerm, Address successor) {
-return transferLeadership(expectedTerm, other -> other.process.getName().equals(successor.host())); }
+    @Override
+    public CompletableFuture<Boolean> transferLeadership(long expectedTerm, Address successor) {
+      return transferLeadership(
+          expectedTerm, other -> other.process.getName().equals(successor.host()));
+    }
 
-private CompletableFuture<Boolean> transferLeadership(long expectedTerm, Predicate<Member> isCandidate) {
-Member successor = members.values().stream().filter(other -> other != this && isCandidate.test(other) && areConnected(this, other) && hasQuorum(other) && !other.isRecovering() && getMembers().contains(other.process.getConfig().listenAddress())).findFirst().orElse(null);
-if (successor == null || !isLeading(expectedTerm)) { return CompletableFuture.completedFuture(false); }
-electLeader();
-leader = successor;
-loop.execute(() -> stepDown(expectedTerm));
-return CompletableFuture.completedFuture(true);
-}
+    private CompletableFuture<Boolean> transferLeadership(
+        long expectedTerm, Predicate<Member> isCandidate) {
+      Member successor =
+          members.values().stream()
+              .filter(
+                  other ->
+                      other != this
+                          && isCandidate.test(other)
+                          && areConnected(this, other)
+                          && hasQuorum(other)
+                          && !other.isRecovering()
+                          && getMembers().contains(other.process.getConfig().listenAddress()))
+              .findFirst()
+              .orElse(null);
+      if (successor == null || !isLeading(expectedTerm)) {
+        return CompletableFuture.completedFuture(false);
+      }
+      electLeader();
+      leader = successor;
+      loop.execute(() -> stepDown(expectedTerm));
+      return CompletableFuture.completedFuture(true);
+    }
 
-@Override public boolean isRecovering() {
+    @Override
+    public boolean isRecovering() {
       return appliedIndex < recoveryIndex;
     }
 

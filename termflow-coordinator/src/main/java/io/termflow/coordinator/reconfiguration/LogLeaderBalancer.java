@@ -1,20 +1,21 @@
 package io.termflow.coordinator.reconfiguration;
 
-import io.termflow.protocol.message.ReconfigurationMessage.TransferLeadership;
-import java.util.TreeMap;
-import java.util.function.ToIntFunction;
-import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.coordinator.membership.Membership;
 import io.termflow.coordinator.state.NodeRecord;
-import java.util.ArrayList;
-import org.slf4j.Logger;
-import java.util.Comparator;
-import java.util.List;
-import org.slf4j.LoggerFactory;
-import java.util.HashMap;
 import io.termflow.coordinator.state.NodeTable;
+import io.termflow.protocol.message.ReconfigurationMessage.TransferLeadership;
+import io.termflow.protocol.runtime.EventLoop;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.ToIntFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Spreads the leaders of the log groups over the hosts, and moves them off a host that is drained.
  * A leader sends each row to every follower, so two on one host halve what each can accept.
@@ -34,13 +35,18 @@ final class LogLeaderBalancer {
   private long nextCheckMillis = Long.MIN_VALUE;
 
   LogLeaderBalancer(EventLoop loop, NodeTable nodes, Membership membership, LogServerClient log) {
-    this.loop = loop; this.nodes = nodes; this.membership = membership; this.log = log;
+    this.loop = loop;
+    this.nodes = nodes;
+    this.membership = membership;
+    this.log = log;
   }
 
   /** Moves one leader at most. */
   void balanceLeaders() {
     long nowMillis = loop.getMonotonicMillis();
-    if (nowMillis < nextCheckMillis) { return; }
+    if (nowMillis < nextCheckMillis) {
+      return;
+    }
     nextCheckMillis = nowMillis + CHECK_INTERVAL_MILLIS;
     Map<Integer, List<NodeRecord>> membersByGroup = new TreeMap<>();
     Map<String, Integer> leaderCounts = new HashMap<>();
@@ -48,20 +54,33 @@ final class LogLeaderBalancer {
     for (NodeRecord node : nodes.getNodes()) {
       if (node.isWorker()) {
         isDrainedByHost.merge(node.getHostId(), node.isDraining(), Boolean::logicalAnd);
-      } else if (isHealthy(node) && nodes.getLogLayout().findGroup(node.info().address()) instanceof Integer group) {
+      } else if (isHealthy(node)
+          && nodes.getLogLayout().findGroup(node.info().address()) instanceof Integer group) {
         membersByGroup.computeIfAbsent(group, _ -> new ArrayList<>()).add(node);
-        leaderCounts.merge(node.getHostId(), membership.isLogLeader(node.getNodeId()) ? 1 : 0, Integer::sum);
+        leaderCounts.merge(
+            node.getHostId(), membership.isLogLeader(node.getNodeId()) ? 1 : 0, Integer::sum);
       }
     }
-    ToIntFunction<NodeRecord> load = node -> isDrainedByHost.getOrDefault(node.getHostId(), false) ? Integer.MAX_VALUE : leaderCounts.getOrDefault(node.getHostId(), 0);
+    ToIntFunction<NodeRecord> load =
+        node ->
+            isDrainedByHost.getOrDefault(node.getHostId(), false)
+                ? Integer.MAX_VALUE
+                : leaderCounts.getOrDefault(node.getHostId(), 0);
     for (var group : membersByGroup.entrySet()) {
       NodeRecord successor = Collections.min(group.getValue(), Comparator.comparingInt(load));
       for (NodeRecord node : group.getValue()) {
-        if (membership.isLogLeader(node.getNodeId()) && load.applyAsInt(node) - load.applyAsInt(successor) > 1
+        if (membership.isLogLeader(node.getNodeId())
+            && load.applyAsInt(node) - load.applyAsInt(successor) > 1
             && nowMillis >= nextAttemptMillisByGroup.getOrDefault(group.getKey(), Long.MIN_VALUE)) {
           nextAttemptMillisByGroup.put(group.getKey(), nowMillis + RETRY_INTERVAL_MILLIS);
-          LOGGER.info("Moving the leader of log group {} from {} to {}", group.getKey(), node.getNodeId(), successor.getNodeId());
-          var _ = log.callServer(node.info().address(), new TransferLeadership(successor.info().address()));
+          LOGGER.info(
+              "Moving the leader of log group {} from {} to {}",
+              group.getKey(),
+              node.getNodeId(),
+              successor.getNodeId());
+          var _ =
+              log.callServer(
+                  node.info().address(), new TransferLeadership(successor.info().address()));
           return;
         }
       }
@@ -69,6 +88,8 @@ final class LogLeaderBalancer {
   }
 
   private boolean isHealthy(NodeRecord node) {
-    return node.isAlive() && !membership.isLate(node.getNodeId()) && !membership.isRecovering(node.getNodeId());
+    return node.isAlive()
+        && !membership.isLate(node.getNodeId())
+        && !membership.isRecovering(node.getNodeId());
   }
 }

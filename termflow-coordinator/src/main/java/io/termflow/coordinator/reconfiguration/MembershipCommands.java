@@ -41,7 +41,8 @@ public final class MembershipCommands {
   private final Proposer proposer;
   private final LogServerClient log;
   private final PartitionMover mover;
-  private final MemberChanges members; private final LogLeaderBalancer balancer;
+  private final MemberChanges members;
+  private final LogLeaderBalancer balancer;
   private final Map<ChangeMembership, CompletableFuture<MembershipProgress>> runningSteps =
       new HashMap<>();
 
@@ -57,13 +58,16 @@ public final class MembershipCommands {
     layout = nodes.getLogLayout();
     log = new LogServerClient(loop, logClient);
     members = new MemberChanges(loop, nodes, proposer, membership, log);
-    balancer = new LogLeaderBalancer(loop, nodes, membership, log); mover = new PartitionMover(loop, layout, proposer, log);
+    balancer = new LogLeaderBalancer(loop, nodes, membership, log);
+    mover = new PartitionMover(loop, layout, proposer, log);
   }
 
   public void handleTick() {
-    mover.advanceMoves(); balancer.balanceLeaders(); }
+    mover.advanceMoves();
+    balancer.balanceLeaders();
+  }
 
-public void stop() {
+  public void stop() {
     mover.stop();
   }
 

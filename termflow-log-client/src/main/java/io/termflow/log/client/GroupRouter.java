@@ -201,6 +201,8 @@ final class GroupRouter {
   }
 
   private ServerDirectory getDirectory(int group) {
-    return directories.computeIfAbsent(group, _ -> new ServerDirectory(loop, this::refreshLayout, server -> interceptor.isLocal(server)));
+    return directories.computeIfAbsent(
+        group,
+        _ -> new ServerDirectory(loop, this::refreshLayout, server -> interceptor.isLocal(server)));
   }
 }

@@ -1,6 +1,5 @@
 package io.termflow.log.client;
 
-import java.util.function.Predicate;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.protocol.message.LogMessage.FetchPartitions;
@@ -14,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,9 +31,8 @@ final class ServerDirectory {
   private static final long URGENT_PENALTY_MILLIS = 100;
   private static final long MIN_IMPROVEMENT_MILLIS = 2;
 
-/** Makes a replica on this machine the best one, even if it leads, unless it is slow. */
-private static final long REMOTE_PENALTY_MILLIS = 30;
-
+  /** Makes a replica on this machine the best one, even if it leads, unless it is slow. */
+  private static final long REMOTE_PENALTY_MILLIS = 30;
 
   private static final long SLOW_PING_MILLIS = 75;
   private static final long SLOW_REPLICA_RETENTION_MILLIS = 30_000;
@@ -43,7 +42,8 @@ private static final long REMOTE_PENALTY_MILLIS = 30;
 
   private final EventLoop loop;
   private final Supplier<CompletableFuture<?>> serverLookup;
-  private final Predicate<Address> isLocal; private final ConnectionPool readConnections;
+  private final Predicate<Address> isLocal;
+  private final ConnectionPool readConnections;
   private final ConnectionPool leaderConnections;
 
   /** 1 or -1, which divides the readers that leave a replica between its two neighbors. */
@@ -66,7 +66,9 @@ private static final long REMOTE_PENALTY_MILLIS = 30;
   private long nextSuccessorCheckMillis = Long.MIN_VALUE;
 
   /** A successful {@code serverLookup} has called {@link #setAddresses}. */
-  ServerDirectory(EventLoop loop, Supplier<CompletableFuture<?>> serverLookup, Predicate<Address> isLocal) { this.isLocal = isLocal;
+  ServerDirectory(
+      EventLoop loop, Supplier<CompletableFuture<?>> serverLookup, Predicate<Address> isLocal) {
+    this.isLocal = isLocal;
     this.loop = loop;
     this.serverLookup = serverLookup;
     readConnections = new ConnectionPool(loop, Connection.Handler.NONE);
@@ -180,7 +182,14 @@ private static final long REMOTE_PENALTY_MILLIS = 30;
     long startMillis = loop.getMonotonicMillis();
     return connectToReplica(getAddress(index))
         .call(new FetchPartitions(List.of()), LOOKUP_TIMEOUT_MILLIS)
-        .thenApply(fetched -> loop.getMonotonicMillis() - startMillis + fetched.penaltyMillis() + (addresses.stream().anyMatch(isLocal) && !isLocal.test(getAddress(index)) ? REMOTE_PENALTY_MILLIS : 0));
+        .thenApply(
+            fetched ->
+                loop.getMonotonicMillis()
+                    - startMillis
+                    + fetched.penaltyMillis()
+                    + (addresses.stream().anyMatch(isLocal) && !isLocal.test(getAddress(index))
+                        ? REMOTE_PENALTY_MILLIS
+                        : 0));
   }
 
   private void pingSilentReplica(Address address) {

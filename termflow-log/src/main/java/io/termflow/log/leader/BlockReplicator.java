@@ -1,6 +1,5 @@
 package io.termflow.log.leader;
 
-import java.util.function.Supplier;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.log.storage.PendingBlocks;
@@ -19,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Stores blocks on the leader and a majority of its group, outside Raft. Blocks are pipelined and
@@ -40,16 +40,21 @@ public final class BlockReplicator {
   private final Map<Address, Long> unacknowledgedBytes = new HashMap<>();
 
   /** A loop per follower encrypts and sends its blocks, so that they do not delay commits. */
-private final Map<Address, EventLoop> socketLoops = new HashMap<>();
+  private final Map<Address, EventLoop> socketLoops = new HashMap<>();
 
-private final Supplier<EventLoop> socketLoopFactory;
+  private final Supplier<EventLoop> socketLoopFactory;
 
-/** Changes when a leadership ends, which fails its transfers. */
+  /** Changes when a leadership ends, which fails its transfers. */
   private long leadershipCount;
 
   private boolean isLeading;
 
-  public BlockReplicator(EventLoop loop, Supplier<EventLoop> socketLoopFactory, PendingBlocks localBlocks, long windowBytes) { this.socketLoopFactory = socketLoopFactory;
+  public BlockReplicator(
+      EventLoop loop,
+      Supplier<EventLoop> socketLoopFactory,
+      PendingBlocks localBlocks,
+      long windowBytes) {
+    this.socketLoopFactory = socketLoopFactory;
     this.loop = loop;
     this.localBlocks = localBlocks;
     this.windowBytes = windowBytes;
@@ -153,7 +158,7 @@ private final Supplier<EventLoop> socketLoopFactory;
       inFlightCount++;
       unacknowledgedBytes.merge(peer, (long) block.address().length(), Long::sum);
       Connection connection = connections.getConnection(peer);
-connection.moveSocket(socketLoops.computeIfAbsent(peer, _ -> socketLoopFactory.get()), 0);
+      connection.moveSocket(socketLoops.computeIfAbsent(peer, _ -> socketLoopFactory.get()), 0);
       loop.observe(
           connection
               .call(block, CALL_TIMEOUT_MILLIS)

@@ -1,6 +1,5 @@
 package io.termflow.log.leader;
 
-import io.termflow.protocol.model.Address;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.log.limits.LogLimits;
@@ -20,6 +19,7 @@ import io.termflow.protocol.message.LogMessage.Sequences;
 import io.termflow.protocol.message.LogMessage.WriteResponse;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Message.Done;
+import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.EventLoop;
@@ -103,9 +103,11 @@ public final class LogLeader {
     return appender.submitCommand(new LogCommand.NoOperation());
   }
 
-  public CompletableFuture<Done> transferLeadership(Address successor) { return group.transferLeadership(term, successor).thenApply(_ -> Message.DONE); }
+  public CompletableFuture<Done> transferLeadership(Address successor) {
+    return group.transferLeadership(term, successor).thenApply(_ -> Message.DONE);
+  }
 
-public CompletableFuture<LogProgress> getProgress() {
+  public CompletableFuture<LogProgress> getProgress() {
     return confirmLeadership().thenApply(_ -> new LogProgress(state.getEntryCount()));
   }
 

@@ -34,6 +34,9 @@ public final class RowFiles {
   /** The files whose directory entries this process has synced. */
   private final Set<Long> durableFileIds = ConcurrentHashMap.newKeySet();
 
+  /** No sync of these files has failed, because that would have ended this process. */
+  private final Set<Long> createdFileIds = ConcurrentHashMap.newKeySet();
+
   RowFiles(Disk disk) {
     this.disk = disk;
     files = new NumberedFiles(disk, "rows", ".rows");
@@ -72,6 +75,7 @@ public final class RowFiles {
     for (long fileId : files.listNumbers()) {
       if (isUnused.test(fileId)) {
         durableFileIds.remove(fileId);
+        createdFileIds.remove(fileId);
         disk.deleteFile(files.getPath(fileId));
       }
     }
@@ -81,6 +85,9 @@ public final class RowFiles {
     String path = files.getPath(fileId);
     try (Disk.File file = disk.openFile(path)) {
       long syncedBytes = file.getSize();
+      if (syncedBytes == 0) {
+        createdFileIds.add(fileId);
+      }
       buffer.truncate(0);
       for (int index = 0; index < blocks.size(); index++) {
         BlockAddress address = blocks.get(index).address();
@@ -132,7 +139,9 @@ public final class RowFiles {
         throw Frame.createCorruption(path, "checksum mismatch at byte " + address.position());
       }
       if (shouldSync) {
-        file.write(address.position(), bytes, 0, bytes.length);
+        if (!createdFileIds.contains(address.fileId())) {
+          file.writeUncached(address.position(), bytes, 0, bytes.length);
+        }
         file.sync();
         syncName(address.fileId());
       }

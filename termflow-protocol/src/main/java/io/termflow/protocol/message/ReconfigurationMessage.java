@@ -42,9 +42,9 @@ public sealed interface ReconfigurationMessage extends Message {
       implements ReconfigurationMessage, Request<LogMessage.LogProgress> {}
 
   /** To a log group's leader, which ignores it if {@code successor} lags. */
-record TransferLeadership(Address successor) implements ReconfigurationMessage, Request<Done> {}
+  record TransferLeadership(Address successor) implements ReconfigurationMessage, Request<Done> {}
 
-/** A partition after {@code generation} moves. A request for an older one changes nothing. */
+  /** A partition after {@code generation} moves. A request for an older one changes nothing. */
   record PartitionGeneration(long tableId, int partition, int generation) {}
 
   /** To the target's leader, which refuses the partition from now until it adopts it. */

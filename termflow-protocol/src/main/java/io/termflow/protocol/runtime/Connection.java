@@ -43,7 +43,8 @@ public interface Connection {
   /**
    * Moves this connection's system calls to {@code socketLoop}, a loop of the same node, unless
    * they have been moved. Callbacks stay on the connection's loop, and received messages wait up to
-   * {@code delayMillis}, which is the same for all connections of a socket loop, for others to share the thread handoff.
+   * {@code delayMillis}, which is the same for all connections of a socket loop, for others to
+   * share the thread handoff.
    */
   default void moveSocket(EventLoop socketLoop, long delayMillis) {}
 

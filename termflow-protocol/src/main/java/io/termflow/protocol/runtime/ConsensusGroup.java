@@ -67,10 +67,14 @@ public interface ConsensusGroup {
    * then elected without a timeout. Completes with false, and changes nothing, if that member lags
    * or has recently resigned for being slow.
    */
-  default CompletableFuture<Boolean> transferLeadership(long term, int memberIndex) { return CompletableFuture.completedFuture(false); }
+  default CompletableFuture<Boolean> transferLeadership(long term, int memberIndex) {
+    return CompletableFuture.completedFuture(false);
+  }
 
-/** The same for one of {@link #getMembers}. */
-default CompletableFuture<Boolean> transferLeadership(long term, Address successor) { return CompletableFuture.completedFuture(false); }
+  /** The same for one of {@link #getMembers}. */
+  default CompletableFuture<Boolean> transferLeadership(long term, Address successor) {
+    return CompletableFuture.completedFuture(false);
+  }
 
   /**
    * Returns whether this member does not count towards a majority yet: it has not applied the

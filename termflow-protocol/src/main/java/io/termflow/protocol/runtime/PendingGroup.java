@@ -24,9 +24,13 @@ public final class PendingGroup implements ConsensusGroup {
     return Objects.requireNonNull(member).confirmLeadership(term);
   }
 
-  @Override public CompletableFuture<Boolean> transferLeadership(long term, Address successor) { return Objects.requireNonNull(member).transferLeadership(term, successor); }
+  @Override
+  public CompletableFuture<Boolean> transferLeadership(long term, Address successor) {
+    return Objects.requireNonNull(member).transferLeadership(term, successor);
+  }
 
-@Override public CompletableFuture<Boolean> transferLeadership(long term, int memberIndex) {
+  @Override
+  public CompletableFuture<Boolean> transferLeadership(long term, int memberIndex) {
     return Objects.requireNonNull(member).transferLeadership(term, memberIndex);
   }
 

@@ -8,11 +8,12 @@ import java.util.List;
  * loop that makes their system calls. A batch costs one wake-up, where each message would cost one.
  */
 final class SocketRelay {
-  
+
   private static final int MAX_OUTBOUND_BATCH_SIZE = 64;
 
   private final NettyEventLoop ownerLoop;
-  private final NettyEventLoop socketLoop; private final long inboundDelayMillis;
+  private final NettyEventLoop socketLoop;
+  private final long inboundDelayMillis;
 
   /** Confined to the owner loop. */
   private List<Runnable> outboundActions = new ArrayList<>();
@@ -20,7 +21,8 @@ final class SocketRelay {
   /** Confined to the socket loop. */
   private List<Runnable> inboundActions = new ArrayList<>();
 
-  SocketRelay(NettyEventLoop ownerLoop, NettyEventLoop socketLoop, long inboundDelayMillis) { this.inboundDelayMillis = inboundDelayMillis;
+  SocketRelay(NettyEventLoop ownerLoop, NettyEventLoop socketLoop, long inboundDelayMillis) {
+    this.inboundDelayMillis = inboundDelayMillis;
     this.ownerLoop = ownerLoop;
     this.socketLoop = socketLoop;
   }
