@@ -113,6 +113,31 @@ public final class ChunkTranslator {
       batch = table.spec.rowSplitter.selectShares(batch, taskIndex, taskCount);
     }
     RowMapping mapping = table.getMapping(writerIndex);
+    ImmutableColumns immutable = table.findImmutableColumns(writerIndex);
+    if (immutable != null && kind == SectionKind.UPDATES) {
+      int[] positions =
+          IntStream.range(0, count)
+              .filter(position -> immutable.containsRow(writerRows[position]))
+              .toArray();
+      int[] knownRows = IntStream.of(positions).map(position -> writerRows[position]).toArray();
+      translateRows(
+          writerIndex,
+          table,
+          SectionKind.ROWS,
+          knownRows,
+          immutable.completeRows(knownRows, batch.gather(positions, positions.length)));
+      return;
+    }
+    if (immutable != null && kind == SectionKind.ROWS) {
+      immutable.storeRows(writerRows, batch);
+    }
+    translateRows(writerIndex, table, kind, writerRows, batch);
+  }
+
+  private void translateRows(
+      int writerIndex, TableTranslator table, SectionKind kind, int[] writerRows, Batch batch) {
+    int count = writerRows.length;
+    RowMapping mapping = table.getMapping(writerIndex);
     IntPredicate isOwned =
         switch (kind) {
           case ROWS -> createOwnershipTest(writerIndex, table.spec, batch);

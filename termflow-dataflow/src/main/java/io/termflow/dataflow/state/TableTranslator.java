@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the sections of one table for a {@link ChunkTranslator}. */
 abstract sealed class TableTranslator permits MergingTranslator, RenumberingTranslator {
@@ -16,6 +17,7 @@ abstract sealed class TableTranslator permits MergingTranslator, RenumberingTran
   private final PageSpace space;
   private final ByteWriter output;
   private final Map<Integer, RowMapping> mappings = new TreeMap<>();
+  private final Map<Integer, ImmutableColumns> immutableColumns = new TreeMap<>();
 
   TableTranslator(TableSpec spec, int tableIndex, PageSpace space, ByteWriter output) {
     this.spec = spec;
@@ -34,7 +36,16 @@ abstract sealed class TableTranslator permits MergingTranslator, RenumberingTran
     return mappings.computeIfAbsent(writerIndex, _ -> new RowMapping(space));
   }
 
+  /** Returns null unless an update can change a partition column. */
+  final @Nullable ImmutableColumns findImmutableColumns(int writerIndex) {
+    return spec.partitionColumns == null
+            || spec.partitionColumns.stream().allMatch(column -> column < spec.immutableCount)
+        ? null
+        : immutableColumns.computeIfAbsent(writerIndex, _ -> new ImmutableColumns(spec, space));
+  }
+
   void freePages() {
+    immutableColumns.values().forEach(ImmutableColumns::freePages);
     mappings.values().forEach(RowMapping::freePages);
   }
 

@@ -17,6 +17,7 @@ import io.termflow.sql.logical.OrderKey;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -144,7 +145,7 @@ final class Grouping {
     if (expression
         instanceof Expression.Call(String name, List<Expression> arguments, DataType type)) {
       List<Expression> rewritten = new ArrayList<>(arguments.size());
-      for (Expression argument : arguments) {
+      for (Expression argument : nestKeys(name, arguments)) {
         rewritten.add(rewriteExpression(argument));
       }
       return new Expression.Call(name, rewritten, type);
@@ -186,6 +187,28 @@ final class Grouping {
         IntStream.range(0, columns.size())
             .mapToObj(index -> new Assignment(outputs.get(index), columns.get(index)))
             .toList());
+  }
+
+  /**
+   * Restores the keys of all grouping sets that were flattened into the operands of an AND or OR.
+   */
+  private List<Expression> nestKeys(String name, List<Expression> arguments) {
+    if (!name.equals(Expressions.AND) && !name.equals(Expressions.OR)) {
+      return arguments;
+    }
+    List<Expression> operands = new ArrayList<>(arguments);
+    for (Expression key : keys.keySet()) {
+      if (Expressions.isCall(key, name) && sets.stream().allMatch(set -> set.contains(key))) {
+        List<Expression> parts = Expressions.getArguments(key);
+        for (int start = Collections.indexOfSubList(operands, parts);
+            start >= 0;
+            start = Collections.indexOfSubList(operands, parts)) {
+          operands.subList(start + 1, start + parts.size()).clear();
+          operands.set(start, key);
+        }
+      }
+    }
+    return operands;
   }
 
   private LogicalPlan createSetPlan(LogicalPlan input, Set<Expression> set) {

@@ -12,6 +12,7 @@ import io.termflow.dataflow.paging.PageSpace;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.dataflow.result.ResultStore;
+import io.termflow.dataflow.state.Partitioner;
 import io.termflow.dataflow.state.StateDelta;
 import io.termflow.dataflow.task.TaskProgram;
 import io.termflow.dataflow.task.TaskPrograms;
@@ -227,10 +228,21 @@ final class InProcessTasks {
       try (ResultStore.Cursor cursor = result.openCursor(epoch, scan)) {
         for (Batch batch = cursor.readBatch(); batch != null; batch = cursor.readBatch()) {
           batches.add(batch);
+          checkPartitioning(batch, tasks.indexOf(task));
         }
       }
     }
     return batches;
+  }
+
+  /** A lookup by the partition keys reads only the task that they select. */
+  private void checkPartitioning(Batch rows, int taskIndex) {
+    if (plan.partitionKeys() != null) {
+      Checks.checkState(
+          Arrays.stream(Partitioner.assignTasks(rows, plan.partitionKeys(), tasks.size()))
+              .allMatch(owner -> owner == taskIndex),
+          "a result row is not on the task that its partition keys select");
+    }
   }
 
   private ResultStore loadResult(List<StateDelta.Chunk> chain) {
