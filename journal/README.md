@@ -80,6 +80,9 @@ attempts. Its figures are those of the code at that time. [docs/](../docs) descr
 - [Writes inside transaction blocks](writes-inside-transaction-blocks.md)
 - [DDL, UPDATE and DELETE in a driver's transaction](statements-in-driver-transactions.md)
 - [Changing definitions on a running cluster](schema-changes.md)
+- [Arrays and infinite timestamps](arrays-and-infinity.md)
+- [RETURNING from a dry run](returning.md)
+- [What real clients and connectors showed](real-clients-and-connectors.md)
 - [Kafka positions are producer sequences of the log](kafka-exactly-once.md)
 - [Parsing Kafka records](kafka-record-parsing.md)
 

@@ -62,5 +62,6 @@ it: the median and the worst of 40 writes.
 - A view that follows cuts reads up to the offsets at which its barrier was sent, not up to the end at
   which it starts the epoch. A view whose epochs take longer than the interval is staler by up to one epoch.
 - All inputs must have the same time, even if none uses `now()`. A view on a suspended and a running
-  view can therefore not be created.
+  view therefore starts from the epochs that other dependents have pinned, or waits until the input
+  resumes. Refusing its creation, as at first, also prevented replacing an existing dependent.
 - While the leader reaches no replica of a log group, dependents of several views stand still.

@@ -54,5 +54,12 @@ One run on 4 cores of a shared machine with a load of about 35: 1 million groups
 | The slowest concurrent read during each | 0.14, 0.57 and 0.10 s |
 
 The 0.57 s is probably a read in flight at the exchange, which tries the dropped view for 0.5 s before it
-is bound again. Keeping the old view readable for 30 s would remove that, and would let pinned
-transactions finish.
+is bound again. That was measured before the change below.
+
+## Pinned epochs
+
+A transaction that had pinned the old view failed with 40001 at once. Running the old view for 30 s more
+would double its cost for that time. Workers keep a removed view's chunks for the pin time anyway, so the
+transaction now binds its queries to the definitions that it pinned. The first attempt changed only the
+frontend, and failed after a worker's restart: loading a checkpoint needs the view's plan, which the
+coordinator now retains.

@@ -42,6 +42,7 @@ SELECT array_position(a, 1), array_position(a, NULL), array_position(a || a, 1, 
 SELECT array_to_string(a, ','), array_to_string(ta, s, '*'), array_to_string(ARRAY[ts], ''), array_to_string(ARRAY[true], ''), string_to_array(s, ','), string_to_array(s, NULL), string_to_array(s, '', 'a'), string_to_array(s, ',', ''), string_to_array('', ','), concat(a, ta), format('%s', a) FROM t
 SELECT regexp_split_to_array(s, ',+'), regexp_split_to_array(s, ',*'), regexp_split_to_array('', 'x'), regexp_split_to_array(s, 'A', 'i'), regexp_match(s, '(a)(,b)?'), regexp_match(s, 'B', 'i'), (regexp_match(s, '(.),'))[1] FROM t
 SELECT id, unnest(a) FROM t
+SELECT * FROM unnest(ARRAY[1.25]::numeric(3,1)[]) x, unnest('{abc}'::varchar(2)[]) y
 SELECT id, u.* FROM t LEFT JOIN LATERAL unnest(ta) WITH ORDINALITY u ON true
 SELECT id, u.* FROM t, unnest(a, ta, ARRAY[n]) WITH ORDINALITY AS u (x, y, z)
 SELECT tag, count(*), sum(price) FROM e, unnest(tags) tag, unnest(prices) price GROUP BY tag

@@ -149,6 +149,10 @@ public final class FunctionResolver {
               + type.kind().getSqlName()
               + (context == CastContext.EXPLICIT ? "" : " without an explicit cast"));
     }
+    if (type.kind().isArray() && !source.kind().isArray() && type.precision() >= 0) {
+      // Parsing refuses a long element, which an explicit cast truncates.
+      return coerceTo(coerceTo(operand, DataType.of(type.kind()), context), type, context);
+    }
     if (source.kind() == UNKNOWN && operand instanceof Parameter parameter) {
       return coerceTo(new Parameter(parameter.index(), DataType.of(type.kind())), type, context);
     }

@@ -26,7 +26,7 @@ public final class ClientQueries {
       List.of(
           // psql: \di.
           createRule(
-              "SELECT n.nspname as \"Schema\", .* c2.relname as \"Table\" FROM .* WHERE c.relkind IN \\('i','I',''\\)(.*)",
+              "SELECT n.nspname as \"Schema\", .* c2.relname as \"Table\" FROM .* WHERE c.relkind IN \\('i','I',(?:'s',)?''\\)(.*)",
               "SELECT n.nspname AS \"Schema\", c.relname AS \"Name\", 'index' AS \"Type\", 'termflow' AS \"Owner\", relation_name AS \"Table\" FROM (SELECT oid, relation_name, indexname AS relname FROM termflow.relations JOIN pg_indexes ON (schemaname, tablename) = (schema_name, relation_name) UNION ALL SELECT oid, relation_name, relation_name || '_pkey' FROM termflow.relations WHERE primary_key IS NOT NULL) c, pg_namespace n WHERE n.nspname = 'public'$1"),
           // psql: \d and its variants without a name.
           createRule(

@@ -248,7 +248,8 @@ final class RestoreExecutor {
               .withStateLimit(saved.stateLimitBytes())
               .withErrorPolicy(saved.skipsFailingRows());
     }
-    if (!view.columns().equals(saved.columns())) {
+    if (!view.hasColumnKinds(
+        saved.columns().stream().map(Relation.ColumnDefinition::type).toList())) {
       throw new TermflowException(
           SqlState.DATATYPE_MISMATCH,
           "the query of view \""

@@ -33,6 +33,14 @@ public sealed interface Relation {
     return columns().stream().map(ColumnDefinition::type).toList();
   }
 
+  /** Ignores precisions, which another release can derive differently from the same query. */
+  default boolean hasColumnKinds(List<DataType> types) {
+    return getColumnTypes().stream()
+        .map(DataType::kind)
+        .toList()
+        .equals(types.stream().map(DataType::kind).toList());
+  }
+
   /** Returns the indexes of the columns that were not dropped. */
   default List<Integer> listVisiblePositions() {
     return IntStream.range(0, columns().size())

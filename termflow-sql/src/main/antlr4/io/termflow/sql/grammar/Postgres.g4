@@ -292,7 +292,7 @@ primary
     | '(' expressionList ')' ('.' {refuse("field selection");})?                # parenthesized
     ;
 
-argument : ('VARIADIC' {refuse("VARIADIC");} | identifier ('=>' | ':' '='))? expression ;
+argument : (identifier ('=>' | ':' '='))? expression | 'VARIADIC' expression {refuse("VARIADIC");} ;
 whenClause : 'WHEN' expression 'THEN' expression ;
 withinGroup : 'WITHIN' 'GROUP' '(' orderBy ')' ;
 
@@ -330,7 +330,7 @@ nonReserved
     | 'PRECISION' | 'PREPARE' | 'PROGRAM' | 'QUOTE' | 'RANGE' | 'READ' | 'RECURSIVE' | 'REPEATABLE' | 'REPLACE' | 'RESET' | 'RESTRICT' | 'ROLE' | 'ROLLBACK' | 'ROLLUP' | 'ROW' | 'ROWS' | 'SCHEMA'
     | 'SECOND' | 'SERIALIZABLE' | 'SESSION' | 'SET' | 'SETS' | 'SHOW' | 'START' | 'STDIN' | 'STDOUT'
     | 'SUBSCRIBE' | 'SUBSTRING' | 'TIES' | 'TIME' | 'TIMESTAMP' | 'TRANSACTION' | 'TRIM' | 'UNBOUNDED'
-    | 'UNCOMMITTED' | 'UNKNOWN' | 'UPDATE' | 'VALUES' | 'VARYING' | 'VIEW' | 'WITHIN' | 'WITHOUT'
+    | 'UNCOMMITTED' | 'UNKNOWN' | 'UPDATE' | 'VALUES' | 'VARIADIC' | 'VARYING' | 'VIEW' | 'WITHIN' | 'WITHOUT'
     | 'WORK' | 'WRITE' | 'YEAR' | 'ZONE'
     ;
 
@@ -345,5 +345,5 @@ reserved
     | 'NATURAL' | 'NOT' | 'NOTNULL' | 'NULL' | 'OFFSET' | 'ON' | 'ONLY' | 'OR' | 'ORDER' | 'OUTER'
     | 'OVERLAPS' | 'PLACING' | 'PRIMARY' | 'REFERENCES' | 'RETURNING' | 'RIGHT' | 'SELECT' | 'SESSION_USER'
     | 'SIMILAR' | 'SOME' | 'SYMMETRIC' | 'TABLE' | 'TABLESAMPLE' | 'THEN' | 'TO' | 'TRAILING' | 'TRUE'
-    | 'UNION' | 'UNIQUE' | 'USER' | 'USING' | 'VARIADIC' | 'VERBOSE' | 'WHEN' | 'WHERE' | 'WINDOW' | 'WITH'
+    | 'UNION' | 'UNIQUE' | 'USER' | 'USING' | 'VERBOSE' | 'WHEN' | 'WHERE' | 'WINDOW' | 'WITH'
     ;

@@ -155,7 +155,7 @@ final class BindContext {
     LogicalPlan plan = QueryBinder.bindQuery(query, Environment.createRoot(this)).plan();
     inputBindings = outerBindings;
     resolver = outerResolver;
-    if (!plan.getColumns().stream().map(Column::type).toList().equals(view.getColumnTypes())) {
+    if (!view.hasColumnKinds(plan.getColumns().stream().map(Column::type).toList())) {
       throw createError(
           SqlState.DATATYPE_MISMATCH,
           "the query of view "
