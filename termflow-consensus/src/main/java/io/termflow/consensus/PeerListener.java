@@ -33,6 +33,7 @@ final class PeerListener {
   private final Predicate<MemberIdentity> handshakeCheck;
   private final @Nullable NodeTls tls;
   private final Set<PeerSocket> openSockets = ConcurrentHashMap.newKeySet();
+  private volatile @Nullable Thread acceptor;
   private final AtomicBoolean hasLoggedMismatch = new AtomicBoolean();
 
   PeerListener(Address address, @Nullable NodeTls tls, Predicate<MemberIdentity> handshakeCheck)
@@ -54,11 +55,20 @@ final class PeerListener {
   }
 
   void start(RequestHandler handler) {
-    Thread.ofPlatform().daemon().name("raft-accept").start(() -> acceptConnections(handler));
+    acceptor = Thread.ofPlatform().daemon().name("raft-accept").start(() -> acceptConnections(handler));
   }
 
   void close() throws IOException {
     serverSocket.close();
+    // The port stays bound until the blocked accept has returned.
+    Thread started = acceptor;
+    try {
+      if (started != null) {
+        started.join();
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
     openSockets.forEach(PeerSocket::close);
   }
 

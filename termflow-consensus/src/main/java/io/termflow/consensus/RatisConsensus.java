@@ -30,6 +30,7 @@ public final class RatisConsensus implements ConsensusGroup.Factory, AutoCloseab
   private final long snapshotIntervalBytes;
   private final ToLongFunction<Disk> freeBytes;
   private final List<RestartingGroup> groups = new CopyOnWriteArrayList<>();
+  private boolean isClosed;
 
   public RatisConsensus() {
     this(ConsensusGroup.SNAPSHOT_INTERVAL_BYTES);
@@ -152,7 +153,7 @@ public final class RatisConsensus implements ConsensusGroup.Factory, AutoCloseab
     return pending;
   }
 
-  private RestartingGroup startMember(
+  private synchronized RestartingGroup startMember(
       NodeEnvironment environment,
       EventLoop loop,
       GroupLayout layout,
@@ -173,6 +174,10 @@ public final class RatisConsensus implements ConsensusGroup.Factory, AutoCloseab
                       applied,
                       failureHandler));
       groups.add(group);
+      if (isClosed) {
+        group.close();
+        return group;
+      }
       loop.execute(group::start);
       return group;
     } catch (IOException failure) {
@@ -187,7 +192,8 @@ public final class RatisConsensus implements ConsensusGroup.Factory, AutoCloseab
 
   /** Stops every member that this factory started. */
   @Override
-  public void close() {
+  public synchronized void close() {
+    isClosed = true;
     groups.forEach(RestartingGroup::close);
   }
 }

@@ -1,5 +1,6 @@
 package io.termflow.consensus;
 
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -105,6 +106,39 @@ class MemberChangeTest {
     assertFalse(trySetMembership(1, true));
     group.appendValues(5, 4);
     addMember(1);
+  }
+
+  @Test
+  void conversionByRestartSurvivesInterruptions() throws Exception {
+    List<Address> founders = addresses.subList(0, 3);
+    Path seedFile = group.getDirectory(0).resolve("raft-seed");
+    group.startMember(0, addresses.subList(0, 1));
+    group.appendValues(100, 8 << 10);
+    group.stopMember(0);
+    for (int delayMillis : List.of(0, 20, 80)) {
+      group.startMember(0, founders);
+      Thread.sleep(delayMillis);
+      group.stopMember(0);
+    }
+    group.startMember(0, founders);
+    group.startMember(1, founders);
+    TestGroup.waitUntil(() -> Files.exists(seedFile));
+    group.stopMember(0);
+
+    // The two empty members are a majority, but must not elect one of themselves.
+    group.startMember(2, founders);
+    Thread.sleep(VoteGuard.RECOVERY_TIMEOUT_MILLIS + 1500);
+    assertNull(group.findLeader());
+
+    group.startMember(0, founders);
+    group.appendValues(1, 4);
+    group.stopMember(1);
+    Files.move(group.getDirectory(1), directory.resolve("lost"));
+    group.startMember(1, founders);
+    group.waitUntilConverged();
+    group.stopMember(0);
+    group.appendValues(5, 4);
+    group.waitUntilConverged();
   }
 
   private void growSingleMember() throws Exception {

@@ -1,5 +1,10 @@
 package io.termflow.testkit;
 
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import io.termflow.cli.command.CommandException;
+import io.termflow.cli.TermflowCommand;
+import java.nio.file.Files;
+import io.termflow.cli.command.Commands;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -61,7 +66,9 @@ final class ClusterRestartTest {
       client.execute(firstWrite);
       cluster.killAll();
 
-      cluster = LocalCluster.start(directory, layout.withReplicas(3));
+      ClusterLayout replicated = layout.withReplicas(3);
+      killLogServerDuringConversion(cluster, replicated);
+      cluster = LocalCluster.start(directory, replicated);
       client.execute(firstWrite);
       client.execute("SET termflow.write_id = 'loader:2'; DELETE FROM amounts WHERE id > 40000");
       while (client
@@ -95,7 +102,31 @@ final class ClusterRestartTest {
       client.execute("FLUSH");
       assertEquals(
           List.of(8L), client.queryRows("SELECT amount FROM matched", row -> row.getLong(1)));
+
+      client.execute("CALL termflow.remove_log_group('log-0')");
+      for (String nodeId : List.of("log-0", "log-1", "log-2")) {
+        cluster.signalNode(nodeId, Signal.KILL);
+      }
+      client.execute("ALTER TABLE events SET (partitions = 5)");
+      for (String writeId : List.of("a:1", "b:1", "a:2", "b:2")) {
+        client.execute("SET termflow.write_id = '" + writeId + "'; INSERT INTO events VALUES (1), (2)");
+      }
+      client.execute("UPDATE amounts SET amount = 3 WHERE id = 1");
+      client.execute("FLUSH");
+      assertEquals(List.of(20L), client.queryRows("SELECT amount FROM matched", row -> row.getLong(1)));
     }
+  }
+
+  private void killLogServerDuringConversion(LocalCluster cluster, ClusterLayout replicated) {
+    Path seedFile = cluster.getNodeDirectory("log-0").resolve("raft-seed");
+    Thread.ofPlatform().daemon().start(
+        () -> {
+          if (Waiting.waitUntil(Duration.ofMinutes(2), Duration.ofMillis(1), () -> Files.exists(seedFile))) {
+            cluster.signalNode("log-0", Signal.KILL);
+          }
+        });
+    assertThrows(CommandException.class, () -> LocalCluster.start(directory, replicated));
+    assertTrue(Files.exists(seedFile));
   }
 
   @ParameterizedTest
