@@ -54,6 +54,9 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
   /** For how long a transfer delays appends, while the successor receives the earlier ones. */
   private static final long TRANSFER_TIMEOUT_MILLIS = 150;
 
+  /** Keeps a connection between followers open, so that an election needs no TLS handshake. */
+  private static final long KEEP_ALIVE_MILLIS = 20_000;
+
   private static final long MARKER_RENEWAL_MILLIS = 1000;
 
   /**
@@ -388,6 +391,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
   private void monitorPeer(int peerIndex, DivisionInfo info) {
     monitorThreads.add(Thread.currentThread());
     long renewalDueMillis = Long.MAX_VALUE;
+    long keepAliveDueMillis = Long.MIN_VALUE;
     try {
       while (!isClosed && getMemberSet().hasMember(peerIndex)) {
         startMonitors();
@@ -410,6 +414,9 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
           } else if (transport.isLeaderSilent(info)) {
             requestStatus(peerIndex);
             standForElectionIfSelected();
+          } else if (loop.getMonotonicMillis() >= keepAliveDueMillis) {
+            keepAliveDueMillis = loop.getMonotonicMillis() + KEEP_ALIVE_MILLIS;
+            Thread.startVirtualThread(() -> requestStatus(peerIndex));
           }
         }
         if (guard.finishRecovery(stateMachine.getAppliedEntry()) && !isClosed) {
@@ -452,6 +459,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
       MemberStatus own = transport.describeMember(member);
       if (isClosed
           || leaderId == null
+ || leaderId.equals(member.getId())
           || !members.getLoggedMembers().hasMember(layout.selfIndex())
           || own.lastEntry().term() != own.term()
           || !selector.isSelected(
