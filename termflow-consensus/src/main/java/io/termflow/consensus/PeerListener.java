@@ -55,7 +55,8 @@ final class PeerListener {
   }
 
   void start(RequestHandler handler) {
-    acceptor = Thread.ofPlatform().daemon().name("raft-accept").start(() -> acceptConnections(handler));
+    acceptor =
+        Thread.ofPlatform().daemon().name("raft-accept").start(() -> acceptConnections(handler));
   }
 
   void close() throws IOException {

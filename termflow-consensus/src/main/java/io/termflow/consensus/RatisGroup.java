@@ -459,7 +459,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
       MemberStatus own = transport.describeMember(member);
       if (isClosed
           || leaderId == null
- || leaderId.equals(member.getId())
+          || leaderId.equals(member.getId())
           || !members.getLoggedMembers().hasMember(layout.selfIndex())
           || own.lastEntry().term() != own.term()
           || !selector.isSelected(

@@ -132,7 +132,7 @@ final class Leader {
             this::handleViewChange);
     chunks = new ChunkRequests(state, views);
     queries = new StateQueries(state, membership, views, group);
-    commands = new MembershipCommands(loop, state.getNodes(), proposer, membership, log);
+    commands = new MembershipCommands(loop, state, proposer, membership, log);
     membership.setListener(views);
   }
 

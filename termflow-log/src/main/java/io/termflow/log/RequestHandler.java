@@ -26,9 +26,11 @@ import io.termflow.protocol.message.LogMessage.WriteStatement;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.ReconfigurationMessage.AdoptPartition;
 import io.termflow.protocol.message.ReconfigurationMessage.CopyPartition;
+import io.termflow.protocol.message.ReconfigurationMessage.DescribePartition;
 import io.termflow.protocol.message.ReconfigurationMessage.ExpectPartition;
 import io.termflow.protocol.message.ReconfigurationMessage.GetGroupMembers;
 import io.termflow.protocol.message.ReconfigurationMessage.PartitionGeneration;
+import io.termflow.protocol.message.ReconfigurationMessage.PreloadIndex;
 import io.termflow.protocol.message.ReconfigurationMessage.ReleasePartition;
 import io.termflow.protocol.message.ReconfigurationMessage.SealPartition;
 import io.termflow.protocol.message.ReconfigurationMessage.SetMembership;
@@ -97,6 +99,10 @@ final class RequestHandler implements Connection.Handler {
       case GetRecoveryTarget _ -> replica.callLeader(loop, LogLeader::getRecoveryTarget);
       case GetGroupMembers _ -> replica.describeMembers(loop);
       case SetMembership change -> replica.setMembership(loop, change);
+      case DescribePartition(PartitionGeneration moved) ->
+          replica.callLeader(loop, leader -> leader.getHandover().describePartition(moved));
+      case PreloadIndex preload ->
+          replica.callLeader(loop, leader -> leader.getHandover().preloadIndex(preload));
       case CopyPartition copy -> replica.copyPartition(loop, copy);
       case ExpectPartition(PartitionGeneration moved) ->
           replica.callLeader(loop, leader -> leader.getHandover().expectPartition(moved));

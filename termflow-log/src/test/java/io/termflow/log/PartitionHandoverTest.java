@@ -5,19 +5,25 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.batch.Value;
+import io.termflow.core.type.DataType;
+import io.termflow.dataflow.plan.Expression;
 import io.termflow.log.client.RemoteLogClient;
+import io.termflow.protocol.message.LogMessage.DeleteRows;
 import io.termflow.protocol.message.LogMessage.PartitionData;
+import io.termflow.protocol.message.LogMessage.UpdateRows;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.message.LogMessage.WriteResult;
 import io.termflow.protocol.message.MembershipMessage.LogServers;
 import io.termflow.protocol.message.MembershipMessage.TableGroups;
 import io.termflow.protocol.message.ReconfigurationMessage.AdoptPartition;
 import io.termflow.protocol.message.ReconfigurationMessage.CopyPartition;
+import io.termflow.protocol.message.ReconfigurationMessage.DescribePartition;
 import io.termflow.protocol.message.ReconfigurationMessage.ExpectPartition;
+import io.termflow.protocol.message.ReconfigurationMessage.PartitionDescription;
 import io.termflow.protocol.message.ReconfigurationMessage.PartitionGeneration;
+import io.termflow.protocol.message.ReconfigurationMessage.PreloadIndex;
 import io.termflow.protocol.message.ReconfigurationMessage.ReleasePartition;
 import io.termflow.protocol.message.ReconfigurationMessage.SealPartition;
-import io.termflow.protocol.message.ReconfigurationMessage.SealedPartition;
 import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.LogGroups;
 import io.termflow.protocol.model.Relation;
@@ -28,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -80,7 +87,7 @@ final class PartitionHandoverTest {
     List<Runnable> repeats = new ArrayList<>();
     while (generation < 3) {
       PartitionGeneration moved = expectPartition();
-      SealedPartition sealed = movePartition();
+      PartitionDescription sealed = movePartition();
       int source = moved.generation() % 2;
       repeats.add(
           () -> {
@@ -101,6 +108,43 @@ final class PartitionHandoverTest {
     assertRows(table, 10);
   }
 
+  @Test
+  void preloadedIndexFollowsChangesAcrossBases() {
+    Relation.Table table = SimulatedLog.createTable(TABLE_ID, 1, true, -1);
+    PartitionGeneration moved = expectPartition();
+    for (int round = 0; round < 4; round++) {
+      PartitionDescription current = log.await(client.callLeader(0, new DescribePartition(moved)));
+      log.await(
+          client.callLeader(1, new CopyPartition(moved, groups.getFirst(), current.endOffset())));
+      assertTrue(
+          log.await(client.callLeader(1, new PreloadIndex(table, current.handover())))
+              .isComplete());
+      log.await(client.write(table, new DeleteRows(null, "UTC"), null));
+      log.await(
+          client.write(
+              table,
+              SimulatedLog.createInsert(table, SimulatedLog.createRows(0, 50 - round)),
+              null));
+      List<Expression> unchanged =
+          IntStream.range(0, 3)
+              .<Expression>mapToObj(
+                  column -> new Expression.Column(column, table.getColumnTypes().get(column)))
+              .toList();
+      for (long amount = 0; amount < 3; amount++) {
+        var values =
+            List.of(
+                unchanged.get(0),
+                unchanged.get(1),
+                new Expression.Literal(Value.of(amount), DataType.BIGINT));
+        log.await(client.write(table, new UpdateRows(null, values, "UTC"), null));
+      }
+    }
+    assertTrue(log.await(client.getOffsets(List.of(table))).getFirst().startOffset() > 0);
+    movePartition();
+    assertEquals(47, log.await(client.write(table, new DeleteRows(null, "UTC"), null)).rowCount());
+    assertRows(table, 0);
+  }
+
   private PartitionGeneration expectPartition() {
     var moved = new PartitionGeneration(TABLE_ID, 0, generation);
     log.await(client.callLeader(1 - generation % 2, new ExpectPartition(moved)));
@@ -108,10 +152,10 @@ final class PartitionHandoverTest {
     return moved;
   }
 
-  private SealedPartition movePartition() {
+  private PartitionDescription movePartition() {
     var moved = new PartitionGeneration(TABLE_ID, 0, generation);
     int source = generation % 2;
-    SealedPartition sealed = log.await(client.callLeader(source, new SealPartition(moved)));
+    PartitionDescription sealed = log.await(client.callLeader(source, new SealPartition(moved)));
     // Only the leader copies, so the followers must obtain the rows from it.
     var copy = new CopyPartition(moved, groups.get(source), sealed.endOffset());
     assertTrue(log.await(client.callLeader(1 - source, copy)).isComplete());

@@ -1,11 +1,7 @@
 package io.termflow.testkit;
 
-import static org.junit.jupiter.api.Assertions.assertThrows;
-import io.termflow.cli.command.CommandException;
-import io.termflow.cli.TermflowCommand;
-import java.nio.file.Files;
-import io.termflow.cli.command.Commands;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.benchmark.client.SqlClient;
@@ -20,8 +16,10 @@ import io.termflow.cli.cluster.LocalCluster;
 import io.termflow.cli.cluster.NodeProcess.Signal;
 import io.termflow.cli.cluster.Ports;
 import io.termflow.cli.cluster.Waiting;
+import io.termflow.cli.command.CommandException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -109,22 +107,27 @@ final class ClusterRestartTest {
       }
       client.execute("ALTER TABLE events SET (partitions = 5)");
       for (String writeId : List.of("a:1", "b:1", "a:2", "b:2")) {
-        client.execute("SET termflow.write_id = '" + writeId + "'; INSERT INTO events VALUES (1), (2)");
+        client.execute(
+            "SET termflow.write_id = '" + writeId + "'; INSERT INTO events VALUES (1), (2)");
       }
       client.execute("UPDATE amounts SET amount = 3 WHERE id = 1");
       client.execute("FLUSH");
-      assertEquals(List.of(20L), client.queryRows("SELECT amount FROM matched", row -> row.getLong(1)));
+      assertEquals(
+          List.of(20L), client.queryRows("SELECT amount FROM matched", row -> row.getLong(1)));
     }
   }
 
   private void killLogServerDuringConversion(LocalCluster cluster, ClusterLayout replicated) {
     Path seedFile = cluster.getNodeDirectory("log-0").resolve("raft-seed");
-    Thread.ofPlatform().daemon().start(
-        () -> {
-          if (Waiting.waitUntil(Duration.ofMinutes(2), Duration.ofMillis(1), () -> Files.exists(seedFile))) {
-            cluster.signalNode("log-0", Signal.KILL);
-          }
-        });
+    Thread.ofPlatform()
+        .daemon()
+        .start(
+            () -> {
+              if (Waiting.waitUntil(
+                  Duration.ofMinutes(2), Duration.ofMillis(1), () -> Files.exists(seedFile))) {
+                cluster.signalNode("log-0", Signal.KILL);
+              }
+            });
     assertThrows(CommandException.class, () -> LocalCluster.start(directory, replicated));
     assertTrue(Files.exists(seedFile));
   }

@@ -2,6 +2,7 @@ package io.termflow.coordinator.reconfiguration;
 
 import io.termflow.coordinator.membership.Membership;
 import io.termflow.coordinator.state.Change;
+import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.LogLayout;
 import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.NodeTable;
@@ -48,18 +49,18 @@ public final class MembershipCommands {
 
   public MembershipCommands(
       EventLoop loop,
-      NodeTable nodes,
+      ClusterState state,
       Proposer proposer,
       Membership membership,
       RemoteLogClient logClient) {
     this.loop = loop;
-    this.nodes = nodes;
+    nodes = state.getNodes();
     this.proposer = proposer;
     layout = nodes.getLogLayout();
     log = new LogServerClient(loop, logClient);
     members = new MemberChanges(loop, nodes, proposer, membership, log);
     balancer = new LogLeaderBalancer(loop, nodes, membership, log);
-    mover = new PartitionMover(loop, layout, proposer, log);
+    mover = new PartitionMover(loop, layout, state.getCatalog(), proposer, log);
   }
 
   public void handleTick() {

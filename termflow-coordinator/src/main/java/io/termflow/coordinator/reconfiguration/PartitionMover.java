@@ -4,17 +4,20 @@ import io.termflow.coordinator.state.Change;
 import io.termflow.coordinator.state.LogLayout;
 import io.termflow.coordinator.state.PartitionMove;
 import io.termflow.coordinator.state.Proposer;
+import io.termflow.coordinator.state.RelationCatalog;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
-import io.termflow.protocol.message.LogMessage.GetLogOffsets;
 import io.termflow.protocol.message.ReconfigurationMessage.AdoptPartition;
 import io.termflow.protocol.message.ReconfigurationMessage.CopyPartition;
+import io.termflow.protocol.message.ReconfigurationMessage.DescribePartition;
 import io.termflow.protocol.message.ReconfigurationMessage.ExpectPartition;
 import io.termflow.protocol.message.ReconfigurationMessage.PartitionCopied;
 import io.termflow.protocol.message.ReconfigurationMessage.PartitionGeneration;
+import io.termflow.protocol.message.ReconfigurationMessage.PreloadIndex;
 import io.termflow.protocol.message.ReconfigurationMessage.ReleasePartition;
 import io.termflow.protocol.message.ReconfigurationMessage.SealPartition;
 import io.termflow.protocol.model.Address;
+import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.runtime.EventLoop;
 import java.util.HashSet;
 import java.util.List;
@@ -48,6 +51,7 @@ final class PartitionMover {
 
   private final EventLoop loop;
   private final LogLayout layout;
+  private final RelationCatalog catalog;
   private final Proposer proposer;
   private final LogServerClient log;
   private final Set<PartitionMove> runningMoves = new HashSet<>();
@@ -55,9 +59,15 @@ final class PartitionMover {
   private boolean isFinishing;
   private boolean isStopped;
 
-  PartitionMover(EventLoop loop, LogLayout layout, Proposer proposer, LogServerClient log) {
+  PartitionMover(
+      EventLoop loop,
+      LogLayout layout,
+      RelationCatalog catalog,
+      Proposer proposer,
+      LogServerClient log) {
     this.loop = loop;
     this.layout = layout;
+    this.catalog = catalog;
     this.proposer = proposer;
     this.log = log;
   }
@@ -131,15 +141,24 @@ final class PartitionMover {
 
   private CompletableFuture<Boolean> copyInRounds(PartitionMove move, int maxRoundCount) {
     long startMillis = loop.getMonotonicMillis();
-    return log.callLeader(
-            move.source(),
-            new GetLogOffsets(List.of(move.tableId()), List.of(move.partition() + 1)))
-        .thenCompose(offsets -> copyToQuorum(move, offsets.ranges().getLast().endOffset()))
+    return log.callLeader(move.source(), new DescribePartition(toGeneration(move)))
+        .thenCompose(
+            current ->
+                copyToQuorum(move, current.endOffset())
+                    .thenCompose(_ -> preloadIndex(move, current.handover())))
         .thenCompose(
             _ ->
                 maxRoundCount == 1 || loop.getMonotonicMillis() - startMillis <= SHORT_ROUND_MILLIS
                     ? CompletableFuture.completedFuture(true)
                     : copyInRounds(move, maxRoundCount - 1));
+  }
+
+  private CompletableFuture<Boolean> preloadIndex(PartitionMove move, byte[] handover) {
+    return isCurrent(move)
+            && catalog.getRelation(move.tableId()) instanceof Relation.Table table
+            && !table.primaryKey().isEmpty()
+        ? repeatCopy(move, () -> log.callLeader(move.target(), new PreloadIndex(table, handover)))
+        : CompletableFuture.completedFuture(true);
   }
 
   private CompletableFuture<Boolean> finishMove(PartitionMove move) {

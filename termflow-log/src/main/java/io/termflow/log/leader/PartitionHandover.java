@@ -10,8 +10,10 @@ import io.termflow.log.state.ProducerTable;
 import io.termflow.log.storage.PartitionId;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Message.Done;
+import io.termflow.protocol.message.ReconfigurationMessage.PartitionCopied;
+import io.termflow.protocol.message.ReconfigurationMessage.PartitionDescription;
 import io.termflow.protocol.message.ReconfigurationMessage.PartitionGeneration;
-import io.termflow.protocol.message.ReconfigurationMessage.SealedPartition;
+import io.termflow.protocol.message.ReconfigurationMessage.PreloadIndex;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Gatherers;
@@ -46,18 +48,28 @@ public final class PartitionHandover {
         .thenApply(_ -> Message.DONE);
   }
 
-  public CompletableFuture<SealedPartition> sealPartition(PartitionGeneration moved) {
+  public CompletableFuture<PartitionDescription> sealPartition(PartitionGeneration moved) {
     return submitSeal(moved)
         .thenApply(
-            _ -> {
-              PartitionBounds bounds = state.getBounds(getId(moved));
-              var handover =
-                  new Handover(
-                      bounds.withGeneration(moved.generation() + 1),
-                      state.getProducers().listPartitionWrites(bounds.id()));
-              return new SealedPartition(
-                  bounds.endOffset(), RecordCodec.encode(Handover.class, handover));
-            });
+            _ -> encodeHandover(moved, state.getProducers().listPartitionWrites(getId(moved))));
+  }
+
+  public CompletableFuture<PartitionDescription> describePartition(PartitionGeneration moved) {
+    return CompletableFuture.completedFuture(encodeHandover(moved, List.of()));
+  }
+
+  private PartitionDescription encodeHandover(
+      PartitionGeneration moved, List<ProducerTable.LastWrite> writes) {
+    PartitionBounds bounds = state.getBounds(getId(moved)).withGeneration(moved.generation() + 1);
+    return new PartitionDescription(
+        bounds.endOffset(), RecordCodec.encode(Handover.class, new Handover(bounds, writes)));
+  }
+
+  public CompletableFuture<PartitionCopied> preloadIndex(PreloadIndex request) {
+    return writer
+        .preloadTable(
+            request.table(), RecordCodec.decode(Handover.class, request.handover()).bounds())
+        .thenApply(PartitionCopied::new);
   }
 
   public CompletableFuture<Done> adoptPartition(byte[] encodedHandover) {

@@ -6,6 +6,7 @@ import io.termflow.log.client.EncodedBatches;
 import io.termflow.log.limits.LogLimits;
 import io.termflow.log.state.LogCommand;
 import io.termflow.log.state.LogState;
+import io.termflow.log.state.PartitionBounds;
 import io.termflow.log.state.ProducerTable;
 import io.termflow.log.table.KeyedTable;
 import io.termflow.log.table.PageCache;
@@ -36,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  * whether a write id is a repeat.
  */
 final class StatementWriter {
+  private static final long PRELOAD_STEP_MILLIS = 1_000;
   private static final long MAX_UNWRITTEN_BYTES = 128 << 20;
 
   /** A table with a primary key. Its next statement starts once the previous one is submitted. */
@@ -226,6 +228,40 @@ final class StatementWriter {
         .thenCompose(_ -> CompletableFuture.failedFuture(failure));
   }
 
+  /** Indexes the rows of a partition that is moving here. Completes with false after a second. */
+  CompletableFuture<Boolean> preloadTable(Relation.Table definition, PartitionBounds copied) {
+    TableQueue queue = tableQueues.computeIfAbsent(definition.id(), _ -> new TableQueue());
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    // After a failure, the first statement loads the table again.
+    queue.lastSubmitted =
+        queue
+            .lastSubmitted
+            .thenCompose(
+                _ ->
+                    loop.runBlocking(
+                        () -> {
+                          if (state.canAdopt(copied)) {
+                            queue.table = reuseOrReplace(queue.table, definition, copied);
+                            queue.table.preloadRows(state, copied);
+                          }
+                          return true;
+                        }))
+            .handle((_, _) -> result.complete(true));
+    loop.schedule(PRELOAD_STEP_MILLIS, () -> result.complete(false));
+    return result;
+  }
+
+  private KeyedTable reuseOrReplace(
+      @Nullable KeyedTable table, Relation.Table definition, PartitionBounds bounds) {
+    if (table != null) {
+      if (table.canContinueLoading(definition, bounds)) {
+        return table;
+      }
+      table.close();
+    }
+    return new KeyedTable(definition, pageCache, limits);
+  }
+
   private CompletableFuture<Submission> enqueueKeyedStatement(Statement statement) {
     TableQueue queue =
         tableQueues.computeIfAbsent(statement.getTable().id(), _ -> new TableQueue());
@@ -249,7 +285,7 @@ final class StatementWriter {
   private CompletableFuture<KeyedTable.Outcome> executeKeyedStatement(
       TableQueue queue, Statement statement) {
     KeyedTable table = queue.table;
-    if (table == null || table.needsReload(statement.getTable())) {
+    if (table == null || !table.isLoaded() || table.needsReload(statement.getTable())) {
       // The table is loaded from the log, so the statements before this one must be applied.
       return appender
           .submitCommand(new LogCommand.NoOperation())
@@ -257,10 +293,13 @@ final class StatementWriter {
               _ ->
                   loop.runBlocking(
                       () -> {
-                        if (table != null) {
-                          table.close();
-                        }
-                        return new KeyedTable(statement.getTable(), state, pageCache, limits);
+                        KeyedTable loading =
+                            reuseOrReplace(
+                                table,
+                                statement.getTable(),
+                                state.getBounds(statement.getPartition()));
+                        loading.finishLoading(state);
+                        return loading;
                       }))
           .thenCompose(
               loaded -> {

@@ -303,7 +303,7 @@ public final class LogState {
   }
 
   /** Returns false for a repeated or outdated adoption. */
-  private boolean canAdopt(PartitionBounds bounds) {
+  public boolean canAdopt(PartitionBounds bounds) {
     return seals.isSealed(bounds.id(), bounds.generation() - 1);
   }
 
@@ -312,6 +312,11 @@ public final class LogState {
     return canAdopt(bounds)
         && stores.getStore(bounds.id(), bounds.generation()).getKnownEndOffset()
             < bounds.endOffset();
+  }
+
+  /** Plans a read of the rows that this server has copied for an adoption. */
+  public ReadPlan planCopyRead(PartitionBounds copied, long fromOffset) {
+    return createPartition(copied).planRead(fromOffset, -1);
   }
 
   private void adoptGeneration(PartitionBounds bounds) {

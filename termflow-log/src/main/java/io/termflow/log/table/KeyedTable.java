@@ -10,6 +10,7 @@ import io.termflow.log.limits.LogLimits;
 import io.termflow.log.limits.StatementMemory;
 import io.termflow.log.state.LogState;
 import io.termflow.log.state.PartitionBounds;
+import io.termflow.log.state.ReadPlan;
 import io.termflow.log.storage.PartitionId;
 import io.termflow.protocol.message.LogMessage.CheckedMutation;
 import io.termflow.protocol.message.LogMessage.DeleteRows;
@@ -29,6 +30,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -58,14 +60,36 @@ public final class KeyedTable {
   private final Relation.Table table;
   private final LogLimits limits;
   private long changeCountSinceBase;
+  private long loadedOffset = -1;
+  private boolean isLoaded;
   private volatile boolean isClosed;
 
-  /** Reads the rows from the log, which blocks. No statement on the table may be in progress. */
-  public KeyedTable(Relation.Table table, LogState state, PageCache cache, LogLimits limits) {
+  /** Creates a table that needs {@link #finishLoading} before its first statement. */
+  public KeyedTable(Relation.Table table, PageCache cache, LogLimits limits) {
     this.table = table;
     this.limits = limits;
     rows = new KeyedRows(table, cache);
-    changeRows(() -> loadRows(state));
+  }
+
+  public boolean isLoaded() {
+    return isLoaded;
+  }
+
+  /** Reads the rows that were copied from another group since the last call, which blocks. */
+  public void preloadRows(LogState state, PartitionBounds copied) {
+    changeRows(() -> loadRows(copied, offset -> state.planCopyRead(copied, offset)));
+  }
+
+  /** Reads the remaining rows from the log, which blocks. No statement may be in progress. */
+  public void finishLoading(LogState state) {
+    PartitionId id = new PartitionId(table.id(), 0);
+    changeRows(() -> loadRows(state.getBounds(id), offset -> state.planRead(id, offset, -1)));
+    isLoaded = true;
+  }
+
+  /** Returns whether the table was only preloaded, and the log still has the rest. */
+  public boolean canContinueLoading(Relation.Table definition, PartitionBounds bounds) {
+    return !isLoaded && !needsReload(definition) && loadedOffset >= bounds.floorOffset();
   }
 
   /** Returns whether the rows were discarded, or {@code definition} can be a newer one. */
@@ -98,24 +122,29 @@ public final class KeyedTable {
     }
   }
 
-  private void loadRows(LogState state) {
-    PartitionId id = new PartitionId(table.id(), 0);
-    PartitionBounds bounds = state.getBounds(id);
+  private void loadRows(PartitionBounds bounds, LongFunction<ReadPlan> planner) {
     changeCountSinceBase =
         bounds.endOffset() - (bounds.bases().isEmpty() ? 0 : bounds.bases().getLast().endOffset());
-    for (long offset = bounds.startOffset(); offset < bounds.endOffset(); ) {
-      for (Block block : state.planRead(id, offset, -1).loadBlocks(LOAD_STEP_BYTES)) {
+    long offset = loadedOffset < 0 ? bounds.startOffset() : loadedOffset;
+    while (offset < bounds.endOffset()) {
+      ReadPlan plan = planner.apply(offset);
+      for (Block block : plan.loadBlocks(LOAD_STEP_BYTES)) {
+        long endOffset = Math.min(block.getEndOffset(), plan.stopOffset());
         Batch batch = AddedColumns.decodeRows(block.getStored().rows(), table);
-        for (int row = (int) (offset - block.getStartOffset()); row < batch.rowCount(); row++) {
+        for (int row = (int) (offset - block.getStartOffset());
+            row < endOffset - block.getStartOffset();
+            row++) {
           if (batch.getWeight(row) < 0) {
             rows.removeRow(KeyedRows.copyRow(batch.columns(), row));
           } else {
             rows.addRow(KeyedRows.copyRow(batch.columns(), row));
           }
         }
-        offset = block.getEndOffset();
+        offset = endOffset;
       }
+      offset = offset == plan.stopOffset() ? plan.resumeOffset() : offset;
     }
+    loadedOffset = offset;
   }
 
   /**

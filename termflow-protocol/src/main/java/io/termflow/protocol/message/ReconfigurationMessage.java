@@ -1,6 +1,7 @@
 package io.termflow.protocol.message;
 
 import io.termflow.protocol.model.Address;
+import io.termflow.protocol.model.Relation;
 import java.util.List;
 
 /** Changes of the coordinators, log servers and log groups. Every request is idempotent. */
@@ -58,12 +59,20 @@ public sealed interface ReconfigurationMessage extends Message {
   /** {@code isComplete} if the replica has synced all requested rows. */
   record PartitionCopied(boolean isComplete) implements ReconfigurationMessage {}
 
+  /** To the source's leader. The response has the current offsets, and no write ids. */
+  record DescribePartition(PartitionGeneration moved)
+      implements ReconfigurationMessage, Request<PartitionDescription> {}
+
+  /** To the target's leader, which indexes the copied rows by their key for about a second. */
+  record PreloadIndex(Relation.Table table, byte[] handover)
+      implements ReconfigurationMessage, Request<PartitionCopied> {}
+
   /** To the source's leader, which refuses the partition from now on. */
   record SealPartition(PartitionGeneration moved)
-      implements ReconfigurationMessage, Request<SealedPartition> {}
+      implements ReconfigurationMessage, Request<PartitionDescription> {}
 
-  /** {@code handover} has the final offsets and write ids, in the log server's encoding. */
-  record SealedPartition(long endOffset, byte[] handover) implements ReconfigurationMessage {}
+  /** {@code handover} has the offsets and write ids, in the log server's encoding. */
+  record PartitionDescription(long endOffset, byte[] handover) implements ReconfigurationMessage {}
 
   /** To the target's leader, once a majority of its group has all rows. */
   record AdoptPartition(byte[] handover) implements ReconfigurationMessage, Request<Done> {}
