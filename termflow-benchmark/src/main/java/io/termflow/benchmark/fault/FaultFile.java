@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class FaultFile {
   private static final Pattern LINE =
       Pattern.compile(
-          "(\\d{1,12}(?:\\.\\d+)?) +(?:end|(kill|freeze|loss|degraded|planned) +(\\S+).*)");
+          "(\\d{1,12}(?:\\.\\d+)?) +(?:end|((?:log-|coordinator-)?(?:kill|freeze)|loss|degraded|planned) +(\\S+).*)");
 
   /**
    * The start of a period that lasts until the next entry; without a fault if {@code scenario} is
@@ -39,7 +39,7 @@ final class FaultFile {
               + line
               + "\" of "
               + file
-              + " is neither \"UNIX_SECONDS kill|freeze|loss|degraded|planned TARGET\" nor \"UNIX_SECONDS end\"");
+              + " is neither \"UNIX_SECONDS [log-|coordinator-]kill|freeze|loss|degraded|planned TARGET\" nor \"UNIX_SECONDS end\"");
       Instant time = Instant.ofEpochMilli((long) (1000 * Double.parseDouble(fields.group(1))));
       CommandException.check(
           entries.isEmpty() || !time.isBefore(entries.getLast().time()),
@@ -49,7 +49,7 @@ final class FaultFile {
               ? new Entry(time, null, "", "")
               : new Entry(
                   time,
-                  Scenario.valueOf(fields.group(2).toUpperCase(Locale.ROOT)),
+                  Scenario.valueOf(fields.group(2).toUpperCase(Locale.ROOT).replace('-', '_')),
                   fields.group(3),
                   fields.group().substring(fields.start(2))));
     }
