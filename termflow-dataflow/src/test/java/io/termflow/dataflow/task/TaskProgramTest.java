@@ -1,5 +1,7 @@
 package io.termflow.dataflow.task;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -67,15 +69,16 @@ class TaskProgramTest {
     return tasks.getChain(0).stream().mapToLong(chunk -> chunk.bytes().length).sum();
   }
 
-  @Test
-  void roundsFloatSumsCorrectlyAfterRetractions() {
+  @ParameterizedTest
+@CsvSource({"false, -1130, 900", "true, -1130, 900", "true, -130, 40"})
+  void roundsFloatSumsCorrectlyAfterRetractions(boolean isCompact, int minExponent, int maxExponent) {
     PlanNode scan = new PlanNode.Scan(0, List.of(DataType.DOUBLE));
     DataflowPlan plan =
         RandomPlans.createPlan(
             new PlanNode.Aggregate(
                 new PlanNode.Exchange(scan, List.of()),
                 List.of(),
-                List.of(new AggregateCall(AggregateCall.Kind.SUM, 0, DataType.DOUBLE)),
+                List.of(new AggregateCall(AggregateCall.Kind.SUM, 0, DataType.DOUBLE, isCompact)),
                 false,
                 null,
                 List.of()),
@@ -88,7 +91,7 @@ class TaskProgramTest {
     assertEquals(
         List.of(List.of(Value.of(Double.doubleToLongBits(Double.NaN)))), readResult(plan, tasks));
     for (int epoch = 0; epoch < 500; epoch++) {
-      int exponent = random.nextInt(-1130, 900);
+      int exponent = random.nextInt(minExponent, maxExponent);
       double[] values =
           random
               .doubles(5, -1, 1)

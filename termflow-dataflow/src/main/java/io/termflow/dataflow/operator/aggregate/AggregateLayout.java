@@ -190,17 +190,17 @@ final class AggregateLayout implements RowReader {
           createSum(
               column,
               argument,
-              node.input().getOutputTypes().get(call.argumentColumn()),
-              call.type());
+              node.input().getOutputTypes().get(call.argumentColumn()), call);
     };
   }
 
-  private Accumulator createSum(int column, int argument, DataType type, DataType resultType) {
+  private Accumulator createSum(int column, int argument, DataType type, AggregateCall call) {
+DataType resultType = call.type();
     boolean isAppendOnly = node.isInputAppendOnly();
     return switch (type.kind()) {
       case REAL, DOUBLE ->
           hasExactFloatSums
-              ? new ExactFloatSum(column, argument, resultType)
+              ? new ExactFloatSum(column, argument, resultType, call.hasCompactState())
               : new FloatSum(column, argument, resultType);
       case INTERVAL -> new IntervalSum(column, argument, isAppendOnly);
       default ->

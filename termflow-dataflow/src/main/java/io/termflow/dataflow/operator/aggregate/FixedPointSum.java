@@ -132,7 +132,9 @@ final class FixedPointSum extends SumAccumulator {
   }
 
   @Override
-  void appendSum(long[] page, int offset, VectorBuilder output) {
+  void appendSum(RowStore store, int row, VectorBuilder output) {
+long[] page = store.getPage(row);
+int offset = store.getOffset(row) + column + 1;
     if (!isDirect(page, offset)) {
       output.appendValue(convertSum(readInteger(page, offset, wordCount)));
     } else if (output instanceof LongVectorBuilder longs) {

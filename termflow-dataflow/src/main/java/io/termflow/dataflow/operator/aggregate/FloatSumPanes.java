@@ -17,7 +17,7 @@ final class FloatSumPanes extends PaneLists {
   private static final long OVERFLOW_WEIGHT = 1L << 62;
 
   private final Accumulator input;
-  private final int stateColumn;
+  private final ExactFloatSum output;
 
   FloatSumPanes(
       StateStore state,
@@ -25,10 +25,10 @@ final class FloatSumPanes extends PaneLists {
       StateTable groups,
       int endsWord,
       Accumulator input,
-      int stateColumn) {
+      ExactFloatSum output) {
     super(state, layout, groups, endsWord, 1);
     this.input = input;
-    this.stateColumn = stateColumn;
+    this.output = output;
   }
 
   @Override
@@ -63,14 +63,11 @@ final class FloatSumPanes extends PaneLists {
   }
 
   private void addToGroup(int group, long bits, int weight) {
-    long[] page = groups.getPage(group);
-    int offset = groups.getOffset(group) + stateColumn;
-    page[offset] += weight;
-    if (bits == FloatSum.OVERFLOW_BITS) {
-      ExactFloatSum.addValue(
-          page, offset + 1, Double.doubleToLongBits(Double.MAX_VALUE), weight * OVERFLOW_WEIGHT);
-    } else {
-      ExactFloatSum.addValue(page, offset + 1, bits, weight);
-    }
+    groups.addToWord(group, output.column, weight);
+if (bits == FloatSum.OVERFLOW_BITS) {
+output.addValue(groups, group, Double.doubleToLongBits(Double.MAX_VALUE), weight * OVERFLOW_WEIGHT);
+} else {
+output.addValue(groups, group, bits, weight);
+}
   }
 }

@@ -1,5 +1,6 @@
 package io.termflow.dataflow.operator.aggregate;
 
+import io.termflow.dataflow.state.RowStore;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
@@ -37,7 +38,9 @@ final class IntervalSum extends SumAccumulator {
   }
 
   @Override
-  void appendSum(long[] page, int offset, VectorBuilder output) {
+  void appendSum(RowStore store, int row, VectorBuilder output) {
+long[] page = store.getPage(row);
+int offset = store.getOffset(row) + column + 1;
     long months = page[offset];
     long days = page[offset + 2];
     if ((page[offset + 1] | page[offset + 3] | page[offset + 5]) != 0

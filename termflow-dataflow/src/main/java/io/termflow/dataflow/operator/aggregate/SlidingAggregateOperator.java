@@ -69,7 +69,7 @@ public final class SlidingAggregateOperator extends TableOperator {
             case ExtremeAccumulator extreme ->
                 new ExtremePanes(context.state(), layout, table, endsWord, extreme, column);
             case FloatSum sum ->
-                new FloatSumPanes(context.state(), layout, table, endsWord, sum, column);
+                new FloatSumPanes(context.state(), layout, table, endsWord, sum, (ExactFloatSum) outputs.getFirst());
             default -> new SumPanes(context.state(), layout, table, endsWord, inputs, outputs);
           });
     }

@@ -32,11 +32,11 @@ abstract class SumAccumulator extends Accumulator {
     this.isInputAppendOnly = isInputAppendOnly;
   }
 
-  /** Appends the sum whose words start at {@code page[offset]}. */
-  abstract void appendSum(long[] page, int offset, VectorBuilder output);
+  /** Appends the sum of a row that has values. */
+abstract void appendSum(RowStore store, int row, VectorBuilder output);
 
   @Override
-  final List<DataType> getStateTypes() {
+  List<DataType> getStateTypes() {
     return Collections.nCopies(1 + wordCount, TableSpec.WORD);
   }
 
@@ -65,12 +65,10 @@ abstract class SumAccumulator extends Accumulator {
   Vector readOutput(RowStore store, int[] rows, int count) {
     VectorBuilder output = VectorBuilder.create(resultType, count);
     for (int index = 0; index < count; index++) {
-      long[] page = store.getPage(rows[index]);
-      int offset = store.getOffset(rows[index]) + column;
-      if (page[offset] == 0) {
+      if (store.getWord(rows[index], column) == 0) {
         output.appendNull();
       } else {
-        appendSum(page, offset + 1, output);
+        appendSum(store, rows[index], output);
       }
     }
     return output.build();
@@ -82,7 +80,7 @@ abstract class SumAccumulator extends Accumulator {
   }
 
   @Override
-  final boolean hasSameOutput(RowStore store, int row, RowStore otherStore, int otherRow) {
+  boolean hasSameOutput(RowStore store, int row, RowStore otherStore, int otherRow) {
     for (int word = column + 1; word <= column + wordCount; word++) {
       if (store.getWord(row, word) != otherStore.getWord(otherRow, word)) {
         return false;
