@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * compare them as integers. An unreferenced id stays valid until {@link #collectGarbage}.
  *
  * <ul>
- *   <li>A value of up to 7 bytes is its own id, together with its length.
+ *   <li>A short value is its own id; see {@link PackedBytes}.
  *   <li>The id of a value of up to 20 bytes has the last 4 bytes in its low half, and the {@link
  *       InternTable} entry of the others in its high half. Keys with common prefixes thus share a
  *       few entries, which stay in the processor's cache.
@@ -24,8 +24,7 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 public final class BytesPool {
-  private static final long SELF_CONTAINED = 1L << 62;
-  private static final int LENGTH_SHIFT = 56;
+  
   private static final int SUFFIX_LENGTH = Integer.BYTES;
   private static final int MAX_SPLIT_LENGTH = InternTable.MAX_INLINE_LENGTH + SUFFIX_LENGTH;
   private static final int CODE_CACHE_BITS = 10;
@@ -90,9 +89,10 @@ public final class BytesPool {
   }
 
   long findId(byte[] data, int start, int end, boolean shouldIntern) {
-    if (end - start < Long.BYTES) {
-      return packValue(data, start, end - start);
-    }
+    long packed = PackedBytes.packValue(data, start, end - start);
+if (packed != PackedBytes.NONE) {
+return packed;
+}
     maxLength = Math.max(maxLength, shouldIntern ? end - start : 0);
     int length = getInternedLength(end - start);
     return createId(table.findEntry(data, start, length, shouldIntern), data, start, length);
@@ -157,9 +157,9 @@ public final class BytesPool {
     table.freePages();
   }
 
-  /** Returns false for a self-contained id and for the NULL word. */
+  /** Returns false for a packed id and for the NULL word. */
   private static boolean hasEntry(long id) {
-    return (id & -SELF_CONTAINED) == 0;
+    return (id & -PackedBytes.FLAG) == 0;
   }
 
   private static int getEntry(long id) {
@@ -170,11 +170,7 @@ public final class BytesPool {
     return length > MAX_SPLIT_LENGTH ? length : length - SUFFIX_LENGTH;
   }
 
-  private static long packValue(byte[] data, int start, int length) {
-    return SELF_CONTAINED
-        | (long) length << LENGTH_SHIFT
-        | ShortBytes.getFirstWord(data, start, length);
-  }
+  
 
   private static long createId(int entry, byte[] data, int start, int internedLength) {
     if (entry < 0) {
@@ -196,16 +192,16 @@ public final class BytesPool {
 
   private int getLength(long id) {
     if (!hasEntry(id)) {
-      return (int) (id >>> LENGTH_SHIFT) & (Long.BYTES - 1);
+      return PackedBytes.getLength(id);
     }
     int length = table.getLength(getEntry(id));
     return length > MAX_SPLIT_LENGTH ? length : length + SUFFIX_LENGTH;
   }
 
-  /** Writes at least 8 bytes. */
+  /** Overwrites up to 8 bytes after a short value. */
   private void copyValue(long id, int length, byte[] target, int start) {
     if (!hasEntry(id)) {
-      ShortBytes.setLong(target, start, id);
+      PackedBytes.unpackValue(id, target, start);
       return;
     }
     table.copyString(getEntry(id), getInternedLength(length), target, start);
@@ -245,9 +241,8 @@ public final class BytesPool {
       for (int end = Math.min(count, index + InternTable.WINDOW_SIZE); index < end; index++) {
         int start = offsets[codes[index]];
         int length = offsets[codes[index] + 1] - start;
-        if (length < Long.BYTES) {
-          ids[index] = packValue(data, start, length);
-        } else {
+        ids[index] = PackedBytes.packValue(data, start, length);
+if (ids[index] == PackedBytes.NONE) {
           longestLength = Math.max(longestLength, length);
           windowIndexes[size] = index;
           windowStarts[size] = start;

@@ -1,5 +1,7 @@
 package io.termflow.dataflow.state;
 
+import java.math.BigDecimal;
+import io.termflow.dataflow.value.Numerics;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -39,7 +41,7 @@ class BytesPoolTest {
       int count = 1 + random.nextInt(2000);
       BytesVectorBuilder builder = new BytesVectorBuilder(count);
       for (int row = 0; row < count; row++) {
-        byte[] value = new byte[random.nextInt(27)];
+        byte[] value = random.nextBoolean() ? new byte[random.nextInt(27)] : Numerics.encode(BigDecimal.valueOf(random.nextLong() >> random.nextInt(64), random.nextInt(-25, 35)));
         for (int change = 0; value.length > 0 && change < batch % 3; change++) {
           value[random.nextInt(value.length)] = (byte) (random.nextInt(3) - 1);
         }
