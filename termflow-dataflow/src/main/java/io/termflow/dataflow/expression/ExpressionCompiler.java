@@ -10,7 +10,6 @@ import io.termflow.core.batch.VectorBuilder;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.function.Functions;
 import io.termflow.dataflow.function.InList;
-import io.termflow.dataflow.function.RoundedQuotient;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Call;
 import io.termflow.dataflow.plan.Expression.Column;
@@ -28,12 +27,13 @@ public final class ExpressionCompiler {
    *
    * @param minCallCount the least number of calls in the subtree
    * @param kernelRowCount the rows that shared kernels take before the loop is generated
+   * @param hasCompactDecimals whether trees of numeric functions use {@link DecimalEvaluator}
    */
-  record Fusion(int minCallCount, long kernelRowCount) {
+  record Fusion(int minCallCount, long kernelRowCount, boolean hasCompactDecimals) {
     /** See journal/generated-loops-or-shared-kernels.md. */
-    static final Fusion DEFAULT = new Fusion(3, 1 << 22);
+    static final Fusion DEFAULT = new Fusion(3, 1 << 22, true);
 
-    static final Fusion NEVER = new Fusion(Integer.MAX_VALUE, 0);
+    static final Fusion NEVER = new Fusion(Integer.MAX_VALUE, 0, false);
   }
 
   /** Keeps a loop well below the size at which the JVM stops inlining and compiling. */
@@ -88,6 +88,9 @@ public final class ExpressionCompiler {
           throw new TermflowException(
               SqlState.UNDEFINED_PARAMETER,
               "there is no value for parameter $" + (parameter.index() + 1));
+      case Call call when fusion.hasCompactDecimals && DecimalEvaluator.canEvaluate(call) ->
+          new DecimalEvaluator(
+              call, this::compileNode, new ExpressionCompiler(zone, Fusion.NEVER)::compileNode);
       case Call call when shouldFuse(call) ->
           new FusedEvaluator(
               call,
@@ -114,12 +117,7 @@ public final class ExpressionCompiler {
     if (call.name().equals(Expressions.IN)) {
       return compileIn(arguments);
     }
-    if (call.name().equals("round")
-        && arguments.size() == 2
-        && arguments.getFirst() instanceof Call quotient
-        && quotient.name().equals("/")) {
-      return compileRoundedQuotient(call, quotient);
-    }
+
     List<Evaluator> operands = new ArrayList<>(arguments.size());
     for (int index = 0; index < arguments.size(); index++) {
       operands.add(
@@ -153,24 +151,6 @@ public final class ExpressionCompiler {
             Functions.getOverload(oriented));
       }
     };
-  }
-
-  private Evaluator compileRoundedQuotient(Call rounding, Call quotient) {
-    Call call =
-        Expressions.createCall(
-            Expressions.ROUND_QUOTIENT,
-            rounding.type(),
-            RoundedQuotient.removeWidening(quotient.arguments().get(0)),
-            RoundedQuotient.removeWidening(quotient.arguments().get(1)),
-            rounding.arguments().get(1));
-    return new CallEvaluator(
-        call,
-        zone,
-        call.arguments().stream().map(this::compileNode).toList(),
-        new RoundedQuotient(),
-        /* isStrict= */ true,
-        /* isCheap= */ false,
-        /* canFail= */ true);
   }
 
   /** Looks the value up among the literals, and compares it with any other item separately. */

@@ -77,9 +77,6 @@ public final class Expressions {
   /** See {@link #canonicalizeKey}. */
   public static final String CANONICAL_KEY = "canonical_key";
 
-  /** {@code round(dividend / divisor, scale)} without the long intermediate quotient. */
-  static final String ROUND_QUOTIENT = "round_quotient";
-
   /** The square root of a numeric, rounded to the scale of that numeric. */
   public static final String SQRT_AT_SCALE = "sqrt_at_scale";
 

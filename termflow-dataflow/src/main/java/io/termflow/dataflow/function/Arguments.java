@@ -13,7 +13,6 @@ import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.plan.Expression.Call;
 import io.termflow.dataflow.value.ArrayValue;
-import io.termflow.dataflow.value.CompactDecimal;
 import io.termflow.dataflow.value.Interval;
 import io.termflow.dataflow.value.Intervals;
 import io.termflow.dataflow.value.Json;
@@ -137,15 +136,6 @@ public final class Arguments {
     return decodedConstants[index] instanceof BigDecimal cached
         ? cached
         : cacheConstant(index, Numerics.decode(getData(index), getStart(index), getEnd(index)));
-  }
-
-  /** Like {@link #getDecimal}; returns false if the argument does not fit {@code target}. */
-  boolean tryLoadDecimal(int index, CompactDecimal target) {
-    if (vectors[index] instanceof LongVector) {
-      target.setValue(getLong(index), Math.max(0, getType(index).scale()));
-      return true;
-    }
-    return target.tryDecode(getData(index), getStart(index), getEnd(index));
   }
 
   Interval getInterval(int index) {

@@ -15,6 +15,7 @@ import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.plan.Expression.Call;
 import io.termflow.dataflow.plan.Expression.Literal;
 import io.termflow.dataflow.value.Numerics;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -206,6 +207,18 @@ final class ArithmeticOperators {
               operator == '+' ? rightFactor : -rightFactor),
           null);
     }
-    return DecimalKernel.computeVector(operator, arguments);
+    return RowKernels.computeObjects(
+        arguments,
+        row -> {
+          BigDecimal left = row.getDecimal(0);
+          BigDecimal right = row.getDecimal(1);
+          return switch (operator) {
+            case '+' -> left.add(right);
+            case '-' -> left.subtract(right);
+            case '*' -> left.multiply(right);
+            case '/' -> DecimalMath.divide(left, right);
+            default -> left.subtract(DecimalMath.divideTruncating(left, right).multiply(right));
+          };
+        });
   }
 }

@@ -1,6 +1,5 @@
 package io.termflow.dataflow.function;
 
-import io.termflow.dataflow.value.CompactDecimal;
 import io.termflow.dataflow.value.Numerics;
 import java.math.BigDecimal;
 import java.math.MathContext;
@@ -20,18 +19,6 @@ final class DecimalMath {
     return dividend.divide(divisor, chooseQuotientScale(dividend, divisor), RoundingMode.HALF_UP);
   }
 
-  /**
-   * Returns the result of {@link #divide} rounded to {@code scale}. A quotient with a short
-   * denominator cannot be just below a half, so rounding once gives the same result as twice.
-   */
-  static BigDecimal divideAndRound(BigDecimal dividend, BigDecimal divisor, int scale) {
-    int denominatorDigits =
-        divisor.precision() + Math.max(0, dividend.scale() - divisor.scale() - scale);
-    return denominatorDigits <= chooseQuotientScale(dividend, divisor) - scale
-        ? dividend.divide(divisor, scale, RoundingMode.HALF_UP)
-        : divide(dividend, divisor).setScale(scale, RoundingMode.HALF_UP);
-  }
-
   private static int chooseQuotientScale(BigDecimal dividend, BigDecimal divisor) {
     checkDivisor(divisor);
     int weight =
@@ -39,34 +26,6 @@ final class DecimalMath {
             - getWeight(divisor)
             - (getFirstGroup(dividend) <= getFirstGroup(divisor) ? 1 : 0);
     return chooseScale(4 * weight, Math.max(dividend.scale(), divisor.scale()));
-  }
-
-  /** Stores the result of {@link #divide} in {@code dividend}, or returns false. */
-  static boolean tryDivide(CompactDecimal dividend, CompactDecimal divisor) {
-    if (dividend.getSmallMagnitude() < 0 || divisor.getSmallMagnitude() <= 0) {
-      return false;
-    }
-    int weight =
-        getWeight(dividend)
-            - getWeight(divisor)
-            - (getFirstGroup(dividend) <= getFirstGroup(divisor) ? 1 : 0);
-    return dividend.tryDivide(
-        divisor, chooseScale(4 * weight, Math.max(dividend.getScale(), divisor.getScale())));
-  }
-
-  private static int getWeight(CompactDecimal value) {
-    long magnitude = value.getSmallMagnitude();
-    return magnitude == 0
-        ? 0
-        : Math.floorDiv(Numerics.countDigits(magnitude) - value.getScale() - 1, 4);
-  }
-
-  private static long getFirstGroup(CompactDecimal value) {
-    long magnitude = value.getSmallMagnitude();
-    int droppedDigits = magnitude == 0 ? 0 : value.getScale() + 4 * getWeight(value);
-    return droppedDigits < 0
-        ? magnitude * Numerics.getPowerOfTen(-droppedDigits)
-        : magnitude / Numerics.getPowerOfTen(droppedDigits);
   }
 
   static BigDecimal divideTruncating(BigDecimal dividend, BigDecimal divisor) {

@@ -153,9 +153,8 @@ final class TypeRules {
 
   /** Returns whether {@code call} divides a number of few digits by an integer other than 0. */
   static boolean isBoundedQuotient(Expression.Call call) {
-    DataType dividend =
-        toNumericType(RoundedQuotient.removeWidening(call.arguments().getFirst()).type());
-    Expression divisor = RoundedQuotient.removeWidening(call.arguments().getLast());
+    DataType dividend = toNumericType(removeWidening(call.arguments().getFirst()).type());
+    Expression divisor = removeWidening(call.arguments().getLast());
     return call.name().equals("/")
         && dividend.precision() >= 0
         && dividend.precision() <= MAX_BOUNDED_PRECISION
@@ -164,5 +163,19 @@ final class TypeRules {
         && Expressions.getArguments(divisor).getLast()
             instanceof Expression.Literal(Value.LongValue(long excluded), _)
         && excluded == 0;
+  }
+
+  /** Returns the operand of a cast to numeric that keeps its value and scale. */
+  private static Expression removeWidening(Expression expression) {
+    if (!(expression instanceof Expression.Call cast
+        && cast.name().equals(Expressions.CAST)
+        && cast.type().kind() == TypeKind.NUMERIC
+        && Casts.isInfallible(cast))) {
+      return expression;
+    }
+    Expression operand = cast.arguments().getFirst();
+    return cast.type().scale() < 0 || cast.type().scale() == toNumericType(operand.type()).scale()
+        ? removeWidening(operand)
+        : expression;
   }
 }

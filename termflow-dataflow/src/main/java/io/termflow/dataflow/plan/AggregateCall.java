@@ -9,12 +9,14 @@ import io.termflow.core.type.DataType;
  *
  * @param argumentColumn the input column; -1 for count(*)
  * @param type the result type; a sum that does not fit it is an error
- * @param hasCompactState false in stored plans whose exact floating-point sums have all digits in the row
+ * @param hasCompactState false in stored plans whose exact floating-point sums have all digits in
+ *     the row
  */
-public record AggregateCall(Kind kind, int argumentColumn, DataType type, @Added boolean hasCompactState) {
-public AggregateCall(Kind kind, int argumentColumn, DataType type) {
-this(kind, argumentColumn, type, kind == Kind.SUM);
-}
+public record AggregateCall(
+    Kind kind, int argumentColumn, DataType type, @Added boolean hasCompactState) {
+  public AggregateCall(Kind kind, int argumentColumn, DataType type) {
+    this(kind, argumentColumn, type, kind == Kind.SUM);
+  }
 
   public enum Kind {
     COUNT,

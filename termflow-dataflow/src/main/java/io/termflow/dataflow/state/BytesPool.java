@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 public final class BytesPool {
-  
+
   private static final int SUFFIX_LENGTH = Integer.BYTES;
   private static final int MAX_SPLIT_LENGTH = InternTable.MAX_INLINE_LENGTH + SUFFIX_LENGTH;
   private static final int CODE_CACHE_BITS = 10;
@@ -90,9 +90,9 @@ public final class BytesPool {
 
   long findId(byte[] data, int start, int end, boolean shouldIntern) {
     long packed = PackedBytes.packValue(data, start, end - start);
-if (packed != PackedBytes.NONE) {
-return packed;
-}
+    if (packed != PackedBytes.NONE) {
+      return packed;
+    }
     maxLength = Math.max(maxLength, shouldIntern ? end - start : 0);
     int length = getInternedLength(end - start);
     return createId(table.findEntry(data, start, length, shouldIntern), data, start, length);
@@ -170,8 +170,6 @@ return packed;
     return length > MAX_SPLIT_LENGTH ? length : length - SUFFIX_LENGTH;
   }
 
-  
-
   private static long createId(int entry, byte[] data, int start, int internedLength) {
     if (entry < 0) {
       return -1;
@@ -242,7 +240,7 @@ return packed;
         int start = offsets[codes[index]];
         int length = offsets[codes[index] + 1] - start;
         ids[index] = PackedBytes.packValue(data, start, length);
-if (ids[index] == PackedBytes.NONE) {
+        if (ids[index] == PackedBytes.NONE) {
           longestLength = Math.max(longestLength, length);
           windowIndexes[size] = index;
           windowStarts[size] = start;

@@ -348,10 +348,12 @@ public final class Numerics {
    * index.
    */
   private static int writeFrame(int mask, int exponent, int pairCount, ByteWriter output) {
-    output.writeByte(mask == 0 ? POSITIVE : NEGATIVE);
-    BigEndian.writeInteger((exponent + EXPONENT_BIAS) ^ mask, 2, output);
-    int start = output.reserveBytes(pairCount);
-    output.writeByte(mask);
-    return start;
+    int position = output.reserveBytes(HEADER_LENGTH + pairCount + 1);
+    byte[] target = output.getBuffer();
+    target[position] = mask == 0 ? POSITIVE : NEGATIVE;
+    target[position + 1] = (byte) (((exponent + EXPONENT_BIAS) ^ mask) >> Byte.SIZE);
+    target[position + 2] = (byte) ((exponent + EXPONENT_BIAS) ^ mask);
+    target[position + HEADER_LENGTH + pairCount] = (byte) mask;
+    return position + HEADER_LENGTH;
   }
 }

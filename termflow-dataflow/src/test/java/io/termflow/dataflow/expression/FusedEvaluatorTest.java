@@ -93,7 +93,7 @@ final class FusedEvaluatorTest {
   }
 
   private static Value evaluateFused(Expression expression, Value value) {
-    return ExpressionCompiler.compile(expression, ZoneOffset.UTC, new Fusion(1, 0))
+    return ExpressionCompiler.compile(expression, ZoneOffset.UTC, new Fusion(1, 0, true))
         .evaluate(Batch.fromRows(List.of(DataType.INTEGER), List.of(List.of(value))), 0)
         .getValue(0);
   }

@@ -34,7 +34,7 @@ final class FusionBenchmark {
   private FusionBenchmark() {}
 
   static void main(String[] arguments) {
-    Fusion fusion = arguments[0].equals("generated") ? new Fusion(1, 0) : Fusion.NEVER;
+    Fusion fusion = arguments[0].equals("generated") ? new Fusion(1, 0, true) : Fusion.NEVER;
     SplittableRandom random = new SplittableRandom(1);
     List<Batch> batches = new ArrayList<>();
     for (int index = 0; index < 32; index++) {

@@ -1,7 +1,5 @@
 package io.termflow.dataflow.state;
 
-import java.math.BigDecimal;
-import io.termflow.dataflow.value.Numerics;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -10,6 +8,8 @@ import io.termflow.core.batch.BytesVector;
 import io.termflow.core.batch.BytesVectorBuilder;
 import io.termflow.core.batch.Value;
 import io.termflow.dataflow.paging.PageSpace;
+import io.termflow.dataflow.value.Numerics;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -41,7 +41,12 @@ class BytesPoolTest {
       int count = 1 + random.nextInt(2000);
       BytesVectorBuilder builder = new BytesVectorBuilder(count);
       for (int row = 0; row < count; row++) {
-        byte[] value = random.nextBoolean() ? new byte[random.nextInt(27)] : Numerics.encode(BigDecimal.valueOf(random.nextLong() >> random.nextInt(64), random.nextInt(-25, 35)));
+        byte[] value =
+            random.nextBoolean()
+                ? new byte[random.nextInt(27)]
+                : Numerics.encode(
+                    BigDecimal.valueOf(
+                        random.nextLong() >> random.nextInt(64), random.nextInt(-25, 35)));
         for (int change = 0; value.length > 0 && change < batch % 3; change++) {
           value[random.nextInt(value.length)] = (byte) (random.nextInt(3) - 1);
         }

@@ -1,7 +1,5 @@
 package io.termflow.dataflow.task;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -26,6 +24,8 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TaskProgramTest {
   private static final long SECOND = RandomPlans.SECOND;
@@ -70,8 +70,9 @@ class TaskProgramTest {
   }
 
   @ParameterizedTest
-@CsvSource({"false, -1130, 900", "true, -1130, 900", "true, -130, 40"})
-  void roundsFloatSumsCorrectlyAfterRetractions(boolean isCompact, int minExponent, int maxExponent) {
+  @CsvSource({"false, -1130, 900", "true, -1130, 900", "true, -130, 40"})
+  void roundsFloatSumsCorrectlyAfterRetractions(
+      boolean isCompact, int minExponent, int maxExponent) {
     PlanNode scan = new PlanNode.Scan(0, List.of(DataType.DOUBLE));
     DataflowPlan plan =
         RandomPlans.createPlan(

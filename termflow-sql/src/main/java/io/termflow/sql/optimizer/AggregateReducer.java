@@ -19,6 +19,8 @@ final class AggregateReducer {
     Expression addCall(String name, List<Expression> arguments, DataType type);
   }
 
+  private static final int DOUBLE_DIGITS = 15;
+
   private final PlannerContext context;
   private final BitSet notNullIds;
   private final Sink sink;
@@ -256,6 +258,10 @@ final class AggregateReducer {
 
   /** Sums of floating-point squares would cancel catastrophically, so they are kept as numeric. */
   private Expression toExactValue(Expression value) {
+    Expression source = findExactSource(value);
+    if (source != null) {
+      return source;
+    }
     return value.type().kind() == TypeKind.DOUBLE
         ? keepIf(isFinite(value), toNumeric(value))
         : value;
@@ -263,6 +269,9 @@ final class AggregateReducer {
 
   /** Converts {@code result} to double precision; it is NaN if any argument was not finite. */
   private Expression propagateNonFinite(Expression result, List<Expression> arguments) {
+    if (arguments.stream().allMatch(argument -> findExactSource(argument) != null)) {
+      return Expressions.createCast(result, DataType.DOUBLE);
+    }
     Expression isNonFinite =
         Expressions.joinDisjuncts(
             Lists.mapList(arguments, argument -> Expressions.createNot(isFinite(argument))));
@@ -271,6 +280,30 @@ final class AggregateReducer {
             ">", addCount(keepIf(isNonFinite, Expressions.TRUE)), Expressions.createBigint(0)),
         createDouble(Double.NaN),
         Expressions.createCast(result, DataType.DOUBLE));
+  }
+
+  /**
+   * Returns the integer or numeric that {@code value} converts to a double without loss, or null.
+   */
+  private static @Nullable Expression findExactSource(Expression value) {
+    List<Expression> operands = Expressions.getArguments(value);
+    if (Expressions.isCall(value, Expressions.CASE)
+        && operands.size() == 3
+        && operands.getLast().equals(Expressions.createNull(DataType.DOUBLE))) {
+      Expression source = findExactSource(operands.get(1));
+      return source == null ? null : keepIf(operands.getFirst(), source);
+    }
+    if (!Expressions.isCall(value, Expressions.CAST) || value.type().kind() != TypeKind.DOUBLE) {
+      return null;
+    }
+    DataType type = operands.getFirst().type();
+    boolean isLossless =
+        switch (type.kind()) {
+          case SMALLINT, INTEGER -> true;
+          case NUMERIC -> type.isLong() && type.precision() <= DOUBLE_DIGITS;
+          default -> false;
+        };
+    return isLossless ? operands.getFirst() : null;
   }
 
   private Expression isFinite(Expression value) {

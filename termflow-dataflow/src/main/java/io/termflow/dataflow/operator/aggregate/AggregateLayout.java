@@ -188,14 +188,12 @@ final class AggregateLayout implements RowReader {
       case MAX -> new ExtremeAccumulator(column, argument, call.type(), true);
       case SUM ->
           createSum(
-              column,
-              argument,
-              node.input().getOutputTypes().get(call.argumentColumn()), call);
+              column, argument, node.input().getOutputTypes().get(call.argumentColumn()), call);
     };
   }
 
   private Accumulator createSum(int column, int argument, DataType type, AggregateCall call) {
-DataType resultType = call.type();
+    DataType resultType = call.type();
     boolean isAppendOnly = node.isInputAppendOnly();
     return switch (type.kind()) {
       case REAL, DOUBLE ->

@@ -133,8 +133,8 @@ final class FixedPointSum extends SumAccumulator {
 
   @Override
   void appendSum(RowStore store, int row, VectorBuilder output) {
-long[] page = store.getPage(row);
-int offset = store.getOffset(row) + column + 1;
+    long[] page = store.getPage(row);
+    int offset = store.getOffset(row) + column + 1;
     if (!isDirect(page, offset)) {
       output.appendValue(convertSum(readInteger(page, offset, wordCount)));
     } else if (output instanceof LongVectorBuilder longs) {

@@ -64,10 +64,11 @@ final class FloatSumPanes extends PaneLists {
 
   private void addToGroup(int group, long bits, int weight) {
     groups.addToWord(group, output.column, weight);
-if (bits == FloatSum.OVERFLOW_BITS) {
-output.addValue(groups, group, Double.doubleToLongBits(Double.MAX_VALUE), weight * OVERFLOW_WEIGHT);
-} else {
-output.addValue(groups, group, bits, weight);
-}
+    if (bits == FloatSum.OVERFLOW_BITS) {
+      output.addValue(
+          groups, group, Double.doubleToLongBits(Double.MAX_VALUE), weight * OVERFLOW_WEIGHT);
+    } else {
+      output.addValue(groups, group, bits, weight);
+    }
   }
 }

@@ -1,6 +1,5 @@
 package io.termflow.dataflow.operator.aggregate;
 
-import io.termflow.dataflow.state.RowStore;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
@@ -8,6 +7,7 @@ import io.termflow.core.batch.BytesDictionary;
 import io.termflow.core.batch.BytesVector;
 import io.termflow.core.batch.VectorBuilder;
 import io.termflow.core.type.DataType;
+import io.termflow.dataflow.state.RowStore;
 import io.termflow.dataflow.state.StateTable;
 import io.termflow.dataflow.value.Interval;
 import io.termflow.dataflow.value.Intervals;
@@ -39,8 +39,8 @@ final class IntervalSum extends SumAccumulator {
 
   @Override
   void appendSum(RowStore store, int row, VectorBuilder output) {
-long[] page = store.getPage(row);
-int offset = store.getOffset(row) + column + 1;
+    long[] page = store.getPage(row);
+    int offset = store.getOffset(row) + column + 1;
     long months = page[offset];
     long days = page[offset + 2];
     if ((page[offset + 1] | page[offset + 3] | page[offset + 5]) != 0

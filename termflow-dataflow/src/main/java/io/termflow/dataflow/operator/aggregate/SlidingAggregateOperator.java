@@ -69,7 +69,13 @@ public final class SlidingAggregateOperator extends TableOperator {
             case ExtremeAccumulator extreme ->
                 new ExtremePanes(context.state(), layout, table, endsWord, extreme, column);
             case FloatSum sum ->
-                new FloatSumPanes(context.state(), layout, table, endsWord, sum, (ExactFloatSum) outputs.getFirst());
+                new FloatSumPanes(
+                    context.state(),
+                    layout,
+                    table,
+                    endsWord,
+                    sum,
+                    (ExactFloatSum) outputs.getFirst());
             default -> new SumPanes(context.state(), layout, table, endsWord, inputs, outputs);
           });
     }

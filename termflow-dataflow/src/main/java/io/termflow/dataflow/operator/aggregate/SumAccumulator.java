@@ -33,7 +33,7 @@ abstract class SumAccumulator extends Accumulator {
   }
 
   /** Appends the sum of a row that has values. */
-abstract void appendSum(RowStore store, int row, VectorBuilder output);
+  abstract void appendSum(RowStore store, int row, VectorBuilder output);
 
   @Override
   List<DataType> getStateTypes() {

@@ -44,10 +44,10 @@ final class VariableScaleSum extends Accumulator {
     }
 
     byte[] encodeState() {
-      BigDecimal canonical = sum.stripTrailingZeros();
+      BigDecimal stored = sum.signum() == 0 ? BigDecimal.ZERO : sum;
       ByteWriter output = new ByteWriter(32);
-      output.writeBytes(canonical.unscaledValue().toByteArray());
-      output.writeVarLong(canonical.scale());
+      output.writeBytes(stored.unscaledValue().toByteArray());
+      output.writeVarLong(stored.scale());
       countsByScale.forEach(
           (scale, count) -> {
             output.writeVarLong(scale);
@@ -118,7 +118,17 @@ final class VariableScaleSum extends Accumulator {
 
   @Override
   void checkOutput(RowStore store, int[] rows, int count) {
-    readOutput(store, rows, count);
+    boolean canOverflow = resultType.precision() >= 0;
+    for (int index = 0; !canOverflow && index < count; index++) {
+      if (!store.isNull(rows[index], column)) {
+        ByteReader input = new ByteReader(store.getBytes(rows[index], column));
+        // A byte of the unscaled sum holds fewer than 3 digits.
+        canOverflow = 3 * input.readBytes().length - input.readVarInt() > Numerics.MAX_DIGITS;
+      }
+    }
+    if (canOverflow) {
+      readOutput(store, rows, count);
+    }
   }
 
   @Override
