@@ -37,6 +37,22 @@ class CapacityTest {
   }
 
   @Test
+  void tasksShareTheirThirdHolderOnlyWhileItsMemoryHoldsBothStandbys() {
+    TestCluster cluster = new TestCluster(1, 1, 4, 4, 0);
+    long viewId = cluster.createView(2);
+    for (int holderCount = 1; holderCount <= 2; holderCount++) {
+      cluster.script.stateBytes = (holderCount * 400L) << 20;
+      cluster.simulation.runFor(5000);
+      assertEquals(
+          holderCount,
+          cluster.getView(viewId).taskNodeIds().stream()
+              .map(nodeId -> cluster.workers.get(nodeId).getHolders(viewId).candidates().get(1))
+              .distinct()
+              .count());
+    }
+  }
+
+  @Test
   void onlyViewsOfLostWorkersWaitForMemory() {
     TestCluster cluster = new TestCluster(1, 3, 6, 6, 0);
     // A fixed parallelism keeps these large tasks from being divided.

@@ -49,7 +49,8 @@ class PlacementTest {
 
   @Test
   void recoveriesOfOneFailureAreSpreadAlthoughOneWorkerIsEmpty() {
-    TestCluster cluster = new TestCluster(1, 1, 16, 16, 300);
+    TestCluster cluster =
+        new TestCluster(1, 1, 16, 16, 300, new SchedulingSettings(2, false, 0, 1000));
     cluster.script.stateBytes = 2 << 20;
     cluster.addWorker("host-0");
     cluster.simulation.runFor(3000);

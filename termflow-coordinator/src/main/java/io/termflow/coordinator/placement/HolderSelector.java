@@ -76,12 +76,17 @@ public final class HolderSelector {
    * Returns the policy of a task that runs on {@code owner}.
    *
    * @param preferredIds the current holders
+   * @param standbyId the worker with the task's standby, which needs every chunk in any case
    * @param memberIds the view's workers. Tasks form pairs that hold each other's checkpoints and
    *     share a third holder, which can replace either. Their deltas are ready at the same moment,
    *     so three workers wake up and sync once per epoch, instead of six. Other members come last.
    */
   public HolderPolicy createPolicy(
-      TaskId task, NodeRecord owner, List<String> preferredIds, List<String> memberIds) {
+      TaskId task,
+      NodeRecord owner,
+      List<String> preferredIds,
+      @Nullable String standbyId,
+      List<String> memberIds) {
     long key = task.viewId() * Relation.View.MAX_PARALLELISM + task.taskIndex() / 2;
     int pairedTaskIndex = task.taskIndex() ^ 1;
     String pairedTaskId = pairedTaskIndex < memberIds.size() ? memberIds.get(pairedTaskIndex) : "";
@@ -92,8 +97,10 @@ public final class HolderSelector {
       double rank =
           nodeId.equals(pairedTaskId)
               ? -2
-              : Rendezvous.computeRank(key, nodeId)
-                  + (memberIds.contains(nodeId) ? 1 : preferredIds.contains(nodeId) ? -1 : 0);
+              : nodeId.equals(standbyId)
+                  ? -1.5
+                  : Rendezvous.computeRank(key, nodeId)
+                      + (memberIds.contains(nodeId) ? 1 : preferredIds.contains(nodeId) ? -1 : 0);
       RankedWorker ranked = new RankedWorker(worker, rank + getPenalty(worker));
       bestByDomain.merge(
           getDomain(worker),

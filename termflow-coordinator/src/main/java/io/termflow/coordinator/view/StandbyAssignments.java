@@ -12,8 +12,10 @@ import io.termflow.protocol.message.TaskMessage.HolderPolicy;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.WorkerEndpoint;
 import io.termflow.protocol.runtime.Connection;
+import io.termflow.protocol.runtime.MemoryShares;
 import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -75,7 +77,8 @@ final class StandbyAssignments {
 
   /**
    * Prefers the current standby, and then the holder that readers try first. A substitute holder
-   * must fetch every chunk, so it serves only if the others have refused.
+   * must fetch every chunk until it has become a holder, so it serves only if the others lack the
+   * memory.
    */
   private @Nullable Member chooseStandby(
       ViewRecord view, CommittedEpoch epoch, int taskIndex, HolderPolicy policy) {
@@ -97,14 +100,33 @@ final class StandbyAssignments {
     if (currentId != null) {
       orderedIds.addFirst(currentId);
     }
-    if (candidateIds.stream().limit(policy.copyCount() - 1L).noneMatch(isUsable)) {
+    Predicate<String> isOverfull = nodeId -> exceedsMemory(epoch, taskIndex, nodeId);
+    if (candidateIds.stream()
+        .limit(policy.copyCount() - 1L)
+        .noneMatch(isUsable.and(isOverfull.negate()))) {
       orderedIds.addAll(candidateIds);
     }
     return orderedIds.stream()
         .filter(isUsable)
+        .sorted(Comparator.comparing(isOverfull::test))
         .findFirst()
         .map(nodeId -> nodes.getNode(nodeId).toMember())
         .orElse(null);
+  }
+
+  /** Returns whether the worker would spill because it also has the standby of an earlier task. */
+  private boolean exceedsMemory(CommittedEpoch epoch, int taskIndex, String nodeId) {
+    long otherBytes = 0;
+    for (int otherIndex = 0; otherIndex < taskIndex; otherIndex++) {
+      otherBytes +=
+          nodeId.equals(findNodeId(otherIndex))
+              ? epoch.checkpoints().get(otherIndex).stateBytes()
+              : 0;
+    }
+    return otherBytes > 0
+        && otherBytes + epoch.checkpoints().get(taskIndex).stateBytes()
+            > MemoryShares.getBufferPoolBytes(
+                context.state().getNodes().getNode(nodeId).info().memoryBytes());
   }
 
   private void assignStandby(long viewId, int taskIndex, @Nullable Member standby) {

@@ -32,7 +32,6 @@ import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.WorkerEndpoint;
 import io.termflow.protocol.timing.CoordinatorTiming;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -183,7 +182,12 @@ final class TermDriver {
   void refreshHolders() {
     for (int taskIndex = 0; taskIndex < getMembers().size(); taskIndex++) {
       HolderPolicy sent = sentPolicies.get(taskIndex);
-      if (sent != null && !services.getHolderSelector().isCurrent(sent)) {
+      String standbyId = standbys.findNodeId(taskIndex);
+      if (sent != null
+          && (!services.getHolderSelector().isCurrent(sent)
+              || sent.candidates().stream()
+                  .skip(sent.copyCount() - 1L)
+                  .anyMatch(substitute -> substitute.nodeId().equals(standbyId)))) {
         updateHolders(taskIndex);
       }
     }
@@ -360,19 +364,18 @@ final class TermDriver {
         epoch,
         services
             .getHolderSelector()
-            .createPolicy(task, owner, listPreferredHolders(taskIndex), memberIds));
+            .createPolicy(
+                task,
+                owner,
+                listPreferredHolders(taskIndex),
+                standbys.findNodeId(taskIndex),
+                memberIds));
   }
 
   private List<String> listPreferredHolders(int taskIndex) {
     NodeTable nodes = context.state().getNodes();
     ViewRecord view = requireNonNull(context.state().findView(initialView.viewId()));
-    List<String> preferredIds =
-        new ArrayList<>(CheckpointLocations.listHolders(nodes, view, taskIndex));
-    String standbyId = standbys.findNodeId(taskIndex);
-    if (standbyId != null) {
-      preferredIds.add(standbyId);
-    }
-    return preferredIds;
+    return CheckpointLocations.listHolders(nodes, view, taskIndex);
   }
 
   private HolderPolicy chooseHolders(int taskIndex) {
@@ -384,6 +387,7 @@ final class TermDriver {
                 getTaskId(taskIndex),
                 owner,
                 listPreferredHolders(taskIndex),
+                standbys.findNodeId(taskIndex),
                 initialView.getMemberIds());
     sentPolicies.put(taskIndex, policy);
     return policy;
