@@ -71,6 +71,7 @@ operator: SELECT * FROM {input} a [UNION|UNION ALL] SELECT * FROM {input} b
 operator: SELECT k, n, v, NULL::timestamptz AS t FROM (SELECT k, 1 AS n, v FROM {input} a [EXCEPT|INTERSECT] [||ALL] SELECT k, 1, v FROM {input} b) a
 
 -- Top-N
+operator: SELECT * FROM events a WHERE [true|a.k IS NOT NULL|a.k IS NOT NULL AND a.{column1} IS NOT NULL|a.k IS NOT NULL AND a.{column1} IS NOT NULL] [|AND a.t > now() - INTERVAL '20 seconds'] AND NOT EXISTS (SELECT FROM events b WHERE [a.k = b.k AND|a.k = b.k AND|] [a.{column1} [<|>|<=] b.{column1}|b.{column1} [<|>] a.{column1}] [||AND b.t > now() - INTERVAL '20 seconds'|AND {b_filter}])
 operator: SELECT k, [n|r] AS n, v, t FROM (SELECT *, [row_number() OVER ({partition} {total_order})|[|dense_]rank() OVER ({partition} {order} [|, a.n])] AS r FROM [{input}|{stream}|{joined}] a) a WHERE r [= 1|= 2|<= 2|<= 3|< 6|< 1|<= 2.5|BETWEEN 2 AND 3]
 operator: SELECT [DISTINCT ON (a.k) * FROM [{input}|{joined}] a ORDER BY a.k, a.[t|v|n] {direction}, a.t, a.n, a.v|* FROM [{input}|{joined}] a [{total_order} [LIMIT 1|LIMIT 4|LIMIT 2 OFFSET 2|OFFSET 3]|{order} FETCH FIRST 2 ROWS WITH TIES]]
 operator: SELECT a.* FROM [{stream1} a [||LEFT|RIGHT] JOIN (SELECT k, {extreme}({column1}) AS m FROM [{stream1}|{stream1}|{stream}] a GROUP BY k) b ON a.k = b.k AND a.{column1} [=|=|IS NOT DISTINCT FROM] b.m|{stream1} a WHERE a.{column1} = (SELECT {extreme}(b.{column1}) FROM {stream1} b [|WHERE {condition}])]

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.Expression.Call;
 import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.dataflow.plan.JoinKind;
 import io.termflow.dataflow.plan.Ranking;
@@ -46,6 +47,12 @@ final class ExtremeJoins {
   }
 
   private static LogicalPlan optimizeJoin(Join join) {
+    if (join.kind() == JoinKind.ANTI) {
+      LogicalPlan limited = limitAntiJoin(join);
+      if (limited != null) {
+        return limited;
+      }
+    }
     LogicalPlan left =
         join.kind().isLeftPreserved()
             ? join.left()
@@ -63,6 +70,57 @@ final class ExtremeJoins {
     return pairs == null
         ? new Join(join.kind(), left, right, join.condition(), join.markColumn())
         : new Filter(pairs, join.condition());
+  }
+
+  /**
+   * Rewrites "no row of the same key has a greater value", which only the first rows of each key
+   * can satisfy. Returns null for any other anti join.
+   */
+  private static @Nullable LogicalPlan limitAntiJoin(Join join) {
+    Selection rows = findSelection(join.left());
+    Selection others = findSelection(join.right());
+    JoinCondition condition = JoinCondition.split(join);
+    if (rows == null
+        || others == null
+        || rows.relationId() != others.relationId()
+        || !Streams.isStream(join.left())
+        || condition.residuals().size() != 1
+        || !(condition.residuals().getFirst() instanceof Call comparison)
+        || !List.of(Expressions.LESS, Expressions.GREATER).contains(comparison.name())) {
+      return null;
+    }
+    BitSet leftIds = Columns.getOutputIds(join.left());
+    int leftIndex = Columns.readsAny(comparison.arguments().getFirst(), leftIds) ? 0 : 1;
+    Expression value = comparison.arguments().get(leftIndex);
+    Expression otherValue = comparison.arguments().get(1 - leftIndex);
+    List<Expression> operands = Lists.concatenate(condition.listLeftKeys(), List.of(value));
+    BitSet notNullIds = PlanProperties.getNotNullIds(join.left());
+    // A row with a NULL operand has no match, whatever its rank.
+    if (!operands.stream()
+            .allMatch(
+                operand ->
+                    PlanProperties.isNotNull(operand, notNullIds)
+                        && Failures.canEvaluateEarly(operand, leftIds))
+        || !Columns.readsOnly(otherValue, Columns.getOutputIds(join.right()))
+        || !rows.conjuncts().containsAll(others.conjuncts())
+        || !Lists.mapList(operands, rows.resolver())
+            .equals(
+                Lists.mapList(
+                    Lists.concatenate(condition.listRightKeys(), List.of(otherValue)),
+                    others.resolver()))) {
+      return null;
+    }
+    boolean isDescending = comparison.name().equals(Expressions.LESS) == (leftIndex == 0);
+    TopN firstRows =
+        selectFirstRows(
+            join.left(), condition.listLeftKeys(), new OrderKey(value, isDescending, false));
+    return others.conjuncts().containsAll(rows.conjuncts())
+        ? firstRows
+        : new Join(JoinKind.ANTI, firstRows, join.right(), join.condition());
+  }
+
+  private static TopN selectFirstRows(LogicalPlan input, List<Expression> keys, OrderKey order) {
+    return new TopN(input, keys, List.of(order), 0, 1, null, Ranking.RANK);
   }
 
   /**
@@ -174,7 +232,7 @@ final class ExtremeJoins {
                 findOperand
                     .apply(new Assignment(function.column(), function.arguments().getFirst()))
                     .map(value -> new OrderKey(value, function.name().equals("max"), false)))
-        .<LogicalPlan>map(order -> new TopN(input, keys, List.of(order), 0, 1, null, Ranking.RANK))
+        .<LogicalPlan>map(order -> selectFirstRows(input, keys, order))
         .findFirst()
         .orElse(input);
   }
