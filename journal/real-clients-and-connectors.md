@@ -33,5 +33,5 @@ delimiter did not name the cause, so they now compare the header's field count.
 ## Dashboard
 
 With 300 views on six workers, Chromium showed the expected result for a killed worker, log server and
-frontend, a frozen frontend (marked after 1.3 s), a suspended view and a restart. One layout was poor: a
+frontend, a frozen frontend (marked after 1.3 and 2.0 s), a suspended view and a restart. One layout was poor: a
 graph of five inputs pushed the placement and resets off the screen, so they now precede a wide graph.

@@ -75,6 +75,7 @@ SELECT to_json(s), to_json(ta), to_json(fa), to_json(ts), to_json(j), to_jsonb(a
 SELECT g, json_agg(s ORDER BY id), json_agg(a ORDER BY id), json_agg(j ORDER BY id) FILTER (WHERE id > 1), json_object_agg(id, n ORDER BY id), jsonb_agg(a ORDER BY id), json_agg(DISTINCT s), count(j) FROM t GROUP BY g
 SELECT j FROM t UNION ALL SELECT '"\u0000"'
 SELECT j::jsonb ?| ta, j::jsonb ?& ARRAY['a', NULL], j::jsonb #> ta[1:1], j::jsonb #>> '{a,"2",c}', ARRAY(SELECT jsonb_array_elements_text(j::jsonb -> 'a')) FROM t
+SELECT id, m.*, element FROM t, jsonb_each_text(j::jsonb #> '{a,2}') m, jsonb_array_elements(j::jsonb -> 'a') element
 -- Infinite dates and timestamps
 SELECT isfinite(ts), isfinite(d), ts + INTERVAL '1 hour', ts - INTERVAL '1 month', d + 1, d - id, d + INTERVAL '1 day', ts::date, ts::timestamp, ts::timestamptz(0), d::timestamptz, d::timestamp, ts::text, ts = d, ts AT TIME ZONE 'Asia/Tokyo', d::timestamp AT TIME ZONE 'UTC' FROM t
 SELECT date_trunc('hour', ts), date_trunc('year', d), date_trunc('day', ts, 'Asia/Tokyo'), date_bin('7 s', ts, '1990-01-01Z'), to_char(ts, 'YYYY'), extract(hour FROM ts), extract(month FROM d), date_part('epoch', ts), date_part('year', d), date_part('dow', ts), to_jsonb(ts), to_jsonb(d) FROM t
@@ -95,6 +96,8 @@ SELECT e.id, e.ts, t.s FROM e JOIN t USING (id) WHERE e.ts > now() - INTERVAL '2
 SELECT DISTINCT ON (id) id, ts FROM e WHERE ts > now() - INTERVAL '20 seconds' ORDER BY id, ts DESC
 SELECT id FROM t WHERE NOT EXISTS (SELECT FROM e WHERE e.id = t.id AND e.ts > now() - INTERVAL '20 seconds')
 SELECT x.id, y.id FROM e x JOIN e y ON y.ts BETWEEN x.ts - INTERVAL '1 minute' AND x.ts
+SELECT t.s, max(e.ts - '2027-01-01Z'), min(e.ts - '2027-01-01Z') FROM e JOIN t USING (id) WHERE t.n = 2 AND e.ts > now() - INTERVAL '5 minutes' GROUP BY t.s
+SELECT id, lag(ts) OVER (PARTITION BY id ORDER BY ts), sum(id) OVER (ORDER BY ts), rank() OVER (ORDER BY ts DESC) FROM e
 -- bytea
 SELECT length(b), octet_length(b), b || '\x01', substring(b FROM 2 FOR 1), substr(b, 0), get_byte(b || 'x', 0), md5(b), sha256(b), encode(b, 'hex'), encode(sha512(b), 'base64'), decode(encode(b, 'base64'), 'base64'), decode('0a FF', 'hex'), convert_from(convert_to(s, 'UTF8'), 'utf8'), b < 'b', encode(repeat('x', 57)::bytea, 'base64') FROM t
 

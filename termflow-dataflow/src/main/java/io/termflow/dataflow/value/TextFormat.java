@@ -10,7 +10,7 @@ import io.termflow.core.codec.ByteWriter;
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
 
-final class TextFormat extends ValueFormat {
+class TextFormat extends ValueFormat {
   TextFormat(DataType type) {
     super(type);
   }
