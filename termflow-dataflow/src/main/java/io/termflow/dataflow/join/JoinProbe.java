@@ -123,12 +123,10 @@ final class JoinProbe {
         presenceChanges[count++] = (byte) presenceChange;
       }
     }
-    int probeCount = count;
-    if (probeCount > 0) {
-      other.startLookup(
-          keys.gather(selectedPairs, probeCount), () -> createRanges(own, probeCount));
+    if (count > 0) {
+      other.startLookup(keys.gather(selectedPairs, count), createRanges(own, count));
     }
-    return probeCount > 0;
+    return count > 0;
   }
 
   private boolean canMatch(Batch keys, int position) {

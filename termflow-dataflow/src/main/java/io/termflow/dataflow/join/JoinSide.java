@@ -2,7 +2,6 @@ package io.termflow.dataflow.join;
 
 import io.termflow.core.batch.Batch;
 import java.util.List;
-import java.util.function.Supplier;
 
 /**
  * One stored input of a hash join. The row ids that {@link #applyChanges} or {@link #collectPairs}
@@ -23,7 +22,7 @@ interface JoinSide {
    * Starts to find the present rows with each of {@code keys}; it may omit those outside {@code
    * ranges}.
    */
-  void startLookup(Batch keys, Supplier<List<ValueRange>> ranges);
+  void startLookup(Batch keys, List<ValueRange> ranges);
 
   /** Stores more pairs of a key's position and a row, and returns their number; -1 at the end. */
   int collectPairs(int[] probes, int[] rows);

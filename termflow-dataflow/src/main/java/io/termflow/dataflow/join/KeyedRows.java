@@ -21,7 +21,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +58,7 @@ public final class KeyedRows implements JoinSide {
 
   private long timeMicros;
   private final ChainWalker lookupWalker = new ChainWalker();
+  private List<ValueRange> lookupRanges = List.of();
   private boolean isRetractionPass;
   private int passIndex;
   private int passLimit;
@@ -212,7 +212,8 @@ public final class KeyedRows implements JoinSide {
   }
 
   @Override
-  public void startLookup(Batch lookupKeys, Supplier<List<ValueRange>> ranges) {
+  public void startLookup(Batch lookupKeys, List<ValueRange> ranges) {
+    lookupRanges = ranges;
     findChains(lookupKeys, lookupWalker.cursors);
     lookupWalker.startChains(lookupKeys.rowCount());
   }
@@ -253,6 +254,12 @@ public final class KeyedRows implements JoinSide {
     int count = collectPairs(lookupWalker);
     System.arraycopy(lookupWalker.pairProbes, 0, probes, 0, count);
     System.arraycopy(lookupWalker.pairRows, 0, rows, 0, count);
+    for (ValueRange range : lookupRanges) {
+      int candidateCount = count;
+      count =
+          range.retainRows(
+              column -> table.gatherColumn(column, rows, candidateCount), probes, rows, count);
+    }
     return count;
   }
 

@@ -6,6 +6,7 @@ import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.BytesVector;
 import io.termflow.core.batch.LongVector;
 import io.termflow.core.batch.Vector;
+import io.termflow.dataflow.expression.CompiledExpression;
 import io.termflow.dataflow.expression.CompiledPredicate;
 import io.termflow.dataflow.expression.ExpressionCompiler;
 import io.termflow.dataflow.expression.Expressions;
@@ -14,12 +15,18 @@ import io.termflow.dataflow.operator.Operator;
 import io.termflow.dataflow.operator.OperatorContext;
 import io.termflow.dataflow.operator.RowVersion;
 import io.termflow.dataflow.operator.SharedTable;
+import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.Inequality;
 import io.termflow.dataflow.plan.JoinKind;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.state.IntList;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,47 +41,61 @@ public final class LookupJoinOperator implements Operator {
   private final LookupTable right;
   private final @Nullable CompiledPredicate residual;
   private final FailureSite failures;
-  private final List<Integer> outputColumns;
+  private final BitSet paddedOutputs = new BitSet();
+  private final List<CompiledExpression> compiledOutputs;
   private final List<ValueRange.Condition> bounds;
 
-  /** Whether a right row affects the output only as the single one of {@code bounds}. */
-  private final boolean isThresholdJoin;
+  /** If a right row affects the output only through inequalities, those; otherwise none. */
+  private final Set<ValueRange.Condition> thresholds = new LinkedHashSet<>();
 
   private boolean isFinishing;
 
   /**
-   * Creates an operator that emits only the changes of the join's {@code outputColumns}. {@code
-   * leftRows} is null for a sealed input.
+   * Creates an operator that emits only the changes of {@code outputs}, for which {@link
+   * #canCompute} holds. {@code leftRows} is null for a sealed input.
    */
   public LookupJoinOperator(
       OperatorContext context,
       PlanNode.LookupJoin join,
-      List<Integer> outputColumns,
+      List<Expression> outputs,
       @Nullable SharedTable leftRows,
       SharedTable rightRows) {
     this.context = context;
     this.join = join;
-    this.outputColumns = outputColumns;
+    compiledOutputs = outputs.stream().map(context::compileExpression).toList();
     int leftWidth = join.left().node().getOutputTypes().size();
     left =
         leftRows == null
             ? new SealedInput(context, join.left())
             : new TableInput(leftRows, leftWidth);
     bounds = ValueRange.Condition.findConditions(join.residual(), leftWidth, true);
-    int markColumn = join.getOutputTypes().size() - 1;
-    isThresholdJoin =
-        bounds.size() == 1
-            && outputColumns.stream().allMatch(column -> column < leftWidth || column == markColumn)
-            && Expressions.splitConjuncts(requireNonNull(join.residual())).stream()
-                    .filter(conjunct -> Expressions.collectColumns(conjunct).length() > leftWidth)
-                    .count()
-                == 1;
+    if (!Stream.concat(
+            outputs.stream().filter(output -> !isMark(output)), Stream.ofNullable(join.residual()))
+        .allMatch(
+            value ->
+                !Expressions.canFail(value)
+                    && ValueRange.Condition.collectThresholds(value, leftWidth, thresholds))) {
+      thresholds.clear();
+    }
+    for (int index = 0; index < outputs.size() && join.kind() != JoinKind.INNER; index++) {
+      paddedOutputs.set(
+          index,
+          !isMark(outputs.get(index))
+              && Expressions.collectColumns(outputs.get(index)).length() > leftWidth);
+    }
     right = new LookupTable(context.state(), join.right(), rightRows);
     residual =
         join.residual() == null
             ? null
             : ExpressionCompiler.compilePredicate(join.residual(), ZoneId.of(context.timeZone()));
     failures = context.failures().createPairSite(join);
+  }
+
+  /** Returns whether {@code output} is a column of {@code join}, or compares one of each input. */
+  public static boolean canCompute(PlanNode.LookupJoin join, Expression output) {
+    return output instanceof Expression.Column
+        || (Inequality.comparesInputs(output, join.left().node().getOutputTypes().size())
+            && Expressions.collectColumns(output).length() < join.getOutputTypes().size());
   }
 
   @Override
@@ -125,14 +146,19 @@ public final class LookupJoinOperator implements Operator {
    * Returns the values of the left rows whose output the change of each of {@code keys} can affect.
    */
   private List<ValueRange> createRanges(Batch keys) {
-    if (bounds.isEmpty()) {
+    if (bounds.isEmpty() && thresholds.isEmpty()) {
       return List.of();
     }
     right.findRows(keys, join.areNullsEqual(), true);
     Batch oldRows = readPaddedRows(keys, true);
     Batch newRows = readPaddedRows(keys, false);
-    return bounds.stream()
-        .map(bound -> bound.createRange(oldRows, newRows, isThresholdJoin))
+    ValueRange crossed = null;
+    for (ValueRange.Condition threshold : thresholds) {
+      crossed = threshold.createCrossedRange(oldRows, newRows, crossed);
+    }
+    return Stream.concat(
+            Stream.ofNullable(crossed),
+            bounds.stream().map(bound -> bound.createRange(oldRows, newRows)))
         .toList();
   }
 
@@ -177,17 +203,19 @@ public final class LookupJoinOperator implements Operator {
     for (int position = 0; position < marks.length; position++) {
       weights[position] = marks[position] == omittedMark ? 0 : rows.getWeight(position);
     }
+    pairColumns.add(new LongVector(marks, null));
+    Batch pairs = new Batch(marks.length, pairColumns, null);
     List<Vector> columns = new ArrayList<>();
-    for (int column : outputColumns) {
-      if (column == pairColumns.size()) {
-        columns.add(new LongVector(marks, null));
-      } else if (column < rows.columns().size() || join.kind() == JoinKind.INNER) {
-        columns.add(pairColumns.get(column));
-      } else {
-        columns.add(padUnmatchedRows(pairColumns.get(column), marks));
-      }
+    for (int index = 0; index < compiledOutputs.size(); index++) {
+      Vector column = compiledOutputs.get(index).evaluate(pairs, 0);
+      columns.add(paddedOutputs.get(index) ? padUnmatchedRows(column, marks) : column);
     }
     return new RowVersion(columns, weights);
+  }
+
+  private boolean isMark(Expression output) {
+    return output instanceof Expression.Column column
+        && column.index() == join.getOutputTypes().size() - 1;
   }
 
   /** Returns 1 for each of {@code foundPositions} that satisfies the residual, and 0 elsewhere. */

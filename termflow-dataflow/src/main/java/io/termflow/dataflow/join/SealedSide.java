@@ -6,7 +6,6 @@ import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.operator.OperatorContext;
 import io.termflow.dataflow.plan.PlanNode;
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** An input of a hash join in {@link SealedRows}. A row id is a position in the rows last read. */
@@ -52,8 +51,8 @@ final class SealedSide implements JoinSide {
   }
 
   @Override
-  public void startLookup(Batch lookupKeys, Supplier<List<ValueRange>> ranges) {
-    lookup = rows.startLookup(lookupKeys, ranges.get());
+  public void startLookup(Batch lookupKeys, List<ValueRange> ranges) {
+    lookup = rows.startLookup(lookupKeys, ranges);
   }
 
   @Override

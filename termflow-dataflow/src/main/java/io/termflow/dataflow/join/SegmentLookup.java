@@ -75,8 +75,7 @@ final class SegmentLookup {
         runs =
             runs.selectRows(
                 positions,
-                range.selectPositions(
-                    runs.readColumn(range.column()), probes, runs.getRowCount(), positions));
+                range.selectPositions(runs::readColumn, probes, runs.getRowCount(), positions));
       }
     }
     Batch candidates = rows.readRows(runs);

@@ -96,16 +96,13 @@ final class TableInput implements VersionedInput {
       count += row >= 0 && !rows.isChanged(row) && rows.hasOutput(row) ? 1 : 0;
     }
     for (ValueRange range : ranges) {
-      int[] positions = new int[count];
+      int candidateCount = count;
       count =
-          range.selectPositions(
-              rows.readRows(List.of(range.column()), candidates, count).getColumn(0),
+          range.retainRows(
+              column -> rows.readRows(List.of(column), candidates, candidateCount).getColumn(0),
               probes,
-              count,
-              positions);
-      for (int index = 0; index < count; index++) {
-        candidates[index] = candidates[positions[index]];
-      }
+              candidates,
+              count);
     }
     return rows.readRows(columns, candidates, count);
   }

@@ -1,5 +1,7 @@
 package io.termflow.dataflow.join;
 
+import static java.util.Objects.requireNonNull;
+
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.BytesVector;
 import io.termflow.core.batch.LongVector;
@@ -10,14 +12,21 @@ import io.termflow.dataflow.plan.Inequality;
 import io.termflow.dataflow.state.Segment;
 import io.termflow.dataflow.value.ValueOrder;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * For each probe of a lookup, the inclusive range of sort keys outside of which {@code column} of a
  * stored row cannot satisfy a join condition.
+ *
+ * @param alternative if present, a row may be in that range instead
  */
-record ValueRange(int column, ValueOrder order, long[] lows, long[] highs) {
+record ValueRange(
+    int column, ValueOrder order, long[] lows, long[] highs, @Nullable ValueRange alternative) {
   /**
    * A conjunct that bounds {@code column} of the searched input by {@code boundColumn} of the
    * other.
@@ -31,19 +40,44 @@ record ValueRange(int column, ValueOrder order, long[] lows, long[] highs) {
         return conditions;
       }
       for (Expression conjunct : Expressions.splitConjuncts(residual)) {
-        for (int column : Expressions.listColumns(conjunct)) {
-          Inequality bound = Inequality.matchConjunct(conjunct, leftWidth, column);
-          if (bound != null && (column < leftWidth) == isLeftSearched) {
-            conditions.add(
-                new Condition(
-                    column - (isLeftSearched ? 0 : leftWidth),
-                    bound.boundColumn() - (isLeftSearched ? leftWidth : 0),
-                    bound.isUpperBound(),
-                    ValueOrder.of(Expressions.getArguments(conjunct).getFirst().type())));
-          }
+        Condition condition = matchComparison(conjunct, leftWidth, isLeftSearched);
+        if (condition != null) {
+          conditions.add(condition);
         }
       }
       return conditions;
+    }
+
+    /**
+     * Adds the inequalities between a left and a right column in {@code expression} to {@code
+     * thresholds}; returns false if it reads a right column in any other way.
+     */
+    static boolean collectThresholds(
+        Expression expression, int leftWidth, Set<Condition> thresholds) {
+      Condition threshold = matchComparison(expression, leftWidth, true);
+      if (threshold != null) {
+        thresholds.add(threshold);
+        return true;
+      }
+      return expression instanceof Expression.Column column
+          ? column.index() < leftWidth
+          : Expressions.getArguments(expression).stream()
+              .allMatch(argument -> collectThresholds(argument, leftWidth, thresholds));
+    }
+
+    private static @Nullable Condition matchComparison(
+        Expression comparison, int leftWidth, boolean isLeftSearched) {
+      if (!Inequality.comparesInputs(comparison, leftWidth)) {
+        return null;
+      }
+      List<Integer> columns = Expressions.listColumns(comparison);
+      int column = isLeftSearched ? Collections.min(columns) : Collections.max(columns);
+      Inequality bound = requireNonNull(Inequality.matchConjunct(comparison, leftWidth, column));
+      return new Condition(
+          column - (isLeftSearched ? 0 : leftWidth),
+          bound.boundColumn() - (isLeftSearched ? leftWidth : 0),
+          bound.isUpperBound(),
+          ValueOrder.of(Expressions.getArguments(comparison).getFirst().type()));
     }
 
     /**
@@ -58,47 +92,72 @@ record ValueRange(int column, ValueOrder order, long[] lows, long[] highs) {
         bounds[probe] = vector.isNull(probe) ? limits[probe] : computeKey(order, vector, probe);
       }
       return new ValueRange(
-          column, order, isUpperBound ? limits : bounds, isUpperBound ? bounds : limits);
+          column, order, isUpperBound ? limits : bounds, isUpperBound ? bounds : limits, null);
     }
 
-    /**
-     * Returns the values that can match the old or the new version of each probe; with {@code
-     * excludesCommonMatches}, only those between the two bounds.
-     */
-    ValueRange createRange(Batch oldProbes, Batch newProbes, boolean excludesCommonMatches) {
+    /** Returns the values that can match the old or the new version of each probe. */
+    ValueRange createRange(Batch oldProbes, Batch newProbes) {
       ValueRange range = createRange(oldProbes);
       ValueRange other = createRange(newProbes);
-      for (int probe = 0; probe < range.lows.length; probe++) {
-        long low = Math.min(range.lows[probe], other.lows[probe]);
-        long high = Math.max(range.highs[probe], other.highs[probe]);
-        if (excludesCommonMatches && isUpperBound) {
-          low = Math.min(range.highs[probe], other.highs[probe]);
-        } else if (excludesCommonMatches) {
-          high = Math.max(range.lows[probe], other.lows[probe]);
-        }
-        range.lows[probe] = low;
-        range.highs[probe] = high;
-      }
+      Arrays.setAll(range.lows, probe -> Math.min(range.lows[probe], other.lows[probe]));
+      Arrays.setAll(range.highs, probe -> Math.max(range.highs[probe], other.highs[probe]));
       return range;
+    }
+
+    /** Returns the values between the old and the new bound of each probe; all if one is NULL. */
+    ValueRange createCrossedRange(
+        Batch oldProbes, Batch newProbes, @Nullable ValueRange alternative) {
+      Vector oldBounds = oldProbes.getColumn(boundColumn);
+      Vector newBounds = newProbes.getColumn(boundColumn);
+      long[] lows = new long[oldProbes.rowCount()];
+      long[] highs = new long[lows.length];
+      for (int probe = 0; probe < lows.length; probe++) {
+        boolean hasNull = oldBounds.isNull(probe) || newBounds.isNull(probe);
+        long oldKey = computeKey(order, oldBounds, probe);
+        long newKey = computeKey(order, newBounds, probe);
+        lows[probe] = hasNull ? Long.MIN_VALUE : Math.min(oldKey, newKey);
+        highs[probe] = hasNull ? Long.MAX_VALUE : Math.max(oldKey, newKey);
+      }
+      return new ValueRange(column, order, lows, highs, alternative);
     }
   }
 
   boolean mayOverlap(Segment segment, int probe) {
-    return order != ValueOrder.INTEGER || segment.mayHaveValues(column, lows[probe], highs[probe]);
+    return order != ValueOrder.INTEGER
+        || segment.mayHaveValues(column, lows[probe], highs[probe])
+        || (alternative != null && alternative.mayOverlap(segment, probe));
   }
 
   /**
-   * Stores the positions among the first {@code count} whose value is in the range of their probe,
-   * removes the others from {@code probes}, and returns the remaining number.
+   * Stores the positions of the {@code count} rows that are in the range of their probe, removes
+   * the others from {@code probes}, and returns the remaining number. {@code reader} returns a
+   * column.
    */
-  int selectPositions(Vector values, int[] probes, int count, int[] positions) {
+  int selectPositions(IntFunction<Vector> reader, int[] probes, int count, int[] positions) {
+    boolean[] isInRange = new boolean[count];
+    for (ValueRange range = this; range != null; range = range.alternative) {
+      Vector values = reader.apply(range.column);
+      for (int position = 0; position < count; position++) {
+        long key = computeKey(range.order, values, position);
+        isInRange[position] |=
+            key >= range.lows[probes[position]] && key <= range.highs[probes[position]];
+      }
+    }
     int selectedCount = 0;
     for (int position = 0; position < count; position++) {
-      long key = computeKey(order, values, position);
-      int probe = probes[position];
-      probes[selectedCount] = probe;
+      probes[selectedCount] = probes[position];
       positions[selectedCount] = position;
-      selectedCount += key >= lows[probe] && key <= highs[probe] ? 1 : 0;
+      selectedCount += isInRange[position] ? 1 : 0;
+    }
+    return selectedCount;
+  }
+
+  /** Like {@link #selectPositions}, but removes the other positions from {@code rows} too. */
+  int retainRows(IntFunction<Vector> reader, int[] probes, int[] rows, int count) {
+    int[] positions = new int[count];
+    int selectedCount = selectPositions(reader, probes, count, positions);
+    for (int index = 0; index < selectedCount; index++) {
+      rows[index] = rows[positions[index]];
     }
     return selectedCount;
   }

@@ -34,4 +34,12 @@ public record Inequality(int boundColumn, boolean isUpperBound, boolean isStrict
     }
     return null;
   }
+
+  /** Returns whether {@code expression} is an inequality between a left and a right column. */
+  public static boolean comparesInputs(Expression expression, int leftWidth) {
+    return expression instanceof Expression.Call call
+        && !call.arguments().isEmpty()
+        && call.arguments().getFirst() instanceof Expression.Column first
+        && matchConjunct(call, leftWidth, first.index()) != null;
+  }
 }

@@ -114,13 +114,10 @@ final class ProgramBuilder {
   /** If the result is a cheap projection of the last operator's table, it is read from there. */
   private ResultTable buildResult() {
     PlanNode node = plan.root();
-    List<DataType> types = node.getOutputTypes();
-    List<Expression> resultColumns =
-        IntStream.range(0, types.size())
-            .<Expression>mapToObj(column -> new Expression.Column(column, types.get(column)))
-            .toList();
+    List<Expression> resultColumns = listColumns(node);
     PlanNode.Project project =
         node instanceof PlanNode.Project root
+                && !(root.input() instanceof PlanNode.LookupJoin)
                 && root.expressions().stream().allMatch(ProjectedReader::canCompute)
             ? root
             : null;
@@ -145,6 +142,13 @@ final class ProgramBuilder {
     return writer.getResultTable();
   }
 
+  private static List<Expression> listColumns(PlanNode node) {
+    List<DataType> types = node.getOutputTypes();
+    return IntStream.range(0, types.size())
+        .<Expression>mapToObj(column -> new Expression.Column(column, types.get(column)))
+        .toList();
+  }
+
   private BatchQueue buildNode(PlanNode node, @Nullable List<Expression> resultColumns) {
     BatchQueue output = buildOperators(node, resultColumns, null);
     profile.assignOperators(node, output, drivers);
@@ -165,7 +169,7 @@ final class ProgramBuilder {
     return ((TableOperator) drivers.getLast().operator).getSharedTable();
   }
 
-  private BatchQueue buildLookupJoin(PlanNode.LookupJoin join, List<Integer> columns) {
+  private BatchQueue buildLookupJoin(PlanNode.LookupJoin join, List<Expression> columns) {
     List<BatchQueue> queues = new ArrayList<>();
     SharedTable left = buildSharedTable(join.left(), queues);
     SharedTable right = requireNonNull(buildSharedTable(join.right(), queues));
@@ -176,12 +180,11 @@ final class ProgramBuilder {
   private BatchQueue buildOperators(
       PlanNode node, @Nullable List<Expression> resultColumns, @Nullable List<Integer> lookupKeys) {
     if (node instanceof PlanNode.LookupJoin join) {
-      return buildLookupJoin(join, ColumnLists.createRange(join.getOutputTypes().size()));
+      return buildLookupJoin(join, listColumns(join));
     }
     if (node instanceof PlanNode.Project(PlanNode.LookupJoin join, List<Expression> columns)
-        && columns.stream().allMatch(Expression.Column.class::isInstance)) {
-      return buildLookupJoin(
-          join, columns.stream().map(column -> ((Expression.Column) column).index()).toList());
+        && columns.stream().allMatch(column -> LookupJoinOperator.canCompute(join, column))) {
+      return buildLookupJoin(join, columns);
     }
     if (node instanceof PlanNode.Scan scan) {
       return inputs.get(scan.sourceIndex());

@@ -32,8 +32,11 @@ import java.util.Set;
 final class AggregateNormalizer {
   /** What functions must share to be computed by one branch of the plan. */
   private record Branch(
-      List<Expression> distinctArguments, boolean isMergeable, List<OrderKey> order) {
-    static final Branch PLAIN = new Branch(List.of(), true, List.of());
+      List<Expression> distinctArguments,
+      boolean isMergeable,
+      boolean isMode,
+      List<OrderKey> order) {
+    static final Branch PLAIN = new Branch(List.of(), true, false, List.of());
   }
 
   private final PlannerContext context;
@@ -182,7 +185,7 @@ final class AggregateNormalizer {
                             isDistinctCount(other)
                                 && other.filter() == null
                                 && other.arguments().equals(filtered))
-            : function.isDistinct();
+            : function.isDistinct() || Set.of("bit_and", "bit_or").contains(function.name());
     List<Expression> distinctArguments = isDistinct ? filtered : List.of();
     // DISTINCT requires each order key to be an argument, and the key must stay one.
     List<OrderKey> filteredOrder =
@@ -208,7 +211,9 @@ final class AggregateNormalizer {
       List<OrderKey> order) {
     AggregateFunction call = new AggregateFunction(context.createColumn(type), name, arguments);
     boolean isMergeable = PartialAggregation.isMergeable(call);
-    Branch branch = new Branch(distinctArguments, isMergeable, isMergeable ? List.of() : order);
+    Branch branch =
+        new Branch(
+            distinctArguments, isMergeable, name.equals("mode"), isMergeable ? List.of() : order);
     List<AggregateFunction> calls = branches.computeIfAbsent(branch, _ -> new ArrayList<>());
     for (AggregateFunction existing : calls) {
       if (existing.name().equals(name) && existing.arguments().equals(arguments)) {

@@ -6,7 +6,6 @@ import io.termflow.dataflow.plan.AggregateCall;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.dataflow.plan.PlanNode;
-import io.termflow.dataflow.value.ValueOrder;
 import io.termflow.sql.logical.AggregateFunction;
 import io.termflow.sql.logical.Assignment;
 import io.termflow.sql.logical.LogicalPlan.Aggregate;
@@ -54,7 +53,8 @@ final class AggregatePlanner {
     List<Assignment> keys = new ArrayList<>();
     List<AggregateFunction> functions = new ArrayList<>(aggregate.functions());
     for (Assignment key : aggregate.keys()) {
-      if (ValueOrder.isCanonical(key.column().type()) || !usedIds.get(key.column().index())) {
+      if (Layout.hasOneRepresentation(input.resolveColumns(key.expression()))
+          || !usedIds.get(key.column().index())) {
         keys.add(key);
       } else {
         keys.add(context.createAssignment(key.expression()));
@@ -62,7 +62,7 @@ final class AggregatePlanner {
       }
     }
     Layout keyLayout = new Layout();
-    keyLayout.addKeys(input, Assignment.getExpressions(keys));
+    keyLayout.addGroupKeys(input, Assignment.getExpressions(keys));
     Expression expiry = input.expiry();
     if (expiry == null
         || (!keys.isEmpty() && keyLayout.expressByColumns(expiry) != null)
@@ -121,7 +121,7 @@ final class AggregatePlanner {
       List<AggregateFunction> functions,
       int partitionKeyCount) {
     Layout layout = new Layout();
-    List<Integer> keyPositions = layout.addKeys(source, Assignment.getExpressions(keys));
+    List<Integer> keyPositions = layout.addGroupKeys(source, Assignment.getExpressions(keys));
     // The keys are the first columns of both the input and the output.
     List<Integer> groupKeys = keyPositions.stream().distinct().toList();
     Expression expiry =

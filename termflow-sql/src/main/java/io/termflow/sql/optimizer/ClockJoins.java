@@ -1,9 +1,12 @@
 package io.termflow.sql.optimizer;
 
 import io.termflow.core.type.DataType;
+import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.JoinKind;
+import io.termflow.dataflow.value.Interval;
+import io.termflow.dataflow.value.Intervals;
 import io.termflow.sql.logical.Assignment;
 import io.termflow.sql.logical.LogicalPlan;
 import io.termflow.sql.logical.LogicalPlan.Clock;
@@ -66,13 +69,32 @@ final class ClockJoins {
     if (!Expressions.containsNow(expression)) {
       return expression;
     }
-    if (expression instanceof Expression.Call call && !Columns.readsNone(call)) {
+    if (isolateNow(expression) instanceof Expression.Call call && !Columns.readsNone(call)) {
       return new Expression.Call(
           call.name(),
           Lists.mapList(call.arguments(), argument -> extractValues(argument, values)),
           call.type());
     }
     return values.computeIfAbsent(expression, context::createAssignment).column();
+  }
+
+  /** Rewrites {@code now() - time > duration} as {@code now() - duration > time}. */
+  private Expression isolateNow(Expression expression) {
+    if (expression instanceof Expression.Call call
+        && Expressions.isComparison(call.name())
+        && call.arguments().getLast() instanceof Expression.Literal duration
+        && duration.type().kind() == TypeKind.INTERVAL
+        && !duration.value().isNull()
+        && Intervals.fromValue(duration.value()) instanceof Interval(int months, int days, _)
+        && months == 0
+        && days == 0
+        && call.arguments().getFirst() instanceof Expression.Call age
+        && age.name().equals("-")
+        && age.arguments().getFirst() instanceof Expression.Now now) {
+      return context.createCall(
+          call.name(), context.createCall("-", now, duration), age.arguments().getLast());
+    }
+    return expression;
   }
 
   private LogicalPlan joinClock(

@@ -77,7 +77,7 @@ final class JoinOperands {
   }
 
   /** As in a predicate on now(), the overflow of a timestamp does not count as a failure. */
-  private static boolean isShiftedTime(Expression expression) {
+  static boolean isShiftedTime(Expression expression) {
     List<Expression> operands = Expressions.getArguments(expression);
     return (Expressions.isCall(expression, "+") || Expressions.isCall(expression, "-"))
         && operands.getFirst() instanceof Expression.Column

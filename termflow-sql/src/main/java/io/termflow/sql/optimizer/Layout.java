@@ -1,10 +1,13 @@
 package io.termflow.sql.optimizer;
 
+import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.join.LookupJoinOperator;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.plan.SortKey;
+import io.termflow.dataflow.value.ValueOrder;
 import io.termflow.sql.logical.OrderKey;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -29,6 +32,23 @@ final class Layout {
   List<Integer> addKeys(Dataflow input, List<Expression> keys) {
     return Lists.mapList(
         keys, key -> addColumn(Expressions.canonicalizeKey(input.resolveColumns(key))));
+  }
+
+  /** Like {@link #addKeys}, but equal physical values are guaranteed only within this input. */
+  List<Integer> addGroupKeys(Dataflow input, List<Expression> keys) {
+    return keys.stream()
+        .map(input::resolveColumns)
+        .map(key -> addColumn(hasOneRepresentation(key) ? key : Expressions.canonicalizeKey(key)))
+        .toList();
+  }
+
+  /** Returns whether equal values of {@code expression} are identical, as in a rounded numeric. */
+  static boolean hasOneRepresentation(Expression expression) {
+    return ValueOrder.isCanonical(expression.type())
+        || (expression instanceof Expression.Call call
+            && call.type().kind() == TypeKind.NUMERIC
+            && Set.of("round", "trunc", "floor", "ceil", "ceiling").contains(call.name())
+            && call.arguments().stream().skip(1).allMatch(Expression.Literal.class::isInstance));
   }
 
   /** Adds the logical {@code order}, without keys that {@code groupKeys} or earlier ones decide. */
@@ -84,6 +104,36 @@ final class Layout {
 
   /** Returns {@code input} itself if {@code expressions} are its columns. */
   static PlanNode createProjection(PlanNode input, List<Expression> expressions) {
+    if (input instanceof PlanNode.Project(PlanNode.LookupJoin join, List<Expression> outputs)
+        && outputs.stream().allMatch(output -> LookupJoinOperator.canCompute(join, output))) {
+      // A join that emits comparisons instead of their operands visits only the rows where they
+      // change.
+      Layout joinOutputs = new Layout();
+      List<Expression> remainders =
+          Lists.mapList(
+              expressions,
+              value ->
+                  joinOutputs.addJoinOutputs(
+                      Expressions.substituteColumns(value, column -> outputs.get(column.index())),
+                      join));
+      return addProjection(addProjection(join, joinOutputs.getExpressions()), remainders);
+    }
+    return addProjection(input, expressions);
+  }
+
+  private Expression addJoinOutputs(Expression expression, PlanNode.LookupJoin join) {
+    if (LookupJoinOperator.canCompute(join, expression)) {
+      return new Column(addColumn(expression), expression.type());
+    }
+    return expression instanceof Expression.Call call
+        ? new Expression.Call(
+            call.name(),
+            Lists.mapList(call.arguments(), argument -> addJoinOutputs(argument, join)),
+            call.type())
+        : expression;
+  }
+
+  private static PlanNode addProjection(PlanNode input, List<Expression> expressions) {
     boolean isIdentity =
         expressions.size() == input.getOutputTypes().size()
             && IntStream.range(0, expressions.size())

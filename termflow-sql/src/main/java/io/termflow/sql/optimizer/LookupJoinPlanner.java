@@ -84,9 +84,16 @@ final class LookupJoinPlanner {
   private Input project(Dataflow source, Layout layout, boolean isLeft) {
     List<Integer> keys =
         layout.addKeys(source, isLeft ? condition.listLeftKeys() : condition.listRightKeys());
+    boolean isClock =
+        source.node() instanceof PlanNode.Clock
+            && source.definitions().values().stream()
+                .allMatch(value -> value instanceof Column || JoinOperands.isShiftedTime(value));
     return new Input(
         JoinPlanner.materializeInput(
-            source, layout, listKeptIds(isLeft), isLeft || join.kind() != JoinKind.LEFT),
+            source,
+            layout,
+            listKeptIds(isLeft),
+            !isClock && (isLeft || join.kind() != JoinKind.LEFT)),
         keys);
   }
 

@@ -17,6 +17,7 @@ import io.termflow.sql.logical.WindowFunction;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -35,15 +36,45 @@ final class PartitionAggregates {
 
   LogicalPlan optimizePlan(LogicalPlan plan) {
     return switch (plan) {
-      case Window window -> rewriteWindow(window, Expressions.TRUE);
-      case LogicalPlan.Filter(Window window, Expression predicate) ->
-          rewriteWindow(window, predicate);
+      case Window window -> rewriteWindow(window, new ArrayList<>(), UnaryOperator.identity());
+      case LogicalPlan.Filter(Window window, Expression predicate) -> {
+        List<Expression> conjuncts = new ArrayList<>(Expressions.splitConjuncts(predicate));
+        yield rewriteWindow(
+            window,
+            conjuncts,
+            rows ->
+                rows instanceof Window ranks && !ranks.functions().equals(window.functions())
+                    ? RankLimits.limitWindow(ranks, conjuncts)
+                    : rows);
+      }
+      case LogicalPlan.TopN topN -> limitRows(topN.input(), topN);
       default -> Plans.mapInputs(plan, this::optimizePlan);
     };
   }
 
-  private LogicalPlan rewriteWindow(Window window, Expression predicate) {
-    List<Expression> conjuncts = Expressions.splitConjuncts(predicate);
+  /** Applies {@code topN} to {@code plan}; before a join, if it reads none of the aggregates. */
+  private LogicalPlan limitRows(LogicalPlan plan, LogicalPlan.TopN topN) {
+    BitSet ids = Columns.collectIds(Plans.getExpressions(topN));
+    if (plan instanceof Window window && passesColumns(window, ids)) {
+      return rewriteWindow(window, new ArrayList<>(), rows -> Plans.mapInputs(topN, _ -> rows));
+    }
+    if (plan instanceof LogicalPlan.Project(Window window, List<Assignment> assignments)
+        && passesColumns(plan, ids)) {
+      return new LogicalPlan.Project(
+          limitRows(window, topN),
+          Lists.concatenate(
+              assignments,
+              Assignment.createIdentities(Stream.ofNullable(topN.rowNumber()).toList())));
+    }
+    return Plans.mapInputs(topN, _ -> optimizePlan(plan));
+  }
+
+  /**
+   * {@code limiter} selects rows of its argument, and removes the {@code conjuncts} that it
+   * applies.
+   */
+  private LogicalPlan rewriteWindow(
+      Window window, List<Expression> conjuncts, UnaryOperator<LogicalPlan> limiter) {
     List<WindowFunction> remaining = new ArrayList<>(window.functions());
     List<AggregateFunction> functions =
         Lists.mapList(
@@ -58,14 +89,10 @@ final class PartitionAggregates {
     if (functions.isEmpty()
         || Plans.countNodes(copy) > MAX_COPIED_NODE_COUNT
         || dependsOnArrivalOrder(copy)) {
-      return Plans.addFilter(Plans.mapInputs(window, this::optimizePlan), conjuncts);
+      return Plans.addFilter(limiter.apply(Plans.mapInputs(window, this::optimizePlan)), conjuncts);
     }
-    List<Assignment> keys = Lists.mapList(window.partitionKeys(), context::createAssignment);
-    List<Expression> residuals =
-        conjuncts.stream().takeWhile(conjunct -> !Expressions.containsNow(conjunct)).toList();
-    return Plans.addFilter(
-        new Join(
-            JoinKind.INNER,
+    LogicalPlan rows =
+        limiter.apply(
             optimizePlan(
                 remaining.isEmpty()
                     ? input
@@ -74,7 +101,14 @@ final class PartitionAggregates {
                         window.partitionKeys(),
                         window.order(),
                         remaining,
-                        window.tieBreakers())),
+                        window.tieBreakers())));
+    List<Assignment> keys = Lists.mapList(window.partitionKeys(), context::createAssignment);
+    List<Expression> residuals =
+        conjuncts.stream().takeWhile(conjunct -> !Expressions.containsNow(conjunct)).toList();
+    return Plans.addFilter(
+        new Join(
+            JoinKind.INNER,
+            rows,
             new Aggregate(optimizePlan(copy), keys, functions),
             Expressions.joinConjuncts(
                 Lists.concatenate(
@@ -86,19 +120,21 @@ final class PartitionAggregates {
 
   /** Returns a plan with the same values of the columns {@code ids}, without earlier windows. */
   private static LogicalPlan skipWindows(LogicalPlan plan, BitSet ids) {
-    if (plan instanceof Window
-        || (plan instanceof LogicalPlan.Project project
-            && project.assignments().stream()
-                .allMatch(
-                    output ->
-                        !ids.get(output.column().index())
-                            || output.column().equals(output.expression())))) {
-      LogicalPlan input = Plans.getInputs(plan).getFirst();
-      if (Columns.containsAll(Columns.getOutputIds(input), ids)) {
-        return skipWindows(input, ids);
-      }
-    }
-    return plan;
+    return passesColumns(plan, ids) ? skipWindows(Plans.getInputs(plan).getFirst(), ids) : plan;
+  }
+
+  /**
+   * Returns whether {@code plan} has the rows of its input, with the same values of {@code ids}.
+   */
+  private static boolean passesColumns(LogicalPlan plan, BitSet ids) {
+    return (plan instanceof Window
+            || (plan instanceof LogicalPlan.Project project
+                && project.assignments().stream()
+                    .allMatch(
+                        output ->
+                            !ids.get(output.column().index())
+                                || output.column().equals(output.expression()))))
+        && Columns.containsAll(Columns.getOutputIds(Plans.getInputs(plan).getFirst()), ids);
   }
 
   /** Returns whether two copies of {@code plan} can round or concatenate differently. */

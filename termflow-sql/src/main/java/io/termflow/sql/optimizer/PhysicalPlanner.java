@@ -239,7 +239,7 @@ final class PhysicalPlanner {
       Dataflow input =
           hasExpiry
               ? inputs.get(index)
-              : inputs.get(index).enforceBounds(null, Columns.collectIds(inputColumns.get(index)));
+              : inputs.get(index).retractExpiredRows(Columns.collectIds(inputColumns.get(index)));
       List<Expression> outputs = Lists.mapList(inputColumns.get(index), input::resolveColumns);
       PlanNode node = input.skipExpiredRows(outputs).node();
       if (hasExpiry) {

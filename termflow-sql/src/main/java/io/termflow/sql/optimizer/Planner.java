@@ -50,7 +50,11 @@ public final class Planner {
     LogicalPlan plan =
         new ClockJoins(context)
             .rewritePlan(
-                new PartitionAggregates(context).optimizePlan(optimizePlan(root, context)));
+                applyRule(
+                    PartitionAggregates.class,
+                    new PartitionAggregates(context)::optimizePlan,
+                    optimizePlan(root, context),
+                    context));
     return new PhysicalPlanner(context, false).planView(plan, columns);
   }
 

@@ -76,7 +76,7 @@ final class FailingRowsTest {
       textBlock =
 """
 SELECT max(n) FROM (SELECT count(*) OVER (ORDER BY g) n FROM copies) c | 1
-SELECT bit_or(g) FROM copies | 1
+SELECT bit_xor(g) FROM copies | 1
 SELECT count(*) FILTER (WHERE n IS NULL) FROM (SELECT lag(g) OVER () n FROM copies) c | 0
 """)
   void oversizedPartitionFailsOnlyUntilRowsLeave(String query, long expectedFailureCount) {

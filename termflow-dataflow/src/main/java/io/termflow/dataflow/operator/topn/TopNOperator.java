@@ -50,6 +50,8 @@ public final class TopNOperator implements Operator {
         layout
             .createSpec(1)
             .setKeyCount(layout.types.size())
+            // No retraction looks up a row of an append-only input.
+            .setKeyPartial(node.isInputAppendOnly())
             .setImmutableCount(weightColumn)
             .setWeightColumn(weightColumn)
             .setDerivedWordCount(PairingHeap.WORD_COUNT + 1);
@@ -92,7 +94,7 @@ public final class TopNOperator implements Operator {
         beginMerge(TopNOrder.Merge.DISCARD);
       }
     }
-    table.findOrInsertRows(live, rows);
+    table.storeRows(live, rows, /* maxDuplicateCount= */ 0);
     for (int position = 0; position < live.rowCount(); position++) {
       table.addWeight(rows[position], live.getWeight(position));
     }
