@@ -13,7 +13,6 @@ import io.termflow.dataflow.paging.PagedLongArray;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.state.ChainWalker;
 import io.termflow.dataflow.state.IntList;
-import io.termflow.dataflow.state.RowStore;
 import io.termflow.dataflow.state.StateTable;
 import io.termflow.dataflow.state.TableSpec;
 import java.time.ZoneId;
@@ -163,20 +162,11 @@ public final class KeyedRows implements JoinSide {
     return getWeight(row) + getDelta(row);
   }
 
-  public boolean isStored(int row) {
-    return row < table.getRowLimit() && table.isLive(row);
-  }
-
   public int getFirstExtraWord() {
     return touchWord + 1;
   }
 
-  /** See {@link StateTable#scanRows}. */
-  public int scanRows(int startRow, int[] rows) {
-    return table.scanRows(startRow, rows);
-  }
-
-  public RowStore getStore() {
+  public StateTable getStore() {
     return table;
   }
 

@@ -1,7 +1,10 @@
 package io.termflow.dataflow.plan;
 
+import io.termflow.core.schema.Added;
 import io.termflow.core.schema.StoredName;
 import io.termflow.core.type.DataType;
+import io.termflow.core.type.TypeKind;
+import io.termflow.dataflow.value.ValueOrder;
 import java.util.List;
 
 /**
@@ -12,6 +15,19 @@ import java.util.List;
  * @param frame contains every row that the result depends on, also for a function that ignores it
  */
 public record WindowCall(Kind kind, List<Integer> argumentColumns, Frame frame, DataType type) {
+  /**
+   * Returns whether this is an aggregate whose result does not depend on the order of its
+   * operations.
+   */
+  public boolean isExactAggregate() {
+    return switch (kind) {
+      case COUNT -> true;
+      case SUM -> type.kind() == TypeKind.BIGINT || type.kind() == TypeKind.NUMERIC;
+      case MIN, MAX -> ValueOrder.isCanonical(type);
+      default -> false;
+    };
+  }
+
   /** Each constant is the SQL function of that name. */
   public enum Kind {
     ROW_NUMBER,
@@ -82,7 +98,10 @@ public record WindowCall(Kind kind, List<Integer> argumentColumns, Frame frame, 
   /**
    * The rows whose {@code keyColumn}, which is sorted like the only order key, reaches the current
    * row's {@code boundColumn}. Both columns have one physical representation.
+   *
+   * @param isMonotonic whether the bound of a row is known never to precede that of an earlier row
    */
   @StoredName("ValueBound")
-  public record ValueBound(int keyColumn, int boundColumn) implements Bound {}
+  public record ValueBound(int keyColumn, int boundColumn, @Added boolean isMonotonic)
+      implements Bound {}
 }

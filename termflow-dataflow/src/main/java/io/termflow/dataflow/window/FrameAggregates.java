@@ -17,30 +17,32 @@ import java.math.BigDecimal;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Evaluates an aggregate over the frame of each row. */
 final class FrameAggregates {
   private final WindowCall call;
   private final SortedRows rows;
+
+  /** The result for the rows that precede {@code rows}, which are in every frame. */
+  private final Value prefixResult;
+
   private final int[] ranges = new int[SortedRows.MAX_RANGE_BOUND_COUNT];
 
-  private FrameAggregates(WindowCall call, SortedRows rows) {
+  private FrameAggregates(WindowCall call, SortedRows rows, Value prefixResult) {
+    this.prefixResult = prefixResult;
     this.call = call;
     this.rows = rows;
   }
 
-  static IntFunction<Value> createEvaluator(WindowCall call, SortedRows rows) {
-    FrameAggregates frames = new FrameAggregates(call, rows);
+  static IntFunction<Value> createEvaluator(WindowCall call, SortedRows rows, Value prefixResult) {
+    FrameAggregates frames = new FrameAggregates(call, rows, prefixResult);
     ValueOrder order = ValueOrder.of(call.type());
     return switch (call.kind()) {
       case COUNT -> frames.countValues();
       case SUM -> frames.addValues();
-      case MIN ->
-          frames.reduceValues(
-              value -> value, BinaryOperator.<Value>minBy(order::compareValues), value -> value);
-      case MAX ->
-          frames.reduceValues(
-              value -> value, BinaryOperator.<Value>maxBy(order::compareValues), value -> value);
+      case MIN -> frames.selectValues(BinaryOperator.minBy(order::compareValues));
+      case MAX -> frames.selectValues(BinaryOperator.maxBy(order::compareValues));
       case BIT_AND -> frames.reduceLongs((first, second) -> first & second);
       case BIT_OR -> frames.reduceLongs((first, second) -> first | second);
       case BIT_XOR -> frames.reduceLongs((first, second) -> first ^ second);
@@ -52,31 +54,73 @@ final class FrameAggregates {
   }
 
   private IntFunction<Value> countValues() {
-    int[] prefixCounts = new int[rows.getRowCount() + 1];
+    long[] counts = accumulateCounts();
+    long prefixCount = prefixResult.isNull() ? 0 : prefixResult.getLong();
+    return position -> {
+      rows.findFrame(call.frame(), position, ranges);
+      return Value.of(prefixCount + sumRanges(counts));
+    };
+  }
+
+  /** Returns the number of values before each position. */
+  private long[] accumulateCounts() {
+    long[] counts = new long[rows.getRowCount() + 1];
     for (int position = 0; position < rows.getRowCount(); position++) {
       boolean isCounted =
           call.argumentColumns().isEmpty()
               || !rows.isNull(call.argumentColumns().getFirst(), position);
-      prefixCounts[position + 1] = prefixCounts[position] + (isCounted ? 1 : 0);
+      counts[position + 1] =
+          counts[position] + (isCounted ? rows.getWeight(call.frame(), position) : 0);
     }
+    return counts;
+  }
+
+  private long sumRanges(long[] cumulativeSums) {
+    long sum = 0;
+    for (int range = 0; range < ranges.length; range += 2) {
+      sum += cumulativeSums[ranges[range + 1]] - cumulativeSums[ranges[range]];
+    }
+    return sum;
+  }
+
+  /** Sums integers or scaled integers in constant time per frame; null if a sum could overflow. */
+  private @Nullable IntFunction<Value> addSmallIntegers(DataType argumentType) {
+    int column = call.argumentColumns().getFirst();
+    long[] sums = new long[rows.getRowCount() + 1];
+    double limit = 0x1p62 / sums.length;
+    for (int position = 0; position < rows.getRowCount(); position++) {
+      long value = rows.isNull(column, position) ? 0 : rows.getLong(column, position);
+      long weight = rows.getWeight(call.frame(), position);
+      if (Math.abs((double) value * (double) weight) > limit) {
+        return null;
+      }
+      sums[position + 1] = sums[position] + value * weight;
+    }
+    long[] counts = accumulateCounts();
+    boolean isNumeric = call.type().kind() == TypeKind.NUMERIC;
+    BigDecimal prefixSum =
+        prefixResult.isNull() ? BigDecimal.ZERO : Numerics.fromValue(prefixResult, call.type());
     return position -> {
       rows.findFrame(call.frame(), position, ranges);
-      long count = 0;
-      for (int range = 0; range < ranges.length; range += 2) {
-        count += prefixCounts[ranges[range + 1]] - prefixCounts[ranges[range]];
+      if (sumRanges(counts) == 0) {
+        return prefixResult;
       }
-      return Value.of(count);
+      long sum = sumRanges(sums);
+      return isNumeric
+          ? Numerics.toValue(
+              Numerics.fromValue(Value.of(sum), argumentType).add(prefixSum), call.type())
+          : Value.of(prefixSum.longValue() + sum);
     };
   }
 
   private IntFunction<Value> addValues() {
     DataType argumentType = rows.getType(call.argumentColumns().getFirst());
+    IntFunction<Value> integerSums =
+        ValueOrder.of(argumentType) == ValueOrder.INTEGER ? addSmallIntegers(argumentType) : null;
+    if (integerSums != null) {
+      return integerSums;
+    }
     return switch (call.type().kind()) {
-      case NUMERIC ->
-          reduceValues(
-              value -> Numerics.fromValue(value, argumentType),
-              BigDecimal::add,
-              sum -> Numerics.toValue(sum, call.type()));
       case REAL, DOUBLE ->
           reduceValues(
               value -> Double.longBitsToDouble(value.getLong()),
@@ -84,9 +128,31 @@ final class FrameAggregates {
               WindowFunctions::createDouble);
       case INTERVAL ->
           reduceValues(Intervals::fromValue, FrameAggregates::addIntervals, Intervals::toValue);
-      // The arguments have at most 32 bits, so their sum cannot overflow.
-      default -> reduceLongs(Long::sum);
+      default ->
+          reduceRows(
+              position -> readWeightedDecimal(position, argumentType),
+              BigDecimal::add,
+              this::encodeDecimalSum);
     };
+  }
+
+  private BigDecimal readWeightedDecimal(int position, DataType type) {
+    return Numerics.fromValue(rows.getValue(call.argumentColumns().getFirst(), position), type)
+        .multiply(BigDecimal.valueOf(rows.getWeight(call.frame(), position)));
+  }
+
+  private Value encodeDecimalSum(BigDecimal frameSum) {
+    BigDecimal sum =
+        prefixResult.isNull()
+            ? frameSum
+            : frameSum.add(Numerics.fromValue(prefixResult, call.type()));
+    if (call.type().kind() == TypeKind.NUMERIC) {
+      return Numerics.toValue(sum, call.type());
+    }
+    if (sum.toBigInteger().bitLength() >= Long.SIZE) {
+      throw new TermflowException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "bigint out of range");
+    }
+    return Value.of(sum.longValue());
   }
 
   private static Interval addIntervals(Interval first, Interval second) {
@@ -109,12 +175,27 @@ final class FrameAggregates {
     return sum;
   }
 
+  private IntFunction<Value> selectValues(BinaryOperator<Value> selector) {
+    return reduceValues(
+        value -> value,
+        selector,
+        value -> prefixResult.isNull() ? value : selector.apply(prefixResult, value));
+  }
+
   private IntFunction<Value> reduceLongs(BinaryOperator<Long> combiner) {
     return reduceValues(Value::getLong, combiner, result -> Value.of(result.longValue()));
   }
 
   private <T> IntFunction<Value> reduceValues(
       Function<Value, T> decoder, BinaryOperator<T> combiner, Function<T, Value> encoder) {
+    int column = call.argumentColumns().getFirst();
+    return reduceRows(
+        position -> decoder.apply(rows.getValue(column, position)), combiner, encoder);
+  }
+
+  /** {@code reader} takes a position whose argument is not NULL. */
+  private <T> IntFunction<Value> reduceRows(
+      IntFunction<T> reader, BinaryOperator<T> combiner, Function<T, Value> encoder) {
     int column = call.argumentColumns().getFirst();
     if (call.frame().isShort()) {
       // A fold in row order rounds alike in every slice that contains the frame; a tree does not.
@@ -124,7 +205,7 @@ final class FrameAggregates {
         for (int range = 0; range < ranges.length; range += 2) {
           for (int member = ranges[range]; member < ranges[range + 1]; member++) {
             if (!rows.isNull(column, member)) {
-              T value = decoder.apply(rows.getValue(column, member));
+              T value = reader.apply(member);
               result = result == null ? value : combiner.apply(result, value);
             }
           }
@@ -135,15 +216,12 @@ final class FrameAggregates {
     SegmentTree<T> tree =
         new SegmentTree<>(
             rows.getRowCount(),
-            position ->
-                rows.isNull(column, position)
-                    ? null
-                    : decoder.apply(rows.getValue(column, position)),
+            position -> rows.isNull(column, position) ? null : reader.apply(position),
             combiner);
     return position -> {
       rows.findFrame(call.frame(), position, ranges);
       T result = tree.combineRanges(ranges);
-      return result == null ? Value.NULL : encoder.apply(result);
+      return result == null ? prefixResult : encoder.apply(result);
     };
   }
 

@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.IntFunction;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +25,10 @@ import org.jspecify.annotations.Nullable;
  * groups.
  */
 final class GroupDifference {
+  private static final int MIN_PREFIX_DISTANCE = 32;
+
   private final PlanNode.Window window;
+  private final @Nullable ObjIntConsumer<GroupPrefix> prefixConsumer;
   private final Batch batch;
   private final FailureSite failures;
   private final List<DataType> types;
@@ -35,7 +39,13 @@ final class GroupDifference {
   private LongVectorBuilder weights = new LongVectorBuilder(0);
 
   /** {@code batch} holds the sorted, distinct input rows of all groups that will be added. */
-  GroupDifference(PlanNode.Window window, Batch batch, List<DataType> types, FailureSite failures) {
+  GroupDifference(
+      PlanNode.Window window,
+      Batch batch,
+      List<DataType> types,
+      FailureSite failures,
+      @Nullable ObjIntConsumer<GroupPrefix> prefixConsumer) {
+    this.prefixConsumer = prefixConsumer;
     this.failures = failures;
     this.window = window;
     this.batch = batch;
@@ -43,9 +53,9 @@ final class GroupDifference {
     peerOrder = new RowOrder(batch, types, window.order());
   }
 
-  void addGroup(RowCopies oldCopies, RowCopies newCopies) {
+  void addGroup(GroupPrefix prefix, RowCopies oldCopies, RowCopies newCopies) {
     if (oldCopies.rows.length > 0 || newCopies.rows.length > 0) {
-      groups.add(new Group(oldCopies, newCopies));
+      groups.add(new Group(prefix, oldCopies, newCopies));
     }
   }
 
@@ -82,16 +92,21 @@ final class GroupDifference {
   private final class Group {
     private final RowCopies oldCopies;
     private final RowCopies newCopies;
+    private final SortedRows newSortedRows;
     private final IntFunction<Value[]> oldValues;
     private final IntFunction<Value[]> newValues;
     private int oldPosition;
     private int newPosition;
+    private int lastPrefixLength;
 
-    Group(RowCopies oldCopies, RowCopies newCopies) {
+    Group(GroupPrefix prefix, RowCopies oldCopies, RowCopies newCopies) {
       this.oldCopies = oldCopies;
       this.newCopies = newCopies;
-      oldValues = createEvaluator(oldCopies.rows);
-      newValues = createEvaluator(newCopies.rows);
+      newSortedRows = new SortedRows(batch, types, window.order(), peerOrder, newCopies, prefix);
+      oldValues =
+          createEvaluator(
+              new SortedRows(batch, types, window.order(), peerOrder, oldCopies, prefix));
+      newValues = createEvaluator(newSortedRows);
     }
 
     /** Returns whether more rows remain. */
@@ -114,8 +129,26 @@ final class GroupDifference {
         addRow(oldRow, oldResult, -oldWeight);
         addRow(newRow, newResult, newWeight);
       }
+      if (prefixConsumer != null && newResult != null) {
+        offerPrefix(prefixConsumer, newResult);
+      }
       return !window.isRowPerGroup()
           && (oldPosition < oldRows.length || newPosition < newRows.length);
+    }
+
+    private void offerPrefix(ObjIntConsumer<GroupPrefix> consumer, Value[] lastResult) {
+      if (newPosition - lastPrefixLength >= MIN_PREFIX_DISTANCE
+          && newPosition < newCopies.rows.length
+          && newSortedRows.getPeerStart(newPosition) == newPosition) {
+        lastPrefixLength = newPosition;
+        GroupPrefix base = newSortedRows.prefix;
+        consumer.accept(
+            new GroupPrefix(
+                base.rowCount() + newPosition,
+                base.peerGroupCount() + newSortedRows.getPeerGroup(newPosition),
+                List.of(lastResult)),
+            newCopies.rows[newPosition]);
+      }
     }
   }
 
@@ -135,9 +168,10 @@ final class GroupDifference {
   }
 
   /** Only a call that is evaluated on whole groups can fail here, and then fails for each row. */
-  private static IntFunction<Value> prepareCall(WindowCall call, SortedRows rows) {
+  private static IntFunction<Value> prepareCall(
+      WindowCall call, SortedRows rows, Value prefixResult) {
     try {
-      return WindowFunctions.createEvaluator(call, rows);
+      return WindowFunctions.createEvaluator(call, rows, prefixResult);
     } catch (TermflowException error) {
       return _ -> {
         throw error;
@@ -145,10 +179,11 @@ final class GroupDifference {
     }
   }
 
-  private IntFunction<Value[]> createEvaluator(int[] batchRows) {
-    SortedRows rows = new SortedRows(batch, types, window.order(), peerOrder, batchRows);
-    List<IntFunction<Value>> calls =
-        window.calls().stream().map(call -> prepareCall(call, rows)).toList();
+  private IntFunction<Value[]> createEvaluator(SortedRows rows) {
+    List<IntFunction<Value>> calls = new ArrayList<>(window.calls().size());
+    for (int call = 0; call < window.calls().size(); call++) {
+      calls.add(prepareCall(window.calls().get(call), rows, rows.prefix.getResult(call)));
+    }
     return position -> {
       Value[] values = new Value[calls.size()];
       for (int call = 0; call < values.length; call++) {

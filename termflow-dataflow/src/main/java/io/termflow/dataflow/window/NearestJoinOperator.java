@@ -1,6 +1,6 @@
 package io.termflow.dataflow.window;
 
-import static io.termflow.dataflow.window.OrderedRows.NONE;
+import static io.termflow.dataflow.window.RowTreap.NONE;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.batch.Batch;
@@ -64,7 +64,7 @@ public final class NearestJoinOperator implements Operator {
       int row = start;
       while (row != NONE
           && (isNew ? candidates.rows.getNewWeight(row) : candidates.rows.getWeight(row)) == 0) {
-        row = row == lastStart ? lastResult : candidates.getPrevious(row);
+        row = row == lastStart ? lastResult : candidates.tree.getPrevious(row);
       }
       lastStart = start;
       lastResult = row;
@@ -96,11 +96,6 @@ public final class NearestJoinOperator implements Operator {
             isLeft ? join.right() : join.left(),
             List.of(new SortKey(probeColumn, direction < 0, false)),
             false);
-  }
-
-  @Override
-  public boolean finishRestore(long epoch, long timeMicros) {
-    return candidates.finishRestore() && probes.finishRestore();
   }
 
   @Override
@@ -159,16 +154,16 @@ public final class NearestJoinOperator implements Operator {
   private void findAffectedProbes() {
     int count = changedCandidates.removeInto(candidateRows);
     int[] probeGroups = new int[count];
-    probes.findGroups(candidates.rows.gatherKeys(candidateRows, count), probeGroups);
+    probes.tree.findGroups(candidates.rows.gatherKeys(candidateRows, count), probeGroups);
     for (int index = count - 1; index >= 0; index--) {
       int first = candidateRows[index];
       if (probeGroups[index] == NONE || visitedCandidates.get(first)) {
         continue;
       }
       int end = visitChangedRun(first);
-      for (int probe = probes.findFirstRow(probeGroups[index], row -> isMatch(first, row));
+      for (int probe = probes.tree.findFirstRow(probeGroups[index], row -> isMatch(first, row));
           probe != NONE && (end == NONE || !isMatch(end, probe));
-          probe = probes.getNext(probe)) {
+          probe = probes.tree.getNext(probe)) {
         affectedProbes.add(probe);
       }
     }
@@ -178,7 +173,7 @@ public final class NearestJoinOperator implements Operator {
   private int visitChangedRun(int first) {
     int lastChange = first;
     int row = first;
-    for (; row != NONE && !visitedCandidates.get(row); row = candidates.getNext(row)) {
+    for (; row != NONE && !visitedCandidates.get(row); row = candidates.tree.getNext(row)) {
       if (candidates.rows.getDelta(row) != 0) {
         lastChange = row;
       } else if (!arePeers(row, lastChange)) {
@@ -206,7 +201,7 @@ public final class NearestJoinOperator implements Operator {
       }
     }
     int[] groups = new int[batch.size()];
-    candidates.findGroups(probes.rows.gatherKeys(batch.getArray(), batch.size()), groups);
+    candidates.tree.findGroups(probes.rows.gatherKeys(batch.getArray(), batch.size()), groups);
     for (int index = 0; index < groups.length; index++) {
       if (groups[index] != NONE) {
         joinProbe(batch.get(index), groups[index]);
@@ -216,7 +211,7 @@ public final class NearestJoinOperator implements Operator {
   }
 
   private void joinProbe(int probe, int candidateGroup) {
-    int lastMatch = candidates.findLastRow(candidateGroup, row -> isMatch(row, probe));
+    int lastMatch = candidates.tree.findLastRow(candidateGroup, row -> isMatch(row, probe));
     int oldNearest = probes.rows.getWeight(probe) == 0 ? NONE : oldSearch.findPresentRow(lastMatch);
     int newNearest =
         probes.rows.getNewWeight(probe) == 0 ? NONE : newSearch.findPresentRow(lastMatch);
@@ -230,7 +225,7 @@ public final class NearestJoinOperator implements Operator {
   private void addPairs(int probe, int nearest, boolean isNew) {
     for (int row = nearest;
         row != NONE && arePeers(row, nearest);
-        row = candidates.getPrevious(row)) {
+        row = candidates.tree.getPrevious(row)) {
       long probeWeight = isNew ? probes.rows.getNewWeight(probe) : probes.rows.getWeight(probe);
       long weight = isNew ? candidates.rows.getNewWeight(row) : candidates.rows.getWeight(row);
       if (probeWeight == 0 || weight == 0) {

@@ -58,11 +58,6 @@ public final class PercentileOperator implements Operator {
   }
 
   @Override
-  public boolean finishRestore(long epoch, long timeMicros) {
-    return index.finishRestore();
-  }
-
-  @Override
   public void beginEpoch(long epoch, long timeMicros) {
     index.rows.beginEpoch(timeMicros);
     isFinishing = false;
@@ -102,8 +97,8 @@ public final class PercentileOperator implements Operator {
     for (int count = 0; count < STEP_ROW_COUNT && !changedRows.isEmpty(); count++) {
       int row = changedRows.removeLast();
       changedGroups.computeIfAbsent(
-          index.getGroup(row), _ -> new ChangedGroup(row, evaluateGroup(row, -1)));
-      index.addWeight(row, index.rows.getDelta(row));
+          index.tree.getGroup(row), _ -> new ChangedGroup(row, evaluateGroup(row, -1)));
+      index.tree.addWeight(row, index.rows.getDelta(row));
     }
   }
 
@@ -129,8 +124,8 @@ public final class PercentileOperator implements Operator {
    * weight}.
    */
   private @Nullable List<Value> evaluateGroup(int row, long weight) {
-    int group = index.getGroup(row);
-    long rowCount = index.getGroupWeight(group);
+    int group = index.tree.getGroup(row);
+    long rowCount = index.tree.getGroupWeight(group);
     if (rowCount == 0) {
       return null;
     }
@@ -138,7 +133,7 @@ public final class PercentileOperator implements Operator {
     window.groupKeys().forEach(column -> result.add(readValue(row, column)));
     SortKey key = window.order().getFirst();
     long boundary =
-        index.sumPrefixWeight(
+        index.tree.sumPrefixWeight(
             group,
             member -> index.rows.getStore().isNull(member, key.column()) == key.areNullsFirst());
     long start = key.areNullsFirst() ? boundary : 0;
@@ -152,7 +147,7 @@ public final class PercentileOperator implements Operator {
                     call,
                     valueCount,
                     (column, position) ->
-                        readValue(index.findRowAt(group, start + position), column)));
+                        readValue(index.tree.findRowAt(group, start + position), column)));
       }
     } catch (TermflowException error) {
       failures.addRow(index.rows.gatherKeys(new int[] {row}, 1), 0, weight, error);

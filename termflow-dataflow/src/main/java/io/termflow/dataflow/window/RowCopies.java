@@ -15,7 +15,10 @@ final class RowCopies {
   private final long[] rowWeights;
   private final int margin;
 
-  /** {@code margin} is twice the distance that a frame can have from its row. */
+  /**
+   * {@code margin} is twice the distance that a frame can have from its row; 0 if every frame has
+   * all copies of a row or none.
+   */
   RowCopies(int firstRow, long[] rowWeights, int margin) {
     this.firstRow = firstRow;
     this.rowWeights = rowWeights;

@@ -1,6 +1,7 @@
 package io.termflow.dataflow.window;
 
 import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.LongVector;
 import io.termflow.core.batch.Value;
 import io.termflow.core.batch.Vector;
 import io.termflow.core.type.DataType;
@@ -20,24 +21,43 @@ final class SortedRows {
   /** An exclusion splits a frame into at most three ranges, each with a start and an end. */
   static final int MAX_RANGE_BOUND_COUNT = 6;
 
+  private static final int[] NO_POSITIONS = {};
+
+  /** The rows of the group before these. */
+  final GroupPrefix prefix;
+
   private final Batch batch;
+  private final RowOrder peerOrder;
   private final List<DataType> types;
   private final List<SortKey> order;
   private final int[] batchRows;
-  private final int[] peerGroups;
+  private final RowCopies copies;
+
+  /** Empty until a call needs peers. */
+  private int[] peerGroups = NO_POSITIONS;
 
   /** The first position of each peer group, followed by the row count. */
-  private final int[] peerStarts;
+  private int[] peerStarts = NO_POSITIONS;
 
-  private final int peerGroupCount;
+  private int peerGroupCount;
 
-  /** {@code batchRows} has the row of {@code batch} at each position; a row may repeat. */
   SortedRows(
-      Batch batch, List<DataType> types, List<SortKey> order, RowOrder peerOrder, int[] batchRows) {
+      Batch batch,
+      List<DataType> types,
+      List<SortKey> order,
+      RowOrder peerOrder,
+      RowCopies copies,
+      GroupPrefix prefix) {
     this.batch = batch;
     this.types = types;
     this.order = order;
-    this.batchRows = batchRows;
+    this.copies = copies;
+    batchRows = copies.rows;
+    this.peerOrder = peerOrder;
+    this.prefix = prefix;
+  }
+
+  private void findPeers() {
     peerGroups = new int[batchRows.length];
     peerStarts = new int[batchRows.length + 1];
     int count = 0;
@@ -68,16 +88,32 @@ final class SortedRows {
     return batch.getColumn(column).getValue(batchRows[position]);
   }
 
+  /** Returns how often a row counts in {@code frame}, which must contain it. */
+  long getWeight(Frame frame, int position) {
+    return frame.start() instanceof RowOffset ? 1 : copies.getWeight(position);
+  }
+
+  long getLong(int column, int position) {
+    return ((LongVector) batch.getColumn(column)).values()[batchRows[position]];
+  }
+
   int getPeerGroup(int position) {
+    if (peerGroups.length == 0) {
+      findPeers();
+    }
     return peerGroups[position];
   }
 
   int getPeerStart(int position) {
-    return peerStarts[peerGroups[position]];
+    return getPeerGroupStart(getPeerGroup(position));
   }
 
   int getPeerEnd(int position) {
-    return peerStarts[peerGroups[position] + 1];
+    return getPeerGroupStart(getPeerGroup(position) + 1L);
+  }
+
+  private int getPeerGroupStart(long peerGroup) {
+    return peerStarts[Math.clamp(peerGroup, 0, peerGroupCount)];
   }
 
   /** Stores the frame as ascending pairs of start and exclusive end; a pair may be empty. */
@@ -107,7 +143,7 @@ final class SortedRows {
       case Unbounded _ -> isEnd ? batchRows.length : 0;
       case RowOffset(long offset) -> Math.clamp(position + offset + increment, 0, batchRows.length);
       case PeerGroupOffset(long offset) ->
-          peerStarts[Math.clamp(peerGroups[position] + offset + increment, 0, peerGroupCount)];
+          getPeerGroupStart(getPeerGroup(position) + offset + increment);
       case ValueBound valueBound -> searchValue(valueBound, position, isEnd);
     };
   }

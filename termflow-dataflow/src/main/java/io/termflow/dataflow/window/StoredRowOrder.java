@@ -35,16 +35,9 @@ final class StoredRowOrder {
 
   int compareRows(int left, int right) {
     for (SortKey key : keys) {
-      int comparison =
-          Boolean.compare(store.isNull(left, key.column()), store.isNull(right, key.column()));
+      int comparison = compareCells(key, left, key.column(), right, key.column());
       if (comparison != 0) {
-        return key.areNullsFirst() ? -comparison : comparison;
-      }
-      comparison =
-          compareValues(
-              key.column(), store.getWord(left, key.column()), store.getWord(right, key.column()));
-      if (comparison != 0) {
-        return key.isDescending() ? -comparison : comparison;
+        return comparison;
       }
     }
     // The rows are equal as SQL values but not physically, such as 1.0 and 1.00.
@@ -56,6 +49,19 @@ final class StoredRowOrder {
       }
     }
     return 0;
+  }
+
+  /** Compares two values of one representation in the direction of {@code key}. */
+  int compareCells(SortKey key, int leftRow, int leftColumn, int rightRow, int rightColumn) {
+    int comparison =
+        Boolean.compare(store.isNull(leftRow, leftColumn), store.isNull(rightRow, rightColumn));
+    if (comparison != 0) {
+      return key.areNullsFirst() ? -comparison : comparison;
+    }
+    comparison =
+        compareValues(
+            leftColumn, store.getWord(leftRow, leftColumn), store.getWord(rightRow, rightColumn));
+    return key.isDescending() ? -comparison : comparison;
   }
 
   private int compareValues(int column, long left, long right) {

@@ -11,14 +11,19 @@ import java.util.function.IntFunction;
 final class WindowFunctions {
   private WindowFunctions() {}
 
-  /** Returns the value of {@code call} at each position of {@code rows}. */
-  static IntFunction<Value> createEvaluator(WindowCall call, SortedRows rows) {
+  /**
+   * Returns the value of {@code call} at each position of {@code rows}, given that for the row
+   * before them.
+   */
+  static IntFunction<Value> createEvaluator(WindowCall call, SortedRows rows, Value prefixResult) {
+    GroupPrefix prefix = rows.prefix;
     int rowCount = rows.getRowCount();
     int[] ranges = new int[SortedRows.MAX_RANGE_BOUND_COUNT];
     return switch (call.kind()) {
-      case ROW_NUMBER -> position -> Value.of(position + 1);
-      case RANK -> position -> Value.of(rows.getPeerStart(position) + 1);
-      case DENSE_RANK -> position -> Value.of(rows.getPeerGroup(position) + 1);
+      case ROW_NUMBER -> position -> Value.of(prefix.rowCount() + position + 1);
+      case RANK -> position -> Value.of(prefix.rowCount() + rows.getPeerStart(position) + 1);
+      case DENSE_RANK ->
+          position -> Value.of(prefix.peerGroupCount() + rows.getPeerGroup(position) + 1);
       case PERCENT_RANK ->
           position ->
               createDouble(rowCount == 1 ? 0 : rows.getPeerStart(position) / (rowCount - 1.0));
@@ -29,9 +34,10 @@ final class WindowFunctions {
       case LAG -> position -> findShiftedValue(call, rows, position, -1);
       case LEAD -> position -> findShiftedValue(call, rows, position, 1);
       case FIRST_VALUE, LAST_VALUE, NTH_VALUE ->
-          position -> findFrameValue(call, rows, position, ranges);
+          position ->
+              prefix.rowCount() > 0 ? prefixResult : findFrameValue(call, rows, position, ranges);
       case COUNT, SUM, MIN, MAX, BIT_AND, BIT_OR, BIT_XOR, STRING_AGG, ARRAY_AGG ->
-          FrameAggregates.createEvaluator(call, rows);
+          FrameAggregates.createEvaluator(call, rows, prefixResult);
       case PERCENTILE_CONT, PERCENTILE_DISC, MODE ->
           _ -> OrderedSetAggregates.evaluateCall(call, rows);
     };

@@ -10,20 +10,22 @@ import io.termflow.dataflow.operator.Operator;
 import io.termflow.dataflow.operator.OperatorContext;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.state.IntList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Maintains window functions and ordered aggregates. It stores only its input: it evaluates the
  * calls on the old and on the new rows of each slice that {@link GroupSlicer} selects, and emits
- * the difference. Unless all frames are short, a slice is a whole group. Evaluation proceeds in
- * bounded steps; the linear passes before it take one step per slice.
+ * the difference. Evaluation proceeds in bounded steps; the linear passes before it take one step
+ * per slice.
  */
 public final class WindowOperator implements Operator {
   /** Bounds the memory for the evaluation of a whole group. Short frames need no limit. */
-  private static final int MAX_GROUP_ROW_COUNT = 1 << 24;
+  static final int MAX_GROUP_ROW_COUNT = 1 << 24;
 
   private final OperatorContext context;
   private final PlanNode.Window window;
@@ -42,7 +44,7 @@ public final class WindowOperator implements Operator {
     inputTypes = window.input().getOutputTypes();
     index = createIndex(context, window, false);
     input = index.rows;
-    slicer = new GroupSlicer(index, window);
+    slicer = GroupSlicer.create(index, window);
   }
 
   static OrderedRows createIndex(
@@ -57,11 +59,6 @@ public final class WindowOperator implements Operator {
             window.isInputAppendOnly()),
         Stream.concat(window.order().stream(), window.tieBreakers().stream()).toList(),
         hasTotals);
-  }
-
-  @Override
-  public boolean finishRestore(long epoch, long timeMicros) {
-    return index.finishRestore();
   }
 
   @Override
@@ -93,7 +90,7 @@ public final class WindowOperator implements Operator {
       index.linkChangedRows(slicer.changedRows);
     } else if (pendingDifference != null) {
       emitChanges(pendingDifference);
-    } else if (hasUnreadSlices()) {
+    } else if (slicer.hasUnreadSlices()) {
       evaluateSlices();
     } else {
       index.finishChangedRows();
@@ -104,28 +101,32 @@ public final class WindowOperator implements Operator {
   private void evaluateSlices() {
     IntList storedRows = new IntList();
     IntList sliceEnds = new IntList();
-    while (storedRows.size() < Batch.TARGET_ROW_COUNT && hasUnreadSlices()) {
-      if (slicer.appendNextSlice(storedRows)) {
+    List<GroupPrefix> prefixes = new ArrayList<>();
+    while (storedRows.size() < Batch.TARGET_ROW_COUNT && slicer.hasUnreadSlices()) {
+      GroupPrefix prefix = slicer.appendNextSlice(storedRows);
+      if (prefix != null) {
         sliceEnds.add(storedRows.size());
+        prefixes.add(prefix);
       }
     }
+    ObjIntConsumer<GroupPrefix> consumer = slicer.getPrefixConsumer();
     GroupDifference difference =
         new GroupDifference(
             window,
             input.gatherRows(storedRows.getArray(), storedRows.size()),
             inputTypes,
-            failures);
+            failures,
+            consumer == null
+                ? null
+                : (prefix, row) -> consumer.accept(prefix, storedRows.get(row)));
     for (int slice = 0, start = 0; slice < sliceEnds.size(); start = sliceEnds.get(slice++)) {
       int end = sliceEnds.get(slice);
       difference.addGroup(
+          prefixes.get(slice),
           listCopies(difference, storedRows, start, end, false),
           listCopies(difference, storedRows, start, end, true));
     }
     emitChanges(difference);
-  }
-
-  private boolean hasUnreadSlices() {
-    return !slicer.changedRows.isEmpty();
   }
 
   private void emitChanges(GroupDifference difference) {
@@ -148,7 +149,7 @@ public final class WindowOperator implements Operator {
       rowCount += Math.min(weights[index - start], Integer.MAX_VALUE);
       firstIndex = weights[index - start] > 0 ? index : firstIndex;
     }
-    if (slicer.margin == GroupSlicer.WHOLE_GROUP && rowCount > MAX_GROUP_ROW_COUNT) {
+    if (slicer.getCopyMargin() == GroupSlicer.ALL_COPIES && rowCount > MAX_GROUP_ROW_COUNT) {
       difference.addFailure(
           firstIndex,
           isNew ? 1 : -1,
@@ -159,6 +160,6 @@ public final class WindowOperator implements Operator {
                   + " rows"));
       Arrays.fill(weights, 0);
     }
-    return new RowCopies(start, weights, slicer.margin);
+    return new RowCopies(start, weights, slicer.getCopyMargin());
   }
 }

@@ -106,7 +106,9 @@ final class RandomOrderedPlans {
           new WindowCall(
               kind,
               List.of(column),
-              createFrame(new WindowCall.RowOffset(-1), new WindowCall.RowOffset(1)),
+              createFrame(
+                  new WindowCall.RowOffset(kind == WindowCall.Kind.LAG ? -1 : 0),
+                  new WindowCall.RowOffset(kind == WindowCall.Kind.LAG ? 0 : 1)),
               types.get(column));
       case SUM -> new WindowCall(kind, List.of(INTEGER), frame, DataType.BIGINT);
       case COUNT -> new WindowCall(kind, List.of(column), frame, DataType.BIGINT);

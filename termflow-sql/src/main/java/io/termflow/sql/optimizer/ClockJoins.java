@@ -5,7 +5,6 @@ import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.JoinKind;
-import io.termflow.dataflow.value.Interval;
 import io.termflow.dataflow.value.Intervals;
 import io.termflow.sql.logical.Assignment;
 import io.termflow.sql.logical.LogicalPlan;
@@ -85,9 +84,7 @@ final class ClockJoins {
         && call.arguments().getLast() instanceof Expression.Literal duration
         && duration.type().kind() == TypeKind.INTERVAL
         && !duration.value().isNull()
-        && Intervals.fromValue(duration.value()) instanceof Interval(int months, int days, _)
-        && months == 0
-        && days == 0
+        && Intervals.fromValue(duration.value()).hasFixedLength()
         && call.arguments().getFirst() instanceof Expression.Call age
         && age.name().equals("-")
         && age.arguments().getFirst() instanceof Expression.Now now) {

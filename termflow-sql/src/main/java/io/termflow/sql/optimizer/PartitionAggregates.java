@@ -64,7 +64,8 @@ final class PartitionAggregates {
           limitRows(window, topN),
           Lists.concatenate(
               assignments,
-              Assignment.createIdentities(Stream.ofNullable(topN.rowNumber()).toList())));
+              Assignment.createIdentities(
+                  topN.rowNumber() == null ? List.of() : List.of(topN.rowNumber()))));
     }
     return Plans.mapInputs(topN, _ -> optimizePlan(plan));
   }

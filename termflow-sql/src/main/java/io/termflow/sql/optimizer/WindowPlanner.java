@@ -4,12 +4,14 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
+import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.plan.SortKey;
 import io.termflow.dataflow.plan.WindowCall;
+import io.termflow.dataflow.value.Intervals;
 import io.termflow.dataflow.value.ValueOrder;
 import io.termflow.sql.ast.WindowNode.BoundKind;
 import io.termflow.sql.ast.WindowNode.Unit;
@@ -153,10 +155,11 @@ final class WindowPlanner {
           function.arguments().size() > 1
               ? function.arguments().get(1)
               : Expressions.createBigint(1);
+      int direction = function.name().equals("lag") ? -1 : 1;
       return offset instanceof Expression.Literal(Value.LongValue(long distance), _)
           ? new WindowCall.Frame(
-              new WindowCall.RowOffset(-Math.abs(distance)),
-              new WindowCall.RowOffset(Math.abs(distance)),
+              new WindowCall.RowOffset(Math.min(0, direction * distance)),
+              new WindowCall.RowOffset(Math.max(0, direction * distance)),
               WindowCall.Exclusion.NO_OTHERS)
           : WindowCall.Frame.WHOLE_GROUP;
     }
@@ -212,7 +215,7 @@ final class WindowPlanner {
   }
 
   private WindowCall.Bound planValueBound(
-      Dataflow source, OrderKey order, Expression offset, boolean isFollowing) {
+      Dataflow source, OrderKey order, Expression.Literal offset, boolean isFollowing) {
     Expression key = source.resolveColumns(order.expression());
     // A wider type keeps the bound of an extreme key from overflowing.
     Expression widened =
@@ -224,7 +227,13 @@ final class WindowPlanner {
     Expression bound =
         context.createCall(isFollowing == order.isDescending() ? "-" : "+", widened, offset);
     List<Expression> operands = Expressions.getArguments(context.createCall("<", key, bound));
+    // Months and days vary in length, and infinite floats give NaN.
+    boolean isMonotonic =
+        offset.type().kind() == TypeKind.INTERVAL
+            ? Intervals.fromValue(offset.value()).hasFixedLength()
+                && key.type().kind() != TypeKind.TIME
+            : ValueOrder.of(key.type()) == ValueOrder.INTEGER;
     return new WindowCall.ValueBound(
-        layout.addColumn(operands.getFirst()), layout.addColumn(operands.getLast()));
+        layout.addColumn(operands.getFirst()), layout.addColumn(operands.getLast()), isMonotonic);
   }
 }
