@@ -3,6 +3,7 @@ package io.termflow.coordinator;
 import io.termflow.coordinator.membership.Membership;
 import io.termflow.coordinator.state.Change;
 import io.termflow.coordinator.state.ClusterState;
+import io.termflow.coordinator.state.LeaderLoggers;
 import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.Proposer;
 import io.termflow.coordinator.state.ViewRecord;
@@ -30,7 +31,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Copies every chunk of a draining worker to the current holders of its view. Transactions and
@@ -38,7 +38,7 @@ import org.slf4j.LoggerFactory;
  * no complete record; the worker's store has exactly the chunks that they may need.
  */
 final class ChunkHandover {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ChunkHandover.class);
+  private static final Logger LOGGER = LeaderLoggers.getLogger(ChunkHandover.class);
 
   private final EventLoop loop;
   private final ClusterState state;

@@ -1,6 +1,7 @@
 package io.termflow.coordinator;
 
 import io.termflow.coordinator.state.ClusterState;
+import io.termflow.coordinator.state.LeaderLoggers;
 import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.protocol.model.ClockReading;
@@ -20,7 +21,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The cluster's time during one leader term: the median of the hosts' steady clocks. An epoch's
@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * the time therefore continues from the latest one that is known to have passed.
  */
 final class ClockQuorum {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ClockQuorum.class);
+  private static final Logger LOGGER = LeaderLoggers.getLogger(ClockQuorum.class);
 
   /** A step above {@link #LARGE_STEP_MICROS} needs clocks that have been steady for this long. */
   private static final long MIN_STEADY_MILLIS = 5000;

@@ -26,6 +26,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A coordinator: a replica of the cluster's state, and at times its {@link Leader}, on one loop.
@@ -41,6 +43,16 @@ public final class CoordinatorNode {
 
   /** If one of two stalls, so many nodes are late that the failure detector waits. */
   private static final int SOCKET_LOOP_COUNT = 2;
+
+  /** With fewer views, a takeover is fast even with cold code. */
+  private static final int MIN_WARM_UP_VIEW_COUNT = 50;
+
+  /** The decoded copy of the state must take only a small part of the heap. */
+  private static final int MEMORY_PER_WARM_UP_SNAPSHOT_BYTE = 100;
+
+  private static final int WARM_UP_RUN_COUNT = 3;
+  private static final long WARM_UP_INTERVAL_MILLIS = 3000;
+  private static final Logger LOGGER = LoggerFactory.getLogger(CoordinatorNode.class);
 
   private final NodeEnvironment environment;
   private final List<EventLoop> socketLoops = new ArrayList<>();
@@ -104,6 +116,39 @@ public final class CoordinatorNode {
                         : environment.getConfig().coordinators(),
                     node.new Replica()));
     return node;
+  }
+
+  /**
+   * Runs {@link LeaderWarmUp} a few times on a thread of its own, while this node is a follower.
+   */
+  public void startWarmUp() {
+    EventLoop warmUpLoop = environment.createEventLoop("warm-up");
+    loop.execute(() -> scheduleWarmUp(warmUpLoop, WARM_UP_RUN_COUNT));
+  }
+
+  private void scheduleWarmUp(EventLoop warmUpLoop, int runCount) {
+    if (runCount > 0) {
+      loop.schedule(WARM_UP_INTERVAL_MILLIS, () -> runWarmUp(warmUpLoop, runCount));
+    }
+  }
+
+  private void runWarmUp(EventLoop warmUpLoop, int runCount) {
+    if (leader != null
+        || state.getViews().stream().filter(view -> view.committed() != null).count()
+            < MIN_WARM_UP_VIEW_COUNT) {
+      scheduleWarmUp(warmUpLoop, runCount);
+      return;
+    }
+    byte[] snapshot = state.encodeSnapshot();
+    if (snapshot.length <= environment.getMemoryBytes() / MEMORY_PER_WARM_UP_SNAPSHOT_BYTE) {
+      loop.observe(
+          CompletableFuture.supplyAsync(
+                  () -> LeaderWarmUp.runTakeover(environment, warmUpLoop, snapshot), warmUpLoop)
+              .thenCompose(run -> run)
+              .whenCompleteAsync((_, _) -> {}, loop),
+          _ -> scheduleWarmUp(warmUpLoop, runCount - 1),
+          failure -> LOGGER.warn("the warm-up of the leader's code failed", failure));
+    }
   }
 
   /** Returns whether this node is the ready leader. Call it on the node's loop. */

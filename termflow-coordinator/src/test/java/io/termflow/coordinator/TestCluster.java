@@ -17,6 +17,7 @@ import io.termflow.protocol.message.Request;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.Role;
 import io.termflow.protocol.model.ViewState;
+import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.SchedulingSettings;
 import io.termflow.simulation.SimulatedCluster;
 import io.termflow.simulation.SimulatedMachine;
@@ -50,6 +51,7 @@ final class TestCluster {
   private final Map<String, CoordinatorNode> coordinators = new LinkedHashMap<>();
   private final LeaderClient client;
   private long nextRequestId;
+  private ConsensusGroup.StateMachine latestReplica;
 
   TestCluster(long seed, int coordinatorCount, int workerCount, int hostCount, int viewCount) {
     this(seed, coordinatorCount, workerCount, hostCount, viewCount, SchedulingSettings.DEFAULT);
@@ -97,12 +99,23 @@ final class TestCluster {
     if (name.startsWith("worker")) {
       workers.put(name, new ScriptedWorker(process, process, script));
     } else {
-      coordinators.put(name, CoordinatorNode.start(process, simulation.getConsensus()));
+      coordinators.put(
+          name,
+          CoordinatorNode.start(
+              process,
+              (environment, loop, members, replica) -> {
+                latestReplica = replica;
+                return simulation.getConsensus().joinGroup(environment, loop, members, replica);
+              }));
     }
   }
 
   SimulatedMachine getMachine(String name) {
     return simulation.getMachine(name);
+  }
+
+  byte[] takeSnapshot() {
+    return latestReplica.takeSnapshot().join();
   }
 
   String getLeaderName() {

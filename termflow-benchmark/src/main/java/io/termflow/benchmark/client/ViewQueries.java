@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** The statements that pin an epoch of a view and read it. */
 public final class ViewQueries {
@@ -19,7 +20,11 @@ public final class ViewQueries {
 
   /** Returns two statements that start a transaction and pin the view's committed epoch. */
   public static String formatPin(String view) {
-    return "BEGIN; SELECT epoch, epoch_time, input_name, partition_id, end_offset FROM termflow.get_epoch("
+    return "BEGIN; " + formatEpochQuery(view);
+  }
+
+  private static String formatEpochQuery(String view) {
+    return "SELECT epoch, epoch_time, input_name, partition_id, end_offset FROM termflow.get_epoch("
         + SqlText.quoteLiteral(view)
         + ")";
   }
@@ -33,7 +38,30 @@ public final class ViewQueries {
     long minimumNumber = view.getHighestEpoch();
     statement.execute();
     statement.getMoreResults();
-    ResultSet rows = statement.getResultSet();
+    return recordEpoch(statement.getResultSet(), view, minimumNumber);
+  }
+
+  /** Reads and records the epochs of {@code views} in one round trip. */
+  public static List<Epoch> readEpochs(SqlClient client, List<ViewHistory> views)
+      throws SQLException {
+    List<Long> minimumNumbers = views.stream().map(ViewHistory::getHighestEpoch).toList();
+    PreparedStatement statement =
+        client.prepareStatement(
+            views.stream()
+                .map(view -> formatEpochQuery(view.getView()))
+                .collect(Collectors.joining("; ")));
+    statement.execute();
+    List<Epoch> epochs = new ArrayList<>();
+    for (int index = 0; index < views.size(); index++) {
+      epochs.add(
+          recordEpoch(statement.getResultSet(), views.get(index), minimumNumbers.get(index)));
+      statement.getMoreResults();
+    }
+    return epochs;
+  }
+
+  private static Epoch recordEpoch(ResultSet rows, ViewHistory view, long minimumNumber)
+      throws SQLException {
     List<Epoch.Position> positions = new ArrayList<>();
     long number = 0;
     Instant time = Instant.EPOCH;

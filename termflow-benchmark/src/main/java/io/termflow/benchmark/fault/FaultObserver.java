@@ -2,13 +2,19 @@ package io.termflow.benchmark.fault;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.termflow.benchmark.client.SqlClient;
 import io.termflow.benchmark.client.SystemTables;
 import io.termflow.benchmark.client.SystemTables.TaskPlacement;
 import io.termflow.benchmark.client.SystemTables.ViewStatus;
+import io.termflow.benchmark.client.TaskGroup;
+import io.termflow.benchmark.client.ViewQueries;
+import io.termflow.benchmark.history.Epoch;
+import io.termflow.benchmark.history.Read;
 import io.termflow.benchmark.history.ViewHistory;
 import io.termflow.benchmark.workload.SqlText;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -20,6 +26,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Gatherers;
 
 /**
  * Measures the faults and planned changes that an operator causes. It probes every view, because it
@@ -27,6 +34,9 @@ import java.util.TreeSet;
  */
 public final class FaultObserver {
   private static final long SNAPSHOT_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** With a round trip for each view, the probes saturate the load machine. */
+  private static final int VIEWS_PER_PROBE = 10;
 
   private record Snapshot(
       Map<String, ViewStatus> views,
@@ -56,8 +66,12 @@ public final class FaultObserver {
   }
 
   private void probeViews(long endNanos) {
-    try (var prober = new Prober(context, tables.getViews())) {
-      context.history().getViews().forEach(view -> prober.addView(view.getView()));
+    try (var prober = new Prober(context, tables.getViews());
+        var batches = new TaskGroup("probe-batch", Integer.MAX_VALUE)) {
+      context.history().getViews().stream()
+          .gather(Gatherers.windowFixed(VIEWS_PER_PROBE))
+          .forEach(views -> batches.submit(() -> probeBatch(views, endNanos)));
+      context.history().getViews().forEach(view -> prober.addSampledView(view.getView()));
       context
           .progress()
           .accept("probing all views; the load started at " + context.clock().start());
@@ -73,7 +87,37 @@ public final class FaultObserver {
             .clock()
             .sleepUntil(Math.min(endNanos, context.clock().getNanos() + SNAPSHOT_INTERVAL_NANOS));
       } while (context.clock().getNanos() < endNanos);
+      batches.awaitAll();
       prober.finish();
+    }
+  }
+
+  private void probeBatch(List<ViewHistory> views, long endNanos) {
+    try (var client =
+        new SqlClient(
+            context.frontends(),
+            context.history().getViews().indexOf(views.getFirst()) / VIEWS_PER_PROBE)) {
+      for (long startNanos; (startNanos = context.clock().getNanos()) < endNanos; ) {
+        List<Epoch> epochs = List.of();
+        try {
+          epochs = ViewQueries.readEpochs(client, views);
+        } catch (SQLException failure) {
+          context.history().addClientError("probe", failure);
+          client.close();
+        }
+        long responseNanos = context.clock().getNanos();
+        for (int index = 0; index < views.size(); index++) {
+          views
+              .get(index)
+              .addRead(
+                  new Read(
+                      startNanos,
+                      responseNanos,
+                      epochs.isEmpty() ? null : epochs.get(index),
+                      true));
+        }
+        context.clock().sleepUntil(startNanos + Prober.INTERVAL.toNanos());
+      }
     }
   }
 

@@ -28,16 +28,18 @@ import java.util.concurrent.atomic.AtomicInteger;
  * recovery that is being measured.
  */
 final class Prober implements AutoCloseable {
-  private static final Duration INTERVAL = Duration.ofMillis(50);
+  static final Duration INTERVAL = Duration.ofMillis(50);
   private static final Duration SAMPLE_DELAY = Duration.ofSeconds(2);
 
   /** The state of one probed view. At most one probe of it is in flight. */
   private static final class Target {
     final ViewHistory view;
     final AtomicBoolean isInFlight = new AtomicBoolean();
+    final boolean isContinuous;
     volatile long sampledTerm;
 
-    Target(ViewHistory view, long term) {
+    Target(ViewHistory view, long term, boolean isContinuous) {
+      this.isContinuous = isContinuous;
       this.view = view;
       sampledTerm = term;
     }
@@ -69,11 +71,22 @@ final class Prober implements AutoCloseable {
 
   /** Starts to probe {@code view}, at once. */
   void addView(String view) {
+    addTarget(view, true);
+  }
+
+  /** Probes {@code view} only from each reset until it has been sampled. */
+  void addSampledView(String view) {
+    addTarget(view, false);
+  }
+
+  private void addTarget(String view, boolean isContinuous) {
     targets.computeIfAbsent(
         view,
         _ ->
             new Target(
-                context.history().getView(view), requireNonNull(viewsBefore.get(view)).term()));
+                context.history().getView(view),
+                requireNonNull(viewsBefore.get(view)).term(),
+                isContinuous));
   }
 
   /** Stops probing, and waits for the samples. */
@@ -104,7 +117,9 @@ final class Prober implements AutoCloseable {
   private void startProbes() {
     long scheduledNanos = context.clock().getNanos();
     for (Target target : targets.values()) {
-      if (target.isInFlight.compareAndSet(false, true)) {
+      if ((target.isContinuous
+              || requireNonNull(statuses.get(target.view.getView())).term() > target.sampledTerm)
+          && target.isInFlight.compareAndSet(false, true)) {
         probes.submit(() -> probeView(target, scheduledNanos));
       }
     }

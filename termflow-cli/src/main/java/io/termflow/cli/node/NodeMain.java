@@ -39,7 +39,7 @@ public final class NodeMain {
               config.dataDirectory());
       haltOnUnhandledOutOfMemory(environment);
       switch (config.role()) {
-        case COORDINATOR -> CoordinatorNode.start(environment, createConsensus());
+        case COORDINATOR -> CoordinatorNode.start(environment, createConsensus()).startWarmUp();
         case LOG -> LogNode.start(environment, createConsensus());
         case WORKER -> WorkerNode.start(environment);
         case FRONTEND -> FrontendNode.start(environment);

@@ -1,5 +1,6 @@
 package io.termflow.coordinator.cut;
 
+import io.termflow.coordinator.state.LeaderLoggers;
 import io.termflow.log.client.LogClient;
 import io.termflow.protocol.message.LogMessage.PartitionData;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
@@ -14,11 +15,10 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Produces the ascending cuts of one {@link CutGroup}, from the current ends of its tables. */
 final class CutSeries {
-  private static final Logger LOGGER = LoggerFactory.getLogger(CutSeries.class);
+  private static final Logger LOGGER = LeaderLoggers.getLogger(CutSeries.class);
 
   private final EventLoop loop;
   private final LogClient log;

@@ -2,6 +2,7 @@ package io.termflow.coordinator.membership;
 
 import static java.util.Objects.requireNonNull;
 
+import io.termflow.coordinator.state.LeaderLoggers;
 import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.NodeTable;
 import io.termflow.protocol.model.Role;
@@ -17,7 +18,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Finds the workers that answer much more slowly than others, without deciding why. Pings go to the
@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * degraded sooner than a single worker.
  */
 public final class DegradedWorkers {
-  private static final Logger LOGGER = LoggerFactory.getLogger(DegradedWorkers.class);
+  private static final Logger LOGGER = LeaderLoggers.getLogger(DegradedWorkers.class);
 
   private static final int REFERENCE_COUNT = 3;
 
@@ -82,7 +82,7 @@ public final class DegradedWorkers {
     return referenceIds;
   }
 
-  /** A new incarnation starts without a record. */
+  /** A new process starts without a record. */
   void removeWorker(String nodeId) {
     avoidanceEndMillis.remove(nodeId);
     probes.remove(nodeId);

@@ -1,20 +1,20 @@
 package io.termflow.coordinator.membership;
 
 import io.termflow.coordinator.state.ClusterState;
+import io.termflow.coordinator.state.LeaderLoggers;
 import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The time that a new leader gives the nodes of the previous one to register. All times are of the
  * {@link ActiveClock}.
  */
 final class GracePeriod {
-  private static final Logger LOGGER = LoggerFactory.getLogger(GracePeriod.class);
+  private static final Logger LOGGER = LeaderLoggers.getLogger(GracePeriod.class);
 
   private final ClusterState state;
   private final long leaderTerm;

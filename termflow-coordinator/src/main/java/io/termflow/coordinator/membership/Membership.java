@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.termflow.coordinator.state.Change;
 import io.termflow.coordinator.state.ClusterState;
+import io.termflow.coordinator.state.LeaderLoggers;
 import io.termflow.coordinator.state.Member;
 import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.Proposer;
@@ -34,14 +35,13 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The leader's sessions with the other nodes. Every failure signal ends in one replicated {@link
  * Change.DeclareDead}, after which the node can return only as a new incarnation.
  */
 public final class Membership {
-  private static final Logger LOGGER = LoggerFactory.getLogger(Membership.class);
+  private static final Logger LOGGER = LeaderLoggers.getLogger(Membership.class);
 
   /** Learns of changes of the workers, after they are applied. */
   public interface Listener {
@@ -248,7 +248,7 @@ public final class Membership {
     if (node.isWorker()) {
       Optional.ofNullable(awaitedRegistrations.remove(node.getNodeId()))
           .ifPresent(ping -> ping.complete(true));
-      if (isNewIncarnation) {
+      if (isNewProcess) {
         degradedWorkers.removeWorker(node.getNodeId());
       }
       gracePeriod.recordWorker(isNewProcess, isNewIncarnation, clock.getMillis());

@@ -1,6 +1,7 @@
 package io.termflow.coordinator.reconfiguration;
 
 import io.termflow.coordinator.state.Change;
+import io.termflow.coordinator.state.LeaderLoggers;
 import io.termflow.coordinator.state.LogLayout;
 import io.termflow.coordinator.state.PartitionMove;
 import io.termflow.coordinator.state.Proposer;
@@ -28,7 +29,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Moves partitions between log groups during one leadership, copying one at a time.
@@ -38,7 +38,7 @@ import org.slf4j.LoggerFactory;
  * target, switch the layout, release at the source. Each step can be repeated.
  */
 final class PartitionMover {
-  private static final Logger LOGGER = LoggerFactory.getLogger(PartitionMover.class);
+  private static final Logger LOGGER = LeaderLoggers.getLogger(PartitionMover.class);
 
   /** Longer than a log replica's read lease, so every replica that serves has applied a seal. */
   private static final long LEASE_EXPIRY_MILLIS = 1_000;

@@ -2,6 +2,7 @@ package io.termflow.coordinator.view;
 
 import io.termflow.coordinator.context.LeaderContext;
 import io.termflow.coordinator.state.Change;
+import io.termflow.coordinator.state.LeaderLoggers;
 import io.termflow.coordinator.state.RetainedEpochs.PinnedEpoch;
 import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.protocol.message.ChangeMessage.ChunkSpan;
@@ -18,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Asks workers which chunks of an epoch they have. A storage id shows only that a directory was
@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * of its chunks, and each of that chunk's holders has answered or has lost its directory.
  */
 final class CheckpointSurvey {
-  private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointSurvey.class);
+  private static final Logger LOGGER = LeaderLoggers.getLogger(CheckpointSurvey.class);
 
   private final LeaderContext context;
   private final PinnedEpoch surveyed;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.termflow.coordinator.context.LeaderContext;
 import io.termflow.coordinator.state.Change;
+import io.termflow.coordinator.state.LeaderLoggers;
 import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.NodeTable;
 import io.termflow.coordinator.state.RetainedEpochs.PinnedEpoch;
@@ -20,7 +21,6 @@ import java.util.Map;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Replaces the lost and corrupt copies of checkpoints that no task repairs: those of views that do
@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * is copied, and one verified, at a time.
  */
 final class IdleCheckpointRepair {
-  private static final Logger LOGGER = LoggerFactory.getLogger(IdleCheckpointRepair.class);
+  private static final Logger LOGGER = LeaderLoggers.getLogger(IdleCheckpointRepair.class);
 
   private record EpochId(long viewId, long epoch) {}
 

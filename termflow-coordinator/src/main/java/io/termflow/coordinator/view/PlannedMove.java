@@ -2,6 +2,7 @@ package io.termflow.coordinator.view;
 
 import io.termflow.coordinator.context.LeaderContext;
 import io.termflow.coordinator.state.Change;
+import io.termflow.coordinator.state.LeaderLoggers;
 import io.termflow.coordinator.state.Member;
 import io.termflow.protocol.message.Request;
 import io.termflow.protocol.message.TaskMessage.AdvanceStandby;
@@ -17,7 +18,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Prepares the next term of a running view: each task that changes its worker or its share of the
@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * A task that is not prepared when its term starts restores its state as after a failure.
  */
 final class PlannedMove {
-  private static final Logger LOGGER = LoggerFactory.getLogger(PlannedMove.class);
+  private static final Logger LOGGER = LeaderLoggers.getLogger(PlannedMove.class);
 
   /** A standby reports its epoch when the next is announced, and two can commit together. */
   private static final int MAX_LAG_EPOCHS = TermController.MAX_OPEN_EPOCHS;

@@ -6,6 +6,7 @@ import io.termflow.coordinator.context.LeaderContext;
 import io.termflow.coordinator.cut.CutPlanner;
 import io.termflow.coordinator.cut.EpochPlan;
 import io.termflow.coordinator.state.Change;
+import io.termflow.coordinator.state.LeaderLoggers;
 import io.termflow.coordinator.state.Member;
 import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.NodeTable;
@@ -39,11 +40,10 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Connects the {@link TermController} of one term to the members' sessions and to the log. */
 final class TermDriver {
-  private static final Logger LOGGER = LoggerFactory.getLogger(TermDriver.class);
+  private static final Logger LOGGER = LeaderLoggers.getLogger(TermDriver.class);
 
   private final LeaderContext context;
   private final ViewRecord initialView;

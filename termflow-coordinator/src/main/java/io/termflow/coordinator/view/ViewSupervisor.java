@@ -10,6 +10,7 @@ import io.termflow.coordinator.placement.Placer;
 import io.termflow.coordinator.placement.TaskLoad;
 import io.termflow.coordinator.state.Change;
 import io.termflow.coordinator.state.ClusterState;
+import io.termflow.coordinator.state.LeaderLoggers;
 import io.termflow.coordinator.state.Member;
 import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.RetainedEpochs.PinnedEpoch;
@@ -30,7 +31,6 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Takes one view from term to term. It follows the view's replicated record: a term with members
@@ -38,7 +38,7 @@ import org.slf4j.LoggerFactory;
  * waits for an old term to confirm its end.
  */
 final class ViewSupervisor {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ViewSupervisor.class);
+  private static final Logger LOGGER = LeaderLoggers.getLogger(ViewSupervisor.class);
 
   private static final int MAX_ERROR_LENGTH = 1000;
 
