@@ -82,7 +82,14 @@ public final class DegradedWorkers {
     return referenceIds;
   }
 
-  /** A new process starts without a record. */
+  boolean isHostDegraded(String hostId) {
+    return nodes.listWorkers().stream()
+            .filter(worker -> worker.getHostId().equals(hostId) && isDegraded(worker.getNodeId()))
+            .count()
+        >= MIN_SLOW_HOST_WORKER_COUNT;
+  }
+
+  /** Discards the worker's record. */
   void removeWorker(String nodeId) {
     avoidanceEndMillis.remove(nodeId);
     probes.remove(nodeId);

@@ -248,7 +248,7 @@ public final class Membership {
     if (node.isWorker()) {
       Optional.ofNullable(awaitedRegistrations.remove(node.getNodeId()))
           .ifPresent(ping -> ping.complete(true));
-      if (isNewProcess) {
+      if (isNewProcess || (isNewIncarnation && !degradedWorkers.isHostDegraded(node.getHostId()))) {
         degradedWorkers.removeWorker(node.getNodeId());
       }
       gracePeriod.recordWorker(isNewProcess, isNewIncarnation, clock.getMillis());

@@ -91,7 +91,7 @@ final class ProgressMonitor {
 
   private boolean isLate(TermDriver driver) {
     return driver.getBarrierAgeMillis()
-            > CoordinatorTiming.LATE_BARRIER.getMillis() + 2 * overloadMillis
+            >= CoordinatorTiming.LATE_BARRIER.getMillis() + 2 * overloadMillis
         || !listMemberIds(driver).stream().allMatch(context.membership()::hasSession);
   }
 

@@ -59,6 +59,11 @@ public interface Connection {
     return 0;
   }
 
+  /** Returns true if the peer's machine is known to have accepted the connection. */
+  default boolean isEstablished() {
+    return false;
+  }
+
   boolean isOpen();
 
   void close();

@@ -6,7 +6,7 @@ public enum WorkerTiming implements Timing {
   CHANNEL_PARKING(1000),
   MIN_CHANNEL_BACKOFF(10),
   MAX_CHANNEL_BACKOFF(500),
-  PEER_PROBE_RETRY(200),
+  PEER_PROBE_RETRY(100),
 
   // Tasks
   VIEW_INPUT_TIMEOUT(2000),

@@ -85,6 +85,11 @@ final class NettyConnection extends FramedConnection {
   }
 
   @Override
+  public boolean isEstablished() {
+    return isActive;
+  }
+
+  @Override
   public long getUnsentBytes() {
     return channel == null || !isOpen() || !channel.isActive()
         ? 0

@@ -7,69 +7,68 @@ import io.termflow.protocol.model.WorkerEndpoint;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.timing.WorkerTiming;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * Finds the workers that this one cannot reach. Retries use new connections, because an old one may
- * be in retransmission backoff or behind bulk data.
+ * be in retransmission backoff or behind bulk data, and because the peer's kernel accepts one
+ * however busy the peer is. It counts retries and not time, so a pause of this worker is never
+ * attributed to a link.
  */
 public final class PeerProbe {
-  private static final long FIRST_RETRY_MILLIS = 100;
-
   private final EventLoop loop;
-
   private final long timeoutMillis;
-  private final Set<String> silentIds = new TreeSet<>();
-  private final CompletableFuture<SilentPeers> result = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> isReachable = new CompletableFuture<>();
+  private final List<Connection> retries = new ArrayList<>();
 
   private PeerProbe(EventLoop loop, long timeoutMillis) {
     this.loop = loop;
-
     this.timeoutMillis = timeoutMillis;
   }
 
   /** Completes when all peers have answered, or after the request's timeout. */
   public static CompletableFuture<SilentPeers> probePeers(
       EventLoop loop, Peers peers, ProbePeers request) {
-    PeerProbe probe = new PeerProbe(loop, request.timeoutMillis());
-    request.peers().forEach(peer -> probe.silentIds.add(peer.nodeId()));
-    request
-        .peers()
-        .forEach(peer -> probe.pingPeer(peer, peers.getConnection(peer), FIRST_RETRY_MILLIS));
-    // The pooled connection may be in backoff, so the new connections alone span the timeout.
-    loop.schedule(
-        FIRST_RETRY_MILLIS
-            + request.timeoutMillis()
-            + WorkerTiming.PEER_PROBE_RETRY.getMillis() / 2,
-        probe::reportSilentPeers);
-    return probe.result;
+    Map<String, CompletableFuture<Boolean>> results = new TreeMap<>();
+    for (WorkerEndpoint peer : request.peers()) {
+      PeerProbe probe = new PeerProbe(loop, request.timeoutMillis());
+      probe.sendPing(peer, peers.getConnection(peer));
+      results.put(peer.nodeId(), probe.isReachable);
+    }
+    return CompletableFuture.allOf(results.values().toArray(CompletableFuture<?>[]::new))
+        .thenApply(
+            _ ->
+                new SilentPeers(
+                    results.entrySet().stream()
+                        .filter(result -> !result.getValue().join())
+                        .map(Map.Entry::getKey)
+                        .toList()));
   }
 
-  private void pingPeer(WorkerEndpoint peer, Connection connection, long retryMillis) {
+  private void sendPing(WorkerEndpoint peer, Connection connection) {
     loop.observe(
         connection.call(new Message.Ping(), timeoutMillis),
-        _ -> {
-          silentIds.remove(peer.nodeId());
-          if (silentIds.isEmpty()) {
-            reportSilentPeers();
-          }
-        },
+        _ -> isReachable.complete(true),
         _ -> {});
-    loop.schedule(
-        retryMillis,
-        () -> {
-          if (!result.isDone() && silentIds.contains(peer.nodeId())) {
-            Connection retry = loop.connect(peer.address(), Connection.Handler.NONE);
-            loop.observe(result, _ -> retry.close(), _ -> {});
-            pingPeer(peer, retry, WorkerTiming.PEER_PROBE_RETRY.getMillis());
-          }
-        });
+    loop.schedule(WorkerTiming.PEER_PROBE_RETRY.getMillis(), () -> retryPing(peer));
   }
 
-  private void reportSilentPeers() {
-    result.complete(new SilentPeers(List.copyOf(silentIds)));
+  /** The first and the last new connection are a timeout apart. */
+  private void retryPing(WorkerEndpoint peer) {
+    if (retries.stream().anyMatch(Connection::isEstablished)) {
+      isReachable.complete(true);
+    } else if ((retries.size() - 1) * WorkerTiming.PEER_PROBE_RETRY.getMillis() >= timeoutMillis) {
+      isReachable.complete(false);
+    }
+    if (isReachable.isDone()) {
+      retries.forEach(Connection::close);
+    } else {
+      retries.add(loop.connect(peer.address(), Connection.Handler.NONE));
+      sendPing(peer, retries.getLast());
+    }
   }
 }
