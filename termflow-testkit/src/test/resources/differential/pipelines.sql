@@ -64,6 +64,9 @@ operator: SELECT DISTINCT {side}.k, {side}.n, [{side}.v|{value}] AS v, [NULL::ti
 operator: SELECT {side}.k, {side}.n, {side}.v, a.t FROM {events} a JOIN [keyed|pairs] b ON {condition} WHERE {a_now}
 
 -- Subqueries and set operations
+operator: SELECT [a.* {above_mean}|a.k, count(*) AS n, {extreme}(a.v) AS v, max(a.t) AS t {above_mean} GROUP BY 1]
+above_mean: FROM {stream1} a WHERE a.n {inequality} [1.8 *|1.5 *|] (SELECT avg(b.n) FROM {stream1} b [|WHERE b.k = a.k|WHERE b.k = a.k])
+operator: WITH c AS (SELECT * FROM {input} a) SELECT a.* FROM c a WHERE [[|NOT] EXISTS (SELECT FROM c b WHERE {equality} AND b.{column1} {comparison} a.{column1})|(SELECT count(*) FROM c b WHERE b.v > a.v) < 2]
 operator: SELECT * FROM {input} a WHERE [|NOT|{a_filter} OR] EXISTS (SELECT FROM [{input}|{stream}] b WHERE [{condition}|{residual}|{condition} AND {residual}])
 operator: SELECT a.* FROM {input} a [WHERE a.{column1} [IN|NOT IN|{comparison} [ANY|ALL]] (SELECT b.{column1} FROM {input} b [|WHERE {equality}])|LEFT JOIN {input} b ON {condition} WHERE b.{column} IS NULL]
 operator: SELECT b.k, c.* FROM {input} b, LATERAL (SELECT {n_call} AS n, {v_call} AS v, {t_call} AS t FROM {input} a WHERE {condition} [|||GROUP BY ROLLUP (a.n)]) c
@@ -83,5 +86,6 @@ operator: SELECT k, n, v, t FROM (SELECT a.k, b.n, b.v, {side}.t, [|dense_]rank(
 operator: SELECT DISTINCT ON (a.k, a.t) a.k, b.n, b.v, a.t FROM {input} a JOIN {input} b ON {equality} AND [b.{number1} {inequality} [a.{number}|a.n + 0.5] ORDER BY a.k, a.t, b.{number1}|b.t {inequality} [a.t::date|a.t - INTERVAL '3 seconds'] ORDER BY a.k, a.t, b.t] {direction}, b.n, b.v
 
 -- Window functions
+operator: SELECT DISTINCT a.k, [first_value(a.n)|count(*)] OVER w AS n, [first_value|last_value|{extreme}|{sum}](a.v) OVER w AS v, [last_value(a.t) OVER w|a.t] AS t FROM {input} a WINDOW w AS ({partition} {total_order} [|ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING])
 operator: SELECT a.k, [a.n|[lag|lead](a.n [|, 2|, 0|, -1]) OVER w|[sum|count|max](a.n) OVER w|row_number() OVER w] AS n, [[lag|lead](a.v [|, 3|, 1, a.v])|[{sum}|{extreme}|first_value|last_value](a.v)|nth_value(a.v, 2)] OVER w AS v, [a.t|a.t|lag(a.t) OVER w] AS t FROM {input} a WINDOW w AS ({partition} {total_order} {frame})
 operator: SELECT a.k, [rank()|dense_rank()|count(*)|sum(a.n)] OVER w AS n, [a.v|[{sum}|{extreme}](a.v) OVER w] AS v, a.t FROM {input} a WINDOW w AS ({partition} [|{order}|{order}|{order} GROUPS 1 PRECEDING|ORDER BY a.t {direction} RANGE INTERVAL '10 seconds' PRECEDING])
