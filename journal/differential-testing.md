@@ -63,3 +63,38 @@ the current counts.
 
 `bin/termflow-differential 5001 2000` on commit 8df1319: 20,000 queries, 41,785 resets and 197,928 compared
 results, with no wrong answer. One query was refused for its size, and 29 divided by zero only in Termflow.
+
+## Pipelines and failing rows
+
+Three wrong answers in new planner rules had been found by chance. Templates reach each rule once, with tame
+values, and a view's check ended at its first error. `--pipelines` gives every relation the same four columns, so
+any rule can read any other, and follows views through their errors. Of its first 2,000 plans, 297 had an eager
+aggregate, 47 an eager top-N, and 11 the rarest operators.
+
+| Defect | Found by | Correction |
+|---|---|---|
+| Two evaluations of a float sum differed, and a self-join on it returned 7 of 20 rows. A correlated subquery on such a sum counted 0 | Reading; generated floats are dyadic, so their sums are exact | Compared copies add in `numeric` |
+| The same for `min` and `max` of 0 and -0, and for the ties of two `string_agg` | Reading; the zeros also in 1 of 7,850 random queries | The physically least value wins; all arguments break ties |
+| A change of parallelism assigned a result row by the partition key it had before an update | 1 of about 95,000 pipelines | The translator completes such updates. The harness checks each row's task |
+| `sum` of a table's interval over a join used `interval * count`, which rounds | Reading, and the first 2,000 pipelines | An exact product |
+| Failing groups counted as a top-N's candidates, so `on_error = 'skip'` lost rows | Comparison with a new view | A third flag value |
+| `count(expression)` omitted the error of an argument that cannot be NULL | Pipelines | The argument is evaluated |
+| `GROUP BY a OR b` was not recognized inside another `OR` | Random queries | The key is nested again |
+
+For the float sums, exact accumulators were not enough, because panes and partial sums round too, and two copies
+can be planned differently. Sharing one evaluation needs plans that are not trees. Converting every sum of a shared
+`WITH` query would slow `total > (SELECT avg(total) ...)`, and miss repeated text. So a pass traces which evaluations
+meet in a comparison. The cost of the `numeric` sum was not measured.
+
+Differences that were no defects:
+
+- Errors only in Termflow are 0.1% of random queries. The examples that were read are a subquery under `CASE` or `OR`,
+  a join input that PostgreSQL skips, a pair after the first match of `EXISTS`, a filter on a future row, and a sum of
+  a group that a join discards. docs/sql.md lists these kinds.
+- PostgreSQL 15.20 returned other rows for a bound on `count(*) OVER w` with and without `OFFSET 0`. Termflow agreed with
+  the fenced query, so the templates have the fence.
+
+Sweeps ended with `OutOfMemoryError`, with a heap of 12 GiB and 8 threads, on a seed that passes alone in 3 GiB. Each
+thread holds ten views with up to three tasks and their standbys. One template has 80 MB of values, and nested
+subqueries gave plans of up to 2,354 operators, which allocated 117 MiB of scratch arrays per task and reported 0.8 MiB.
+Workers and frontends did not count those arrays either; they now reserve 64 KiB for each operator beyond 64.

@@ -374,6 +374,16 @@ class JdbcClientTest {
   }
 
   @Test
+  void refusesAPlanWhoseBuffersExceedTheMemoryBudget() throws Exception {
+    // Each level doubles the number of operators.
+    String sql = "TABLE u";
+    for (int level = 0; level < 9; level++) {
+      sql = "SELECT count(DISTINCT a) + count(DISTINCT a / 2) AS a FROM (" + sql + ") s";
+    }
+    assertFails("53200", sql);
+  }
+
+  @Test
   void refusesWhatExceedsALimit() throws Exception {
     assertFails("54000", "SELECT '" + "x".repeat(Limits.MAX_MESSAGE_BYTES) + "'");
     getCopyManager().copyIn("COPY u FROM STDIN", new StringReader("1\n".repeat(1 << 20)));

@@ -1,12 +1,19 @@
 package io.termflow.dataflow.task;
 
 import io.termflow.core.batch.Batch;
+import io.termflow.dataflow.operator.FailureSites;
 import io.termflow.dataflow.paging.PageSpace;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.result.ResultStore;
 
 /** Creates the programs that execute plans, and the readers of their checkpointed results. */
 public final class TaskPrograms implements TaskProgram.Factory {
+  /** Large plans allocate 45 to 70 KiB of scratch arrays per node. */
+  private static final long BUFFER_BYTES_PER_NODE = 64 << 10;
+
+  /** The heap outside a node's budget covers the buffers of a plan of ordinary size. */
+  private static final int UNRESERVED_NODE_COUNT = 64;
+
   /** The output of a program with one task, which has no exchanges. */
   public static final TaskProgram.ExchangeOutput NO_EXCHANGES =
       new TaskProgram.ExchangeOutput() {
@@ -25,6 +32,12 @@ public final class TaskPrograms implements TaskProgram.Factory {
           throw new IllegalStateException("a single task has no exchange " + exchangeIndex);
         }
       };
+
+  /** Returns the memory that a program of {@code plan} must reserve besides its state. */
+  public static long estimateBufferBytes(DataflowPlan plan) {
+    return Math.max(0, FailureSites.listNodes(plan.root()).size() - UNRESERVED_NODE_COUNT)
+        * BUFFER_BYTES_PER_NODE;
+  }
 
   @Override
   public TaskProgram createProgram(

@@ -11,6 +11,7 @@ import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.dataflow.task.TaskProgram;
+import io.termflow.dataflow.task.TaskPrograms;
 import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.memory.MemoryPool;
 import io.termflow.sql.optimizer.QueryPlan;
@@ -104,6 +105,7 @@ public final class QueryRunner {
   }
 
   private BatchSource runProgram(DataflowPlan plan, List<BatchSource> sources) {
+    memory.reserveBytes(TaskPrograms.estimateBufferBytes(plan));
     TaskProgram program = programs.createProgram(plan, 0, 1, NO_EXCHANGES);
     while (!program.finishRestore(0, nowMicros)) {
       cancellation.throwIfCanceled();

@@ -54,9 +54,18 @@ final class PipelineScenario implements Scenario {
               "text",
               "|a|b|B|ab|é|a value longer than sixteen bytes|a value longer than sixteen bytes too",
               false),
-          new ValueType("numeric", "0|1|-0.1|0.10|9223372036854775807|9223372036854775808|-18446744073709551616|999999999999999999999999999999999.9|-9999999999999999999999999999999999|10000000000000000000000000000000000", true),
-new ValueType("text", "abcdef|abcdefg|abcdefgh|abcdeé|abcdefé|truck-000001|truck-000002|truck-100001|truck-0000010|truck-", false),
-new ValueType("date", "2027-01-31|2027-02-01|1969-12-31|0001-01-01|9999-12-31|infinity|-infinity", false));
+          new ValueType(
+              "numeric",
+              "0|1|-0.1|0.10|9223372036854775807|9223372036854775808|-18446744073709551616|999999999999999999999999999999999.9|-9999999999999999999999999999999999|10000000000000000000000000000000000",
+              true),
+          new ValueType(
+              "text",
+              "abcdef|abcdefg|abcdefgh|abcdeé|abcdefé|truck-000001|truck-000002|truck-100001|truck-0000010|truck-",
+              false),
+          new ValueType(
+              "date",
+              "2027-01-31|2027-02-01|1969-12-31|0001-01-01|9999-12-31|infinity|-infinity",
+              false));
 
   private static final Pattern SYMBOL = Pattern.compile("\\{([a-z_]+)(\\d)?}");
   private static final Map<String, List<String>> TEMPLATES_BY_SYMBOL =
@@ -70,12 +79,14 @@ new ValueType("date", "2027-01-31|2027-02-01|1969-12-31|0001-01-01|9999-12-31|in
   private final ValueType valueType;
   private final boolean hasNulls;
   private final boolean hasLargeTables;
-  private final boolean hasInfiniteTimes; private final int maxKey;
+  private final boolean hasInfiniteTimes;
+  private final int maxKey;
 
   PipelineScenario(Choices choices) {
     this.choices = choices;
     valueType = choices.chooseItem(VALUE_TYPES);
-    hasNulls = choices.isChosen(75); hasInfiniteTimes = choices.isChosen(10);
+    hasNulls = choices.isChosen(75);
+    hasInfiniteTimes = choices.isChosen(10);
     hasLargeTables = choices.isChosen(8);
     maxKey = hasLargeTables && choices.isChosen(50) ? 100 : choices.chooseNumber(1, 6);
   }
@@ -105,7 +116,9 @@ new ValueType("date", "2027-01-31|2027-02-01|1969-12-31|0001-01-01|9999-12-31|in
 
   @Override
   public boolean hasDeterministicErrors(String sql) {
-    return !valueType.canOverflow() && !(hasInfiniteTimes && sql.matches(".*now\\(\\) - [ab]\\.t.*")) && !sql.contains("/* may fail */");
+    return !valueType.canOverflow()
+        && !(hasInfiniteTimes && sql.matches(".*now\\(\\) - [ab]\\.t.*"))
+        && !sql.contains("/* may fail */");
   }
 
   @Override
@@ -152,7 +165,9 @@ new ValueType("date", "2027-01-31|2027-02-01|1969-12-31|0001-01-01|9999-12-31|in
             Integer.toString(choices.chooseNumber(0, maxKey)),
             choices.chooseAlternative("0|0|1|1|1|2|2|2|3|3|4|-1|-1|-20|7"),
             createValue(),
-            hasInfiniteTimes && choices.isChosen(5) ? choices.chooseAlternative("'infinity'|'-infinity'") : GeneratedTable.createRecentTime(choices, time))
+            hasInfiniteTimes && choices.isChosen(5)
+                ? choices.chooseAlternative("'infinity'|'-infinity'")
+                : GeneratedTable.createRecentTime(choices, time))
         .map(value -> hasNulls && choices.isChosen(12) ? "NULL" : value)
         .collect(Collectors.joining(", ", "(", ")"));
   }

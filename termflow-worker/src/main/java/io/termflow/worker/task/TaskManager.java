@@ -6,6 +6,7 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.dataflow.result.ResultStore;
 import io.termflow.dataflow.task.TaskProgram;
+import io.termflow.dataflow.task.TaskPrograms;
 import io.termflow.protocol.message.ReadMessage.ReadResult;
 import io.termflow.protocol.message.StatusMessage;
 import io.termflow.protocol.message.StatusMessage.TaskActivity;
@@ -192,7 +193,9 @@ public final class TaskManager {
     if (id.term() < gate.getTerm(id.viewId()) || tasks.containsKey(id.viewId())) {
       return;
     }
-    long expectedBytes = MemoryShares.getMinimumMemoryBytes(deployment.estimateStateBytes());
+    long expectedBytes =
+        MemoryShares.getMinimumMemoryBytes(deployment.estimateStateBytes())
+            + TaskPrograms.estimateBufferBytes(deployment.plan());
     if (!arbiter.canAdmitTask(expectedBytes)) {
       refuseTask(
           new TaskFailed(

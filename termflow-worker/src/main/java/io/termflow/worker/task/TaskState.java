@@ -8,6 +8,7 @@ import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.result.ResultStore;
 import io.termflow.dataflow.state.ChunkTranslator;
 import io.termflow.dataflow.task.TaskProgram;
+import io.termflow.dataflow.task.TaskPrograms;
 import io.termflow.protocol.message.CheckpointMessage.Selection;
 import io.termflow.protocol.message.ReadMessage.ReadResult;
 import io.termflow.protocol.message.TaskMessage.Deploy;
@@ -47,6 +48,7 @@ final class TaskState {
   private final int taskIndex;
   private final int taskCount;
   private final PageSpace space;
+  private final long bufferBytes;
   private final List<Waiter> waiters = new ArrayList<>();
 
   /** Null once closed. */
@@ -90,6 +92,7 @@ final class TaskState {
     this.viewId = viewId;
     this.taskIndex = taskIndex;
     this.taskCount = taskCount;
+    bufferBytes = TaskPrograms.estimateBufferBytes(plan);
     space = services.memory().getBufferPool().createSpace();
     try {
       currentProgram = services.programs().createProgram(plan, taskIndex, taskCount, output, space);
@@ -110,8 +113,10 @@ final class TaskState {
 
   /** Returns the memory that the state's owner must reserve for it. */
   long getMemoryBytes() {
-    return Math.max(
-        space.getUnpagedBytes(), MemoryShares.getMinimumMemoryBytes(getProgram().getStateBytes()));
+    return bufferBytes
+        + Math.max(
+            space.getUnpagedBytes(),
+            MemoryShares.getMinimumMemoryBytes(getProgram().getStateBytes()));
   }
 
   /**
