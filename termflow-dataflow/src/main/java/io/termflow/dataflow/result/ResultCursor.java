@@ -112,6 +112,10 @@ final class ResultCursor implements ResultStore.Cursor {
     int tableCount = 0;
     int imageCount = 0;
     int endCandidate = Math.min(candidateCount, nextCandidate + tableRows.length);
+    if (candidateRows != null) {
+      System.arraycopy(candidateRows, nextCandidate, tableRows, 0, endCandidate - nextCandidate);
+      result.table().prefetchRows(tableRows, endCandidate - nextCandidate);
+    }
     for (int candidate = nextCandidate; candidate < endCandidate; candidate++) {
       int row = candidateRows == null ? candidate : candidateRows[candidate];
       int image = slice.containsRow(row) ? undoLog.findVersion(row, version) : UndoLog.ABSENT;

@@ -45,25 +45,29 @@ final class ExpiryIndex {
   }
 
   int pollRows(long second, int[] rows) {
-    int count = 0;
-    int budget = Batch.TARGET_ROW_COUNT;
-    while (budget > 0 && hasDueBucket(second)) {
+    int entryCount = 0;
+    while (entryCount < Batch.TARGET_ROW_COUNT && hasDueBucket(second)) {
       PagedIntStack bucket = buckets.firstEntry().getValue();
-      for (; budget > 0 && !bucket.isEmpty(); budget--) {
-        int row = bucket.removeLast();
-        if (!table.isLive(row) || polledRows.contains(row)) {
-          continue;
-        }
-        if (table.getWord(row, column) > second) {
-          scheduleRow(row);
-        } else {
-          polledRows.add(row);
-          rows[count++] = row;
-        }
+      while (entryCount < Batch.TARGET_ROW_COUNT && !bucket.isEmpty()) {
+        rows[entryCount++] = bucket.removeLast();
       }
       if (bucket.isEmpty()) {
         bucket.releaseMemory();
         cachedBuckets[(int) (buckets.pollFirstEntry().getKey() & (CACHE_SIZE - 1))] = null;
+      }
+    }
+    table.prefetchRows(rows, entryCount);
+    int count = 0;
+    for (int index = 0; index < entryCount; index++) {
+      int row = rows[index];
+      if (!table.isLive(row) || polledRows.contains(row)) {
+        continue;
+      }
+      if (table.getWord(row, column) > second) {
+        scheduleRow(row);
+      } else {
+        polledRows.add(row);
+        rows[count++] = row;
       }
     }
     for (int index = 0; index < count; index++) {

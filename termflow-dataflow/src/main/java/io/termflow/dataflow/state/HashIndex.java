@@ -23,6 +23,9 @@ final class HashIndex {
   /** The id of a probe that its first two slots did not decide. */
   private static final int UNRESOLVED = -2;
 
+  /** Other tasks evict a larger index from the cache between two epochs. */
+  private static final int MAX_CACHED_ENTRY_COUNT = 1 << 10;
+
   private static final int MIN_SLOT_COUNT = 64;
   private static final int SLOTS_PER_STEP = 1 << 17;
   private static final int MAX_UNSEGMENTED_ENTRY_COUNT = 1 << 15;
@@ -67,7 +70,7 @@ final class HashIndex {
   void findFirstIds(int[] hashes, int count, int[] ids) {
     for (int start = 0; start < count; start += WINDOW_SIZE) {
       int end = Math.min(count, start + WINDOW_SIZE);
-      if (segmentMask > 0) {
+      if (isLarge()) {
         loadSlots(hashes, start, end);
       }
       probeWindow(hashes, start, end, ids);
@@ -212,6 +215,10 @@ final class HashIndex {
     }
     Arrays.fill(segmentSizes, 0);
     entryCount = 0;
+  }
+
+  boolean isLarge() {
+    return entryCount > MAX_CACHED_ENTRY_COUNT;
   }
 
   boolean isResident() {

@@ -22,7 +22,9 @@ final class KeyIndex {
     int count = keys.count;
     keys.computeHashes();
     hashIndex.findFirstIds(keys.hashes, count, rows);
-    store.prefetchBlocks(rows, count);
+    if (hashIndex.isLarge() || !store.isResident()) {
+      store.prefetchRows(rows, count);
+    }
     for (int position = 0; position < columns.length; position++) {
       long[] words = keys.words[position];
       int column = columns[position];

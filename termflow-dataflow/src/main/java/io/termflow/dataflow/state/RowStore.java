@@ -294,7 +294,10 @@ public sealed class RowStore permits StateTable {
     resetWords(startColumn, types.size(), rows, count);
   }
 
-  /** Loads both ends of each row without branching on them, so that the cache misses overlap. */
+  /**
+   * Loads both ends of each row, or of row 0 for a negative id, without branching on them, so that
+   * the cache misses overlap.
+   */
   public final void prefetchRows(int[] rows, int count) {
     long[][] allPages = findResidentPages();
     if (stride == 0 || allPages == null) {
@@ -304,7 +307,7 @@ public sealed class RowStore permits StateTable {
     int rowWords = stride;
     long checksum = 0;
     for (int index = 0; index < count; index++) {
-      int row = rows[index];
+      int row = rows[index] & ~(rows[index] >> 31);
       long[] page = allPages[row >>> PAGE_BITS];
       int offset = (row & (PAGE_ROW_COUNT - 1)) * rowWords;
       checksum += page[offset] + page[offset + rowWords - 1];

@@ -82,6 +82,9 @@ final class TableCheckpoint {
     for (RowSet candidates : List.of(updatedRows, table.liveRows)) {
       for (int index = 0; index < getWordCount() && unsweptRowCount > targetRowCount; index++) {
         long selected = candidates.getWord(index) & ~sweptRows.getWord(index);
+        if (selected == 0) {
+          continue;
+        }
         if (unsweptRowCount - targetRowCount < Long.SIZE) {
           // A whole word of wide rows would be a burst of megabytes.
           selected = Long.expand((1L << (unsweptRowCount - targetRowCount)) - 1, selected);
@@ -120,6 +123,9 @@ final class TableCheckpoint {
       }
       SectionKind kind = SectionKind.ALL.get(pendingKindIndex);
       kind.writeHeader(output, tableIndex, rows, count, words);
+      if (kind != SectionKind.DELETIONS) {
+        table.prefetchRows(rows, count);
+      }
       for (int column = kind.getFirstColumn(table.spec); column < table.types.size(); column++) {
         ColumnCodec.writeColumn(output, table.gatherColumn(column, rows, count, words), count);
       }
