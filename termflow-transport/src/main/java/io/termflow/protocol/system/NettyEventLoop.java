@@ -194,7 +194,7 @@ final class NettyEventLoop implements EventLoop {
     channel
         .config()
         .setAllocator(ALLOCATOR)
-        .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(2048, 16 << 10, 256 << 10))
+        .setRecvByteBufAllocator(new ReceiveAllocator())
         .setWriteBufferWaterMark(new WriteBufferWaterMark(MAX_UNSENT_BYTES, MAX_UNSENT_BYTES));
     connection.attachChannel(channel);
   }
