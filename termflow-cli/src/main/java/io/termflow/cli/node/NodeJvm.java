@@ -40,12 +40,24 @@ public final class NodeJvm {
       List.of("-XX:MaxInlineLevel=4", "-XX:FreqInlineSize=60", "-XX:InlineSmallCode=600");
 
   /**
-* By default, code that runs once per epoch stays in the slow profiling tier for minutes. Batch loops
-* return soon, so compiling them again while they run is wasted. See journal/worker-jit-and-wake-ups.md.
-*/
-private static final List<String> EARLY_COMPILATION_OPTIONS = List.of("-XX:Tier0InvokeNotifyFreqLog=5", "-XX:Tier3InvocationThreshold=60", "-XX:Tier3MinInvocationThreshold=20", "-XX:Tier3BackEdgeThreshold=5000", "-XX:Tier3InvokeNotifyFreqLog=7", "-XX:Tier3BackedgeNotifyFreqLog=11", "-XX:Tier4InvocationThreshold=300", "-XX:Tier4MinInvocationThreshold=50", "-XX:Tier4CompileThreshold=3000", "-XX:Tier4BackEdgeThreshold=400000");
+   * By default, code that runs once per epoch stays in the slow profiling tier for minutes. Batch
+   * loops return soon, so compiling them again while they run is wasted. See
+   * journal/worker-jit-and-wake-ups.md.
+   */
+  private static final List<String> EARLY_COMPILATION_OPTIONS =
+      List.of(
+          "-XX:Tier0InvokeNotifyFreqLog=5",
+          "-XX:Tier3InvocationThreshold=60",
+          "-XX:Tier3MinInvocationThreshold=20",
+          "-XX:Tier3BackEdgeThreshold=5000",
+          "-XX:Tier3InvokeNotifyFreqLog=7",
+          "-XX:Tier3BackedgeNotifyFreqLog=11",
+          "-XX:Tier4InvocationThreshold=300",
+          "-XX:Tier4MinInvocationThreshold=50",
+          "-XX:Tier4CompileThreshold=3000",
+          "-XX:Tier4BackEdgeThreshold=400000");
 
-private NodeJvm() {}
+  private NodeJvm() {}
 
   /** Returns the entries of this JVM's class path that some node may need. */
   public static List<Path> getOwnClassPath() {
@@ -235,7 +247,8 @@ private NodeJvm() {}
             "-XX:C1InlineStackLimit=20",
             "-XX:ReservedCodeCacheSize=64m",
             "-XX:+AlwaysPreTouch")
-        : Stream.concat(REDUCED_INLINING_OPTIONS.stream(), EARLY_COMPILATION_OPTIONS.stream()).toList();
+        : Stream.concat(REDUCED_INLINING_OPTIONS.stream(), EARLY_COMPILATION_OPTIONS.stream())
+            .toList();
   }
 
   private static boolean isOversubscribed(int workerCount, int processorCount) {

@@ -104,6 +104,7 @@ final class DecimalEvaluator implements Evaluator {
   /** For a comparison, its result for a negative, a zero and a positive difference. */
   private final long @Nullable [] resultsBySign;
 
+  private final boolean canEstimate;
   private @Nullable Evaluator kernels;
 
   DecimalEvaluator(
@@ -114,6 +115,7 @@ final class DecimalEvaluator implements Evaluator {
     Subtree compiled = compileSubtree(tree, inputCompiler);
     call = compiled.expression();
     root = compiled.node();
+    canEstimate = Expressions.isComparison(tree.name()) && Estimates.canEstimate(call);
     resultsBySign =
         !Expressions.isComparison(tree.name())
             ? null
@@ -146,8 +148,14 @@ final class DecimalEvaluator implements Evaluator {
     boolean[] nulls = new boolean[rowCount];
     boolean[] isUnsupported = new boolean[rowCount];
     CompactDecimal value = root.register();
+    Estimates differences = canEstimate ? Estimates.estimateRows(call, vectors, rowCount) : null;
     int outcomes = VALUE;
     for (int row = 0; row < rowCount; row++) {
+      int sign = differences == null ? 0 : differences.getSign(row);
+      if (sign != 0 && resultsBySign != null) {
+        longs[row] = resultsBySign[sign + 1];
+        continue;
+      }
       int outcome = root.computeRow(vectors, row);
       if (outcome != VALUE) {
         outcomes |= outcome;

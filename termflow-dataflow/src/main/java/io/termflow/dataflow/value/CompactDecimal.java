@@ -74,6 +74,11 @@ public final class CompactDecimal {
     return halves[0] < 0 ? -1 : (halves[0] | halves[1]) == 0 ? 0 : 1;
   }
 
+  /** Returns the value with an error of a few units in the last place. */
+  public double estimateValue() {
+    return estimateExcess(0, 0) * Math.pow(10, -scale);
+  }
+
   /** Returns the low half of the unscaled value. */
   public long getUnscaledLong() {
     return halves[1];

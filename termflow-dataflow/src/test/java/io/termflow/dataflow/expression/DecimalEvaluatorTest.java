@@ -43,9 +43,7 @@ final class DecimalEvaluatorTest {
   void randomTreesHaveTheResultsAndErrorsOfTheKernels() {
     for (int treeIndex = 0; treeIndex < 3000; treeIndex++) {
       Expression tree =
-          random.nextInt(5) > 0
-              ? createTree(1 + random.nextInt(3))
-              : createCall(chooseName("= <> < <= > >="), createTree(1), createTree(1));
+          random.nextBoolean() ? createTree(1 + random.nextInt(3)) : createComparison();
       CompiledExpression kernels = ExpressionCompiler.compile(tree, ZoneOffset.UTC, Fusion.NEVER);
       CompiledExpression compact = ExpressionCompiler.compile(tree, ZoneOffset.UTC);
       for (int batchIndex = 0; batchIndex < 30; batchIndex++) {
@@ -88,6 +86,19 @@ final class DecimalEvaluatorTest {
     } catch (TermflowException _) {
       return List.of();
     }
+  }
+
+  /** Half of the comparisons have equal or nearly equal operands, which no estimate may decide. */
+  private Expression createComparison() {
+    Expression left = createTree(random.nextInt(3));
+    Expression other = createTree(random.nextInt(2));
+    Expression right =
+        switch (random.nextInt(4)) {
+          case 0 -> createCall("*", createCall("/", left, other), other);
+          case 1 -> createCall("-", createCall("+", left, other), other);
+          default -> other;
+        };
+    return createCall(chooseName("= <> < <= > >="), left, right);
   }
 
   private Expression createTree(int depth) {
