@@ -84,7 +84,8 @@ aggregate, 47 an eager top-N, and 11 the rarest operators.
 For the float sums, exact accumulators were not enough, because panes and partial sums round too, and two copies
 can be planned differently. Sharing one evaluation needs plans that are not trees. Converting every sum of a shared
 `WITH` query would slow `total > (SELECT avg(total) ...)`, and miss repeated text. So a pass traces which evaluations
-meet in a comparison. The cost of the `numeric` sum was not measured.
+meet in a comparison. It also covers sums over whole window partitions: the rule that turns those into aggregates
+brought the defect back within an hour. The cost of the `numeric` sum was not measured.
 
 Differences that were no defects:
 

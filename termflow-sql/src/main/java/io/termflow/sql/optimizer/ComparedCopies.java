@@ -75,6 +75,8 @@ final class ComparedCopies {
   private boolean hasTrackedCall(LogicalPlan plan) {
     return (plan instanceof Aggregate aggregate
             && aggregate.functions().stream().anyMatch(isTracked))
+        || (plan instanceof Window window
+            && PartitionAggregates.listAggregates(window).stream().anyMatch(isTracked))
         || Plans.getInputs(plan).stream().anyMatch(this::hasTrackedCall);
   }
 
@@ -119,6 +121,12 @@ final class ComparedCopies {
                         aggregate.functions().get(index - aggregate.keys().size()),
                         rows,
                         inputs.getFirst());
+            case Window window when !columns.containsKey(id) ->
+                PartitionAggregates.listAggregates(window).stream()
+                    .filter(call -> call.column().index() == id)
+                    .map(call -> traceCall(call, rows, inputs.getFirst()))
+                    .findFirst()
+                    .orElse(Lineage.combineParts(index, List.of(rows)));
             case Union union -> traceUnionColumn(union, index, inputs);
             default -> columns.getOrDefault(id, Lineage.combineParts(index, List.of(rows)));
           };

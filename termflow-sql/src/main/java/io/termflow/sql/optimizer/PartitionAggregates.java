@@ -52,6 +52,15 @@ final class PartitionAggregates {
     };
   }
 
+  /** Returns the calls of {@code window} that the rewrite can move to an aggregate. */
+  static List<AggregateFunction> listAggregates(Window window) {
+    return window.functions().stream()
+        .filter(function -> coversPartition(function.frame(), window))
+        .map(PartitionAggregates::toAggregate)
+        .filter(PartialAggregation::isMergeable)
+        .toList();
+  }
+
   /** Applies {@code topN} to {@code plan}; before a join, if it reads none of the aggregates. */
   private LogicalPlan limitRows(LogicalPlan plan, LogicalPlan.TopN topN) {
     BitSet ids = Columns.collectIds(Plans.getExpressions(topN));
@@ -76,15 +85,11 @@ final class PartitionAggregates {
    */
   private LogicalPlan rewriteWindow(
       Window window, List<Expression> conjuncts, UnaryOperator<LogicalPlan> limiter) {
-    List<WindowFunction> remaining = new ArrayList<>(window.functions());
-    List<AggregateFunction> functions =
-        Lists.mapList(
-            Lists.extractItems(
-                remaining,
-                function ->
-                    coversPartition(function.frame(), window)
-                        && PartialAggregation.isMergeable(toAggregate(function))),
-            PartitionAggregates::toAggregate);
+    List<AggregateFunction> functions = listAggregates(window);
+    List<WindowFunction> remaining =
+        window.functions().stream()
+            .filter(function -> !functions.contains(toAggregate(function)))
+            .toList();
     LogicalPlan input = TieBreaking.makeDeterministic(window.input());
     LogicalPlan copy = skipWindows(input, Columns.collectIds(Plans.getExpressions(window)));
     if (functions.isEmpty()

@@ -6,7 +6,9 @@ import io.termflow.sql.logical.AggregateFunction;
 import io.termflow.sql.logical.Assignment;
 import io.termflow.sql.logical.LogicalPlan;
 import io.termflow.sql.logical.LogicalPlan.Aggregate;
+import io.termflow.sql.logical.LogicalPlan.Window;
 import io.termflow.sql.logical.OrderKey;
+import io.termflow.sql.logical.WindowFunction;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -31,6 +33,9 @@ final class ReproducibleAggregates {
         : Plans.rewriteNodes(
             plan,
             node -> {
+              if (node instanceof Window window) {
+                return sumFramesAsDecimals(window, comparedIds);
+              }
               if (!(node instanceof Aggregate aggregate)
                   || aggregate.functions().stream()
                       .noneMatch(call -> comparedIds.get(call.column().index()))) {
@@ -68,6 +73,38 @@ final class ReproducibleAggregates {
                     sum.column(),
                     reducer.reduceToDecimalSum(sum.arguments().getFirst(), sum.column().type())));
     return Plans.addColumns(new Aggregate(aggregate.input(), aggregate.keys(), calls), results);
+  }
+
+  /** {@link PartitionAggregates} can turn these sums into calls of an aggregate. */
+  private LogicalPlan sumFramesAsDecimals(Window window, BitSet comparedIds) {
+    List<WindowFunction> calls = new ArrayList<>(window.functions());
+    List<Assignment> results = new ArrayList<>();
+    for (WindowFunction sum :
+        Lists.extractItems(calls, call -> comparedIds.get(call.column().index()))) {
+      AggregateReducer reducer =
+          new AggregateReducer(
+              context,
+              new BitSet(),
+              (name, arguments, type) -> {
+                Column column = context.createColumn(type);
+                calls.add(new WindowFunction(column, name, arguments, null, sum.frame()));
+                return column;
+              });
+      results.add(
+          new Assignment(
+              sum.column(),
+              reducer.reduceToDecimalSum(sum.arguments().getFirst(), sum.column().type())));
+    }
+    return results.isEmpty()
+        ? window
+        : Plans.addColumns(
+            new Window(
+                window.input(),
+                window.partitionKeys(),
+                window.order(),
+                calls,
+                window.tieBreakers()),
+            results);
   }
 
   /** The calls of {@code aggregate} share one order. */

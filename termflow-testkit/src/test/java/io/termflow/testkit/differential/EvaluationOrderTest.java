@@ -36,6 +36,9 @@ final class EvaluationOrderTest {
       SELECT k, (SELECT count(*) FROM t WHERE a > v + w) FROM (SELECT k, min((x - 25) * 0) AS v, max((x - 25) * 0) AS w FROM measures WHERE created_at > now() GROUP BY k) c
       SELECT (a = ANY (ARRAY[1, b])) OR (a = ANY (ARRAY[1, b])), count(*) FROM t GROUP BY a = ANY (ARRAY[1, b])
       SELECT k = 2 OR (a = 1 OR b = 8), k = 1 AND (a > 1 AND b > 1), NOT (a = 1 OR b = 8) FROM t GROUP BY a = 1 OR b = 8, k, a > 1 AND b > 1
+      SELECT k, (SELECT count(*) FROM t WHERE a < total) FROM (SELECT k, sum(x) OVER (PARTITION BY k) AS total FROM measures) c
+      WITH c AS (SELECT x, x / avg(x) OVER (PARTITION BY k) AS share FROM measures) SELECT count(*) FROM c l JOIN c r USING (x, share)
+      SELECT count(*) FROM t WHERE a * 14 >= 12 * (SELECT avg(s.a) FROM t s WHERE s.k = t.k) AND a * 14 <= 12 * (SELECT avg(s.a) FROM t s WHERE s.k = t.k)
       SELECT sum(duration) FROM measures JOIN tariffs USING (k)
       WITH c AS (SELECT k, sum(x) AS total FROM measures GROUP BY k) SELECT count(*) FROM c l JOIN c r USING (total)
       WITH c AS (SELECT k, avg(x) AS mean FROM measures WHERE created_at > now() GROUP BY k) SELECT k, (SELECT count(*) FROM c r WHERE r.mean > l.mean) FROM c l
