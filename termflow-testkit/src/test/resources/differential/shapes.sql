@@ -76,3 +76,10 @@ SELECT CASE WHEN [a.c3 [>|<=] now() - INTERVAL '10 seconds'|now() - a.c3 [<|>=|=
 SELECT a.c1, a."Col 2" [<|>=] g.m, a.c3 > g.t OR a.c0 <= g.m [|, g.m IS NULL] FROM {a} [|LEFT] JOIN (SELECT b.c0 % 2 AS c0, max(b."Col 2") AS m, min(b.c3) AS t FROM {b} WHERE [{b.now}|true] GROUP BY 1) g ON g.c0 = a.c0 % 2 [|AND a.c3 >= g.t|AND (a.c0 < g.m OR {a.?})] WHERE [{a.now}|true]
 SELECT * FROM (SELECT a.c0, a."Col 2", [|[sum|avg](a.c0) OVER (PARTITION BY a.c1) AS x,] [row_number|rank]() OVER (PARTITION BY a.c1 ORDER BY a."Col 2" DESC, a.c0) AS n [|, [count|avg](a."Col 2") OVER ([|PARTITION BY a.c1])] FROM {a} WHERE [{a.now}|true]) o WHERE n [= 1|= 2|<= 3]
 SELECT [round({a.NUMERIC}::numeric, [1|-1|3])|floor({a.NUMERIC}::numeric)|trunc({a.NUMERIC}::numeric[|, 2])], count(DISTINCT a.c1), bit_[or|and](a."Col 2") [|FILTER (WHERE {a.?})] [|, max(a.c1::text)] FROM {a} WHERE [{a.now}|true] GROUP BY 1
+
+-- Operand domains, chains and stars of tables, bands, and extremes of text
+SELECT s.c1, s.c3 [|, g.mean] FROM [{s}|(SELECT * FROM {s} WHERE {s.now}) s] [||LEFT] JOIN (SELECT b.c0 % 2 AS c0, round(avg(b."Col 2"), 3) AS mean, count(*) AS n FROM {b} WHERE [{b.now}|true] GROUP BY 1) g ON s.c0 % 2 = g.c0 AND [abs(s."Col 2" - g.mean) > 0.7|(s."Col 2" - g.mean) / nullif(g.n - 2, 0) < 0.21|coalesce(s."Col 2", 9) > g.mean]
+SELECT [s.c1, l.c1|l.c0 % 2, k.c1, count(*) FILTER (WHERE s."Col 2" > l."Col 2"), sum(s.c0)] FROM {s} [||LEFT] JOIN {k} ON k.c0 = s.c0 [|AND s.c0 > k."Col 2"] [||LEFT] JOIN t_keyed l ON l.c0 = [k."Col 2"|s."Col 2"] [|AND l."Col 2" <= s.c0] WHERE [{s.now}|true] GROUP BY 1, 2
+SELECT s.c1, a.c0 FROM (SELECT s.c1, s.c3, {s.FLOAT}::float8 AS x FROM {s} WHERE [{s.now}|true]) s [|LEFT] JOIN (SELECT a.c0, [{a.FLOAT}|a.c0]::float8 AS y FROM {a}) a ON [abs([x - y|y - x]) [<|<=] [0.1|0.5|1]|x BETWEEN y - 1 AND y + 0.25]
+SELECT s.c0 % 3, max({s.TEXT1}) [|, min({s.TEXT1})] [|, count(*), sum(s."Col 2"), min(s.c3)] FROM {s} WHERE {s.now} GROUP BY 1 [|HAVING count(*) > 2]
+SELECT s.c0, s.c3, s."Col 2" FROM {s} LEFT JOIN {k} ON k.c0 [=|<] s.c0 WHERE [{s.now}|true] ORDER BY [2|3] [|DESC], 1, 2, 3 LIMIT 3 [|OFFSET 2]

@@ -29,7 +29,11 @@ final class ArithmeticOperators {
         char operator = name.charAt(0);
         defineExact(operator, functions);
         Kernel doubles = arguments -> DoubleKernels.computeVector(operator, arguments);
-        functions.define(DOUBLE, DOUBLE, DOUBLE).markCheap().computeVector(doubles);
+        functions
+            .define(DOUBLE, DOUBLE, DOUBLE)
+            .markCheap()
+            .markInfallibleIf(ArithmeticOperators::addsSmallConstant)
+            .computeVector(doubles);
         functions.define(DOUBLE, REAL, DOUBLE).markCheap().computeVector(doubles);
         functions.define(DOUBLE, DOUBLE, REAL).markCheap().computeVector(doubles);
         functions
@@ -45,6 +49,15 @@ final class ArithmeticOperators {
           TypeRules.INTEGER_KINDS.forEach(kind -> defineBitwise(name, kind, functions));
       default -> {}
     }
+  }
+
+  /**
+   * A constant below half of the unit in the last place of the largest double cannot overflow it.
+   */
+  private static boolean addsSmallConstant(Call call) {
+    return (call.name().equals("+") || call.name().equals("-"))
+        && call.arguments().get(1) instanceof Literal(Value.LongValue(long bits), _)
+        && Math.abs(Double.longBitsToDouble(bits)) < Math.ulp(Double.MAX_VALUE) / 2;
   }
 
   private static void defineExact(char operator, Functions functions) {

@@ -154,7 +154,9 @@ final class SealedRows {
 
   /** Returns whether a row of the segment in {@code tableRow} has not been removed. */
   boolean isPresent(int tableRow, Segment segment, int row) {
-    return segment.getLong(secondColumn, row) >= table.getWord(tableRow, NEXT_SECOND_COLUMN);
+    long nextSecond = table.getWord(tableRow, NEXT_SECOND_COLUMN);
+    return !segment.mayHaveValues(secondColumn, Long.MIN_VALUE, nextSecond - 1)
+        || segment.getLong(secondColumn, row) >= nextSecond;
   }
 
   static boolean hasRoomForSegment(SegmentRuns runs) {

@@ -32,14 +32,17 @@ record ValueRange(
    * other.
    */
   record Condition(int column, int boundColumn, boolean isUpperBound, ValueOrder order) {
-    /** Returns none if {@code residual} can fail, because each failing pair must be recorded. */
+    /** Stops at a conjunct that can fail, because each pair that reaches it must be evaluated. */
     static List<Condition> findConditions(
         @Nullable Expression residual, int leftWidth, boolean isLeftSearched) {
       List<Condition> conditions = new ArrayList<>();
-      if (residual == null || Expressions.canFail(residual)) {
+      if (residual == null) {
         return conditions;
       }
       for (Expression conjunct : Expressions.splitConjuncts(residual)) {
+        if (Expressions.canFail(conjunct)) {
+          break;
+        }
         Condition condition = matchComparison(conjunct, leftWidth, isLeftSearched);
         if (condition != null) {
           conditions.add(condition);

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Emits the output of stored rows, and records those whose output fails, such as a sum that
@@ -22,12 +23,17 @@ public final class OutputFailures {
   private final RowReader reader;
   private final List<Integer> columns;
   private final FailureSite site;
+  private @Nullable OutputDemand demand;
 
   public OutputFailures(OperatorContext context, PlanNode node, RowReader reader) {
     this.context = context;
     this.reader = reader;
     columns = ColumnLists.createRange(node.getOutputTypes().size());
     site = context.failures().createGroupSite(node);
+  }
+
+  void setConsumer(PlanNode.Unary consumer) {
+    demand = new OutputDemand(context, reader, consumer);
   }
 
   void insertRows(RowStore store, int[] rows, int count) {
@@ -78,7 +84,9 @@ public final class OutputFailures {
 
   private Batch readValidRows(RowStore store, int[] rows, int count, int sign) {
     try {
-      return reader.readRows(columns, store, rows, count);
+      return demand == null
+          ? reader.readRows(columns, store, rows, count)
+          : demand.readRows(store, rows, count);
     } catch (TermflowException _) {
       Map<Integer, TermflowException> failures =
           FailureSearch.findFailures(

@@ -99,6 +99,11 @@ public abstract class TableOperator implements Operator {
             : new SharedTable(table, reader, keyColumns, lookupKeys, this::hasOutput);
   }
 
+  /** Names the filter without now(), or the projection, that receives the output. */
+  public final void setConsumer(PlanNode.Unary consumer) {
+    failures.setConsumer(consumer);
+  }
+
   /** Requires a context with {@link OperatorContext#lookupKeys}. */
   public final SharedTable getSharedTable() {
     return requireNonNull(sharedTable);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.batch.ShortBytes;
 import io.termflow.core.codec.ByteWriter;
+import java.util.Arrays;
 
 /**
  * Integers with random access, each stored as its distance from the minimum in units of their
@@ -35,6 +36,17 @@ final class PackedLongs {
     int bit = index * width;
     return minimum
         + ((ShortBytes.getLong(data, start + (bit >>> 3)) >>> (bit & 7)) & mask) * stride;
+  }
+
+  /** Copies the values {@code [startIndex, endIndex)}. */
+  void readValues(int startIndex, int endIndex, long[] target, int position) {
+    if (width == 0) {
+      Arrays.fill(target, position, position + endIndex - startIndex, minimum);
+      return;
+    }
+    for (int index = startIndex; index < endIndex; index++) {
+      target[position + index - startIndex] = getValue(index);
+    }
   }
 
   /** {@code count} is positive. */

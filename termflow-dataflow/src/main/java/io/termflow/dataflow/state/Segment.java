@@ -93,6 +93,17 @@ public final class Segment {
     output.truncate(position + prefixLength + length);
   }
 
+  /** Loads a byte of the entry that {@link #copyEntry} would copy, or near it. */
+  int prefetchEntry(int column, PackedLongs starts, int code) {
+    int header = findPart(column, ENTRY_BYTES);
+    return data[
+        header
+            + 2 * Integer.BYTES
+            + ShortBytes.getInt(data, header)
+            + code * ShortBytes.getInt(data, header + Integer.BYTES)
+            + (int) starts.getValue(code)];
+  }
+
   private int findPart(int column, int part) {
     return start + ShortBytes.getInt(data, start + getOffsetPosition(column, part));
   }

@@ -19,9 +19,15 @@ public final class SegmentRuns {
   private final List<Run> runs = new ArrayList<>();
   private int rowCount;
 
+  /** Keeps the compiler from eliminating the loads that prefetch. */
+  @SuppressWarnings("unused")
+  private int prefetchChecksum;
+
   public void addRun(Segment segment, int startRow, int endRow) {
-    runs.add(new Run(segment, startRow, endRow));
-    rowCount += endRow - startRow;
+    if (startRow < endRow) {
+      runs.add(new Run(segment, startRow, endRow));
+      rowCount += endRow - startRow;
+    }
   }
 
   public int getRowCount() {
@@ -66,18 +72,29 @@ public final class SegmentRuns {
   }
 
   private long[] readPart(int column, int part) {
+    PackedLongs[] parts = openParts(column, part);
     long[] values = new long[rowCount];
     int position = 0;
-    for (Run run : runs) {
-      if (run.segment.hasPart(column, part)) {
-        PackedLongs packed = run.segment.openPart(column, part);
-        for (int row = run.start; row < run.end; row++) {
-          values[position + row - run.start] = packed.getValue(row);
-        }
+    for (int index = 0; index < parts.length; index++) {
+      Run run = runs.get(index);
+      if (parts[index] != null) {
+        parts[index].readValues(run.start, run.end, values, position);
       }
       position += run.end - run.start;
     }
     return values;
+  }
+
+  /** Opening them apart from the reads keeps that loop short, so its cache misses overlap. */
+  private PackedLongs[] openParts(int column, int part) {
+    PackedLongs[] parts = new PackedLongs[runs.size()];
+    for (int index = 0; index < parts.length; index++) {
+      Segment segment = runs.get(index).segment;
+      if (segment.hasPart(column, part)) {
+        parts[index] = segment.openPart(column, part);
+      }
+    }
+    return parts;
   }
 
   private Vector readEntries(int column, long[] segmentCodes, boolean @Nullable [] nulls) {
@@ -86,8 +103,16 @@ public final class SegmentRuns {
     int[] codes = new int[rowCount];
     int entryCount = 0;
     int position = 0;
-    for (Run run : runs) {
-      PackedLongs starts = run.segment.openPart(column, Segment.ENTRY_STARTS);
+    PackedLongs[] parts = openParts(column, Segment.ENTRY_STARTS);
+    for (int index = 0, first = 0; index < parts.length; index++) {
+      Run run = runs.get(index);
+      prefetchChecksum +=
+          run.segment.prefetchEntry(column, parts[index], (int) segmentCodes[first]);
+      first += run.end - run.start;
+    }
+    for (int index = 0; index < parts.length; index++) {
+      Run run = runs.get(index);
+      PackedLongs starts = parts[index];
       int[] codesPlusOne =
           run.end - run.start < MIN_DEDUPLICATED_ROW_COUNT
               ? null

@@ -207,7 +207,12 @@ final class ProgramBuilder {
     for (PlanNode input : consumer.getInputs()) {
       nodeInputs.add(reducedInput == null ? buildNode(input, null) : reducedInput);
     }
-    if (node instanceof PlanNode.AdditiveJoin join) {
+    if ((node instanceof PlanNode.Project
+            || (node instanceof PlanNode.Filter filter
+                && !Expressions.containsNow(filter.predicate())))
+        && PlanTables.findKeyColumns(node.getInputs().getFirst()) != null) {
+      ((TableOperator) drivers.getLast().operator).setConsumer((PlanNode.Unary) node);
+    } else if (node instanceof PlanNode.AdditiveJoin join) {
       nodeInputs.add(buildNode(join.input().right().node(), null));
     } else if (node instanceof PlanNode.SlidingAggregate aggregate && reducedInput == null) {
       nodeInputs.set(

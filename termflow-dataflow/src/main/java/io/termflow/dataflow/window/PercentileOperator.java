@@ -11,6 +11,7 @@ import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.plan.SortKey;
 import io.termflow.dataflow.plan.WindowCall;
 import io.termflow.dataflow.state.IntList;
+import io.termflow.dataflow.state.RowStore;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -94,8 +95,16 @@ public final class PercentileOperator implements Operator {
   }
 
   private void updateWeights() {
-    for (int count = 0; count < STEP_ROW_COUNT && !changedRows.isEmpty(); count++) {
-      int row = changedRows.removeLast();
+    int[] rows = new int[Math.min(STEP_ROW_COUNT / 2, changedRows.size())];
+    changedRows.removeInto(rows);
+    index.tree.prefetchPositions(
+        rows,
+        rows.length,
+        readValue(rows[0], window.calls().getFirst().argumentColumns().getLast())
+                instanceof Value.LongValue(long bits)
+            ? Double.longBitsToDouble(bits)
+            : 0);
+    for (int row : rows) {
       changedGroups.computeIfAbsent(
           index.tree.getGroup(row), _ -> new ChangedGroup(row, evaluateGroup(row, -1)));
       index.tree.addWeight(row, index.rows.getDelta(row));
@@ -132,10 +141,20 @@ public final class PercentileOperator implements Operator {
     List<Value> result = new ArrayList<>(outputTypes.size());
     window.groupKeys().forEach(column -> result.add(readValue(row, column)));
     SortKey key = window.order().getFirst();
+    boolean hasNulls =
+        index
+            .rows
+            .getStore()
+            .isNull(
+                key.areNullsFirst() ? index.tree.getFirst(group) : index.tree.getLast(group),
+                key.column());
     long boundary =
-        index.tree.sumPrefixWeight(
-            group,
-            member -> index.rows.getStore().isNull(member, key.column()) == key.areNullsFirst());
+        !hasNulls
+            ? (key.areNullsFirst() ? 0 : rowCount)
+            : index.tree.sumPrefixWeight(
+                group,
+                member ->
+                    index.rows.getStore().isNull(member, key.column()) == key.areNullsFirst());
     long start = key.areNullsFirst() ? boundary : 0;
     long valueCount = key.areNullsFirst() ? rowCount - boundary : boundary;
     try {
@@ -147,7 +166,12 @@ public final class PercentileOperator implements Operator {
                     call,
                     valueCount,
                     (column, position) ->
-                        readValue(index.tree.findRowAt(group, start + position), column)));
+                        // Every row with a value has the same fraction.
+                        readValue(
+                            !hasNulls && column != call.argumentColumns().getFirst()
+                                ? index.tree.findAnyWeightedRow(group)
+                                : index.tree.findRowAt(group, start + position),
+                            column)));
       }
     } catch (TermflowException error) {
       failures.addRow(index.rows.gatherKeys(new int[] {row}, 1), 0, weight, error);
@@ -157,6 +181,12 @@ public final class PercentileOperator implements Operator {
   }
 
   private Value readValue(int row, int column) {
-    return index.rows.getStore().gatherColumn(column, new int[] {row}, 1).getValue(0);
+    RowStore store = index.rows.getStore();
+    if (store.isNull(row, column)) {
+      return Value.NULL;
+    }
+    return store.getTypes().get(column).isLong()
+        ? Value.of(store.getWord(row, column))
+        : Value.of(store.getBytes(row, column));
   }
 }

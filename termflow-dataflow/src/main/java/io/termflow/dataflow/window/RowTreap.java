@@ -14,7 +14,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.IntBinaryOperator;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Keeps the rows of each key of a table in order, as a treap in their derived words. A search
@@ -158,9 +160,17 @@ final class RowTreap extends DerivedIndex {
       int end = getEnd(groupIds[index], arrivalSide);
       prefetchedRows[index] = end == NONE ? rows[index] : end;
     }
-    store.prefetchRows(prefetchedRows, count);
-    prefetchLinks(prefetchedRows, count, PARENT);
-    prefetchLinks(prefetchedRows, count, PARENT);
+    if (totalWord < 0) {
+      store.prefetchRows(prefetchedRows, count);
+      prefetchLinks(prefetchedRows, count, PARENT);
+      prefetchLinks(prefetchedRows, count, PARENT);
+    } else {
+      // Percentiles order by value, so rows arrive in no order.
+      prefetchPaths(
+          count,
+          index -> getRoot(groupIds[index]),
+          (index, node) -> getField(node, findSide(rows[index], node)));
+    }
     for (int index = 0; index < count; index++) {
       if (getGroup(rows[index]) == NONE) {
         linkRow(groupIds[index], rows[index]);
@@ -176,6 +186,53 @@ final class RowTreap extends DerivedIndex {
     prefetchLinks(prefetchedRows, count, arrivalSide ^ 1);
   }
 
+  /**
+   * Loads the rows that {@link #addWeight} changes, and those up to {@code fraction} of each group.
+   */
+  void prefetchPositions(int[] rows, int count, double fraction) {
+    prefetchPaths(count, index -> rows[index], (_, node) -> getField(node, PARENT));
+    long[] remaining = new long[count];
+    int[] parents = new int[count];
+    // A path continues at the left child, whose total decides the direction.
+    prefetchPaths(
+        count,
+        index -> {
+          parents[index] = getRoot(getGroup(rows[index]));
+          remaining[index] = (long) (fraction * (double) getTotal(parents[index]));
+          return getField(parents[index], LEFT);
+        },
+        (index, node) -> {
+          if (node != parents[index] && remaining[index] >= getTotal(node)) {
+            remaining[index] -= getTotal(node) + 1;
+            parents[index] = getField(parents[index], RIGHT);
+            return parents[index];
+          }
+          parents[index] = node;
+          return getField(node, LEFT);
+        });
+  }
+
+  /** Follows {@code count} paths one row at a time, so that their cache misses overlap. */
+  private void prefetchPaths(int count, IntUnaryOperator firstNode, IntBinaryOperator nextNode) {
+    int[] paths = new int[count];
+    int activeCount = count;
+    for (boolean isFirst = true; activeCount > 0; isFirst = false) {
+      int remainingCount = 0;
+      for (int position = 0; position < activeCount; position++) {
+        int path = isFirst ? position : paths[position];
+        int node =
+            isFirst
+                ? firstNode.applyAsInt(path)
+                : nextNode.applyAsInt(path, prefetchedRows[position]);
+        paths[remainingCount] = path;
+        prefetchedRows[remainingCount] = node;
+        remainingCount += node != NONE ? 1 : 0;
+      }
+      activeCount = remainingCount;
+      store.prefetchRows(prefetchedRows, activeCount);
+    }
+  }
+
   int getGroup(int row) {
     return getField(row, GROUP) - 1;
   }
@@ -183,6 +240,10 @@ final class RowTreap extends DerivedIndex {
   /** Stores the group, or {@link #NONE}, of each row of {@code keys}. */
   void findGroups(Batch keys, int[] foundGroups) {
     groups.findRows(keys, foundGroups);
+  }
+
+  int getLast(int group) {
+    return getEnd(group, RIGHT);
   }
 
   int getFirst(int group) {
@@ -237,6 +298,11 @@ final class RowTreap extends DerivedIndex {
       node = child;
     }
     return weight;
+  }
+
+  /** Requires a group with a positive weight. */
+  int findAnyWeightedRow(int group) {
+    return getOwnWeight(getRoot(group)) > 0 ? getRoot(group) : findRowAt(group, 0);
   }
 
   /** {@code position} counts copies from 0, and is less than the group's weight. */
@@ -300,7 +366,7 @@ final class RowTreap extends DerivedIndex {
     if (totalWord >= 0) {
       store.setWord(row, totalWord, 0);
     }
-    int parent = getEnd(group, arrivalSide);
+    int parent = totalWord < 0 ? getEnd(group, arrivalSide) : NONE;
     while (parent != NONE && findSide(row, parent) != arrivalSide) {
       parent = getField(parent, PARENT);
     }

@@ -6,6 +6,7 @@ import io.termflow.dataflow.plan.AggregateCall;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.dataflow.plan.PlanNode;
+import io.termflow.dataflow.value.ValueOrder;
 import io.termflow.sql.logical.AggregateFunction;
 import io.termflow.sql.logical.Assignment;
 import io.termflow.sql.logical.LogicalPlan.Aggregate;
@@ -69,6 +70,12 @@ final class AggregatePlanner {
         || (input.isAppendOnly() && functions.stream().allMatch(AggregatePlanner::canSlide))) {
       return createAggregate(input, keys, functions, keys.size());
     }
+    List<AggregateFunction> others = new ArrayList<>(functions);
+    List<AggregateFunction> unslidable =
+        Lists.extractItems(others, function -> !canSlide(function));
+    if (input.isAppendOnly() && !keys.isEmpty() && areExtremesOfOneValue(unslidable)) {
+      return planExtremes(input, keys, unslidable, others);
+    }
     Column pane = context.createColumn(DataType.TIMESTAMPTZ);
     Expression paneExpiry = TemporalBounds.roundUpToSecond(expiry);
     Dataflow panedInput = input.addDefinition(pane, paneExpiry).withExpiry(paneExpiry);
@@ -95,6 +102,37 @@ final class AggregatePlanner {
       }
     }
     return merged.withDefinitions(results);
+  }
+
+  private static boolean areExtremesOfOneValue(List<AggregateFunction> functions) {
+    return functions.stream()
+        .allMatch(
+            function ->
+                Set.of("min", "max").contains(function.name())
+                    && ValueOrder.isCanonical(function.arguments().getFirst().type())
+                    && function.arguments().equals(functions.getFirst().arguments()));
+  }
+
+  /** Slides a group per distinct argument of {@code extremes}, of which there are usually few. */
+  private Dataflow planExtremes(
+      Dataflow input,
+      List<Assignment> keys,
+      List<AggregateFunction> extremes,
+      List<AggregateFunction> others) {
+    Assignment value = context.createAssignment(extremes.getFirst().arguments().getFirst());
+    PartialAggregation levels = PartialAggregation.split(others, context);
+    return createAggregate(
+        createAggregate(
+            input, Lists.concatenate(keys, List.of(value)), levels.partials(), keys.size()),
+        Assignment.createIdentities(Assignment.getColumns(keys)),
+        Lists.concatenate(
+            levels.merges(),
+            Lists.mapList(
+                extremes,
+                extreme ->
+                    new AggregateFunction(
+                        extreme.column(), extreme.name(), List.of(value.column())))),
+        keys.size());
   }
 
   private static boolean canSlide(AggregateFunction function) {

@@ -11,6 +11,7 @@ import io.termflow.sql.logical.LogicalPlan.Filter;
 import io.termflow.sql.logical.LogicalPlan.Join;
 import io.termflow.sql.logical.LogicalPlan.Project;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,14 +54,48 @@ final class EagerAggregation {
     if (!(filter.input() instanceof Join join)) {
       return null;
     }
-    LogicalPlan plan = pushToInput(aggregate, filter.predicate(), join, true);
+    LogicalPlan plan = null;
+    if (Streams.usesNow(join) && swapTables(join) instanceof Join swapped) {
+      // Joining a table first whose columns the calls combine with the stream's spares operand
+      // keys.
+      plan = pushToInput(aggregate, filter.predicate(), join, true, false);
+      plan = plan != null ? plan : pushToInput(aggregate, filter.predicate(), swapped, true, false);
+    }
+    plan = plan != null ? plan : pushToInput(aggregate, filter.predicate(), join, true, true);
     return plan != null || !join.kind().hasRightColumns()
         ? plan
-        : pushToInput(aggregate, filter.predicate(), join, false);
+        : pushToInput(aggregate, filter.predicate(), join, false, true);
+  }
+
+  /**
+   * Exchanges the last two keyed tables that an input joins; returns null if that is not possible.
+   */
+  private static @Nullable Join swapTables(Join upper) {
+    if (!(upper.left() instanceof Join lower)
+        || !Columns.readsOnly(
+            upper.condition(),
+            Columns.addIds(Columns.getOutputIds(lower.left()), upper.right().getColumns()))
+        || !Stream.of(upper, lower)
+            .allMatch(
+                join ->
+                    (join.kind() == JoinKind.INNER || join.kind() == JoinKind.LEFT)
+                        && Streams.readsOnlyKeyedTables(join.right())
+                        && Failures.isSafeInside(join.condition(), join))) {
+      return null;
+    }
+    return new Join(
+        lower.kind(),
+        new Join(upper.kind(), lower.left(), upper.right(), upper.condition()),
+        lower.right(),
+        lower.condition());
   }
 
   private @Nullable LogicalPlan pushToInput(
-      Aggregate aggregate, Expression predicate, Join join, boolean isLeft) {
+      Aggregate aggregate,
+      Expression predicate,
+      Join join,
+      boolean isLeft,
+      boolean allowsOperandKeys) {
     LogicalPlan other = isLeft ? join.right() : join.left();
     LogicalPlan input = isLeft ? join.left() : join.right();
     if (join.kind().hasRightColumns()
@@ -82,7 +117,7 @@ final class EagerAggregation {
             context,
             input,
             isLeft ? join.kind().isRightPreserved() : join.kind().isLeftPreserved(),
-            Streams.hasRowPerEvent(input) && !canPackRows);
+            allowsOperandKeys && Streams.hasRowPerEvent(input) && !canPackRows);
     List<Assignment> keys =
         Lists.mapList(
             aggregate.keys(),

@@ -2,6 +2,7 @@ package io.termflow.sql.optimizer;
 
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.JoinKind;
 import io.termflow.sql.logical.LogicalPlan;
 import io.termflow.sql.logical.LogicalPlan.Join;
 import io.termflow.sql.logical.LogicalPlan.Project;
@@ -54,7 +55,13 @@ final class EagerTopN {
   private static LogicalPlan limitInput(LogicalPlan input, Join join, TopN topN) {
     BitSet ids = Columns.getOutputIds(input);
     List<Expression> keys = new ArrayList<>(topN.keys());
-    for (Expression conjunct : Expressions.splitConjuncts(join.condition())) {
+    // Every row of a preserved input has a result, so its first rows have the first results.
+    boolean decidesOrder =
+        join.kind() == JoinKind.LEFT
+            && input.equals(join.left())
+            && Plans.getExpressions(topN).stream().allMatch(key -> Columns.readsOnly(key, ids));
+    for (Expression conjunct :
+        decidesOrder ? List.<Expression>of() : Expressions.splitConjuncts(join.condition())) {
       EquiCondition equality = EquiCondition.matchJoinKey(conjunct, ids);
       if (equality == null && Columns.readsAny(conjunct, ids)) {
         return input;

@@ -1,8 +1,10 @@
 package io.termflow.sql.optimizer;
 
+import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.dataflow.plan.PlanNode;
+import io.termflow.dataflow.value.ValueOrder;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -53,7 +55,13 @@ final class IgnoredDuplicates {
         input.isAppendOnly()
             && input.expiry() instanceof Column expiry
             && expiry.index() == width - 1
-            && !usedColumns.get(expiry.index());
+            && !usedColumns.get(expiry.index())
+            // Rows with a measurement or a time rarely repeat, and are smaller when sealed.
+            && input.node().getOutputTypes().subList(0, width - 1).stream()
+                .noneMatch(
+                    type ->
+                        ValueOrder.of(type) == ValueOrder.FLOAT
+                            || type.kind() == TypeKind.TIMESTAMPTZ);
     return new PlanNode.JoinInput(
         markJoins(input.node(), usedColumns),
         input.keys(),

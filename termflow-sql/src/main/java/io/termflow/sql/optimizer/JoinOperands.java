@@ -1,5 +1,7 @@
 package io.termflow.sql.optimizer;
 
+import io.termflow.core.batch.Value;
+import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
@@ -32,7 +34,7 @@ final class JoinOperands {
     BitSet leftIds = Columns.getOutputIds(original.left());
     List<Expression> conjuncts =
         Lists.mapList(
-            Expressions.splitConjuncts(original.condition()),
+            addImpliedBounds(Expressions.splitConjuncts(original.condition()), leftIds),
             conjunct ->
                 EquiCondition.matchJoinKey(conjunct, leftIds) == null
                     ? extractOperands(conjunct, leftIds, false)
@@ -44,6 +46,51 @@ final class JoinOperands {
             Plans.addColumns(original.right(), rightOperands),
             Expressions.joinConjuncts(conjuncts),
             original.markColumn());
+  }
+
+  /** Prepends {@code a BETWEEN b - c AND b + c} for each {@code abs(a - b) < c} on doubles. */
+  private List<Expression> addImpliedBounds(List<Expression> conjuncts, BitSet leftIds) {
+    List<Expression> bounds = new ArrayList<>();
+    for (Expression conjunct : conjuncts) {
+      if (conjunct instanceof Expression.Call comparison
+          && Set.of("<", "<=").contains(comparison.name())
+          && comparison.arguments().getLast()
+              instanceof Expression.Literal(Value.LongValue(long bits), DataType type)
+          && type.equals(DataType.DOUBLE)
+          && comparison.arguments().getFirst() instanceof Expression.Call distance
+          && distance.name().equals("abs")
+          && distance.arguments().getFirst() instanceof Expression.Call difference
+          && difference.name().equals("-")
+          && difference.arguments().size() == 2
+          && difference.arguments().stream()
+              .allMatch(
+                  operand -> operand instanceof Expression.Column && operand.type().equals(type))) {
+        // The exact distance is below the next double, and rounding preserves each inequality.
+        Expression radius =
+            new Expression.Literal(
+                Value.of(Double.doubleToLongBits(Math.nextUp(Double.longBitsToDouble(bits)))),
+                type);
+        List<Expression> operands =
+            Columns.readsAny(difference.arguments().getFirst(), leftIds)
+                ? difference.arguments()
+                : difference.arguments().reversed();
+        bounds.add(
+            context.createCall(
+                ">=", operands.getFirst(), context.createCall("-", operands.getLast(), radius)));
+        bounds.add(
+            context.createCall(
+                "<=", operands.getFirst(), context.createCall("+", operands.getLast(), radius)));
+      }
+    }
+    // The bounds precede the conjuncts that may guard their operands.
+    bounds.removeIf(
+        bound ->
+            Expressions.canFail(
+                Expressions.substituteColumns(
+                    bound,
+                    column ->
+                        (leftIds.get(column.index()) ? left : right).resolveColumns(column))));
+    return Lists.concatenate(bounds, conjuncts);
   }
 
   private Expression extractOperands(Expression expression, BitSet leftIds, boolean isBound) {

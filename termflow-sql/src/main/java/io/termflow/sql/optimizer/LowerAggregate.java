@@ -179,7 +179,7 @@ final class LowerAggregate {
         && (!isPadded || Columns.propagatesNulls(expression, inputIds));
   }
 
-  private static boolean hasFewValues(DataType type) {
+  static boolean hasFewValues(DataType type) {
     return switch (type.kind()) {
       case BOOLEAN, SMALLINT, INTEGER, DATE, TEXT, VARCHAR -> true;
       case NUMERIC -> type.isLong() && type.precision() <= MAX_KEY_PRECISION;

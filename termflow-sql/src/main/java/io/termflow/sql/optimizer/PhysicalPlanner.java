@@ -139,6 +139,17 @@ final class PhysicalPlanner {
           case Union union -> planUnion(union, usedIds);
           case Join join -> planJoin(join, usedIds);
           case Aggregate aggregate -> planAggregate(aggregate, usedIds);
+          case TopN topN
+              when topN.offset() == 0
+                  && topN.limit() > 0
+                  && PlanProperties.isUnique(topN.input(), topN.keys()) ->
+              planNode(
+                  Plans.addColumns(
+                      topN.input(),
+                      topN.rowNumber() == null
+                          ? List.of()
+                          : List.of(new Assignment(topN.rowNumber(), Expressions.createBigint(1)))),
+                  usedIds);
           case TopN topN ->
               TopNPlanner.planTopN(
                   TopNPruning.pruneGroups(planInput(topN.input(), topN, usedIds), topN),

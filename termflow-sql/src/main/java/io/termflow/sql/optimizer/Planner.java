@@ -47,14 +47,16 @@ public final class Planner {
 
   private static DataflowPlan planView(LogicalPlan root, PlannerContext context) {
     List<Column> columns = root.getColumns();
-    LogicalPlan plan =
-        new ClockJoins(context)
-            .rewritePlan(
-                applyRule(
-                    PartitionAggregates.class,
-                    new PartitionAggregates(context)::optimizePlan,
-                    optimizePlan(root, context),
-                    context));
+    LogicalPlan plan = optimizePlan(root, context);
+    plan =
+        applyRule(
+            PartitionAggregates.class,
+            new PartitionAggregates(context)::optimizePlan,
+            plan,
+            context);
+    plan =
+        applyRule(OperandDomains.class, new OperandDomains(context)::optimizePlan, plan, context);
+    plan = new ClockJoins(context).rewritePlan(plan);
     return new PhysicalPlanner(context, false).planView(plan, columns);
   }
 
@@ -87,6 +89,7 @@ public final class Planner {
             normalized,
             context);
     plan = new PredicatePushdown(context).optimizePlan(plan);
+    plan = applyRule(DimensionChains.class, DimensionChains::optimizePlan, plan, context);
     plan = applyRule(ExtremeJoins.class, ExtremeJoins::optimizePlan, plan, context);
     plan =
         applyRule(

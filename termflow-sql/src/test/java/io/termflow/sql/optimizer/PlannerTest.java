@@ -49,7 +49,7 @@ class PlannerTest {
         "TopN Exchange Scan");
     assertOperators(
         "SELECT DISTINCT ON (e.a) e.a, t.s FROM e JOIN t ON e.a = t.id ORDER BY e.a, e.ts DESC",
-        "TopN LookupJoin TopN Exchange Scan KeyedTable Exchange Scan");
+        "LookupJoin TopN Exchange Scan KeyedTable Exchange Scan");
     assertOperators(
         "SELECT e.a, e.b, t.s FROM e JOIN t ON e.a = t.id WHERE e." + window,
         "LookupJoin Exchange Scan KeyedTable Exchange Scan");
