@@ -130,7 +130,7 @@ final class HostCacheTest {
   }
 
   private void addReaders() {
-    for (int index = 0; index < 2; index++) {
+    for (int index = 0; index < 3; index++) {
       readers.add(new Reader(SimulatedLog.createScan(List.of(2, 0), null)));
       readers.add(new Reader(SimulatedLog.createScan(List.of(0), createLessThan(2, 90))));
     }

@@ -15,11 +15,12 @@ import java.util.Map;
  */
 public final class HostCachePolicy {
   /**
-   * The ratio of those bytes above which the cache is used. The property, 0 for always and Infinity
-   * for never, serves to compare the designs; see journal/log-fan-out.md.
+   * The ratio of those bytes above which the cache is used. It exceeds 1 because the cache adds a
+   * local transfer. The property, 0 for always and Infinity for never, serves to compare the
+   * designs; see journal/log-fan-out.md.
    */
   private static final double ENABLE_RATIO =
-      Double.parseDouble(System.getProperty("termflow.host.cache.ratio", "1.25"));
+      Double.parseDouble(System.getProperty("termflow.host.cache.ratio", "2"));
 
   private static final double DISABLE_RATIO = 0.8 * ENABLE_RATIO;
   private static final long REPORT_LIFETIME_MILLIS = 3 * HostCacheClient.REPORT_INTERVAL_MILLIS;
