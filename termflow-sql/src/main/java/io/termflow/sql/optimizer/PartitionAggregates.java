@@ -2,6 +2,7 @@ package io.termflow.sql.optimizer;
 
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.dataflow.plan.JoinKind;
 import io.termflow.dataflow.value.ValueOrder;
 import io.termflow.sql.ast.WindowNode.BoundKind;
@@ -13,20 +14,26 @@ import io.termflow.sql.logical.LogicalPlan;
 import io.termflow.sql.logical.LogicalPlan.Aggregate;
 import io.termflow.sql.logical.LogicalPlan.Join;
 import io.termflow.sql.logical.LogicalPlan.Window;
+import io.termflow.sql.logical.OrderKey;
 import io.termflow.sql.logical.WindowFunction;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
- * Replaces the aggregates of a window over whole partitions by a join with their groups. A change
- * then updates one group, and a filter on the result becomes the condition of that join.
+ * Replaces the aggregates and the first and last values of whole window partitions by a join with
+ * their groups. A change then updates one group, and a filter on the result becomes the condition
+ * of that join.
  */
 final class PartitionAggregates {
   /** The rewrite copies the input, so nested windows would multiply the size of the plan. */
   private static final int MAX_COPIED_NODE_COUNT = 32;
+
+  private static final String FIRST_VALUE = "first_value";
+  private static final String LAST_VALUE = "last_value";
 
   private final PlannerContext context;
 
@@ -48,6 +55,12 @@ final class PartitionAggregates {
                     : rows);
       }
       case LogicalPlan.TopN topN -> limitRows(topN.input(), topN);
+      case Aggregate distinct when distinct.functions().isEmpty() && !distinct.keys().isEmpty() ->
+          new Aggregate(
+              removeDuplicates(
+                  distinct.input(), Columns.collectIds(Plans.getExpressions(distinct))),
+              distinct.keys(),
+              List.of());
       default -> Plans.mapInputs(plan, this::optimizePlan);
     };
   }
@@ -59,6 +72,39 @@ final class PartitionAggregates {
         .map(PartitionAggregates::toAggregate)
         .filter(PartialAggregation::isMergeable)
         .toList();
+  }
+
+  /** Only the set of values of {@code ids} counts, so a partition joins each of them once. */
+  private LogicalPlan removeDuplicates(LogicalPlan plan, BitSet ids) {
+    return switch (plan) {
+      case LogicalPlan.Project project -> {
+        List<Assignment> outputs =
+            project.assignments().stream()
+                .filter(output -> ids.get(output.column().index()))
+                .toList();
+        yield new LogicalPlan.Project(
+            removeDuplicates(
+                project.input(),
+                Columns.collectIds(Lists.mapList(outputs, Assignment::expression))),
+            outputs);
+      }
+      case Window window ->
+          rewriteWindow(
+              window,
+              new ArrayList<>(),
+              rows -> selectDistinct(rows, Columns.addIds(ids, window.partitionKeys())));
+      default -> optimizePlan(plan);
+    };
+  }
+
+  private static LogicalPlan selectDistinct(LogicalPlan rows, BitSet ids) {
+    List<Column> columns =
+        rows.getColumns().stream().filter(column -> ids.get(column.index())).toList();
+    return rows instanceof Window
+            || columns.isEmpty()
+            || !columns.stream().allMatch(column -> ValueOrder.isCanonical(column.type()))
+        ? rows
+        : new Aggregate(rows, Assignment.createIdentities(columns), List.of());
   }
 
   /** Applies {@code topN} to {@code plan}; before a join, if it reads none of the aggregates. */
@@ -92,7 +138,13 @@ final class PartitionAggregates {
             .toList();
     LogicalPlan input = TieBreaking.makeDeterministic(window.input());
     LogicalPlan copy = skipWindows(input, Columns.collectIds(Plans.getExpressions(window)));
-    if (functions.isEmpty()
+    // Another function of the window could break ties differently.
+    List<WindowFunction> endValues =
+        remaining.stream().allMatch(function -> readsPartitionEnd(function, window))
+            ? List.copyOf(remaining)
+            : List.of();
+    remaining = endValues.isEmpty() ? remaining : List.of();
+    if ((functions.isEmpty() && endValues.isEmpty())
         || Plans.countNodes(copy) > MAX_COPIED_NODE_COUNT
         || dependsOnArrivalOrder(copy)) {
       return Plans.addFilter(limiter.apply(Plans.mapInputs(window, this::optimizePlan)), conjuncts);
@@ -108,20 +160,80 @@ final class PartitionAggregates {
                         window.order(),
                         remaining,
                         window.tieBreakers())));
-    List<Assignment> keys = Lists.mapList(window.partitionKeys(), context::createAssignment);
+    LogicalPlan partitions = optimizePlan(copy);
+    for (String name : List.of(FIRST_VALUE, LAST_VALUE)) {
+      if (endValues.stream().anyMatch(function -> function.name().equals(name))) {
+        rows =
+            joinPartitions(
+                rows, window, keys -> selectEndValues(partitions, window, keys, endValues, name));
+      }
+    }
+    if (!functions.isEmpty()) {
+      rows = joinPartitions(rows, window, keys -> new Aggregate(partitions, keys, functions));
+    }
+    Join join = (Join) rows;
     List<Expression> residuals =
         conjuncts.stream().takeWhile(conjunct -> !Expressions.containsNow(conjunct)).toList();
     return Plans.addFilter(
         new Join(
             JoinKind.INNER,
-            rows,
-            new Aggregate(optimizePlan(copy), keys, functions),
+            join.left(),
+            join.right(),
             Expressions.joinConjuncts(
-                Lists.concatenate(
-                    EquiCondition.createNotDistinct(
-                        window.partitionKeys(), Assignment.getColumns(keys)),
-                    residuals))),
+                Lists.concatenate(Expressions.splitConjuncts(join.condition()), residuals))),
         conjuncts.subList(residuals.size(), conjuncts.size()));
+  }
+
+  /** {@code createGroups} returns a plan with one row per partition, and the given key columns. */
+  private Join joinPartitions(
+      LogicalPlan rows, Window window, Function<List<Assignment>, LogicalPlan> createGroups) {
+    List<Assignment> keys = Lists.mapList(window.partitionKeys(), context::createAssignment);
+    return new Join(
+        JoinKind.INNER,
+        rows,
+        createGroups.apply(keys),
+        Expressions.joinConjuncts(
+            EquiCondition.createNotDistinct(window.partitionKeys(), Assignment.getColumns(keys))));
+  }
+
+  /**
+   * Computes the {@code endValues} called {@code name}. Both ends use one total order of all
+   * values.
+   */
+  private static LogicalPlan selectEndValues(
+      LogicalPlan input,
+      Window window,
+      List<Assignment> keys,
+      List<WindowFunction> endValues,
+      String name) {
+    boolean isReversed = name.equals(LAST_VALUE);
+    List<OrderKey> order = new ArrayList<>(Lists.concatenate(window.order(), window.tieBreakers()));
+    List<Assignment> outputs = new ArrayList<>(keys);
+    for (WindowFunction function : endValues) {
+      Expression value = function.arguments().getFirst();
+      if (order.stream().noneMatch(key -> key.expression().equals(value))) {
+        order.add(new OrderKey(value, false, false));
+      }
+      if (function.name().equals(name)) {
+        outputs.add(new Assignment(function.column(), value));
+      }
+    }
+    order.replaceAll(
+        key ->
+            new OrderKey(
+                key.expression(),
+                key.isDescending() != isReversed,
+                key.areNullsFirst() != isReversed));
+    return new LogicalPlan.Project(
+        new LogicalPlan.TopN(input, window.partitionKeys(), order, 0, 1, null), outputs);
+  }
+
+  /** Returns whether every row of a partition gets the value of its first, or of its last row. */
+  private static boolean readsPartitionEnd(WindowFunction function, Window window) {
+    return function.name().equals(FIRST_VALUE)
+        ? coversPartition(function.frame(), window)
+            || function.frame().equals(WindowFunction.Frame.DEFAULT)
+        : function.name().equals(LAST_VALUE) && coversPartition(function.frame(), window);
   }
 
   /** Returns a plan with the same values of the columns {@code ids}, without earlier windows. */
