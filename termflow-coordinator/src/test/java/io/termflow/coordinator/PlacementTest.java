@@ -129,6 +129,19 @@ class PlacementTest {
   }
 
   @Test
+  void saturatedClusterRaisesNoParallelism() {
+    TestCluster cluster = new TestCluster(1, 1, 40, 4, 20);
+    cluster.script.acknowledgementDelayMillis = 180;
+    cluster.script.busyMicrosByView.put(cluster.viewIds.getFirst(), 170_000L);
+    cluster.simulation.runFor(90_000);
+    assertEquals(List.of(), cluster.getStatus().resets());
+
+    cluster.script.acknowledgementDelayMillis = 0;
+    cluster.simulation.runFor(30_000);
+    assertEquals(1, cluster.getStatus().resets().size());
+  }
+
+  @Test
   void parallelismIsLimitedByTheWorkers() {
     TestCluster cluster = new TestCluster(1, 1, 1, 1, 1);
     assertEquals(List.of("worker-0"), cluster.getView(cluster.viewIds.getFirst()).taskNodeIds());

@@ -64,12 +64,14 @@ final class ScriptedWorker implements NodeSession.Listener {
 
   final List<HoldChannels> channelHolds = new ArrayList<>();
   final NodeSession session;
+  private final EventLoop loop;
   private final WorkerScript script;
   private final String nodeId;
   private final Map<Long, Task> tasks = new TreeMap<>();
   private final Map<Long, Long> fences = new HashMap<>();
 
   ScriptedWorker(NodeEnvironment environment, EventLoop loop, WorkerScript script) {
+    this.loop = loop;
     this.script = script;
     nodeId = environment.getConfig().nodeId();
     session = NodeSession.start(environment, loop, environment.getConfig().listenAddress(), this);
@@ -166,7 +168,11 @@ final class ScriptedWorker implements NodeSession.Listener {
         session.send(task.failure);
       }
     }
-    acknowledgeBarriers(task);
+    if (script.acknowledgementDelayMillis == 0) {
+      acknowledgeBarriers(task);
+    } else {
+      loop.schedule(script.acknowledgementDelayMillis, () -> acknowledgeBarriers(task));
+    }
   }
 
   /** Continues the tasks that the script no longer stalls. */

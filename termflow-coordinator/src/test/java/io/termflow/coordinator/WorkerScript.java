@@ -35,6 +35,7 @@ class WorkerScript {
 
   long stateBytes = 1000;
   long busyMicros = 1000;
+  long acknowledgementDelayMillis;
   final Map<Long, Long> busyMicrosByView = new HashMap<>();
   Predicate<TaskId> hasBacklog = _ -> false;
 

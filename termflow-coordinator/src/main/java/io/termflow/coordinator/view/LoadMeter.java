@@ -4,6 +4,7 @@ import io.termflow.coordinator.cut.EpochPlan;
 import io.termflow.protocol.message.TaskMessage.Acknowledge;
 import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.Arrays;
+import java.util.List;
 
 /** Measures the tasks of one term, from their acknowledgements. */
 final class LoadMeter {
@@ -13,6 +14,8 @@ final class LoadMeter {
 
   /** The recent load of a steady task varies by less than this factor. */
   private static final double RECENT_LOAD_TOLERANCE = 1.5;
+
+  private static final int MAX_ISOLATED_SLOW_VIEW_COUNT = 16;
 
   private final double[] busyFractions;
   private double recentMaxBusyFraction;
@@ -27,6 +30,19 @@ final class LoadMeter {
     busyFractions = new double[taskCount];
     startMillis = nowMillis;
     this.lastEpochMillis = lastEpochMillis;
+  }
+
+  /**
+   * Returns whether most of many views commit so slowly that their epochs have become longer. The
+   * machines are then saturated, and a task's busy time is mostly its wait for a processor.
+   */
+  static boolean isClusterSaturated(List<LoadMeter> meters) {
+    long slowCount =
+        meters.stream()
+            .filter(
+                meter -> 2 * meter.latencyMillis > CoordinatorTiming.MIN_EPOCH_INTERVAL.getMillis())
+            .count();
+    return slowCount > Math.max(MAX_ISOLATED_SLOW_VIEW_COUNT, meters.size() / 2);
   }
 
   /** Returns the meter of the next term, which continues the load, idle time and staleness. */

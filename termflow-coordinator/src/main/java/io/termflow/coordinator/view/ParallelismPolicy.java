@@ -155,11 +155,11 @@ final class ParallelismPolicy {
   /**
    * Returns at most one raise per call.
    *
-   * @param isRecovering whether some view is recovering from a fault, which distorts measurements
+   * @param areSamplesDistorted whether a recovery or a general overload inflates the busy times
    * @param workerCount the workers that accept tasks
    */
   @Nullable Decision decideRaise(
-      List<Sample> samples, boolean isRecovering, int workerCount, long nowMillis) {
+      List<Sample> samples, boolean areSamplesDistorted, int workerCount, long nowMillis) {
     long laggingCount =
         samples.stream()
             .filter(sample -> sample.lagMillis() > CoordinatorTiming.LAGGING_STALENESS.getMillis())
@@ -168,7 +168,7 @@ final class ParallelismPolicy {
     boolean isClusterSaturated = laggingCount > Math.max(3, samples.size() / 10);
     Map<Long, Long> previousStartMillis = needStartMillis;
     needStartMillis = new HashMap<>();
-    if (isRecovering || isClusterSaturated) {
+    if (areSamplesDistorted || isClusterSaturated) {
       return null;
     }
     double meanWorkerLoad =

@@ -239,7 +239,12 @@ final class TaskMover {
     boolean isRecovering = isAnyViewRecovering();
     ParallelismPolicy.Decision decision =
         parallelismPolicy.decideRaise(
-            samples, isRecovering, placerFactory.get().getTaskCounts().size(), nowMillis);
+            samples,
+            isRecovering
+                || LoadMeter.isClusterSaturated(
+                    runningViews.stream().map(ViewSupervisor::getMeter).toList()),
+            placerFactory.get().getTaskCounts().size(),
+            nowMillis);
     if (decision == null && !isRecovering && moveStartMillis.isEmpty()) {
       decision = parallelismPolicy.decideReduction(samples, nowMillis);
     }

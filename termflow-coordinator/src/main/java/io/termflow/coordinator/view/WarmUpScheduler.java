@@ -39,7 +39,8 @@ final class WarmUpScheduler {
   /** Keeps warm-up runs out of a recovery, and out of a change of leader. */
   private static final long MIN_TERM_AGE_MILLIS = 1500;
 
-  private static final int MAX_REQUESTS_PER_ROUND = 32;
+  private static final int MAX_REQUESTS_PER_ROUND = 24;
+  private static final int MAX_REQUESTS_PER_SATURATED_ROUND = 2;
   private static final int MAX_REQUESTS_PER_SPARE_WORKER = 4;
 
   private final LeaderContext context;
@@ -49,6 +50,8 @@ final class WarmUpScheduler {
 
   /** The receivers of the current round's requests, with repetitions. */
   private final List<String> receiverIds = new ArrayList<>();
+
+  private int roundRequestLimit;
 
   WarmUpScheduler(LeaderContext context, Collection<ViewSupervisor> supervisors) {
     this.context = context;
@@ -61,6 +64,10 @@ final class WarmUpScheduler {
     warmShapes.keySet().removeIf(member -> !nodes.isAlive(member));
     shapesByView.keySet().removeIf(viewId -> context.state().findView(viewId) == null);
     receiverIds.clear();
+    roundRequestLimit =
+        LoadMeter.isClusterSaturated(supervisors.stream().map(ViewSupervisor::getMeter).toList())
+            ? MAX_REQUESTS_PER_SATURATED_ROUND
+            : MAX_REQUESTS_PER_ROUND;
     Map<String, Integer> taskCounts = new TreeMap<>();
     nodes.listWorkers().forEach(worker -> taskCounts.put(worker.getNodeId(), 0));
     supervisors.forEach(
@@ -92,7 +99,7 @@ final class WarmUpScheduler {
 
   private void offerView(
       ViewRecord view, String nodeId, int maxRequestCount, double maxShapeCount) {
-    if (receiverIds.size() >= MAX_REQUESTS_PER_ROUND || !context.membership().hasSession(nodeId)) {
+    if (receiverIds.size() >= roundRequestLimit || !context.membership().hasSession(nodeId)) {
       return;
     }
     NodeRecord worker = context.state().getNodes().getNode(nodeId);
