@@ -131,7 +131,11 @@ public final class ResultWriter implements Operator {
   /** Stores the positions of the changes that conflict with a row, and returns their number. */
   private int applyChanges(Batch changes) {
     table.findOrInsertRows(changes, rows);
-    int conflictCount = 0;
+    long[][] words = new long[weightColumn][];
+for (int column = keyCount; column < weightColumn; column++) {
+words[column] = table.findWords(changes.getColumn(column), changes.rowCount());
+}
+int conflictCount = 0;
     for (int position = 0; position < changes.rowCount(); position++) {
       int row = rows[position];
       long oldWeight = table.getWord(row, weightColumn);
@@ -139,9 +143,13 @@ public final class ResultWriter implements Operator {
       if (oldWeight == 0 && newWeight > 0 && canOverwrite(row, changes, position)) {
         table.markUpdated(row);
         for (int column = keyCount; column < weightColumn; column++) {
-          table.setValue(row, column, changes.getColumn(column), position);
+          if (changes.getColumn(column).isNull(position)) {
+table.setNull(row, column);
+} else {
+table.replaceWord(row, column, words[column][position]);
+}
         }
-      } else if (newWeight < 0 || !hasValues(row, changes, position)) {
+      } else if (newWeight < 0 || !hasValues(row, changes, words, position)) {
         positions[conflictCount++] = position;
         newWeight = oldWeight;
       }
@@ -159,9 +167,10 @@ public final class ResultWriter implements Operator {
         || table.hasValue(row, firstResultColumn, changes.getColumn(firstResultColumn), position);
   }
 
-  private boolean hasValues(int row, Batch changes, int position) {
+  private boolean hasValues(int row, Batch changes, long[][] words, int position) {
     for (int column = keyCount; column < weightColumn; column++) {
-      if (!table.hasValue(row, column, changes.getColumn(column), position)) {
+      boolean isNull = changes.getColumn(column).isNull(position);
+if (isNull != table.isNull(row, column) || (!isNull && table.getWord(row, column) != words[column][position])) {
         return false;
       }
     }

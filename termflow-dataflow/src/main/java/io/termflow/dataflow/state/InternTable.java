@@ -174,7 +174,7 @@ final class InternTable {
     return (int) Hashing.combineHash(Hashing.combineHash(1, first), last);
   }
 
-  private boolean hasString(int entry, byte[] data, int start, int length) {
+  boolean hasString(int entry, byte[] data, int start, int length) {
     if (length > MAX_INLINE_LENGTH) {
       return hasExternalString(entry, data, start, length);
     }

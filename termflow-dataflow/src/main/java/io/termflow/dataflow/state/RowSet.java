@@ -29,8 +29,12 @@ final class RowSet {
   }
 
   void add(int row) {
-    setWord(row >>> 6, getWord(row >>> 6) | 1L << row);
-  }
+if (row >>> 6 >= words.length) {
+growWords(row >>> 6);
+}
+words[row >>> 6] |= 1L << row;
+isUsed = true;
+}
 
   /**
    * Adds ids below {@code rowLimit} without branching; stores the new ones and returns their
@@ -61,7 +65,7 @@ final class RowSet {
 
   void setWord(int index, long word) {
     if (index >= words.length) {
-      words = Arrays.copyOf(words, Math.max(index + 1, words.length * 2));
+      growWords(index);
     }
     words[index] = word;
     isUsed |= word != 0;
@@ -106,7 +110,11 @@ final class RowSet {
     }
   }
 
-  /** The quick compiler turns {@link Long#numberOfTrailingZeros} into unpredictable branches. */
+  private void growWords(int index) {
+words = Arrays.copyOf(words, Math.max(index + 1, words.length * 2));
+}
+
+/** The quick compiler turns {@link Long#numberOfTrailingZeros} into unpredictable branches. */
   private static int findLowestBit(long word) {
     return BIT_INDEXES[(int) (((word & -word) * DE_BRUIJN_SEQUENCE) >>> 58)];
   }

@@ -161,7 +161,7 @@ public sealed class RowStore permits StateTable {
   }
 
   /** Sets a column to a LONG value or to the id of a BYTES value. */
-  final void replaceWord(int row, int column, long word) {
+  public final void replaceWord(int row, int column, long word) {
     if (isBytes[column]) {
       replaceId(row, column, word);
     } else {
@@ -169,7 +169,17 @@ public sealed class RowStore permits StateTable {
     }
   }
 
-  /** Returns whether a column physically equals the value at {@code index} of {@code vector}. */
+  /** Returns the word of each value of {@code vector} that is not NULL. */
+public final long[] findWords(Vector vector, int count) {
+if (vector instanceof LongVector longs) {
+return longs.values();
+}
+long[] ids = new long[count];
+pool.findIds((BytesVector) vector, count, true, ids);
+return ids;
+}
+
+/** Returns whether a column physically equals the value at {@code index} of {@code vector}. */
   public final boolean hasValue(int row, int column, Vector vector, int index) {
     if (vector.isNull(index) || isNull(row, column)) {
       return vector.isNull(index) && isNull(row, column);
@@ -180,13 +190,7 @@ public sealed class RowStore permits StateTable {
     }
     BytesDictionary dictionary = ((BytesVector) vector).dictionary();
     int code = ((BytesVector) vector).codes()[index];
-    return Arrays.equals(
-        pool.getData(word),
-        pool.getStart(word),
-        pool.getEnd(word),
-        dictionary.data(),
-        dictionary.getStart(code),
-        dictionary.getEnd(code));
+    return pool.hasValue(word, dictionary.data(), dictionary.getStart(code), dictionary.getEnd(code));
   }
 
   /** Returns whether a column is physically equal in a row of a store with the same layout. */
@@ -346,13 +350,7 @@ public sealed class RowStore permits StateTable {
 
   /** Overwrites a column of {@code rows} with a vector, without changing reference counts. */
   final void scatterColumn(int column, int[] rows, int count, Vector vector) {
-    long[] words;
-    if (vector instanceof BytesVector bytes) {
-      words = new long[count];
-      pool.findIds(bytes, count, true, words);
-    } else {
-      words = ((LongVector) vector).values();
-    }
+    long[] words = findWords(vector, count);
     boolean[] nulls = vector.nulls();
     long[][] allPages = findResidentPages();
     if (allPages != null && nulls == null && !containsNullWord(words, count)) {
@@ -495,9 +493,10 @@ public sealed class RowStore permits StateTable {
   }
 
   private void replaceId(int row, int column, long id) {
-    pool.retainId(id);
-    pool.releaseId(getWord(row, column));
-    setWord(row, column, id);
+    long oldId = getWord(row, column);
+if (id != oldId) {
+pool.retainId(id); pool.releaseId(oldId); setWord(row, column, id);
+}
   }
 
   private void storeNull(int row, int column) {
