@@ -132,10 +132,10 @@ public final class ResultWriter implements Operator {
   private int applyChanges(Batch changes) {
     table.findOrInsertRows(changes, rows);
     long[][] words = new long[weightColumn][];
-for (int column = keyCount; column < weightColumn; column++) {
-words[column] = table.findWords(changes.getColumn(column), changes.rowCount());
-}
-int conflictCount = 0;
+    for (int column = keyCount; column < weightColumn; column++) {
+      words[column] = table.findWords(changes.getColumn(column), changes.rowCount());
+    }
+    int conflictCount = 0;
     for (int position = 0; position < changes.rowCount(); position++) {
       int row = rows[position];
       long oldWeight = table.getWord(row, weightColumn);
@@ -144,10 +144,10 @@ int conflictCount = 0;
         table.markUpdated(row);
         for (int column = keyCount; column < weightColumn; column++) {
           if (changes.getColumn(column).isNull(position)) {
-table.setNull(row, column);
-} else {
-table.replaceWord(row, column, words[column][position]);
-}
+            table.setNull(row, column);
+          } else {
+            table.replaceWord(row, column, words[column][position]);
+          }
         }
       } else if (newWeight < 0 || !hasValues(row, changes, words, position)) {
         positions[conflictCount++] = position;
@@ -170,7 +170,8 @@ table.replaceWord(row, column, words[column][position]);
   private boolean hasValues(int row, Batch changes, long[][] words, int position) {
     for (int column = keyCount; column < weightColumn; column++) {
       boolean isNull = changes.getColumn(column).isNull(position);
-if (isNull != table.isNull(row, column) || (!isNull && table.getWord(row, column) != words[column][position])) {
+      if (isNull != table.isNull(row, column)
+          || (!isNull && table.getWord(row, column) != words[column][position])) {
         return false;
       }
     }

@@ -99,15 +99,16 @@ public final class BytesPool {
   }
 
   boolean hasValue(long id, byte[] data, int start, int end) {
-long packed = PackedBytes.packValue(data, start, end - start);
-if (packed != PackedBytes.NONE || !hasEntry(id)) {
-return id == packed;
-}
-int length = getInternedLength(end - start);
-return id == createId(getEntry(id), data, start, length) && table.hasString(getEntry(id), data, start, length);
-}
+    long packed = PackedBytes.packValue(data, start, end - start);
+    if (packed != PackedBytes.NONE || !hasEntry(id)) {
+      return id == packed;
+    }
+    int length = getInternedLength(end - start);
+    return id == createId(getEntry(id), data, start, length)
+        && table.hasString(getEntry(id), data, start, length);
+  }
 
-/** Stores the id of each of the first {@code count} values, or the NULL word, in {@code ids}. */
+  /** Stores the id of each of the first {@code count} values, or the NULL word, in {@code ids}. */
   void findIds(BytesVector vector, int count, boolean shouldIntern, long[] ids) {
     BytesDictionary dictionary = vector.dictionary();
     int[] codes = vector.codes();

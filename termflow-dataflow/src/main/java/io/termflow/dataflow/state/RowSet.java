@@ -29,12 +29,12 @@ final class RowSet {
   }
 
   void add(int row) {
-if (row >>> 6 >= words.length) {
-growWords(row >>> 6);
-}
-words[row >>> 6] |= 1L << row;
-isUsed = true;
-}
+    if (row >>> 6 >= words.length) {
+      growWords(row >>> 6);
+    }
+    words[row >>> 6] |= 1L << row;
+    isUsed = true;
+  }
 
   /**
    * Adds ids below {@code rowLimit} without branching; stores the new ones and returns their
@@ -111,10 +111,10 @@ isUsed = true;
   }
 
   private void growWords(int index) {
-words = Arrays.copyOf(words, Math.max(index + 1, words.length * 2));
-}
+    words = Arrays.copyOf(words, Math.max(index + 1, words.length * 2));
+  }
 
-/** The quick compiler turns {@link Long#numberOfTrailingZeros} into unpredictable branches. */
+  /** The quick compiler turns {@link Long#numberOfTrailingZeros} into unpredictable branches. */
   private static int findLowestBit(long word) {
     return BIT_INDEXES[(int) (((word & -word) * DE_BRUIJN_SEQUENCE) >>> 58)];
   }

@@ -170,16 +170,16 @@ public sealed class RowStore permits StateTable {
   }
 
   /** Returns the word of each value of {@code vector} that is not NULL. */
-public final long[] findWords(Vector vector, int count) {
-if (vector instanceof LongVector longs) {
-return longs.values();
-}
-long[] ids = new long[count];
-pool.findIds((BytesVector) vector, count, true, ids);
-return ids;
-}
+  public final long[] findWords(Vector vector, int count) {
+    if (vector instanceof LongVector longs) {
+      return longs.values();
+    }
+    long[] ids = new long[count];
+    pool.findIds((BytesVector) vector, count, true, ids);
+    return ids;
+  }
 
-/** Returns whether a column physically equals the value at {@code index} of {@code vector}. */
+  /** Returns whether a column physically equals the value at {@code index} of {@code vector}. */
   public final boolean hasValue(int row, int column, Vector vector, int index) {
     if (vector.isNull(index) || isNull(row, column)) {
       return vector.isNull(index) && isNull(row, column);
@@ -190,7 +190,8 @@ return ids;
     }
     BytesDictionary dictionary = ((BytesVector) vector).dictionary();
     int code = ((BytesVector) vector).codes()[index];
-    return pool.hasValue(word, dictionary.data(), dictionary.getStart(code), dictionary.getEnd(code));
+    return pool.hasValue(
+        word, dictionary.data(), dictionary.getStart(code), dictionary.getEnd(code));
   }
 
   /** Returns whether a column is physically equal in a row of a store with the same layout. */
@@ -494,9 +495,11 @@ return ids;
 
   private void replaceId(int row, int column, long id) {
     long oldId = getWord(row, column);
-if (id != oldId) {
-pool.retainId(id); pool.releaseId(oldId); setWord(row, column, id);
-}
+    if (id != oldId) {
+      pool.retainId(id);
+      pool.releaseId(oldId);
+      setWord(row, column, id);
+    }
   }
 
   private void storeNull(int row, int column) {

@@ -285,7 +285,10 @@ final class ProgramBuilder {
 
   /** Builds the exchange below {@code node} with a reduction before it; null if none applies. */
   private @Nullable BatchQueue buildReducedInput(PlanNode node) {
-    if (taskCount == 1
+    // Without an exchange, only the buffers of an append-only aggregate pay for the reduction.
+    boolean isBuffered =
+        node instanceof PlanNode.Aggregate candidate && candidate.isInputAppendOnly();
+    if ((taskCount == 1 && !isBuffered)
         || !(node instanceof PlanNode.Unary unary)
         || !(unary.input() instanceof PlanNode.Exchange exchange)) {
       return null;

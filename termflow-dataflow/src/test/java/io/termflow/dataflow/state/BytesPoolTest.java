@@ -59,8 +59,10 @@ class BytesPoolTest {
       for (int row = 0; row < count; row++) {
         Value expected = vector.getValue(row);
         assertEquals(expected, copy.getValue(row));
-long otherId = ids[row / 2];
-assertEquals(otherId == ids[row], pool.hasValue(otherId, expected.getBytes(), 0, expected.getBytes().length));
+        long otherId = ids[row / 2];
+        assertEquals(
+            otherId == ids[row],
+            pool.hasValue(otherId, expected.getBytes(), 0, expected.getBytes().length));
         assertEquals(expected, valuesById.computeIfAbsent(ids[row], _ -> expected));
         assertEquals(
             ids[row], pool.findId(expected.getBytes(), 0, expected.getBytes().length, false));
