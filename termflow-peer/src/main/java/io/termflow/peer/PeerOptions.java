@@ -2,9 +2,8 @@ package io.termflow.peer;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.gson.FieldNamingPolicy;
-import com.google.gson.GsonBuilder;
 import com.sun.management.OperatingSystemMXBean;
+import io.termflow.benchmark.report.ReportWriter;
 import io.termflow.cli.cluster.Directories;
 import io.termflow.cli.command.CommandException;
 import java.io.IOException;
@@ -79,14 +78,7 @@ final class PeerOptions {
 
   void writeReport(Object report) throws IOException {
     if (reportFile != null) {
-      Files.writeString(
-          reportFile,
-          new GsonBuilder()
-                  .setFieldNamingPolicy(FieldNamingPolicy.LOWER_CASE_WITH_UNDERSCORES)
-                  .setPrettyPrinting()
-                  .create()
-                  .toJson(report)
-              + "\n");
+      Files.writeString(reportFile, ReportWriter.formatJson(report));
     }
   }
 

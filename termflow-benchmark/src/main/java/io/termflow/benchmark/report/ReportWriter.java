@@ -1,10 +1,13 @@
 package io.termflow.benchmark.report;
 
-import com.google.gson.FieldNamingPolicy;
-import com.google.gson.GsonBuilder;
+import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import com.fasterxml.jackson.annotation.PropertyAccessor;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.termflow.benchmark.client.ResourceMonitor;
 import io.termflow.benchmark.fault.Criterion;
 import io.termflow.benchmark.history.Sample;
+import java.io.IOException;
 import java.io.PrintStream;
 import java.util.Comparator;
 import java.util.Locale;
@@ -17,13 +20,15 @@ import java.util.stream.Collectors;
 public final class ReportWriter {
   private ReportWriter() {}
 
-  public static String formatJson(Report report) {
-    return new GsonBuilder()
-            .setFieldNamingPolicy(FieldNamingPolicy.LOWER_CASE_WITH_UNDERSCORES)
-            .setPrettyPrinting()
-            .disableHtmlEscaping()
-            .create()
-            .toJson(report)
+  /** Formats the fields of the record {@code report}, with names in snake case. */
+  public static String formatJson(Object report) throws IOException {
+    return JsonMapper.builder()
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .visibility(PropertyAccessor.ALL, Visibility.NONE)
+            .visibility(PropertyAccessor.FIELD, Visibility.ANY)
+            .build()
+            .writerWithDefaultPrettyPrinter()
+            .writeValueAsString(report)
         + "\n";
   }
 

@@ -41,7 +41,7 @@ final class CallEvaluator implements Evaluator {
   /** Whether the kernel may run on dictionary entries that no row refers to. */
   private final boolean runsOnAllEntries;
 
-  private @Nullable ResultCache cache;
+  private @Nullable CallResultCache cache;
 
   /** Evaluates an overload of the function registry. */
   CallEvaluator(Call call, ZoneId zone, List<Evaluator> operands, Overload overload) {
@@ -54,7 +54,7 @@ final class CallEvaluator implements Evaluator {
         overload.isCheap(call),
         overload.canFail(call));
     if (overload.isExpensive() && varyingIndex >= 0 && !Expressions.containsNow(call)) {
-      cache = new ResultCache(call.type());
+      cache = new CallResultCache(call.type());
     }
   }
 

@@ -60,7 +60,7 @@ public record WindowCall(Kind kind, List<Integer> argumentColumns, Frame frame, 
   public record Frame(Bound start, Bound end, Exclusion exclusion) {
     public static final Frame WHOLE_GROUP =
         new Frame(new Unbounded(), new Unbounded(), Exclusion.NO_OTHERS);
-    private static final int MAX_SHORT_DISTANCE = 128;
+    private static final int MAX_SMALL_ROW_OFFSET = 128;
 
     /** Returns how many rows from the current one the frame can end; the maximum if unknown. */
     public long getMaxDistance() {
@@ -69,8 +69,8 @@ public record WindowCall(Kind kind, List<Integer> argumentColumns, Frame frame, 
           : Long.MAX_VALUE;
     }
 
-    public boolean isShort() {
-      return getMaxDistance() <= MAX_SHORT_DISTANCE;
+    public boolean hasSmallRowOffsets() {
+      return getMaxDistance() <= MAX_SMALL_ROW_OFFSET;
     }
   }
 

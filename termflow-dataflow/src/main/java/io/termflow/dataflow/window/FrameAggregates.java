@@ -197,7 +197,7 @@ final class FrameAggregates {
   private <T> IntFunction<Value> reduceRows(
       IntFunction<T> reader, BinaryOperator<T> combiner, Function<T, Value> encoder) {
     int column = call.argumentColumns().getFirst();
-    if (call.frame().isShort()) {
+    if (call.frame().hasSmallRowOffsets()) {
       // A fold in row order rounds alike in every slice that contains the frame; a tree does not.
       return position -> {
         rows.findFrame(call.frame(), position, ranges);

@@ -50,7 +50,7 @@ final class MarginSlicer extends GroupSlicer {
   }
 
   static boolean canSlice(PlanNode.Window window) {
-    return window.calls().stream().allMatch(call -> call.frame().isShort())
+    return window.calls().stream().allMatch(call -> call.frame().hasSmallRowOffsets())
         || (window.calls().stream()
                 .allMatch(
                     call ->

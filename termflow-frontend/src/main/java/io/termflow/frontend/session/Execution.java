@@ -54,7 +54,7 @@ final class Execution {
     parameters = unboundPlan.parseParameters(rawParameters);
     plan = unboundPlan.inlineParameters(statement, parameters, session.getSettings());
     isPlanShared =
-        statement.parsed.isShort
+        statement.parsed.isCacheable
             && unboundPlan.binding().inlinedIndexes().isEmpty()
             && !plan.binding().usesSessionFunctions();
     this.nowMicros = nowMicros;

@@ -22,13 +22,13 @@ final class StatementCache {
     /** Null for an empty query string. */
     final @Nullable StatementNode node;
 
-    final boolean isShort;
+    final boolean isCacheable;
 
     volatile @Nullable StatementPlan latestPlan;
 
     private ParsedStatement(@Nullable StatementNode node, String sql) {
       this.node = node;
-      isShort = sql.length() <= MAX_SQL_LENGTH;
+      isCacheable = sql.length() <= MAX_SQL_LENGTH;
     }
   }
 
@@ -43,7 +43,7 @@ final class StatementCache {
   synchronized void storePlan(ParsedStatement statement, StatementPlan plan) {
     long catalogVersion = plan.catalog().getVersion();
     long planLength = plan.binding().expandedLength();
-    if (catalogVersion < latestCatalogVersion || !statement.isShort) {
+    if (catalogVersion < latestCatalogVersion || !statement.isCacheable) {
       return;
     }
     if (catalogVersion > latestCatalogVersion

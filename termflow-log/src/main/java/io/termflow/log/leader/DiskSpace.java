@@ -23,7 +23,7 @@ public final class DiskSpace {
     freeBytes = disk.getFreeBytes();
   }
 
-  boolean isShort() {
+  boolean isNearlyFull() {
     return getFreeBytes() < limits.shortDiskBytes();
   }
 

@@ -49,7 +49,7 @@ final class RetentionPlanner {
             retention -> {
               Map<Long, TableRetention> tables = new HashMap<>();
               retention.tables().forEach(table -> tables.put(table.table().id(), table));
-              boolean isDiskShort = diskSpace.isShort();
+              boolean isDiskNearlyFull = diskSpace.isNearlyFull();
               long nowMicros = retention.timeMicros();
               boundsBefore.forEach(
                   (partition, bounds) -> {
@@ -67,7 +67,7 @@ final class RetentionPlanner {
                           TableRetention table = tables.get(bounds.id().tableId());
                           if (table != null) {
                             long[] consumedOffsets =
-                                isDiskShort ? table.activeOffsets() : table.committedOffsets();
+                                isDiskNearlyFull ? table.activeOffsets() : table.committedOffsets();
                             planTrim(
                                 partition.getStore(),
                                 bounds,

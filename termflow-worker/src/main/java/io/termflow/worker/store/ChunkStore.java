@@ -111,12 +111,12 @@ public final class ChunkStore {
           loop);
     }
     long nowMillis = loop.getMonotonicMillis();
-    boolean isPartnerDue = deltaPredictor.recordWrite(request.writer(), nowMillis);
+    boolean isAnotherDeltaExpected = deltaPredictor.recordWrite(request.writer(), nowMillis);
     boolean endsRecovery = request.writer().term() > 1 && request.firstSequence() == 0;
     if (byteCount >= MAX_LINGERING_BYTES || endsRecovery) {
       return enqueueWrite(chunks, nowMillis);
     }
-    if (isPartnerDue) {
+    if (isAnotherDeltaExpected) {
       return enqueueWrite(chunks, nowMillis + WorkerTiming.CHUNK_LINGER.getMillis());
     }
     return enqueueWrite(

@@ -13,7 +13,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Remembers the results of an expensive call by its one varying argument, while values repeat. */
-final class ResultCache {
+final class CallResultCache {
   private static final int MAX_BYTES = 4 << 20;
   private static final int ENTRY_OVERHEAD_BYTES = 128;
 
@@ -31,7 +31,7 @@ final class ResultCache {
   private long lookupCount;
   private long remainingBypassRowCount;
 
-  ResultCache(DataType type) {
+  CallResultCache(DataType type) {
     this.type = type;
   }
 
