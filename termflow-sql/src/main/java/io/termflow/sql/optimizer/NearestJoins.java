@@ -2,10 +2,12 @@ package io.termflow.sql.optimizer;
 
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.operator.FailureSites;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Inequality;
 import io.termflow.dataflow.plan.JoinKind;
 import io.termflow.dataflow.plan.PlanNode;
+import io.termflow.dataflow.plan.Ranking;
 import io.termflow.dataflow.plan.SortKey;
 import java.util.List;
 
@@ -30,6 +32,15 @@ final class NearestJoins {
             Lists.concatenate(groupKeys, List.of(order.getFirst().column())),
             column -> new Expression.Column(column, types.get(column))),
         order.getFirst().isDescending());
+  }
+
+  /** Returns whether {@code node} has {@link PlanDefect#IGNORED_RETRACTIONS}. */
+  static boolean ignoresRetractions(PlanNode node) {
+    return node instanceof PlanNode.TopN topN
+        && topN.isInputAppendOnly()
+        && topN.ranking() != Ranking.ROW_NUMBER
+        && FailureSites.listNodes(topN).stream()
+            .anyMatch(input -> input instanceof PlanNode.Join join && join.nearestColumn() >= 0);
   }
 
   /** {@code keys} are the group keys, followed by the first order key. */

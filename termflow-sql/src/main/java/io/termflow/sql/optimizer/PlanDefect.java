@@ -11,7 +11,8 @@ public enum PlanDefect {
   ROUNDED_INTERVAL_SUM(2, "a sum of intervals over a join can lose microseconds"),
   DIFFERENT_COPIES(
       2,
-      "two evaluations of one floating-point sum or string_agg can differ where the query compares them");
+      "two evaluations of one floating-point sum or string_agg can differ where the query compares them"),
+  IGNORED_RETRACTIONS(2, "the first rank of an inequality join can count a row more than once");
 
   private final int correctedVersion;
   private final String description;

@@ -1,5 +1,6 @@
 package io.termflow.sql.optimizer;
 
+import io.termflow.dataflow.operator.FailureSites;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.protocol.model.Relation;
@@ -29,6 +30,9 @@ public final class Planner {
     DataflowPlan current = planView(root, context);
     if (current.root().equals(stored.root()) && current.sources().equals(stored.sources())) {
       return List.of();
+    }
+    if (FailureSites.listNodes(stored.root()).stream().anyMatch(NearestJoins::ignoresRetractions)) {
+      context.avoidedDefects().add(PlanDefect.IGNORED_RETRACTIONS);
     }
     return context.avoidedDefects().stream()
         .filter(defect -> defect.isPresentIn(stored.plannerVersion()))

@@ -5,6 +5,7 @@ import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.dataflow.plan.PlanNode;
+import io.termflow.dataflow.plan.Ranking;
 import io.termflow.dataflow.plan.SortKey;
 import io.termflow.sql.logical.LogicalPlan;
 import java.util.BitSet;
@@ -27,7 +28,9 @@ final class TopNPlanner {
             ? NearestJoins.markJoin(input.node(), groupKeys, order)
             : input.node();
     List<Integer> partitionKeys = input.partitionings().getFirst();
-    boolean isAppendOnly = input.isAppendOnly();
+    // A nearest join retracts pairs, which only a top-1 without ties may ignore.
+    boolean isAppendOnly =
+        input.isAppendOnly() && (topN.ranking() == Ranking.ROW_NUMBER || node.equals(input.node()));
     if (expiry != null && !isAppendOnly) {
       node = new PlanNode.TemporalFilter(node, null, expiry, partitionKeys);
       expiry = null;

@@ -32,6 +32,21 @@ class ViewMaintenanceTest {
   }
 
   @Test
+  void firstRanksAcceptTheRetractionsOfANearestJoin() {
+    String sql =
+        "SELECT b, s FROM (SELECT y.b, y.s, rank() OVER (PARTITION BY x.b ORDER BY y.b) AS r FROM e x JOIN e y ON x.a = y.a AND y.b > x.b) ranked WHERE r = 1";
+    for (int seed = 0; seed < 10; seed++) {
+      TestDatabase database = SmallWorkload.createDatabase();
+      ViewChecker.checkView(
+          database,
+          sql,
+          SmallWorkload::changeRows,
+          seed,
+          now -> ViewChecker.runQuery(database, sql.replace("r = 1", "r + 0 = 1"), now));
+    }
+  }
+
+  @Test
   void latestTimeIsNullInAnEmptyWindow() {
     for (int seed = 0; seed < 4; seed++) {
       ViewChecker.checkView(
