@@ -83,3 +83,4 @@ SELECT [s.c1, l.c1|l.c0 % 2, k.c1, count(*) FILTER (WHERE s."Col 2" > l."Col 2")
 SELECT s.c1, a.c0 FROM (SELECT s.c1, s.c3, {s.FLOAT}::float8 AS x FROM {s} WHERE [{s.now}|true]) s [|LEFT] JOIN (SELECT a.c0, [{a.FLOAT}|a.c0]::float8 AS y FROM {a}) a ON [abs([x - y|y - x]) [<|<=] [0.1|0.5|1]|x BETWEEN y - 1 AND y + 0.25]
 SELECT s.c0 % 3, max({s.TEXT1}) [|, min({s.TEXT1})] [|, count(*), sum(s."Col 2"), min(s.c3)] FROM {s} WHERE {s.now} GROUP BY 1 [|HAVING count(*) > 2]
 SELECT s.c0, s.c3, s."Col 2" FROM {s} LEFT JOIN {k} ON k.c0 [=|<] s.c0 WHERE [{s.now}|true] ORDER BY [2|3] [|DESC], 1, 2, 3 LIMIT 3 [|OFFSET 2]
+SELECT [*|c0, l.n < r.n|l.n, r.w] FROM (SELECT a."Col 2" AS c0, count(*) AS n FROM {a} WHERE [{a.now}|true] GROUP BY 1 [|HAVING count(*) > 1]) l FULL JOIN (SELECT b."Col 2" AS c0, [avg|max](b.c0) AS n, [1|count(*)] AS w FROM {b} WHERE [{b.now}|true] GROUP BY 1) r USING (c0)

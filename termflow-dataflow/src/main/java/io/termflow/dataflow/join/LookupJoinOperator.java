@@ -40,7 +40,7 @@ public final class LookupJoinOperator implements Operator {
   private final VersionedInput left;
   private final LookupTable right;
   private final @Nullable CompiledPredicate residual;
-  private final FailureSite failures;
+  private final @Nullable FailureSite failures;
   private final BitSet paddedOutputs = new BitSet();
   private final List<CompiledExpression> compiledOutputs;
   private final List<ValueRange.Condition> bounds;
@@ -88,7 +88,7 @@ public final class LookupJoinOperator implements Operator {
         join.residual() == null
             ? null
             : ExpressionCompiler.compilePredicate(join.residual(), ZoneId.of(context.timeZone()));
-    failures = context.failures().createPairSite(join);
+    failures = residual == null ? null : context.failures().createPairSite(join);
   }
 
   /** Returns whether {@code output} is a column of {@code join}, or compares one of each input. */
@@ -226,10 +226,11 @@ public final class LookupJoinOperator implements Operator {
     if (residual != null && count > 0) {
       selection = new int[count];
       count =
-          failures.selectValidRows(
-              count == marks.length ? pairs : pairs.gather(foundPositions.getArray(), count),
-              residual,
-              selection);
+          requireNonNull(failures)
+              .selectValidRows(
+                  count == marks.length ? pairs : pairs.gather(foundPositions.getArray(), count),
+                  residual,
+                  selection);
     }
     for (int index = 0; index < count; index++) {
       marks[foundPositions.get(selection == null ? index : selection[index])] = 1;

@@ -6,11 +6,17 @@ import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.BytesVector;
 import io.termflow.core.batch.LongVector;
 import io.termflow.core.batch.Vector;
+import io.termflow.core.type.DataType;
+import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Inequality;
 import io.termflow.dataflow.state.Segment;
+import io.termflow.dataflow.value.Numerics;
 import io.termflow.dataflow.value.ValueOrder;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -31,7 +37,8 @@ record ValueRange(
    * A conjunct that bounds {@code column} of the searched input by {@code boundColumn} of the
    * other.
    */
-  record Condition(int column, int boundColumn, boolean isUpperBound, ValueOrder order) {
+  record Condition(
+      int column, int boundColumn, boolean isUpperBound, DataType type, DataType boundType) {
     /** Stops at a conjunct that can fail, because each pair that reaches it must be evaluated. */
     static List<Condition> findConditions(
         @Nullable Expression residual, int leftWidth, boolean isLeftSearched) {
@@ -76,11 +83,17 @@ record ValueRange(
       List<Integer> columns = Expressions.listColumns(comparison);
       int column = isLeftSearched ? Collections.min(columns) : Collections.max(columns);
       Inequality bound = requireNonNull(Inequality.matchConjunct(comparison, leftWidth, column));
+      List<Expression> operands = Expressions.getArguments(comparison);
+      operands =
+          Expressions.collectColumns(operands.getFirst()).get(column)
+              ? operands
+              : operands.reversed();
       return new Condition(
           column - (isLeftSearched ? 0 : leftWidth),
           bound.boundColumn() - (isLeftSearched ? leftWidth : 0),
           bound.isUpperBound(),
-          ValueOrder.of(Expressions.getArguments(comparison).getFirst().type()));
+          Inequality.removeWidening(operands.getFirst()).type(),
+          Inequality.removeWidening(operands.getLast()).type());
     }
 
     /**
@@ -92,10 +105,14 @@ record ValueRange(
       long[] limits = new long[bounds.length];
       for (int probe = 0; probe < bounds.length; probe++) {
         limits[probe] = isUpperBound ? Long.MIN_VALUE : Long.MAX_VALUE;
-        bounds[probe] = vector.isNull(probe) ? limits[probe] : computeKey(order, vector, probe);
+        bounds[probe] = vector.isNull(probe) ? limits[probe] : computeBoundKey(vector, probe);
       }
       return new ValueRange(
-          column, order, isUpperBound ? limits : bounds, isUpperBound ? bounds : limits, null);
+          column,
+          ValueOrder.of(type),
+          isUpperBound ? limits : bounds,
+          isUpperBound ? bounds : limits,
+          null);
     }
 
     /** Returns the values that can match the old or the new version of each probe. */
@@ -116,12 +133,33 @@ record ValueRange(
       long[] highs = new long[lows.length];
       for (int probe = 0; probe < lows.length; probe++) {
         boolean hasNull = oldBounds.isNull(probe) || newBounds.isNull(probe);
-        long oldKey = computeKey(order, oldBounds, probe);
-        long newKey = computeKey(order, newBounds, probe);
-        lows[probe] = hasNull ? Long.MIN_VALUE : Math.min(oldKey, newKey);
-        highs[probe] = hasNull ? Long.MAX_VALUE : Math.max(oldKey, newKey);
+        long oldKey = hasNull ? Long.MIN_VALUE : computeBoundKey(oldBounds, probe);
+        long newKey = hasNull ? Long.MAX_VALUE : computeBoundKey(newBounds, probe);
+        lows[probe] = Math.min(oldKey, newKey);
+        highs[probe] = Math.max(oldKey, newKey);
       }
-      return new ValueRange(column, order, lows, highs, alternative);
+      return new ValueRange(column, ValueOrder.of(type), lows, highs, alternative);
+    }
+
+    /** Returns the key of the greatest value of {@code type} that does not exceed the bound. */
+    private long computeBoundKey(Vector bounds, int probe) {
+      if (type.equals(boundType)
+          || !(type.isLong() || boundType.isLong())
+          || (type.kind() != TypeKind.NUMERIC && boundType.kind() != TypeKind.NUMERIC)) {
+        return computeKey(ValueOrder.of(type), bounds, probe);
+      }
+      BigDecimal bound = Numerics.fromValue(bounds.getValue(probe), boundType);
+      if (!type.isLong()) {
+        byte[] encoded = Numerics.encode(bound);
+        return ValueOrder.NUMERIC.toPrefixKey(encoded, 0, encoded.length);
+      }
+      BigInteger key =
+          bound
+              .setScale(type.kind() == TypeKind.NUMERIC ? type.scale() : 0, RoundingMode.FLOOR)
+              .unscaledValue();
+      return key.bitLength() < Long.SIZE
+          ? key.longValue()
+          : key.signum() < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
     }
   }
 

@@ -1,5 +1,8 @@
 package io.termflow.dataflow.plan;
 
+import io.termflow.core.type.DataType;
+import io.termflow.core.type.TypeKind;
+import io.termflow.dataflow.expression.Expressions;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -10,7 +13,9 @@ public record Inequality(int boundColumn, boolean isUpperBound, boolean isStrict
    */
   public static @Nullable Inequality matchJoin(PlanNode.Join join, int column) {
     return join.residual() instanceof Expression.Call call
-            && call.arguments().stream().allMatch(operand -> operand.type().isLong())
+            && call.arguments().stream()
+                .allMatch(
+                    operand -> operand instanceof Expression.Column && operand.type().isLong())
         ? matchConjunct(call, join.left().node().getOutputTypes().size(), column)
         : null;
   }
@@ -22,8 +27,8 @@ public record Inequality(int boundColumn, boolean isUpperBound, boolean isStrict
   public static @Nullable Inequality matchConjunct(Expression conjunct, int leftWidth, int column) {
     if (conjunct instanceof Expression.Call call
         && Set.of("<", "<=", ">", ">=").contains(call.name())
-        && call.arguments().getFirst() instanceof Expression.Column first
-        && call.arguments().getLast() instanceof Expression.Column second
+        && removeWidening(call.arguments().getFirst()) instanceof Expression.Column first
+        && removeWidening(call.arguments().getLast()) instanceof Expression.Column second
         && (first.index() < leftWidth) != (second.index() < leftWidth)
         && (first.index() == column || second.index() == column)) {
       boolean isFirst = first.index() == column;
@@ -39,7 +44,28 @@ public record Inequality(int boundColumn, boolean isUpperBound, boolean isStrict
   public static boolean comparesInputs(Expression expression, int leftWidth) {
     return expression instanceof Expression.Call call
         && !call.arguments().isEmpty()
-        && call.arguments().getFirst() instanceof Expression.Column first
+        && removeWidening(call.arguments().getFirst()) instanceof Expression.Column first
         && matchConjunct(call, leftWidth, first.index()) != null;
+  }
+
+  /**
+   * Returns {@code value} without its outer casts to numeric that preserve an integer or a numeric.
+   */
+  public static Expression removeWidening(Expression value) {
+    if (!Expressions.isCall(value, Expressions.CAST)
+        || value.type().kind() != TypeKind.NUMERIC
+        || Expressions.canFail(value)) {
+      return value;
+    }
+    Expression operand = Expressions.getArguments(value).getFirst();
+    int scale =
+        switch (operand.type().kind()) {
+          case SMALLINT, INTEGER, BIGINT -> 0;
+          case NUMERIC -> operand.type().scale();
+          default -> -1;
+        };
+    return scale >= 0 && (value.type().equals(DataType.NUMERIC) || value.type().scale() >= scale)
+        ? removeWidening(operand)
+        : value;
   }
 }

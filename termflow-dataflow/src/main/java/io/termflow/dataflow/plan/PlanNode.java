@@ -462,7 +462,8 @@ public sealed interface PlanNode {
    * the right ones, and whether they match. The keys of {@code right} are those of its table, and
    * the keys of {@code left} are among those of its table.
    *
-   * @param kind INNER, LEFT or ANTI
+   * @param kind INNER, LEFT or ANTI; or FULL without a residual, if the keys of {@code left} are
+   *     those of its table too
    * @param residual a further condition on the left columns followed by the right ones
    */
   @StoredName("LookupJoin")

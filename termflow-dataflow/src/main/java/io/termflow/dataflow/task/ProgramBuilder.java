@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.join.ExpireOperator;
+import io.termflow.dataflow.join.FullLookupJoinOperator;
 import io.termflow.dataflow.join.JoinOperator;
 import io.termflow.dataflow.join.LookupJoinOperator;
 import io.termflow.dataflow.join.TableFunctionOperator;
@@ -32,6 +33,7 @@ import io.termflow.dataflow.paging.PageSpace;
 import io.termflow.dataflow.plan.ColumnLists;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.JoinKind;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.plan.PlanTables;
 import io.termflow.dataflow.result.ResultTable;
@@ -174,7 +176,12 @@ final class ProgramBuilder {
     SharedTable left = buildSharedTable(join.left(), queues);
     SharedTable right = requireNonNull(buildSharedTable(join.right(), queues));
     return addOperator(
-        queues, null, context -> new LookupJoinOperator(context, join, columns, left, right));
+        queues,
+        null,
+        context ->
+            join.kind() == JoinKind.FULL
+                ? new FullLookupJoinOperator(context, join, columns, requireNonNull(left), right)
+                : new LookupJoinOperator(context, join, columns, left, right));
   }
 
   private BatchQueue buildOperators(

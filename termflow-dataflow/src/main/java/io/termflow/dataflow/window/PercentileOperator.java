@@ -13,6 +13,7 @@ import io.termflow.dataflow.plan.WindowCall;
 import io.termflow.dataflow.state.IntList;
 import io.termflow.dataflow.state.RowStore;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,7 @@ public final class PercentileOperator implements Operator {
   /** {@code oldResult} is null if the group was empty or failed; {@code row} is any of its rows. */
   private record ChangedGroup(int row, @Nullable List<Value> oldResult) {}
 
-  private static final int STEP_ROW_COUNT = 1024;
+  private static final int STEP_ROW_COUNT = 256;
 
   private final OperatorContext context;
   private final PlanNode.Window window;
@@ -83,19 +84,38 @@ public final class PercentileOperator implements Operator {
   public void runStep() {
     if (!isFinishing) {
       index.rows.expireRows();
-    } else if (!changedRows.isEmpty()) {
-      updateWeights();
     } else if (index.hasUnlinkedChanges()) {
       index.linkChangedRows(changedRows);
-    } else if (!changedGroups.isEmpty()) {
+      if (!index.hasUnlinkedChanges()) {
+        sortChangesByGroup();
+      }
+    } else if (!changedRows.isEmpty()) {
+      updateWeights();
       emitChanges();
     } else {
       index.finishChangedRows();
     }
   }
 
+  /**
+   * Lets one step evaluate a group before and after its changes, while its rows are in the cache.
+   */
+  private void sortChangesByGroup() {
+    long[] keys = new long[changedRows.size()];
+    Arrays.setAll(
+        keys,
+        position ->
+            ((long) index.tree.getGroup(changedRows.get(position)) << Integer.SIZE)
+                | changedRows.get(position));
+    Arrays.sort(keys);
+    changedRows.clear();
+    for (long key : keys) {
+      changedRows.add((int) key);
+    }
+  }
+
   private void updateWeights() {
-    int[] rows = new int[Math.min(STEP_ROW_COUNT / 2, changedRows.size())];
+    int[] rows = new int[Math.min(STEP_ROW_COUNT, changedRows.size())];
     changedRows.removeInto(rows);
     index.tree.prefetchPositions(
         rows,
@@ -114,7 +134,8 @@ public final class PercentileOperator implements Operator {
   private void emitChanges() {
     List<List<Value>> oldResults = new ArrayList<>();
     List<List<Value>> newResults = new ArrayList<>();
-    for (int count = 0; count < STEP_ROW_COUNT && !changedGroups.isEmpty(); count++) {
+    // The last group may have further changes.
+    while (changedGroups.size() > (changedRows.isEmpty() ? 0 : 1)) {
       ChangedGroup group = changedGroups.pollFirstEntry().getValue();
       List<Value> result = evaluateGroup(group.row, 1);
       if (group.oldResult != null && !group.oldResult.equals(result)) {

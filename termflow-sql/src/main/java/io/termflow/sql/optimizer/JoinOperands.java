@@ -5,6 +5,7 @@ import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.Inequality;
 import io.termflow.sql.logical.Assignment;
 import io.termflow.sql.logical.LogicalPlan;
 import java.util.ArrayList;
@@ -100,6 +101,9 @@ final class JoinOperands {
     boolean isLeft = Columns.readsAny(call, leftIds);
     if (!isLeft || Columns.readsOnly(call, leftIds)) {
       Expression resolved = (isLeft ? left : right).resolveColumns(call);
+      if (Inequality.removeWidening(resolved) instanceof Expression.Column) {
+        return expression;
+      }
       if ((isBound && isShiftedTime(resolved))
           || ((isBound || !Expressions.isCheap(resolved)) && !Failures.canFailInRange(resolved))) {
         Assignment operand = context.createAssignment(call);

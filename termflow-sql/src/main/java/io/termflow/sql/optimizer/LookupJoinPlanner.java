@@ -4,6 +4,7 @@ import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Column;
+import io.termflow.dataflow.plan.Inequality;
 import io.termflow.dataflow.plan.JoinKind;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.plan.PlanTables;
@@ -38,10 +39,7 @@ final class LookupJoinPlanner {
   /** Returns null if neither input is known to be unique. */
   static @Nullable Dataflow planJoin(
       Dataflow left, Dataflow right, LogicalPlan.Join join, BitSet usedIds) {
-    Dataflow flow =
-        join.kind().isRightPreserved()
-            ? null
-            : new LookupJoinPlanner(join, usedIds).planLookup(left, right);
+    Dataflow flow = new LookupJoinPlanner(join, usedIds).planLookup(left, right);
     return flow != null || join.kind() != JoinKind.INNER
         ? flow
         : new LookupJoinPlanner(
@@ -51,6 +49,13 @@ final class LookupJoinPlanner {
   }
 
   private @Nullable Dataflow planLookup(Dataflow probingSource, Dataflow uniqueSource) {
+    if (join.kind().isRightPreserved()
+        && (join.kind() != JoinKind.FULL
+            || !condition.residuals().isEmpty()
+            || probingSource.expiry() != null
+            || !PlanProperties.isUnique(join.left(), condition.listLeftKeys()))) {
+      return null;
+    }
     if (!PlanProperties.isUnique(join.right(), condition.listRightKeys())
         || uniqueSource.expiry() != null
         || (probingSource.isAppendOnly()
@@ -73,7 +78,12 @@ final class LookupJoinPlanner {
     Input left =
         leftTable != null && isDistributed(leftTable, keyIndexes)
             ? leftTable
-            : storeRows(leftCopy, keyIndexes, findUniqueKey(probingSource, leftLayout));
+            : storeRows(
+                leftCopy,
+                keyIndexes,
+                join.kind() == JoinKind.FULL
+                    ? List.of()
+                    : findUniqueKey(probingSource, leftLayout));
     Input right =
         rightTable != null && isDistributed(rightTable, keyIndexes)
             ? rightTable
@@ -90,11 +100,12 @@ final class LookupJoinPlanner {
                 .allMatch(value -> value instanceof Column || JoinOperands.isShiftedTime(value));
     return new Input(
         JoinPlanner.materializeInput(
-            source,
-            layout,
-            listKeptIds(isLeft),
-            !isClock && (isLeft || join.kind() != JoinKind.LEFT)),
+            source, layout, listKeptIds(isLeft), !isClock && !isPadded(isLeft)),
         keys);
+  }
+
+  private boolean isPadded(boolean isLeft) {
+    return join.kind() == JoinKind.FULL || (join.kind() == JoinKind.LEFT && !isLeft);
   }
 
   private BitSet listKeptIds(boolean isLeft) {
@@ -119,7 +130,7 @@ final class LookupJoinPlanner {
     if (tableKeys == null
         || source.expiry() != null
         || !tableKeys.containsAll(keys)
-        || !(isLeft || keys.containsAll(tableKeys))) {
+        || !((isLeft && join.kind() != JoinKind.FULL) || keys.containsAll(tableKeys))) {
       return null;
     }
     BitSet keptIds = listKeptIds(isLeft);
@@ -130,9 +141,11 @@ final class LookupJoinPlanner {
     for (Map.Entry<Integer, Expression> entry : definitions.entrySet()) {
       Expression value = entry.getValue();
       boolean isRepeated = !isOneToOne && (!isLeft || operandIds.get(entry.getKey()));
-      boolean isPadded = !isLeft && join.kind() == JoinKind.LEFT;
-      if ((isRepeated && !(value instanceof Column) && !Failures.canFailInRange(value))
-          || (isPadded
+
+      if ((isRepeated
+              && !(Inequality.removeWidening(value) instanceof Column)
+              && !Failures.canFailInRange(value))
+          || (isPadded(isLeft)
               && (Expressions.canFail(value)
                   || !Columns.propagatesNulls(value, Expressions.collectColumns(value))))) {
         return null;
@@ -225,7 +238,7 @@ final class LookupJoinPlanner {
         definitions,
         null,
         false,
-        left.flow.translatePartitionings(outputs));
+        isPadded(true) ? List.of() : left.flow.translatePartitionings(outputs));
   }
 
   private static PlanNode.JoinInput createInput(Input input, List<Integer> keyIndexes) {
