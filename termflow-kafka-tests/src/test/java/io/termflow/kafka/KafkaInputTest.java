@@ -196,7 +196,7 @@ final class KafkaInputTest {
         "{\"before\":null,\"after\":{\"id\":1,\"seen\":0},\"op\":\"r\"}",
         "{\"after\":{\"id\":2,\"seen\":0},\"op\":\"c\",\"source\":{}}",
         "{\"after\":{\"id\":3,\"seen\":0},\"op\":\"c\"}",
-        "{\"op\":\"t\"}",
+        "{\"op\":\"m\"}",
         "{\"before\":{\"id\":1,\"seen\":null},\"after\":null,\"op\":\"d\"}",
         "{\"schema\":{},\"payload\":{\"after\":{\"id\":2,\"day\":31,\"seen\":1500000},\"op\":\"u\"}}");
     try (var producer = broker.createProducer(Map.of())) {
@@ -237,9 +237,31 @@ final class KafkaInputTest {
         "TABLE encoded",
         "infinity|{12.34,NULL}|-0.005|1970-01-01 00:00:01.5|08:30:00.5|26:00:01|[1]|\\x00ff");
     assertEquals(
-        "0",
-        sql.execute("SELECT first_offset FROM termflow.kafka_errors WHERE table_name = 'encoded'"));
+        "0\n1",
+        sql.execute(
+            "SELECT first_offset FROM termflow.kafka_errors WHERE table_name = 'encoded' ORDER BY 1"));
     sql.execute("DROP TABLE encoded");
+  }
+
+  @Test
+  void debeziumTruncateIsAppliedWithOnePartitionAndOtherwiseReported() throws Exception {
+    for (int partitionCount = 1; partitionCount <= 2; partitionCount++) {
+      String name = "truncated_" + partitionCount;
+      broker.createTopic(name, partitionCount);
+      produceValues(
+          name,
+          "{\"op\":\"t\"}",
+          "{\"after\":{\"id\":1},\"op\":\"c\"}",
+          "{\"op\":\"t\"}",
+          "{\"after\":{\"id\":2},\"op\":\"c\"}");
+      createTable(name, "id integer PRIMARY KEY", "json", ", envelope = 'debezium'");
+      sql.waitForResult(
+          "SELECT id FROM " + name + " ORDER BY 1", partitionCount == 1 ? "2" : "1\n2");
+      sql.waitForResult(
+          "SELECT count(*) FROM termflow.kafka_errors WHERE table_name = '" + name + "'",
+          partitionCount == 1 ? "0" : "2");
+      sql.execute("DROP TABLE " + name);
+    }
   }
 
   @Test

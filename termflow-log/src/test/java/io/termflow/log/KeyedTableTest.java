@@ -2,6 +2,7 @@ package io.termflow.log;
 
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -12,11 +13,19 @@ import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
+import io.termflow.protocol.message.LogMessage.CheckedMutation;
 import io.termflow.protocol.message.LogMessage.ConflictAction;
+import io.termflow.protocol.message.LogMessage.Continuation;
 import io.termflow.protocol.message.LogMessage.DeleteRows;
 import io.termflow.protocol.message.LogMessage.InsertRows;
 import io.termflow.protocol.message.LogMessage.Mutation;
+import io.termflow.protocol.message.LogMessage.MutationSequence;
+import io.termflow.protocol.message.LogMessage.MutationStep;
+import io.termflow.protocol.message.LogMessage.ReturnRows;
+import io.termflow.protocol.message.LogMessage.ReturnedRows;
+import io.termflow.protocol.message.LogMessage.TruncateRows;
 import io.termflow.protocol.message.LogMessage.UpdateRows;
+import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.message.LogMessage.WriteResult;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
@@ -83,6 +92,53 @@ class KeyedTableTest {
     assertEquals(
         "duplicate key value violates unique constraint \"readings_pkey\": key (level)=(-0) already exists",
         failure.getMessage());
+  }
+
+  @Test
+  void dryRunReturnsItsRowsAfterALostResponse() {
+    SimulatedLog log = new SimulatedLog(1, 1);
+    String clientName = log.cluster.getMachines().getLast().getName();
+    log.insertRows(TABLE, 7, 1);
+    var step =
+        new MutationStep(
+            new ReturnRows(new DeleteRows(null, "UTC"), List.of(0), null),
+            0,
+            CheckedMutation.DRY_RUN);
+    log.cluster.getNetwork().blockLink("log-0", clientName);
+    CompletableFuture<WriteResult> dryRun =
+        log.client.write(
+            TABLE,
+            new CheckedMutation(
+                new MutationSequence(List.of(), List.of(step)), CheckedMutation.DRY_RUN),
+            null);
+    log.cluster.runFor(500);
+    assertFalse(dryRun.isDone());
+    log.restartAfterPowerLoss();
+    log.cluster.runFor(10_000);
+    log.cluster.getNetwork().healPartitions();
+    assertEquals(new ReturnedRows(List.of(List.of(Value.of(7)))), log.await(dryRun).returned());
+  }
+
+  @Test
+  void truncationRecordsItsWriteIdOnlyOnceTheTableIsEmpty() {
+    SimulatedLog log = new SimulatedLog(1, 3);
+    log.insertRows(TABLE, 0, 40_000);
+    var writeId = new WriteId("reader", 1, new Continuation(0, 0));
+    long firstRowCount = log.await(log.client.write(TABLE, new TruncateRows(), writeId)).rowCount();
+    assertTrue(firstRowCount > 0 && firstRowCount < 40_000, "deleted " + firstRowCount + " rows");
+    log.restartAfterPowerLoss();
+    assertEquals(Map.of("reader", 0L), log.await(log.client.getSequences(TABLE)));
+    assertEquals(
+        40_000 - firstRowCount,
+        log.await(log.client.write(TABLE, new TruncateRows(), writeId)).rowCount());
+    assertEquals(0, log.await(log.client.write(TABLE, new TruncateRows(), writeId)).rowCount());
+    assertEquals(Map.of("reader", 1L), log.await(log.client.getSequences(TABLE)));
+
+    log.insertRows(TABLE, 1, 1);
+    assertEquals(0, log.await(log.client.write(TABLE, new TruncateRows(), writeId)).rowCount());
+    assertEquals(
+        Map.of(SimulatedLog.createRows(1, 1).getFirst(), 1L),
+        SimulatedLog.sumWeights(new HashMap<>(), log.fetchPartition(TABLE, 0)));
   }
 
   @Test

@@ -141,6 +141,33 @@ final class ClientCompatibilityTest {
   }
 
   @Test
+  void repeatedBlockReportsOriginalOutcomesOfFailedAndRolledBackStatements() throws SQLException {
+    try (Connection connection = openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute(
+          "CREATE TABLE bins (id int PRIMARY KEY, amount int); INSERT INTO bins VALUES (1, 0), (2, 1), (3, 1)");
+      connection.setAutoCommit(false);
+      for (int attempt = 0; attempt < 2; attempt++) {
+        statement.execute(
+            "SET termflow.write_id = 'p:1'; INSERT INTO bins VALUES (4, 7); SAVEPOINT loaded");
+        assertEquals(4, statement.executeUpdate("DELETE FROM bins"));
+        statement.execute("ROLLBACK TO loaded");
+        assertEquals(
+            "22012",
+            assertThrows(
+                    SQLException.class,
+                    () -> statement.executeUpdate("UPDATE bins SET amount = 1 / amount"))
+                .getSQLState());
+        statement.execute("ROLLBACK TO loaded");
+        assertEquals(1, statement.executeUpdate("DELETE FROM bins WHERE amount = 0"));
+        assertEquals(2, statement.executeUpdate("UPDATE bins SET amount = 2 WHERE amount = 1"));
+        connection.commit();
+      }
+      assertTrue(statement.executeQuery("SELECT 1 FROM bins HAVING sum(amount) = 11").next());
+    }
+  }
+
+  @Test
   void plainViewsExpandInQueriesAndMaterializedViews() throws SQLException {
     try (Connection connection = openConnection();
         Statement statement = connection.createStatement()) {

@@ -176,7 +176,10 @@ public final class LogLayout {
     while (partitions.size() < table.partitionCount() + layout.initialGroupCount()) {
       partitions.add(
           new Assignment(LogGroups.selectInitialGroup(table.id(), partitions.size(), groupIds), 0));
-      isBalancing |= !layout.partitions().isEmpty();
+    }
+    if (!layout.partitions().isEmpty() && partitions.size() > layout.partitions().size()) {
+      isBalancing = true;
+      version++;
     }
     tables.put(table.id(), new TableLayout(layout.initialGroupCount(), partitions));
   }

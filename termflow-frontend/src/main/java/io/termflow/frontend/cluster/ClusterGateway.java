@@ -227,7 +227,7 @@ public final class ClusterGateway {
 
   /** Does not block. The result completes on an event loop. */
   public CompletableFuture<WriteResult> startWrite(
-      Relation.Table table, Mutation mutation, WriteId writeId) {
+      Relation.Table table, Mutation mutation, @Nullable WriteId writeId) {
     return startLogCall(log -> log.write(table, mutation, writeId));
   }
 

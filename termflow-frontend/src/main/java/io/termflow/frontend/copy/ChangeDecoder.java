@@ -6,6 +6,7 @@ import io.termflow.core.TermflowException;
 import io.termflow.dataflow.value.Json;
 import io.termflow.dataflow.value.Utf8;
 import io.termflow.protocol.message.LogMessage.MergeRows;
+import io.termflow.protocol.message.LogMessage.Mutation;
 import io.termflow.protocol.model.Relation;
 import java.nio.ByteBuffer;
 import java.util.function.UnaryOperator;
@@ -29,10 +30,10 @@ public final class ChangeDecoder {
   }
 
   /**
-   * Returns what to do with the added row, or null if the record adds none. Fails with a {@link
-   * TermflowException} if the record is malformed.
+   * Returns the {@link MergeRows} of the added row, a truncation, or null if the record has no
+   * effect. Fails with a {@link TermflowException} if the record is malformed.
    */
-  public @Nullable MergeRows appendRecord(@Nullable ByteBuffer key, @Nullable ByteBuffer value) {
+  public @Nullable Mutation appendRecord(@Nullable ByteBuffer key, @Nullable ByteBuffer value) {
     if (value == null) {
       return table.primaryKey().isEmpty() ? null : appendTombstone(key);
     }

@@ -17,6 +17,8 @@ import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.value.JsonText;
 import io.termflow.dataflow.value.Utf8;
 import io.termflow.protocol.message.LogMessage.MergeRows;
+import io.termflow.protocol.message.LogMessage.Mutation;
+import io.termflow.protocol.message.LogMessage.TruncateRows;
 import io.termflow.protocol.model.Relation;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -64,12 +66,15 @@ final class DebeziumDecoder {
     this.rows = rows;
   }
 
-  MergeRows appendEvent(byte[] text) {
+  Mutation appendEvent(byte[] text) {
     JsonNode record = parseRecord(text);
     JsonNode event = getPayload(record);
     String operation = getMember(event, "op").asText();
+    if (operation.equals("t")) {
+      return new TruncateRows();
+    }
     if (!Set.of("c", "r", "u", "d").contains(operation)) {
-      throw TermflowException.createUnsupported("a Debezium operation other than c, r, u and d");
+      throw TermflowException.createUnsupported("a Debezium operation other than c, r, u, d and t");
     }
     String member = operation.equals("d") ? "before" : "after";
     List<Integer> unavailable = new ArrayList<>();

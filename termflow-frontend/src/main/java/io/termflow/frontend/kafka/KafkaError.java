@@ -82,7 +82,8 @@ public record KafkaError(
   }
 
   /**
-   * Returns the error partition that is in the same log group as the table's {@code rowPartition}.
+   * Returns the error partition that starts in the same log group as the table's {@code
+   * rowPartition}.
    */
   static int getErrorPartition(Relation.Table table, int rowPartition, int groupCount) {
     return table.partitionCount()

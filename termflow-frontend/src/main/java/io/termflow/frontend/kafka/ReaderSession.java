@@ -10,6 +10,8 @@ import io.termflow.frontend.copy.RecordDecoder;
 import io.termflow.protocol.message.KafkaMessage.GetKafkaTables;
 import io.termflow.protocol.message.KafkaMessage.PartitionStatus;
 import io.termflow.protocol.message.LogMessage.MergeRows;
+import io.termflow.protocol.message.LogMessage.Mutation;
+import io.termflow.protocol.message.LogMessage.TruncateRows;
 import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.Relation;
 import java.nio.ByteBuffer;
@@ -48,6 +50,10 @@ final class ReaderSession {
   private static final Duration BUSY_POLL_TIMEOUT = Duration.ofMillis(5);
   private static final Duration IDLE_POLL_TIMEOUT = Duration.ofMillis(250);
   private static final Duration OFFSET_TIMEOUT = Duration.ofSeconds(10);
+  private static final String MISSING_ROW_MESSAGE =
+      "the update omits unchanged large values, and the table lacks its row; set REPLICA IDENTITY FULL on the source table";
+  private static final String UNORDERED_TRUNCATE_MESSAGE =
+      "the truncate event is not applied, because it has no order with the records of the topic's other partitions; use a topic with one partition";
 
   private final ClusterGateway cluster;
   private final Relation.Table table;
@@ -64,6 +70,7 @@ final class ReaderSession {
   private String topicId = "";
   private Relation.Table latestTable;
   private long catalogVersion;
+  private int topicPartitionCount;
   private @Nullable CompletableFuture<TopicDescription> metadataRequest;
   private long metadataNanos = System.nanoTime();
   private long statusNanos = System.nanoTime() - STATUS_INTERVAL_NANOS;
@@ -134,6 +141,7 @@ final class ReaderSession {
           "the topic id changed from " + topicId + " to " + topic.topicId());
     }
     topicId = topic.topicId().toString();
+    topicPartitionCount = topic.partitions().size();
     consumer.resume(consumer.paused());
     List<TopicPartition> added =
         topic.partitions().stream()
@@ -236,35 +244,40 @@ final class ReaderSession {
       TopicPartition partition,
       List<ConsumerRecord<ByteBuffer, ByteBuffer>> records,
       long nextOffset) {
-    List<KafkaError> malformed = new ArrayList<>();
+    PartitionWriter writer = getWriter(partition);
     decoder.beginBatch(records.size());
-    List<MergeRows> changes = new ArrayList<>(records.size());
     for (ConsumerRecord<ByteBuffer, ByteBuffer> record : records) {
+      Mutation change;
       try {
-        MergeRows change = changeDecoder.appendRecord(record.key(), record.value());
-        if (change != null) {
-          changes.add(change);
-        }
+        change = changeDecoder.appendRecord(record.key(), record.value());
       } catch (TermflowException failure) {
-        malformed.add(
-            createMalformed(
-                record,
-                failure.getMessage(),
-                KafkaError.formatValue(record.value() == null ? record.key() : record.value())));
+        writer.addError(createMalformed(record, failure.getMessage()));
+        continue;
+      }
+      if (change instanceof MergeRows merge && !table.primaryKey().isEmpty()) {
+        writer.addChange(
+            merge,
+            merge.keptColumns().isEmpty() ? null : createMalformed(record, MISSING_ROW_MESSAGE));
+      } else if (change instanceof TruncateRows && topicPartitionCount > 1) {
+        writer.addError(createMalformed(record, UNORDERED_TRUNCATE_MESSAGE));
+      } else if (change instanceof TruncateRows) {
+        writer.addRows(decoder.finishBatch(), record.offset());
+        writer.truncateTable();
+        decoder.beginBatch(records.size());
       }
     }
-    getWriter(partition).addRecords(decoder.finishBatch(), changes, malformed, nextOffset);
+    writer.addRows(decoder.finishBatch(), nextOffset);
   }
 
   private KafkaError createMalformed(
-      ConsumerRecord<?, ?> record, String message, @Nullable String value) {
+      ConsumerRecord<ByteBuffer, ByteBuffer> record, String message) {
     return new KafkaError(
         KafkaError.Kind.MALFORMED,
         record.partition(),
         record.offset(),
         record.offset() + 1,
         message,
-        value,
+        KafkaError.formatValue(record.value() == null ? record.key() : record.value()),
         cluster.getWallMicros());
   }
 

@@ -18,6 +18,7 @@ import io.termflow.protocol.message.LogMessage.Mutation;
 import io.termflow.protocol.message.LogMessage.MutationSequence;
 import io.termflow.protocol.message.LogMessage.MutationStep;
 import io.termflow.protocol.message.LogMessage.ReturnRows;
+import io.termflow.protocol.message.LogMessage.StatementOutcome;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.model.Relation;
 import java.util.ArrayList;
@@ -57,6 +58,9 @@ final class PendingWrites {
   private Relation.@Nullable Table table;
   private @Nullable WriteId writeId;
 
+  /** A savepoint does not restore these, because a repeat also runs the rolled-back statements. */
+  private final List<StatementOutcome> outcomes = new ArrayList<>();
+
   /** The rows of INSERT and COPY statements after the last step. */
   private long appendedRowCount;
 
@@ -82,9 +86,12 @@ final class PendingWrites {
     return rowCount;
   }
 
-  /** Returns the index of the step that {@link #addStep} is adding. */
-  int getLastStepIndex() {
-    return steps.size() - 1;
+  int getOutcomeCount() {
+    return outcomes.size();
+  }
+
+  void addOutcome(StatementOutcome outcome) {
+    outcomes.add(outcome);
   }
 
   /** Starts a write statement. The first one's id covers the block. */
@@ -143,11 +150,11 @@ final class PendingWrites {
 
   /** Ends the block's writes. */
   Mutation createMutation(String timeZone) {
-    if (steps.isEmpty()) {
+    if (steps.isEmpty() && (outcomes.isEmpty() || requireNonNull(table).primaryKey().isEmpty())) {
       return new InsertRows(listBatches(), null, timeZone);
     }
     finishAppendStep();
-    return new MutationSequence(listBatches(), List.copyOf(steps));
+    return new MutationSequence(listBatches(), List.copyOf(steps), List.copyOf(outcomes));
   }
 
   /** Returns the rows that a query on the table sees in addition to the stored ones. */

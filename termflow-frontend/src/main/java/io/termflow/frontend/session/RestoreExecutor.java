@@ -190,7 +190,7 @@ final class RestoreExecutor {
 
   private CompletableFuture<WriteResult> writeProducer(ProducerPosition saved) {
     Relation.Table table = getTable(saved.tableId());
-    var mutation = new RecordWriteId(saved.rowCount(), saved.stepRowCounts());
+    var mutation = new RecordWriteId(saved.rowCount(), saved.outcomes());
     return table.kafka() == null
         ? cluster.startWrite(table, mutation, new WriteId(saved.producer(), saved.sequence()))
         : cluster.startWrite(

@@ -22,6 +22,7 @@ import io.termflow.protocol.message.LogMessage.InsertRows;
 import io.termflow.protocol.message.LogMessage.Mutation;
 import io.termflow.protocol.message.LogMessage.MutationStep;
 import io.termflow.protocol.message.LogMessage.ProducerPosition;
+import io.termflow.protocol.message.LogMessage.StatementOutcome;
 import io.termflow.protocol.message.LogMessage.UpdateRows;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.message.LogMessage.WriteResult;
@@ -290,37 +291,50 @@ final class WriteExecutor {
             new MutationStep(
                 mutation,
                 step.inputRowCount(),
-                affectsAllRows
-                    ? countRows()
-                    : Math.max(
-                        0, predictRowCount(table, dryRun.get(), writes) - writes.getRowCount())));
+                affectsAllRows ? countRows() : predictRowCount(table, dryRun.get(), writes)));
   }
 
   /**
-   * A repeat reports its original's count, because its dry run sees the original's changes. The id
-   * is looked up last, so that an original which commits meanwhile is found too.
+   * A repeat reports its original's count or error, because its dry run sees the original's
+   * changes. The id is looked up last, so that an original which commits meanwhile is found too.
    */
   private long predictRowCount(Relation.Table table, KeySteps.DryRun dryRun, PendingWrites writes) {
 
-    long rowCount;
+    StatementOutcome outcome;
+    TermflowException failure = null;
     try {
-      rowCount = dryRun.execute(execution.cluster, table).rowCount() + dryRun.omittedRowCount();
-    } catch (TermflowException failure) {
-      return findOriginalRowCount(table, writes).orElseThrow(() -> failure);
+      long blockRowCount =
+          dryRun.execute(execution.cluster, table).rowCount() + dryRun.omittedRowCount();
+      outcome = new StatementOutcome(blockRowCount - writes.getRowCount(), null);
+    } catch (TermflowException thrown) {
+      failure = thrown;
+      outcome = new StatementOutcome(0, thrown.getSqlState());
     }
-    return findOriginalRowCount(table, writes).orElse(rowCount);
+    outcome = findOriginalOutcome(table, writes).orElse(outcome);
+    writes.addOutcome(outcome);
+    SqlState error = outcome.error();
+    if (error == null) {
+      return outcome.rowCount();
+    }
+    throw failure != null && failure.getSqlState() == error
+        ? failure
+        : new TermflowException(
+            error,
+            "this statement on table \""
+                + table.name()
+                + "\" failed in the original transaction block with the same termflow.write_id");
   }
 
-  /** Returns the rows that the block's original had affected after the statement being added. */
-  private Optional<Long> findOriginalRowCount(Relation.Table table, PendingWrites writes) {
+  /** Returns what the statement being added reported in the block's original. */
+  private Optional<StatementOutcome> findOriginalOutcome(
+      Relation.Table table, PendingWrites writes) {
     WriteId blockId = writes.getWriteId();
     if (blockId != null && !PendingTables.isProvisional(table)) {
       for (ProducerPosition position :
           execution.cluster.getPositions(List.of(table), execution.cancellation).producers()) {
         if (position.producer().equals(blockId.producer())
             && position.sequence() == blockId.sequence()) {
-          return Optional.of(
-              writes.getRowCount() + position.getStepRowCount(writes.getLastStepIndex()));
+          return Optional.of(position.getOutcome(writes.getOutcomeCount()));
         }
       }
     }

@@ -123,7 +123,8 @@ public final class RemoteLogClient implements LogClient {
     return switch (mutation) {
       case InsertRows insert -> new InsertRows(List.of(), insert.onConflict(), insert.timeZone());
       case InsertEncodedRows insert -> new InsertRows(List.of(), null, insert.timeZone());
-      case MutationSequence sequence -> new MutationSequence(List.of(), sequence.steps());
+      case MutationSequence sequence ->
+          new MutationSequence(List.of(), sequence.steps(), sequence.outcomes());
       case CheckedMutation checked ->
           new CheckedMutation(removeRows(checked.mutation()), checked.expectedRowCount());
       default -> mutation;

@@ -107,7 +107,7 @@ final class ProducerSequencer {
                     handover.sequence(),
                     handover.result(),
                     null,
-                    handover.stepRowCounts(),
+                    handover.outcomes(),
                     handover.owner())))
         .thenApply(
             done -> {

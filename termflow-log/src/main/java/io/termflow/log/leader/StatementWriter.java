@@ -1,5 +1,7 @@
 package io.termflow.log.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.log.client.EncodedBatches;
@@ -16,6 +18,7 @@ import io.termflow.protocol.message.LogMessage.Mutation;
 import io.termflow.protocol.message.LogMessage.RecordWriteId;
 import io.termflow.protocol.message.LogMessage.ReturnedRows;
 import io.termflow.protocol.message.LogMessage.StoreBlock;
+import io.termflow.protocol.message.LogMessage.TruncateRows;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.message.LogMessage.WriteResult;
 import io.termflow.protocol.message.LogMessage.WriteStatement;
@@ -108,7 +111,8 @@ final class StatementWriter {
 
   private CompletableFuture<WriteResult> startStatement(Statement statement) {
     WriteResult original = findResult(statement);
-    if (original != null) {
+    // The rows that a dry run returns are not stored, so its repeat runs again.
+    if (original != null && !statement.request().mutation().isDryRun()) {
       return CompletableFuture.completedFuture(original);
     }
     checkContinuation(statement);
@@ -134,6 +138,11 @@ final class StatementWriter {
         .thenApply(
             _ -> {
               WriteResult result = findResult(statement);
+              if (result == null && statement.request().mutation() instanceof TruncateRows) {
+                result =
+                    requireNonNull(state.getProducers().getLastWrite(statement.getProducer()))
+                        .result();
+              }
               if (result == null) {
                 throw new TermflowException(
                     SqlState.INTERNAL_ERROR,
@@ -356,17 +365,21 @@ final class StatementWriter {
   private Submission submitCommit(
       Statement statement, KeyedTable.Outcome outcome, byte[] payload, List<BlockAddress> blocks) {
     WriteStatement request = statement.request();
+    long sequence =
+        request.mutation() instanceof TruncateRows && outcome.tagRowCount() > 0
+            ? requireNonNull(request.writeId().continuation()).previousSequence()
+            : request.writeId().sequence();
     return new Submission(
         appender.submitCommand(
             new LogCommand.CommitStatement(
                 0,
                 statement.getPartition(),
                 statement.getProducer(),
-                request.writeId().sequence(),
+                sequence,
                 outcome.tagRowCount(),
                 outcome.baseRowCount(),
                 payload,
                 blocks,
-                request.isGeneratedId() ? List.of() : request.mutation().listStepRowCounts())));
+                request.isGeneratedId() ? List.of() : request.mutation().listOutcomes())));
   }
 }

@@ -4,6 +4,7 @@ import io.termflow.core.schema.Added;
 import io.termflow.core.schema.StoredName;
 import io.termflow.log.storage.PartitionId;
 import io.termflow.protocol.message.LogMessage.BlockAddress;
+import io.termflow.protocol.message.LogMessage.StatementOutcome;
 import java.util.List;
 
 /** A change of the replicated state. The leader has validated it, so applying it cannot fail. */
@@ -33,7 +34,7 @@ public sealed interface LogCommand {
    * pieces and {@code lastPiece}.
    *
    * @param tagRowCount the number for the command tag
-   * @param stepRowCounts what each statement of a named producer's transaction block reported
+   * @param outcomes what each statement of a named producer's transaction block reported
    * @param baseRowCount how many of the last rows are a {@link PartitionBounds.Base}; -1 without
    *     one
    */
@@ -47,7 +48,7 @@ public sealed interface LogCommand {
       long baseRowCount,
       byte[] lastPiece,
       @Added List<BlockAddress> blocks,
-      @Added List<Long> stepRowCounts)
+      @Added List<StatementOutcome> outcomes)
       implements LogCommand {
     public long countBlockRows() {
       return blocks.stream().mapToLong(BlockAddress::rowCount).sum();

@@ -277,7 +277,7 @@ public final class LogState {
               commit.sequence(),
               new WriteResult(commit.partition().partition(), endOffset, commit.tagRowCount()),
               null,
-              commit.stepRowCounts(),
+              commit.outcomes(),
               producers.getOwner(commit.producer())));
     }
   }

@@ -7,6 +7,7 @@ import io.termflow.log.storage.PartitionId;
 import io.termflow.protocol.message.LogMessage.ProducerHandover;
 import io.termflow.protocol.message.LogMessage.ProducerOwner;
 import io.termflow.protocol.message.LogMessage.ProducerPosition;
+import io.termflow.protocol.message.LogMessage.StatementOutcome;
 import io.termflow.protocol.message.LogMessage.WriteResult;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -31,20 +32,20 @@ public final class ProducerTable {
       long sequence,
       @Nullable WriteResult result,
       @Nullable Refusal refusal,
-      @Added List<Long> stepRowCounts,
+      @Added List<StatementOutcome> outcomes,
       @Added @Nullable ProducerOwner owner) {
     public long getMoveCount() {
       return owner == null ? 0 : owner.moveCount();
     }
 
     public LastWrite withOwner(ProducerOwner newOwner) {
-      return new LastWrite(producer, sequence, result, refusal, stepRowCounts, newOwner);
+      return new LastWrite(producer, sequence, result, refusal, outcomes, newOwner);
     }
 
     public @Nullable ProducerHandover toHandover() {
       return owner == null
           ? null
-          : new ProducerHandover(owner, sequence, Objects.requireNonNull(result), stepRowCounts);
+          : new ProducerHandover(owner, sequence, Objects.requireNonNull(result), outcomes);
     }
   }
 
@@ -77,7 +78,7 @@ public final class ProducerTable {
                     write.producer().name(),
                     write.sequence(),
                     Objects.requireNonNull(write.result()).rowCount(),
-                    write.stepRowCounts()))
+                    write.outcomes()))
         .toList();
   }
 

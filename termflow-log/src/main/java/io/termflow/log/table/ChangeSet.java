@@ -46,6 +46,7 @@ final class ChangeSet {
   /** The inserted, updated or deleted rows, in an order that does not depend on their storage. */
   private final List<Value[]> affectedRows = new ArrayList<>();
 
+  private final List<Long> skippedRowIndexes = new ArrayList<>();
   private @Nullable ReturnedRows returnedRows;
 
   ChangeSet(KeyedRows rows, String timeZone, StatementMemory memory) {
@@ -122,7 +123,9 @@ final class ChangeSet {
           if (current != null) {
             merge.keptColumns().forEach(column -> row[column] = current[column]);
           }
-          if (!merge.isDeletion() && (current != null || merge.keptColumns().isEmpty())) {
+          if (current == null && !merge.keptColumns().isEmpty()) {
+            skippedRowIndexes.add(affectedRowCount);
+          } else if (!merge.isDeletion()) {
             addRow(reserveRow(row));
           }
           affectedRowCount++;
@@ -170,8 +173,17 @@ final class ChangeSet {
     affectedRows.addAll(newValues.isEmpty() ? removed : added);
   }
 
-  @Nullable ReturnedRows getReturnedRows() {
-    return returnedRows;
+  void removeFirstRows(long minBytes) {
+    rows.listFirstRows(minBytes).forEach(row -> removed.add(reserveRow(row)));
+    affectedRowCount = removed.size();
+  }
+
+  /** Returns the values of a final {@link ReturnRows}, or else what {@link MergeRows} skipped. */
+  ReturnedRows getReturnedRows() {
+    return returnedRows != null
+        ? returnedRows
+        : new ReturnedRows(
+            skippedRowIndexes.stream().map(index -> List.of(Value.of(index))).toList());
   }
 
   void collectReturnedRows(ReturnRows step) {
@@ -227,6 +239,7 @@ final class ChangeSet {
       }
     }
     added.addAll(later.added);
+    later.skippedRowIndexes.forEach(index -> skippedRowIndexes.add(affectedRowCount + index));
     affectedRowCount += later.affectedRowCount;
     returnedRows = later.returnedRows;
   }

@@ -100,6 +100,20 @@ final class KeyedRows {
     pagesByLowestKey.values().forEach(page -> loadRows(page).forEach(consumer));
   }
 
+  /** Returns the rows of the first pages that together have at least {@code minBytes}. */
+  List<Value[]> listFirstRows(long minBytes) {
+    List<Value[]> rows = new ArrayList<>(loadRows(firstPage));
+    long byteCount = firstPage.byteCount;
+    for (Page page : pagesByLowestKey.values()) {
+      if (byteCount >= minBytes) {
+        break;
+      }
+      rows.addAll(loadRows(page));
+      byteCount += page.byteCount;
+    }
+    return rows;
+  }
+
   /** Returns the row that has the key of {@code probe}, whose other columns are ignored. */
   Value @Nullable [] findRow(Value[] probe) {
     List<Value[]> rows = loadRows(findPage(probe));

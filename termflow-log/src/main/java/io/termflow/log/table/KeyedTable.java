@@ -24,6 +24,7 @@ import io.termflow.protocol.message.LogMessage.MutationStep;
 import io.termflow.protocol.message.LogMessage.RecordWriteId;
 import io.termflow.protocol.message.LogMessage.ReturnRows;
 import io.termflow.protocol.message.LogMessage.ReturnedRows;
+import io.termflow.protocol.message.LogMessage.TruncateRows;
 import io.termflow.protocol.message.LogMessage.UpdateRows;
 import io.termflow.protocol.model.Relation;
 import java.util.ArrayList;
@@ -44,6 +45,7 @@ public final class KeyedTable {
   private static final Logger LOGGER = LoggerFactory.getLogger(KeyedTable.class);
   private static final int MAX_QUICK_ROW_COUNT = 256;
   private static final long LOAD_STEP_BYTES = 8 << 20;
+  private static final long TRUNCATE_STEP_BYTES = 4 << 20;
 
   /** The rows to log. See {@link LogCommand.CommitStatement} for the counts. */
   public record Outcome(
@@ -169,6 +171,7 @@ public final class KeyedTable {
       case UpdateRows update -> KeyLookup.findKeys(table, update.filter()) != null;
       case DeleteRows delete -> KeyLookup.findKeys(table, delete.filter()) != null;
       case RecordWriteId _ -> true;
+      case TruncateRows _ -> false;
       case ReturnRows returning -> isQuick(returning.mutation(), inputRowCount);
       case MutationSequence sequence ->
           sequence.steps().size() == 1
@@ -257,6 +260,10 @@ public final class KeyedTable {
       case MergeRows merge -> {
         changes = new ChangeSet(rows, "Z", memory);
         changes.mergeRows(input, inputRowCount, merge);
+      }
+      case TruncateRows _ -> {
+        changes = new ChangeSet(rows, "Z", memory);
+        changes.removeFirstRows(TRUNCATE_STEP_BYTES);
       }
       case InsertEncodedRows _ ->
           throw new TermflowException(

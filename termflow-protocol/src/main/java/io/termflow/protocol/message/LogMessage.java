@@ -1,5 +1,6 @@
 package io.termflow.protocol.message;
 
+import io.termflow.core.SqlState;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Value;
 import io.termflow.core.codec.RecordCodec;
@@ -49,34 +50,41 @@ public sealed interface LogMessage extends Message {
    * The latest write of a named producer.
    *
    * @param rowCount the number for its command tag
-   * @param stepRowCounts see {@link Mutation#listStepRowCounts}
+   * @param outcomes see {@link Mutation#listOutcomes}
    */
   record ProducerPosition(
       long tableId,
       String producer,
       long sequence,
       long rowCount,
-      @Added List<Long> stepRowCounts) {
-    /** Returns the row count of one statement. A write without steps is a single statement. */
-    public long getStepRowCount(int stepIndex) {
-      List<Long> counts = stepRowCounts.isEmpty() ? List.of(rowCount) : stepRowCounts;
-      return stepIndex < counts.size() ? counts.get(stepIndex) : 0;
+      @Added List<StatementOutcome> outcomes) {
+    /** Returns what one statement reported. A write without outcomes is a single statement. */
+    public StatementOutcome getOutcome(int index) {
+      return index < outcomes.size()
+          ? outcomes.get(index)
+          : new StatementOutcome(index == 0 ? rowCount : 0, null);
     }
   }
 
+  /** What a statement of a transaction block reported from its dry run. */
+  record StatementOutcome(long rowCount, @Nullable SqlState error) {}
+
   /** One atomic statement. Rows have all of the table's columns, and satisfy NOT NULL. */
   sealed interface Mutation {
-    /** Returns the row count of each step of a transaction block; empty for one statement. */
-    default List<Long> listStepRowCounts() {
+    /**
+     * Returns {@link MutationSequence#outcomes} of a transaction block; empty for one statement.
+     */
+    default List<StatementOutcome> listOutcomes() {
       return switch (this) {
-        case MutationSequence sequence ->
-            sequence.steps().stream()
-                .map(MutationStep::expectedRowCount)
-                .filter(rowCount -> rowCount >= 0)
-                .toList();
-        case RecordWriteId recorded -> recorded.stepRowCounts();
+        case MutationSequence sequence -> sequence.outcomes();
+        case RecordWriteId recorded -> recorded.outcomes();
         default -> List.of();
       };
+    }
+
+    default boolean isDryRun() {
+      return this instanceof CheckedMutation checked
+          && checked.expectedRowCount() == CheckedMutation.DRY_RUN;
     }
   }
 
@@ -114,8 +122,17 @@ public sealed interface LogMessage extends Message {
   /**
    * The statements of a transaction block on a table with a primary key; each sees the earlier
    * ones.
+   *
+   * @param outcomes for a repeat of the block: one for each statement that had a dry run, including
+   *     those that failed or were rolled back to a savepoint
    */
-  record MutationSequence(List<Batch> rows, List<MutationStep> steps) implements Mutation {}
+  record MutationSequence(
+      List<Batch> rows, List<MutationStep> steps, List<StatementOutcome> outcomes)
+      implements Mutation {
+    public MutationSequence(List<Batch> rows, List<MutationStep> steps) {
+      this(rows, steps, List.of());
+    }
+  }
 
   /**
    * {@code mutation} has no rows of its own, and inserts the sequence's next {@code inputRowCount}.
@@ -148,7 +165,8 @@ public sealed interface LogMessage extends Message {
 
   /**
    * A step whose rows each replace the row with their key, or with {@code isDeletion} only remove
-   * it. With {@code keptColumns}, those keep their stored values, and no row is inserted.
+   * it. With {@code keptColumns}, those keep their stored values, and no row is inserted; a dry run
+   * returns the index in the sequence of each row that is skipped for that reason.
    */
   record MergeRows(boolean isDeletion, List<Integer> keptColumns) implements Mutation {
     public static final MergeRows STORE = new MergeRows(false, List.of());
@@ -156,10 +174,17 @@ public sealed interface LogMessage extends Message {
   }
 
   /**
+   * Deletes as many rows of a table with a primary key as fit in one statement. Its write id needs
+   * a {@link Continuation}, and is recorded only by the repeat that finds the table empty and
+   * reports 0 rows.
+   */
+  record TruncateRows() implements Mutation {}
+
+  /**
    * Changes no row, and records the statement's write id as that of a write of {@code rowCount}
    * rows.
    */
-  record RecordWriteId(long rowCount, List<Long> stepRowCounts) implements Mutation {}
+  record RecordWriteId(long rowCount, List<StatementOutcome> outcomes) implements Mutation {}
 
   sealed interface WriteResponse extends LogMessage {}
 
@@ -188,7 +213,7 @@ public sealed interface LogMessage extends Message {
    * producer's latest write. As the response to a write, it redirects the write to that owner.
    */
   record ProducerHandover(
-      ProducerOwner owner, long sequence, WriteResult result, List<Long> stepRowCounts)
+      ProducerOwner owner, long sequence, WriteResult result, List<StatementOutcome> outcomes)
       implements WriteResponse {}
 
   /**
