@@ -78,6 +78,7 @@ aggregate, 47 an eager top-N, and 11 the rarest operators.
 | A change of parallelism assigned a result row by the partition key it had before an update | 1 of about 95,000 pipelines | The translator completes such updates. The harness checks each row's task |
 | `sum` of a table's interval over a join used `interval * count`, which rounds | Reading, and the first 2,000 pipelines | An exact product |
 | A nearest join of two streams retracted pairs below a `rank() = 1` that was planned as append-only | 1 of about 180,000 pipelines | That top-N expects retractions |
+| `ARRAY(SELECT ... FROM unnest(...))` lost its order if it contained a subquery | Random queries | The order passes through subquery expressions |
 | Failing groups counted as a top-N's candidates, so `on_error = 'skip'` lost rows | Comparison with a new view | A third flag value |
 | `count(expression)` omitted the error of an argument that cannot be NULL | Pipelines | The argument is evaluated |
 | `GROUP BY a OR b` was not recognized inside another `OR` | Random queries | The key is nested again |

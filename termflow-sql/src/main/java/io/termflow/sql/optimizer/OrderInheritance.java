@@ -8,6 +8,7 @@ import io.termflow.sql.logical.Assignment;
 import io.termflow.sql.logical.ColumnAllocator;
 import io.termflow.sql.logical.LogicalPlan;
 import io.termflow.sql.logical.LogicalPlan.Aggregate;
+import io.termflow.sql.logical.LogicalPlan.Apply;
 import io.termflow.sql.logical.LogicalPlan.Filter;
 import io.termflow.sql.logical.LogicalPlan.Project;
 import io.termflow.sql.logical.LogicalPlan.Sort;
@@ -102,7 +103,7 @@ final class OrderInheritance {
   private @Nullable Ordered findOrder(LogicalPlan plan, boolean usesPositions) {
     if (usesPositions
         && plan instanceof LogicalPlan.TableFunction function
-        && function.input().equals(LogicalPlan.SINGLE_ROW)) {
+        && isSingleRow(function.input())) {
       Expression.Column position =
           Objects.requireNonNullElseGet(
               function.ordinality(), () -> allocator.createColumn(DataType.BIGINT));
@@ -115,9 +116,15 @@ final class OrderInheritance {
       return sort.order().isEmpty() ? null : new Ordered(sort, sort.order());
     }
     Ordered input =
-        plan instanceof Project || plan instanceof Filter
+        plan instanceof Project || plan instanceof Filter || isSubqueryExpression(plan)
             ? findOrder(Plans.getInputs(plan).getFirst(), usesPositions)
             : null;
+    if (input != null && plan instanceof Apply apply) {
+      return new Ordered(
+          new Apply(
+              apply.kind(), input.plan(), apply.right(), apply.condition(), apply.markColumn()),
+          input.order());
+    }
     if (input == null || !(plan instanceof Project project)) {
       return input == null
           ? null
@@ -134,6 +141,21 @@ final class OrderInheritance {
               return key.withExpression(assignments.getLast().column());
             });
     return new Ordered(new Project(input.plan(), assignments), order);
+  }
+
+  private static boolean isSingleRow(LogicalPlan plan) {
+    return isSubqueryExpression(plan)
+        ? isSingleRow(((Apply) plan).left())
+        : plan.equals(LogicalPlan.SINGLE_ROW);
+  }
+
+  /**
+   * Returns whether {@code plan} only adds the value of a subquery to each row of its left input.
+   */
+  private static boolean isSubqueryExpression(LogicalPlan plan) {
+    return plan instanceof Apply apply
+        && apply.kind() != Apply.Kind.INNER
+        && apply.kind() != Apply.Kind.LEFT;
   }
 
   private static boolean needsOrder(AggregateFunction function) {

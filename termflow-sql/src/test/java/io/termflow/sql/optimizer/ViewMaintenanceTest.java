@@ -34,7 +34,7 @@ class ViewMaintenanceTest {
   @Test
   void firstRanksAcceptTheRetractionsOfANearestJoin() {
     String sql =
-        "SELECT b, s FROM (SELECT y.b, y.s, rank() OVER (PARTITION BY x.b ORDER BY y.b) AS r FROM e x JOIN e y ON x.a = y.a AND y.b > x.b) ranked WHERE r = 1";
+        "SELECT b FROM (SELECT y.b, rank() OVER (PARTITION BY x.id ORDER BY y.ts DESC) AS r FROM e x JOIN e y ON x.a = y.a AND y.ts < x.ts) ranked WHERE r = 1";
     for (int seed = 0; seed < 10; seed++) {
       TestDatabase database = SmallWorkload.createDatabase();
       ViewChecker.checkView(
