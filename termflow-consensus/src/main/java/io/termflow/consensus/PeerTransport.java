@@ -1,5 +1,6 @@
 package io.termflow.consensus;
 
+import org.apache.ratis.util.LifeCycle;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.consensus.PeerSocket.Frame;
@@ -215,7 +216,10 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
               "no vote in term " + request.getCandidateTerm() + ": the member is the leader");
         }
         checkVote(request);
-        RequestVoteReplyProto reply = server.requestVote(request);
+        RequestVoteReplyProto reply =
+            member.getInfo().getLifeCycleState() == LifeCycle.State.STARTING && members.getLoggedMembers().hasMember(layout.selfIndex())
+                ? TransitionalVote.requestVote(member, request)
+                : server.requestVote(request);
         syncVote(request);
         yield reply.toByteArray();
       }

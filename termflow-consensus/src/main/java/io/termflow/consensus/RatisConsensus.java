@@ -168,7 +168,7 @@ public final class RatisConsensus implements ConsensusGroup.Factory, AutoCloseab
                   new RatisGroup(
                       environment,
                       loop,
-                      layout,
+                      loadCurrentLayout(environment, layout),
                       stateMachine,
                       snapshotIntervalBytes,
                       applied,
@@ -188,6 +188,11 @@ public final class RatisConsensus implements ConsensusGroup.Factory, AutoCloseab
   /** Lets other members lead at once, before this process ends. Blocks for under a second. */
   public void yieldLeadership() {
     groups.forEach(RestartingGroup::yieldLeadership);
+  }
+
+  private static GroupLayout loadCurrentLayout(NodeEnvironment environment, GroupLayout initial) {
+    MemberIdentity stored = MemberIdentity.readIdentity(environment.getDisk());
+    return stored == null ? initial : GroupLayout.create(environment.getConfig(), stored);
   }
 
   /** Stops every member that this factory started. */

@@ -91,6 +91,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
   private volatile RaftServer.@Nullable Division division;
   private volatile @Nullable GroupSeed seed;
   private volatile boolean isStarted;
+  private volatile boolean hasStoppedDuringRemoval;
   private volatile boolean isClosed;
   private volatile long openingMillis;
   private volatile boolean hasWaitingReads;
@@ -654,6 +655,8 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
   public void handleShutdown() {
     if (members.getLoggedMembers().current().containsKey(layout.selfIndex())) {
       handleFailure(new IOException("the Raft server stopped; its error is logged above"));
+    } else if (members.getLoggedMembers().hasMember(layout.selfIndex())) {
+      hasStoppedDuringRemoval = true;
     } else if (!isClosed) {
       LOGGER.info("Raft member {} was removed from its group", layout.selfIndex());
       isClosed = true;
@@ -665,8 +668,13 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
     return layout.members().getMemberCount() == 1 && layout.members().hasMember(layout.selfIndex());
   }
 
+  /** Ratis stops a member as soon as its removal begins, when its vote may still be needed. */
+  boolean needsRestart() {
+    return hasStoppedDuringRemoval || needsGroupSettings();
+  }
+
   /** With a single member's settings, Ratis never stands again after it has lost its majority. */
-  boolean needsGroupSettings() {
+  private boolean needsGroupSettings() {
     RaftServer.Division member = division;
     return isConfiguredAsSingle()
         && !isClosed

@@ -119,7 +119,7 @@ final class RestartingGroup implements ConsensusGroup {
       while (!isClosed) {
         if (hasFailedWrite || freeBytes.getAsLong() < MIN_FREE_BYTES) {
           restartMember();
-        } else if (member.needsGroupSettings()) {
+        } else if (member.needsRestart()) {
           startMember(member.retire().join());
         }
         Thread.sleep(CHECK_INTERVAL_MILLIS);

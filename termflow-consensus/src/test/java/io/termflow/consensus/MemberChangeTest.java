@@ -1,5 +1,7 @@
 package io.termflow.consensus;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -139,6 +141,35 @@ class MemberChangeTest {
     group.stopMember(0);
     group.appendValues(5, 4);
     group.waitUntilConverged();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void memberVotesUntilItsRemovalIsCommitted(boolean isRestarted) throws Exception {
+    List<Address> founders = addresses.subList(0, 3);
+    for (int index = 0; index < 3; index++) {
+      group.startMember(index, founders);
+    }
+    group.appendValues(5, 4);
+    group.waitUntilConverged();
+    int leader = group.appendValues(1, 4).index;
+    int removed = (leader + 1) % 3;
+    int remaining = (leader + 2) % 3;
+    addMember(3);
+    group.stopMember(3);
+    group.stopMember(remaining);
+    assertFalse(trySetMembership(removed, false));
+
+    // The joint configuration is uncommitted, and needs three of the four previous members.
+    if (isRestarted) {
+      group.stopMember(removed);
+      group.startMember(removed, founders);
+    } else {
+      // Longer than the election timeout, after which Ratis stops the member.
+      Thread.sleep(1500);
+    }
+    group.startMember(remaining, founders);
+    group.appendValues(5, 4);
   }
 
   private void growSingleMember() throws Exception {
