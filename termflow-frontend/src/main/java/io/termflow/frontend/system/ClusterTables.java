@@ -29,7 +29,7 @@ final class ClusterTables {
           define(
               SCHEMA,
               "nodes",
-              "node_id, role, host_id, pid bigint, state, is_leader boolean, data_directory, address",
+              "node_id, role, host_id, pid bigint, state, is_leader boolean, data_directory, address, log_group integer",
               snapshot -> snapshot.getStatus().nodes().stream().map(ClusterTables::describeNode)),
           define(
               SCHEMA,
@@ -119,7 +119,7 @@ final class ClusterTables {
         status.state(),
         status.isLeader(),
         node.dataDirectory(),
-        node.address());
+        node.address(), status.logGroup());
   }
 
   private static Stream<List<?>> listTasks(ViewStatus view) {
