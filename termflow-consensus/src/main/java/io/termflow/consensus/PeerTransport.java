@@ -1,6 +1,5 @@
 package io.termflow.consensus;
 
-import org.apache.ratis.util.LifeCycle;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.consensus.PeerSocket.Frame;
@@ -43,6 +42,7 @@ import org.apache.ratis.server.raftlog.LogProtoUtils;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorageImpl;
 import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 
 /** Carries Ratis's calls and the probes between members, subject to the {@link VoteGuard}. */
@@ -217,7 +217,8 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
         }
         checkVote(request);
         RequestVoteReplyProto reply =
-            member.getInfo().getLifeCycleState() == LifeCycle.State.STARTING && members.getLoggedMembers().hasMember(layout.selfIndex())
+            member.getInfo().getLifeCycleState() == LifeCycle.State.STARTING
+                    && members.getLoggedMembers().hasMember(layout.selfIndex())
                 ? TransitionalVote.requestVote(member, request)
                 : server.requestVote(request);
         syncVote(request);

@@ -9,8 +9,10 @@ import io.termflow.audit.Event.Reset;
 import io.termflow.audit.Event.Status;
 import io.termflow.audit.Report.Rule;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Checks that reads succeed (P3), that unaffected views continue (P4) and that resets end (P5). */
@@ -94,6 +96,7 @@ final class AvailabilityCheck {
   private void checkTerms(List<Status> statuses) {
     Status previous = statuses.getFirst();
     int allowedMoveCount = 0;
+    Set<String> usedJoinedWorkers = new HashSet<>();
     for (Status status : statuses) {
       if (status.state().equals("SUSPENDED")) {
         report.addViolation(Rule.P5_RESET_UNFINISHED, status.endMicros(), status.toString());
@@ -118,6 +121,17 @@ final class AvailabilityCheck {
           for (String member : names.subList(1, names.size())) {
             allowedMoveCount += faults.hasFault(List.of(member), startMicros, endMicros) ? 1 : 0;
           }
+        } else if (status.term() == nextTerm
+            && causes.size() == 1
+            && faults.isDrainCause(causes.getFirst(), startMicros, endMicros)) {
+          report.addCount("moves off a drained worker", 1);
+        } else if (status.term() == nextTerm
+            && causes.equals(List.of("rebalance"))
+            && usedJoinedWorkers.addAll(
+                faults.listJoinedWorkers(endMicros).stream()
+                    .filter(worker -> listNames(status).contains(worker) && !names.contains(worker))
+                    .toList())) {
+          report.addCount("moves to an added worker", 1);
         } else if (allowedMoveCount > 0
             && status.term() == nextTerm
             && causes.equals(List.of("rebalance"))) {

@@ -8,7 +8,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Says which nodes the injected faults affected, and when. It ignores what the cluster reports. */
@@ -16,11 +18,20 @@ final class FaultTimeline {
   /** A node counts as failed for this long after its fault, while it starts and catches up. */
   static final long RECOVERY_MICROS = 10_000_000;
 
+  private static final String DRAIN = "drain";
+  private static final String JOIN = "join";
+
   private final List<Fault> faults;
+  private final List<Fault> plannedChanges;
   private final List<Node> nodes;
 
   FaultTimeline(History history) {
-    faults = history.listEvents(Fault.class);
+    Map<Boolean, List<Fault>> events =
+        history.listEvents(Fault.class).stream()
+            .collect(
+                Collectors.partitioningBy(event -> List.of(DRAIN, JOIN).contains(event.kind())));
+    faults = events.getOrDefault(false, List.of());
+    plannedChanges = events.getOrDefault(true, List.of());
     nodes = history.listEvents(Node.class);
   }
 
@@ -51,6 +62,26 @@ final class FaultTimeline {
    */
   boolean hasFault(Collection<String> names, long startMicros, long endMicros) {
     return listFaults(startMicros, endMicros).flatMap(this::listTargets).anyMatch(names::contains);
+  }
+
+  /** Returns whether {@code cause} names a worker that was being drained during the interval. */
+  boolean isDrainCause(String cause, long startMicros, long endMicros) {
+    return plannedChanges.stream()
+        .filter(change -> change.kind().equals(DRAIN))
+        .filter(
+            change ->
+                change.startMicros() <= endMicros
+                    && startMicros <= change.endMicros() + RECOVERY_MICROS)
+        .flatMap(this::listTargets)
+        .anyMatch(worker -> cause.equals("draining " + worker));
+  }
+
+  /** Returns the workers that were added to the cluster before {@code endMicros}. */
+  List<String> listJoinedWorkers(long endMicros) {
+    return plannedChanges.stream()
+        .filter(change -> change.kind().equals(JOIN) && change.startMicros() <= endMicros)
+        .flatMap(this::listTargets)
+        .toList();
   }
 
   boolean lacksQuorum(String role, long startMicros, long endMicros) {

@@ -119,7 +119,8 @@ final class ClusterTables {
         status.state(),
         status.isLeader(),
         node.dataDirectory(),
-        node.address(), status.logGroup());
+        node.address(),
+        status.logGroup());
   }
 
   private static Stream<List<?>> listTasks(ViewStatus view) {
