@@ -31,19 +31,18 @@ class ViewMaintenanceTest {
                     }));
   }
 
+  /** With this seed, the join retracts a pair that an append-only top-N no longer has. */
   @Test
   void firstRanksAcceptTheRetractionsOfANearestJoin() {
     String sql =
-        "SELECT b FROM (SELECT y.b, rank() OVER (PARTITION BY x.id ORDER BY y.ts DESC) AS r FROM e x JOIN e y ON x.a = y.a AND y.ts < x.ts) ranked WHERE r = 1";
-    for (int seed = 0; seed < 10; seed++) {
-      TestDatabase database = SmallWorkload.createDatabase();
-      ViewChecker.checkView(
-          database,
-          sql,
-          SmallWorkload::changeRows,
-          seed,
-          now -> ViewChecker.runQuery(database, sql.replace("r = 1", "r + 0 = 1"), now));
-    }
+        "SELECT * FROM (SELECT x.id, y.s, dense_rank() OVER (PARTITION BY x.b ORDER BY y.b) AS r FROM e x JOIN e y ON x.a = y.a AND y.b > x.b) ranked WHERE r = 1";
+    TestDatabase database = SmallWorkload.createDatabase();
+    ViewChecker.checkView(
+        database,
+        sql,
+        SmallWorkload::changeRows,
+        203,
+        now -> ViewChecker.runQuery(database, sql.replace("r = 1", "r + 0 = 1"), now));
   }
 
   @Test
