@@ -1,15 +1,21 @@
 package io.termflow.testkit.security;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.cli.cluster.Ports;
 import io.termflow.cli.credentials.CredentialsGenerator;
+import io.termflow.protocol.message.Message.Ping;
 import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.Role;
+import io.termflow.protocol.runtime.Connection;
+import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeConfig;
+import io.termflow.protocol.runtime.NodeEnvironment;
 import io.termflow.protocol.system.Credentials;
 import io.termflow.protocol.system.NodeTls;
+import io.termflow.protocol.system.SystemEnvironment;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -18,6 +24,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -53,7 +60,33 @@ final class NodeTlsTest {
   }
 
   /** Returns whether a byte from the client reaches the server. */
+  /** Raft's sockets and the event loops' connections use different TLS implementations. */
   private static boolean canTransfer(Path clientCredentials, Path serverCredentials)
+      throws Exception {
+    boolean canUseSockets = canUseSockets(clientCredentials, serverCredentials);
+    assertEquals(canUseSockets, canUseConnection(clientCredentials, serverCredentials));
+    return canUseSockets;
+  }
+
+  private static boolean canUseConnection(Path clientCredentials, Path serverCredentials)
+      throws Exception {
+    try (var client = SystemEnvironment.open(createConfig(clientCredentials));
+        var server = SystemEnvironment.open(createConfig(serverCredentials))) {
+      Address address =
+          server.listen(
+              List.of(
+                  new NodeEnvironment.Acceptor(
+                      server.createEventLoop("server"), Connection.Handler.NONE)));
+      EventLoop loop = client.createEventLoop("client");
+      return CompletableFuture.supplyAsync(
+              () -> loop.connect(address, Connection.Handler.NONE).call(new Ping(), 60_000), loop)
+          .thenCompose(response -> response)
+          .handle((_, failure) -> failure == null)
+          .get();
+    }
+  }
+
+  private static boolean canUseSockets(Path clientCredentials, Path serverCredentials)
       throws Exception {
     try (var listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
         var client = new Socket(listener.getInetAddress(), listener.getLocalPort());
@@ -81,22 +114,25 @@ final class NodeTlsTest {
     }
   }
 
-  private static NodeTls loadTls(Path credentials) {
-    return NodeTls.load(
-        new NodeConfig(
-            "cluster",
-            "node",
-            Role.LOG,
-            "host",
-            credentials,
-            new Address(Ports.LOOPBACK, 0),
-            Ports.LOOPBACK,
-            null,
-            List.of(),
-            List.of(),
-            false,
-            null,
-            new NodeConfig.Security(credentials, true),
-            false));
+  private static NodeTls loadTls(Path credentials) throws IOException {
+    return NodeTls.load(createConfig(credentials));
+  }
+
+  private static NodeConfig createConfig(Path credentials) throws IOException {
+    return new NodeConfig(
+        "cluster",
+        "node",
+        Role.LOG,
+        "host",
+        Files.createTempDirectory(credentials.getParent(), "node"),
+        new Address(Ports.LOOPBACK, 0),
+        Ports.LOOPBACK,
+        null,
+        List.of(),
+        List.of(),
+        false,
+        null,
+        new NodeConfig.Security(credentials, true),
+        false);
   }
 }

@@ -59,14 +59,9 @@ public record Credentials(Path directory) {
     }
   }
 
-  /** Returns a context that presents the node certificate, and trusts only the cluster's nodes. */
-  public SSLContext createNodeContext() {
-    return createContext(NODE_KEY, NODE_CERTIFICATE, readCertificates(NODE_TRUST));
-  }
-
   /** Returns a context that presents the SQL certificate to clients. */
   public SSLContext createSqlContext() {
-    return createContext(SQL_KEY, SQL_CERTIFICATE, List.of());
+    return loadKeys(SQL_KEY, SQL_CERTIFICATE, List.of()).context();
   }
 
   /**
@@ -94,7 +89,18 @@ public record Credentials(Path directory) {
         "credentials file " + directory.resolve(fileName) + " " + problem);
   }
 
-  private SSLContext createContext(
+  /** {@code keyAlgorithm} is that of the own key, such as EC. */
+  record TlsKeys(
+      SSLContext context,
+      KeyManagerFactory keyManagers,
+      TrustManagerFactory trustManagers,
+      String keyAlgorithm) {}
+
+  TlsKeys loadNodeKeys() {
+    return loadKeys(NODE_KEY, NODE_CERTIFICATE, readCertificates(NODE_TRUST));
+  }
+
+  private TlsKeys loadKeys(
       String keyFile, String certificateFile, List<X509Certificate> trustedCertificates) {
     List<X509Certificate> chain = readCertificates(certificateFile);
     try {
@@ -124,7 +130,7 @@ public record Credentials(Path directory) {
       trustManagers.init(trustStore);
       SSLContext context = SSLContext.getInstance("TLS");
       context.init(keyManagers.getKeyManagers(), trustManagers.getTrustManagers(), null);
-      return context;
+      return new TlsKeys(context, keyManagers, trustManagers, key.getAlgorithm());
     } catch (GeneralSecurityException | IOException failure) {
       throw createFailure(certificateFile, "cannot be used for TLS: " + failure);
     }

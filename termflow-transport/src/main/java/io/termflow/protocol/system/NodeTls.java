@@ -1,17 +1,24 @@
 package io.termflow.protocol.system;
 
 import io.netty.channel.Channel;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSsl;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
 import io.termflow.protocol.runtime.NodeConfig;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketAddress;
-import java.util.concurrent.ForkJoinPool;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
@@ -25,19 +32,53 @@ import org.slf4j.LoggerFactory;
  */
 public final class NodeTls {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeTls.class);
+  private static final String PROTOCOL = "TLSv1.3";
+  private static final String CIPHER_SUITE = "TLS_AES_128_GCM_SHA256";
   private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final SSLContext context;
+  private final SslContext clientContext;
+  private final SslContext serverContext;
   private final AtomicLong nextWarningNanos = new AtomicLong(System.nanoTime());
 
-  private NodeTls(SSLContext context) {
-    this.context = context;
+  private NodeTls(Credentials.TlsKeys keys) {
+    context = keys.context();
+    clientContext =
+        buildContext(
+            SslContextBuilder.forClient()
+                .keyManager(keys.keyManagers())
+                .endpointIdentificationAlgorithm(null),
+            keys);
+    serverContext =
+        buildContext(
+            SslContextBuilder.forServer(keys.keyManagers()).clientAuth(ClientAuth.REQUIRE), keys);
+  }
+
+  /**
+   * Prefers BoringSSL. The JDK uses the processor's AES instructions only in code of its optimizing
+   * compiler, which dense workers lack, and otherwise decrypts about 20 MB/s.
+   */
+  private static SslContext buildContext(SslContextBuilder builder, Credentials.TlsKeys keys) {
+    boolean isNative = OpenSsl.isAvailable() && Set.of("EC", "RSA").contains(keys.keyAlgorithm());
+    try {
+      return builder
+          .sslProvider(isNative ? SslProvider.OPENSSL_REFCNT : SslProvider.JDK)
+          .trustManager(keys.trustManagers())
+          .protocols(PROTOCOL)
+          .ciphers(List.of(CIPHER_SUITE))
+          .build();
+    } catch (SSLException failure) {
+      throw new TermflowException(
+          SqlState.CONFIG_FILE_ERROR,
+          "the node's credentials cannot be used for TLS: " + failure,
+          failure);
+    }
   }
 
   /** Returns null if the node has no credentials. */
   public static @Nullable NodeTls load(NodeConfig config) {
     Credentials credentials = Credentials.findForNode(config);
-    return credentials == null ? null : new NodeTls(credentials.createNodeContext());
+    return credentials == null ? null : new NodeTls(credentials.loadNodeKeys());
   }
 
   /** Runs the handshake on a connected socket, within the socket's read timeout. */
@@ -57,11 +98,8 @@ public final class NodeTls {
 
   /** Adds TLS to a channel that is not active yet. Writes wait for the handshake. */
   void secureChannel(Channel channel, boolean isClient) {
-    SSLEngine engine = context.createSSLEngine();
-    engine.setUseClientMode(isClient);
-    engine.setSSLParameters(createParameters());
-    // A failover opens many connections at once, and each handshake takes milliseconds of CPU time.
-    SslHandler handler = new SslHandler(engine, ForkJoinPool.commonPool());
+    SslHandler handler =
+        (isClient ? clientContext : serverContext).newHandler(NettyEventLoop.ALLOCATOR);
     handler
         .handshakeFuture()
         .addListener(
@@ -75,7 +113,7 @@ public final class NodeTls {
 
   private static SSLParameters createParameters() {
     SSLParameters parameters =
-        new SSLParameters(new String[] {"TLS_AES_128_GCM_SHA256"}, new String[] {"TLSv1.3"});
+        new SSLParameters(new String[] {CIPHER_SUITE}, new String[] {PROTOCOL});
     parameters.setNeedClientAuth(true);
     return parameters;
   }
@@ -92,18 +130,18 @@ public final class NodeTls {
       return "the peer does not use TLS; it is a node without --credentials, or another program";
     } else if (containsMatch(
         text,
-        "Empty client certificate chain|certificate_required|protocol_version|no cipher suites")) {
+        "Empty client certificate chain|certificate_required|protocol_version|no cipher suites|peer_did_not_return_a_certificate|unsupported_protocol|no_shared_cipher")) {
       return "the peer is not a Termflow node";
     } else if (containsMatch(
         text,
-        "certificate_unknown|bad_certificate|unknown_ca|decrypt_error|CertificateException|ValidatorException|CertPath")) {
+        "certificate_verify_failed|certificate_unknown|bad_certificate|unknown_ca|decrypt_error|CertificateException|ValidatorException|CertPath")) {
       return "a certificate is not trusted; check that both nodes use the same --credentials";
     }
     return null;
   }
 
   private static boolean containsMatch(CharSequence text, String regex) {
-    return Pattern.compile(regex).matcher(text).find();
+    return Pattern.compile(regex, Pattern.CASE_INSENSITIVE).matcher(text).find();
   }
 
   private void logFailure(@Nullable SocketAddress peer, SSLException failure) {
