@@ -168,6 +168,30 @@ final class ClientCompatibilityTest {
   }
 
   @Test
+  void blockNeedsItsWriteIdAgainAfterItsFirstWriteIsRolledBack() throws SQLException {
+    String copyRows = "INSERT INTO copies SELECT * FROM copies";
+    try (Connection connection = openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute("CREATE TABLE copies (id int NOT NULL); INSERT INTO copies VALUES (1)");
+      connection.setAutoCommit(false);
+      for (int attempt = 0; attempt < 2; attempt++) {
+        statement.execute("SET termflow.write_id = 'p:1'; SAVEPOINT started");
+        assertThrows(
+            SQLException.class, () -> statement.execute("INSERT INTO copies VALUES (NULL)"));
+        statement.execute("ROLLBACK TO started");
+        assertEquals(
+            "25001",
+            assertThrows(SQLException.class, () -> statement.execute(copyRows)).getSQLState());
+        statement.execute("ROLLBACK TO started; SET termflow.write_id = 'p:1'");
+        assertEquals(1, statement.executeUpdate(copyRows));
+        assertEquals(2, statement.executeUpdate(copyRows));
+        connection.commit();
+      }
+      assertTrue(statement.executeQuery("SELECT 1 FROM copies HAVING count(*) = 4").next());
+    }
+  }
+
+  @Test
   void plainViewsExpandInQueriesAndMaterializedViews() throws SQLException {
     try (Connection connection = openConnection();
         Statement statement = connection.createStatement()) {

@@ -20,6 +20,8 @@ public final class PendingWriteId {
   private boolean isSetInBatch;
   private boolean hasReadStarted;
   private boolean hasWriteInMessage;
+  private boolean hadIdInBlock;
+  private boolean isClearedByRollback;
 
   /** Starts the handling of a protocol message. */
   public void beginMessage() {
@@ -68,13 +70,39 @@ public final class PendingWriteId {
     isLocal = isSetLocal;
     isSetInBlock = isInBlock;
     isSetInBatch = true;
+    hadIdInBlock = isInBlock && writeId != null;
+    isClearedByRollback = false;
   }
 
   String formatValue() {
     return writeId == null ? "" : writeId.producer() + ":" + writeId.sequence();
   }
 
+  void handleSavepoint() {
+    hadIdInBlock |= writeId != null;
+  }
+
+  void handleRollbackToSavepoint() {
+    if (isSetInBlock) {
+      discardId();
+    }
+    isClearedByRollback = hadIdInBlock && writeId == null;
+  }
+
+  /** Precedes a block's first write. Without its id, a retry would apply the block twice. */
+  void checkIdIsNotCleared() {
+    if (isClearedByRollback) {
+      throw new TermflowException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "ROLLBACK TO SAVEPOINT cleared the "
+              + SETTING_NAME
+              + " of this transaction block; set it again, or set it to '' to write without one");
+    }
+  }
+
   void finishTransaction(boolean isCommitted) {
+    hadIdInBlock = false;
+    isClearedByRollback = false;
     if (isLocal || (isSetInBlock && !isCommitted)) {
       discardId();
     }

@@ -150,7 +150,7 @@ final class PendingWrites {
 
   /** Ends the block's writes. */
   Mutation createMutation(String timeZone) {
-    if (steps.isEmpty() && (outcomes.isEmpty() || requireNonNull(table).primaryKey().isEmpty())) {
+    if (steps.isEmpty() && outcomes.isEmpty()) {
       return new InsertRows(listBatches(), null, timeZone);
     }
     finishAppendStep();
@@ -210,6 +210,7 @@ final class PendingWrites {
     batches.subList(position.batchCount(), batches.size()).clear();
     steps.subList(position.stepCount(), steps.size()).clear();
     table = position.table();
+    writeId = table == null ? null : writeId;
     appendedRowCount = position.appendedRowCount();
     rowCount = position.rowCount();
     byteCount = position.byteCount();

@@ -51,6 +51,7 @@ final class UtilityExecutor {
       case UtilityStatement.Discard discard -> discardState(discard.target());
       case UtilityStatement.CreateSavepoint(String name) -> {
         getTransaction("SAVEPOINT").createSavepoint(name, settings);
+        session.getPendingWriteId().handleSavepoint();
         yield Result.fromTag("SAVEPOINT");
       }
       case UtilityStatement.ReleaseSavepoint(String name) -> {
@@ -59,7 +60,7 @@ final class UtilityExecutor {
       }
       case UtilityStatement.RollbackToSavepoint(String name) -> {
         getTransaction("ROLLBACK TO SAVEPOINT").rollBackToSavepoint(name, settings);
-        session.getPendingWriteId().finishTransaction(false);
+        session.getPendingWriteId().handleRollbackToSavepoint();
         yield Result.fromTag("ROLLBACK");
       }
       case UtilityStatement.ReleaseResources(String tag) -> Result.fromTag(tag);

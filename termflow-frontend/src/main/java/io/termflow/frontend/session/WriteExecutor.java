@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs INSERT, UPDATE, DELETE and COPY FROM. Each sends one mutation, after all rows are valid. */
@@ -52,6 +53,9 @@ final class WriteExecutor {
     session = execution.session;
     timeZone = session.getZone().getId();
     writeId = session.getPendingWriteId().takeId();
+    if (session.transaction != null && session.transaction.writes.getTable() == null) {
+      session.getPendingWriteId().checkIdIsNotCleared();
+    }
   }
 
   Result executeInsert(BoundStatement.Insert insert) {
@@ -241,7 +245,16 @@ final class WriteExecutor {
     execution.memory.releaseAll();
     session.transaction.beginWrite(table, writeId);
     session.transaction.writes.appendRows(rows);
-    return countRows();
+    return resolveInsertedRowCount(table, session.transaction.writes);
+  }
+
+  /** The query of a repeated INSERT can yield other rows than that of its original. */
+  private long resolveInsertedRowCount(Relation.Table table, PendingWrites writes) {
+    return writes.getWriteId() != null
+            && execution.plan.binding().statement() instanceof BoundStatement.Insert insert
+            && insert.source() instanceof BoundStatement.QueryRows
+        ? resolveRowCount(table, writes, this::countRows)
+        : countRows();
   }
 
   private long countRows() {
@@ -287,25 +300,33 @@ final class WriteExecutor {
     return writes.addStep(
         mutation,
         rows,
-        (step, dryRun) ->
-            new MutationStep(
-                mutation,
-                step.inputRowCount(),
-                affectsAllRows ? countRows() : predictRowCount(table, dryRun.get(), writes)));
+        (step, dryRunSupplier) -> {
+          KeySteps.DryRun dryRun = affectsAllRows ? null : dryRunSupplier.get();
+          long rowCount =
+              dryRun == null
+                  ? resolveInsertedRowCount(table, writes)
+                  : resolveRowCount(
+                      table,
+                      writes,
+                      () ->
+                          dryRun.execute(execution.cluster, table).rowCount()
+                              + dryRun.omittedRowCount()
+                              - writes.getRowCount());
+          return new MutationStep(mutation, step.inputRowCount(), rowCount);
+        });
   }
 
   /**
    * A repeat reports its original's count or error, because its dry run sees the original's
    * changes. The id is looked up last, so that an original which commits meanwhile is found too.
    */
-  private long predictRowCount(Relation.Table table, KeySteps.DryRun dryRun, PendingWrites writes) {
+  private long resolveRowCount(
+      Relation.Table table, PendingWrites writes, LongSupplier prediction) {
 
     StatementOutcome outcome;
     TermflowException failure = null;
     try {
-      long blockRowCount =
-          dryRun.execute(execution.cluster, table).rowCount() + dryRun.omittedRowCount();
-      outcome = new StatementOutcome(blockRowCount - writes.getRowCount(), null);
+      outcome = new StatementOutcome(prediction.getAsLong(), null);
     } catch (TermflowException thrown) {
       failure = thrown;
       outcome = new StatementOutcome(0, thrown.getSqlState());

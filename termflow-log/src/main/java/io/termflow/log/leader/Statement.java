@@ -8,6 +8,8 @@ import io.termflow.log.state.LogCommand.ProducerKey;
 import io.termflow.log.storage.PartitionId;
 import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import io.termflow.protocol.message.LogMessage.InsertRows;
+import io.termflow.protocol.message.LogMessage.Mutation;
+import io.termflow.protocol.message.LogMessage.MutationSequence;
 import io.termflow.protocol.message.LogMessage.RecordWriteId;
 import io.termflow.protocol.message.LogMessage.WriteStatement;
 import io.termflow.protocol.model.Relation;
@@ -41,9 +43,7 @@ public record Statement(
               + " characters, and the limit is "
               + MAX_PRODUCER_LENGTH);
     }
-    if (table.primaryKey().isEmpty()
-        && !(request.mutation() instanceof InsertRows
-            || request.mutation() instanceof RecordWriteId)) {
+    if (table.primaryKey().isEmpty() && !isAppend(request.mutation())) {
       throw TermflowException.createUnsupported(
           "UPDATE or DELETE on table \"" + table.name() + "\", which has no primary key,");
     }
@@ -66,6 +66,12 @@ public record Statement(
     }
     return new Statement(
         request, input, input.stream().mapToLong(EncodedBatch::rowCount).sum(), memory);
+  }
+
+  private static boolean isAppend(Mutation mutation) {
+    return mutation instanceof MutationSequence sequence
+        ? sequence.steps().stream().allMatch(step -> isAppend(step.mutation()))
+        : mutation instanceof InsertRows || mutation instanceof RecordWriteId;
   }
 
   Relation.Table getTable() {

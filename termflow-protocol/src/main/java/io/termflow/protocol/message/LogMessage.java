@@ -66,7 +66,7 @@ public sealed interface LogMessage extends Message {
     }
   }
 
-  /** What a statement of a transaction block reported from its dry run. */
+  /** What a statement of a transaction block reported. */
   record StatementOutcome(long rowCount, @Nullable SqlState error) {}
 
   /** One atomic statement. Rows have all of the table's columns, and satisfy NOT NULL. */
@@ -123,8 +123,8 @@ public sealed interface LogMessage extends Message {
    * The statements of a transaction block on a table with a primary key; each sees the earlier
    * ones.
    *
-   * @param outcomes for a repeat of the block: one for each statement that had a dry run, including
-   *     those that failed or were rolled back to a savepoint
+   * @param outcomes for a repeat of the block: one for each statement whose result depends on
+   *     stored rows, including those that failed or were rolled back to a savepoint
    */
   record MutationSequence(
       List<Batch> rows, List<MutationStep> steps, List<StatementOutcome> outcomes)
