@@ -16,6 +16,9 @@ final class PaneChunks {
   private static final int END_SLOT = 1;
   private static final int WIDTH_SLOT = 2;
 
+/** The lowest bit of each of four pairs of slots. */
+private static final long SLOT_PAIR_UNITS = 0x400_1000_4001L;
+
   private final StateTable table;
   private final int expiryColumn;
   private final int headerColumn;
@@ -144,13 +147,13 @@ final class PaneChunks {
     }
   }
 
-  private int getPaneWidth(long header) {
-    int width = 0;
-    for (int field = 0; field <= fieldCount; field++) {
-      width += getSlot(header, WIDTH_SLOT + field);
-    }
-    return width;
-  }
+  /** Adds the widths in parallel: in pairs, and then by one multiplication. Unused slots are 0. */
+private static int getPaneWidth(long header) {
+long widths = header >>> (WIDTH_SLOT * SLOT_BITS);
+long mask = SLOT_PAIR_UNITS * MAX_PANE_COUNT;
+long pairSums = (widths & mask) + ((widths >>> SLOT_BITS) & mask);
+return (int) ((pairSums * SLOT_PAIR_UNITS) >>> (6 * SLOT_BITS)) & ((1 << (2 * SLOT_BITS)) - 1);
+}
 
   private static long readBits(long[] page, int offset, int bitIndex, int width) {
     if (width == 0) {
