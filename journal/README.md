@@ -70,6 +70,9 @@ attempts. Its figures are those of the code at that time. [docs/](../docs) descr
 - [Expressions as shared vector kernels](expression-kernels.md)
 - [Generated loops or shared kernels](generated-loops-or-shared-kernels.md)
 - [The cost per row of the freight operators](cost-per-row.md)
+- [The workers' CPU time, from a profile of whole processes](worker-profile.md)
+- [Ids of text values](text-ids.md)
+- [Numerics in 128 bits, and compact float sums](numeric-and-float-arithmetic.md)
 - [Inserted rows and text: Nexmark and storefront](inserted-rows-and-text.md)
 
 ## The frontend

@@ -32,3 +32,16 @@ checkpoint on every new task: 1.5 to 2 s for 135 MiB under C1.
 
 A raise then cost the view 1.5 to 4 s of staleness. [prepared-replacements.md](prepared-replacements.md)
 removed that cost, and with it the last two rules.
+
+## One task on dense workers
+
+The release started a view with one task if its filter had the form `column = constant`. Removing that
+rule, which was fitted to the reference views, gave every view two tasks again. On 111 untuned views and
+8 workers, one task for all took 2.07 worker cores instead of 2.46, at the same staleness (single runs).
+
+Now the plan plays no part. Once the average worker has 4 tasks, a new view starts with one, and it gets
+the default two if that task stays 20% busy, because it then could not catch up at five times its input.
+Starting with two and merging the light views was rejected: it would change the term of nearly every view
+without a fault. 400 workers have 1.5 tasks each, so their views keep two.
+
+Such a view has no channel, so `hold_channels` withholds its barriers instead.
