@@ -284,7 +284,7 @@ public final class BytesPool {
       int slot = (int) (id * HASH_MULTIPLIER >>> (Long.SIZE - CODE_CACHE_BITS));
       int code = cache[slot];
       // A slot may be stale. Comparing the ids first keeps the branches predictable.
-if (codeIds[Math.min(code, count - 1)] != id || code >= codeCount) {
+      if (codeIds[Math.min(code, count - 1)] != id || code >= codeCount) {
         code = codeCount;
         // Only a value without a suffix can be long.
         if (longValueCodes != null && (int) id == 0) {

@@ -115,13 +115,12 @@ final class RowOverwriter {
       int firstColumn, int row, RowStore source, int sourceRow, boolean isExpiryLost) {
     ExpiryIndex expiryIndex = table.getExpiryIndex();
     long oldExpiry = expiryIndex == null ? 0 : table.getWord(row, table.spec.expiryColumn);
-    for (int column = firstColumn; column < table.types.size(); column++) {
-      if (!table.hasSameValue(row, column, source, sourceRow)) {
-        table.markUpdated(row);
-        table.copyValue(row, column, source, sourceRow, column);
-        for (int index = 0; index < table.overwriteListeners.size(); index++) {
-          table.overwriteListeners.get(index).handleUpdate(row);
-        }
+    int changedColumn = table.findDifference(row, firstColumn, source, sourceRow);
+    if (changedColumn >= 0) {
+      table.markUpdated(row);
+      table.copyValues(row, changedColumn, source, sourceRow);
+      for (int index = 0; index < table.overwriteListeners.size(); index++) {
+        table.overwriteListeners.get(index).handleUpdate(row);
       }
     }
     if (expiryIndex != null

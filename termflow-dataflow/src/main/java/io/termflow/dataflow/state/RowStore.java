@@ -33,6 +33,7 @@ public sealed class RowStore permits StateTable {
   final BytesPool pool;
   final int stride;
   final int[] bytesColumns;
+  private final int storedColumnCount;
   private final boolean[] isBytes;
   private final boolean[] isNullable;
   private final long[] initialWords;
@@ -52,6 +53,7 @@ public sealed class RowStore permits StateTable {
   RowStore(List<DataType> types, int derivedWordCount, BytesPool pool) {
     this.types = types;
     this.pool = pool;
+    storedColumnCount = types.size();
     stride = types.size() + derivedWordCount;
     storage = new WordPages(pool.space, PageSet.Access.CLUSTERED, Math.max(1, stride));
     isBytes = new boolean[stride];
@@ -203,12 +205,43 @@ public sealed class RowStore permits StateTable {
 
   /** Returns whether all columns are physically equal in a row of a store with the same columns. */
   public final boolean hasSameColumns(int row, RowStore other, int otherRow) {
-    for (int column = types.size() - 1; column >= 0; column--) {
-      if (!hasSameValue(row, column, other, otherRow)) {
-        return false;
+    return findDifference(row, 0, other, otherRow) < 0;
+  }
+
+  /** Returns the first column from {@code startColumn} on that differs physically, or -1. */
+  final int findDifference(int row, int startColumn, RowStore other, int otherRow) {
+    long[] page = pages[row >>> PAGE_BITS];
+    long[] otherPage = other.pages[otherRow >>> PAGE_BITS];
+    int column = startColumn;
+    if (page == null || otherPage == null || hasLiteralCells || other.hasLiteralCells) {
+      while (column < storedColumnCount && hasSameValue(row, column, other, otherRow)) {
+        column++;
+      }
+    } else {
+      int offset = getPageOffset(row);
+      int otherOffset = other.getPageOffset(otherRow);
+      while (column < storedColumnCount
+          && page[offset + column] == otherPage[otherOffset + column]) {
+        column++;
       }
     }
-    return true;
+    return column < storedColumnCount ? column : -1;
+  }
+
+  /** Calls {@link #copyValue} for the columns from {@code startColumn} on. */
+  final void copyValues(int row, int startColumn, RowStore source, int sourceRow) {
+    long[] page = pages[row >>> PAGE_BITS];
+    long[] sourcePage = source.pages[sourceRow >>> PAGE_BITS];
+    int offset = getPageOffset(row);
+    int sourceOffset = source.getPageOffset(sourceRow);
+    boolean needsCells = hasLiteralCells || source.hasLiteralCells;
+    for (int column = startColumn; column < storedColumnCount; column++) {
+      if (page == null || sourcePage == null || needsCells || isBytes[column]) {
+        copyValue(row, column, source, sourceRow, column);
+      } else {
+        page[offset + column] = sourcePage[sourceOffset + column];
+      }
+    }
   }
 
   /** Copies one word of each of {@code rows[0..count)} to {@code words}. */

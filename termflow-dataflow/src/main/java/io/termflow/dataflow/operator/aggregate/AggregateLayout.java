@@ -124,21 +124,21 @@ final class AggregateLayout implements RowReader {
     }
     table.prefetchRows(rows, keys.rowCount());
     // Whether a row extends its group is unpredictable, so the selection does not branch on it.
-int[] extendedRows = new int[keys.rowCount()];
-long[] newSeconds = new long[keys.rowCount()];
-table.gatherWords(keyCount, rows, keys.rowCount(), newSeconds);
-int extendedCount = 0;
-for (int position = 0; position < keys.rowCount(); position++) {
-int increment = seconds[position] > newSeconds[position] ? 1 : 0;
-extendedRows[extendedCount] = rows[position];
-newSeconds[extendedCount] = seconds[position];
-extendedCount += increment;
-}
-table.markUpdated(extendedRows, extendedCount);
-for (int index = 0; index < extendedCount; index++) {
-int row = extendedRows[index];
-table.setWord(row, keyCount, Math.max(newSeconds[index], table.getWord(row, keyCount)));
-}
+    int[] extendedRows = new int[keys.rowCount()];
+    long[] newSeconds = new long[keys.rowCount()];
+    table.gatherWords(keyCount, rows, keys.rowCount(), newSeconds);
+    int extendedCount = 0;
+    for (int position = 0; position < keys.rowCount(); position++) {
+      int increment = seconds[position] > newSeconds[position] ? 1 : 0;
+      extendedRows[extendedCount] = rows[position];
+      newSeconds[extendedCount] = seconds[position];
+      extendedCount += increment;
+    }
+    table.markUpdated(extendedRows, extendedCount);
+    for (int index = 0; index < extendedCount; index++) {
+      int row = extendedRows[index];
+      table.setWord(row, keyCount, Math.max(newSeconds[index], table.getWord(row, keyCount)));
+    }
   }
 
   /** Returns the partial states in {@code rows[0..count)}, with a constant column as a marker. */

@@ -16,8 +16,8 @@ final class PaneChunks {
   private static final int END_SLOT = 1;
   private static final int WIDTH_SLOT = 2;
 
-/** The lowest bit of each of four pairs of slots. */
-private static final long SLOT_PAIR_UNITS = 0x400_1000_4001L;
+  /** The lowest bit of each of four pairs of slots. */
+  private static final long SLOT_PAIR_UNITS = 0x400_1000_4001L;
 
   private final StateTable table;
   private final int expiryColumn;
@@ -148,12 +148,12 @@ private static final long SLOT_PAIR_UNITS = 0x400_1000_4001L;
   }
 
   /** Adds the widths in parallel: in pairs, and then by one multiplication. Unused slots are 0. */
-private static int getPaneWidth(long header) {
-long widths = header >>> (WIDTH_SLOT * SLOT_BITS);
-long mask = SLOT_PAIR_UNITS * MAX_PANE_COUNT;
-long pairSums = (widths & mask) + ((widths >>> SLOT_BITS) & mask);
-return (int) ((pairSums * SLOT_PAIR_UNITS) >>> (6 * SLOT_BITS)) & ((1 << (2 * SLOT_BITS)) - 1);
-}
+  private static int getPaneWidth(long header) {
+    long widths = header >>> (WIDTH_SLOT * SLOT_BITS);
+    long mask = SLOT_PAIR_UNITS * MAX_PANE_COUNT;
+    long pairSums = (widths & mask) + ((widths >>> SLOT_BITS) & mask);
+    return (int) ((pairSums * SLOT_PAIR_UNITS) >>> (6 * SLOT_BITS)) & ((1 << (2 * SLOT_BITS)) - 1);
+  }
 
   private static long readBits(long[] page, int offset, int bitIndex, int width) {
     if (width == 0) {
