@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.metrics.MetricRegistries;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
@@ -16,6 +17,12 @@ final class RatisSettings {
 
   private static final long MAX_ELECTION_TIMEOUT_MILLIS = 600;
   private static final TimeDuration NEVER = TimeDuration.valueOf(3650, TimeUnit.DAYS);
+
+  static {
+    // Without any reporter Ratis registers its metrics with JMX, which delays a first leadership by
+    // 40 ms.
+    MetricRegistries.global().addReporterRegistration(_ -> {}, _ -> {});
+  }
 
   private RatisSettings() {}
 

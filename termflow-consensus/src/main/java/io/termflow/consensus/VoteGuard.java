@@ -22,7 +22,7 @@ import java.util.function.Supplier;
  */
 final class VoteGuard {
   /** Also the silence after which followers replace their leader. */
-  static final long VOTE_DELAY_MILLIS = 400;
+  static final long VOTE_DELAY_MILLIS = 300;
 
   static final long RECOVERY_TIMEOUT_MILLIS = 5000;
 

@@ -30,6 +30,18 @@ class CandidateSelectorTest {
   }
 
   @Test
+  void successorWinsAmongEqualLogsOnly() {
+    CandidateSelector successor = new CandidateSelector(2, () -> 2);
+    successor.addPeerStatus(1, createStatus(10, true), 0);
+    assertTrue(successor.isSelected(createStatus(10, true), 2, 0));
+    assertFalse(successor.isSelected(createStatus(9, true), 2, 0));
+
+    CandidateSelector other = new CandidateSelector(1, () -> 2);
+    other.addPeerStatus(2, createStatus(10, true), 0);
+    assertFalse(other.isSelected(createStatus(10, true), 2, 0));
+  }
+
+  @Test
   void followerThatAloneLostContactIsNotSelected() {
     assertFalse(isSelected(0, createStatus(10, true), 1, createStatus(10, false)));
     assertFalse(isSelected(0, createStatus(10, false), 1, createStatus(10, true)));

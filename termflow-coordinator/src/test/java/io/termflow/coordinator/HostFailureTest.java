@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -63,6 +64,9 @@ class HostFailureTest {
         1500,
         () -> workerIds.forEach(id -> cluster.simulation.getNetwork().setLossProbability(id, 0.2)));
 
+    cluster.simulation.runFor(90_000);
+    assertEquals(Set.of(), findHostedViews(workerIds), "views returned during the fault");
+
     workerIds.forEach(id -> cluster.simulation.getNetwork().setLossProbability(id, 0));
     cluster.simulation.runFor(120_000);
     workerIds.forEach(id -> assertFalse(cluster.findHostedViews(id).isEmpty(), id));
@@ -90,7 +94,7 @@ class HostFailureTest {
           return new CompletableFuture<>();
         };
     cluster.script.isStalled = _ -> true;
-    cluster.simulation.runFor(900);
+    cluster.simulation.runFor(CoordinatorTiming.LINK_TIMEOUT.getMillis() / 2 + 100);
     assertTrue(
         linkCount.get() > 0 && linkCount.get() <= HOST_COUNT * HOST_COUNT, linkCount + " links");
   }

@@ -11,8 +11,10 @@ import java.sql.Statement;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** The statements that pin an epoch of a view and read it. */
 public final class ViewQueries {
@@ -20,11 +22,13 @@ public final class ViewQueries {
 
   /** Returns two statements that start a transaction and pin the view's committed epoch. */
   public static String formatPin(String view) {
-    return "BEGIN; " + formatEpochQuery(view);
+    return "BEGIN; " + formatEpochQuery(view, 0);
   }
 
-  private static String formatEpochQuery(String view) {
-    return "SELECT epoch, epoch_time, input_name, partition_id, end_offset FROM termflow.get_epoch("
+  private static String formatEpochQuery(String view, int viewIndex) {
+    return "SELECT epoch, epoch_time, input_name, partition_id, end_offset, "
+        + viewIndex
+        + " FROM termflow.get_epoch("
         + SqlText.quoteLiteral(view)
         + ")";
   }
@@ -38,42 +42,44 @@ public final class ViewQueries {
     long minimumNumber = view.getHighestEpoch();
     statement.execute();
     statement.getMoreResults();
-    return recordEpoch(statement.getResultSet(), view, minimumNumber);
+    return view.addEpoch(parseEpochs(statement.getResultSet(), 1).getFirst(), minimumNumber);
   }
 
-  /** Reads and records the epochs of {@code views} in one round trip. */
+  /** Reads and records the epochs of {@code views} with one statement. */
   public static List<Epoch> readEpochs(SqlClient client, List<ViewHistory> views)
       throws SQLException {
     List<Long> minimumNumbers = views.stream().map(ViewHistory::getHighestEpoch).toList();
-    PreparedStatement statement =
-        client.prepareStatement(
-            views.stream()
-                .map(view -> formatEpochQuery(view.getView()))
-                .collect(Collectors.joining("; ")));
-    statement.execute();
-    List<Epoch> epochs = new ArrayList<>();
-    for (int index = 0; index < views.size(); index++) {
-      epochs.add(
-          recordEpoch(statement.getResultSet(), views.get(index), minimumNumbers.get(index)));
-      statement.getMoreResults();
-    }
-    return epochs;
+    String query =
+        IntStream.range(0, views.size())
+            .mapToObj(index -> formatEpochQuery(views.get(index).getView(), index))
+            .collect(Collectors.joining(" UNION ALL "));
+    List<Epoch> epochs = parseEpochs(client.prepareStatement(query).executeQuery(), views.size());
+    return IntStream.range(0, views.size())
+        .mapToObj(index -> views.get(index).addEpoch(epochs.get(index), minimumNumbers.get(index)))
+        .toList();
   }
 
-  private static Epoch recordEpoch(ResultSet rows, ViewHistory view, long minimumNumber)
-      throws SQLException {
-    List<Epoch.Position> positions = new ArrayList<>();
-    long number = 0;
-    Instant time = Instant.EPOCH;
+  private static List<Epoch> parseEpochs(ResultSet rows, int viewCount) throws SQLException {
+    List<Epoch> epochs =
+        new ArrayList<>(Collections.nCopies(viewCount, new Epoch(0, Instant.EPOCH, List.of())));
     while (rows.next()) {
-      if (positions.isEmpty()) {
-        number = rows.getLong(1);
-        time = rows.getObject(2, OffsetDateTime.class).toInstant();
+      int viewIndex = rows.getInt(6);
+      if (epochs.get(viewIndex).positions().isEmpty()) {
+        epochs.set(
+            viewIndex,
+            new Epoch(
+                rows.getLong(1),
+                rows.getObject(2, OffsetDateTime.class).toInstant(),
+                new ArrayList<>()));
       }
-      positions.add(
-          new Epoch.Position(rows.getString(3).intern(), rows.getInt(4), rows.getLong(5)));
+      epochs
+          .get(viewIndex)
+          .positions()
+          .add(new Epoch.Position(rows.getString(3).intern(), rows.getInt(4), rows.getLong(5)));
     }
-    return view.addEpoch(new Epoch(number, time, List.copyOf(positions)), minimumNumber);
+    return epochs.stream()
+        .map(epoch -> new Epoch(epoch.number(), epoch.time(), List.copyOf(epoch.positions())))
+        .toList();
   }
 
   /** Reads all rows of the view's current epoch. */

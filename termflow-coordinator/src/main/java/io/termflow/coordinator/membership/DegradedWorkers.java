@@ -103,7 +103,7 @@ public final class DegradedWorkers {
     long nowMillis = clock.getMillis();
     suspicionEndMillis.values().removeIf(endMillis -> endMillis <= nowMillis);
     avoidanceEndMillis.values().removeIf(endMillis -> endMillis <= nowMillis);
-    if (suspicionEndMillis.isEmpty()) {
+    if (suspicionEndMillis.isEmpty() && avoidanceEndMillis.isEmpty()) {
       probes.clear();
       busyIds.clear();
       return false;
@@ -112,7 +112,7 @@ public final class DegradedWorkers {
     Set<String> seenDomains = new HashSet<>();
     referenceIds =
         domains.keySet().stream()
-            .filter(nodeId -> seenDomains.add(domains.get(nodeId)))
+            .filter(nodeId -> !isDegraded(nodeId) && seenDomains.add(domains.get(nodeId)))
             .limit(REFERENCE_COUNT + 1)
             .toList();
     suspicionEndMillis.keySet().retainAll(domains.keySet());
@@ -125,6 +125,7 @@ public final class DegradedWorkers {
     }
     Set<String> probedIds = new TreeSet<>(suspicionEndMillis.keySet());
     probedIds.addAll(fastProbedIds);
+    avoidanceEndMillis.keySet().stream().filter(domains::containsKey).forEach(probedIds::add);
     probedIds.addAll(referenceIds);
     probes.keySet().retainAll(probedIds);
     probedIds.forEach(this::probeWorker);
@@ -140,8 +141,7 @@ public final class DegradedWorkers {
               "worker {} is degraded: its pings were overdue for {} ms",
               nodeId,
               getProbe(nodeId).getDelayMillis());
-          avoidanceEndMillis.put(
-              nodeId, nowMillis + CoordinatorTiming.DEGRADED_AVOIDANCE.getMillis());
+          avoidWorker(nodeId);
         }
         hasDegraded = true;
       }
@@ -221,6 +221,11 @@ public final class DegradedWorkers {
         && hostNodes.stream().anyMatch(node -> node.info().role() == Role.COORDINATOR);
   }
 
+  private void avoidWorker(String nodeId) {
+    avoidanceEndMillis.put(
+        nodeId, clock.getMillis() + CoordinatorTiming.DEGRADED_AVOIDANCE.getMillis());
+  }
+
   private DelayProbe getProbe(String nodeId) {
     return requireNonNull(probes.get(nodeId));
   }
@@ -256,6 +261,12 @@ public final class DegradedWorkers {
     }
     if (probe.getOverdueMillis() >= CoordinatorTiming.INSPECTION_INTERVAL.getMillis()) {
       detector.requestInspection(nodeId);
+    }
+    if (isDegraded(nodeId)
+        && probe.getDelayMillis() >= CoordinatorTiming.HOST_SUSPICION_DELAY.getMillis()) {
+      // Clearing the delay keeps it from outlasting the fault.
+      probe.clearDelay();
+      avoidWorker(nodeId);
     }
     if (detector.hasBeenBusy(nodeId)) {
       busyIds.add(nodeId);
@@ -307,9 +318,12 @@ public final class DegradedWorkers {
     probes.keySet().stream()
         .filter(
             nodeId ->
-                2 * getProbe(nodeId).getDelayMillis()
-                    >= Math.clamp(
-                        delayMillis, minDelayMillis, CoordinatorTiming.SUSPICION_DELAY.getMillis()))
+                !isDegraded(nodeId)
+                    && 2 * getProbe(nodeId).getDelayMillis()
+                        >= Math.clamp(
+                            delayMillis,
+                            minDelayMillis,
+                            CoordinatorTiming.SUSPICION_DELAY.getMillis()))
         .forEach(countedIds::add);
     if (nodeIds.stream().anyMatch(nodeId -> getProbe(nodeId).getOverdueMillis() < minDelayMillis)) {
       countedIds.addAll(avoidanceEndMillis.keySet());

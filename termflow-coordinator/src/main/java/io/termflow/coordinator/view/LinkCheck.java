@@ -7,6 +7,7 @@ import io.termflow.protocol.message.MembershipMessage.ProbePeers;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.model.WorkerEndpoint;
 import io.termflow.protocol.runtime.Connection;
+import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
  * the leader promptly all the while, so a busy or paused worker is not mistaken for a partition.
  */
 final class LinkCheck {
-  private static final int PING_COUNT = 8;
+  private static final int PING_COUNT = 5;
 
   private final LeaderContext context;
   private final long timeoutMillis;
@@ -53,7 +54,9 @@ final class LinkCheck {
     context
         .loop()
         .observe(
-            session.call(new ProbePeers(peers, timeoutMillis), PING_COUNT * timeoutMillis),
+            session.call(
+                new ProbePeers(peers, timeoutMillis),
+                CoordinatorTiming.PING_TIMEOUT.getMillis() + timeoutMillis),
             silent ->
                 check.result.complete(
                     silent.nodeIds().stream()
@@ -78,7 +81,7 @@ final class LinkCheck {
       // A call's own timeout could close the session.
       CompletableFuture<?> ping =
           requireNonNull(responsiveSessions.get(nodeId))
-              .call(new Message.Ping(), PING_COUNT * timeoutMillis);
+              .call(new Message.Ping(), CoordinatorTiming.PING_TIMEOUT.getMillis() + timeoutMillis);
       context
           .loop()
           .schedule(

@@ -149,6 +149,9 @@ final class TermDriver {
       controller
           .handleEvent(event, context.clock().getMillis(), context.loop().getWallMicros())
           .forEach(this::executeAction);
+      if (event instanceof TermEvent.EpochDue) {
+        updateAwaitedEpoch();
+      }
     }
   }
 
@@ -166,6 +169,11 @@ final class TermDriver {
 
   /** Returns for how long the term has waited for the same barrier, or for its members' reports. */
   long getBarrierAgeMillis() {
+    updateAwaitedEpoch();
+    return context.clock().getMillis() - awaitedSinceMillis;
+  }
+
+  private void updateAwaitedEpoch() {
     OpenBarrier barrier = controller.findOpenBarrier();
     long epoch =
         controller.getPhase() == TermController.Phase.ADOPTING
@@ -175,7 +183,6 @@ final class TermDriver {
       awaitedEpoch = epoch;
       awaitedSinceMillis = context.clock().getMillis();
     }
-    return context.clock().getMillis() - awaitedSinceMillis;
   }
 
   /** Sends new holder policies to the deployed tasks whose policies are outdated. */

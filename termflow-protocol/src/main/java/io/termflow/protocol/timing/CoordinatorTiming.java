@@ -126,9 +126,9 @@ public enum CoordinatorTiming implements Timing {
   /** The interval of the pings to a host with a slow worker, which finds packet loss sooner. */
   FAST_PROBE_INTERVAL(10),
   /** For how long two responsive workers may fail to reach each other. */
-  LINK_TIMEOUT(1600),
-  /** For how long a degraded worker gets no tasks and checkpoint copies. */
-  DEGRADED_AVOIDANCE(60_000);
+  LINK_TIMEOUT(800),
+  /** For how long a degraded worker gets no tasks and checkpoint copies, after its last delay. */
+  DEGRADED_AVOIDANCE(20_000);
 
   private final long millis;
 

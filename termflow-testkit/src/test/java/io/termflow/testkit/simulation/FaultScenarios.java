@@ -13,6 +13,7 @@ import io.termflow.protocol.message.MembershipMessage.GetClusterStatus;
 import io.termflow.protocol.message.MembershipMessage.ViewStatus;
 import io.termflow.protocol.message.ReadMessage.RefusalReason;
 import io.termflow.protocol.model.Role;
+import io.termflow.protocol.timing.CoordinatorTiming;
 import io.termflow.simulation.SimulatedCluster;
 import io.termflow.simulation.SimulatedConnection;
 import io.termflow.simulation.SimulatedDisk;
@@ -193,7 +194,7 @@ final class FaultScenarios {
       Collections.shuffle(memberIds, random);
       trace.accept("delayed link " + memberIds.subList(0, 2));
       cluster.getNetwork().blockLink(memberIds.get(0), memberIds.get(1));
-      cluster.runFor(random.nextLong(600, 1500));
+      cluster.runFor(random.nextLong(600, CoordinatorTiming.LINK_TIMEOUT.getMillis() - 100));
       cluster.getNetwork().healPartitions();
       readEachEpoch(view);
     }
