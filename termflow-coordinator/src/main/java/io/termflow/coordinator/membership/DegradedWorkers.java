@@ -8,6 +8,7 @@ import io.termflow.coordinator.state.NodeTable;
 import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.timing.CoordinatorTiming;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -118,19 +119,22 @@ public final class DegradedWorkers {
     suspicionEndMillis.keySet().retainAll(domains.keySet());
     Map<String, List<String>> slowDomains = findSlowDomains(domains);
     fastProbedIds.clear();
-    slowDomains.values().forEach(fastProbedIds::addAll);
+    slowDomains.values().stream()
+        .max(
+            Comparator.comparingLong(
+                workerIds -> workerIds.stream().mapToLong(this::getDelayMillis).sum()))
+        .ifPresent(fastProbedIds::addAll);
     if (!slowDomains.isEmpty()) {
       // Delays are comparable only at the same rate of pings.
       fastProbedIds.addAll(referenceIds);
     }
     Set<String> probedIds = new TreeSet<>(suspicionEndMillis.keySet());
-    probedIds.addAll(fastProbedIds);
+    slowDomains.values().forEach(probedIds::addAll);
     avoidanceEndMillis.keySet().stream().filter(domains::containsKey).forEach(probedIds::add);
     probedIds.addAll(referenceIds);
     probes.keySet().retainAll(probedIds);
     probedIds.forEach(this::probeWorker);
-    busyIds.removeIf(
-        nodeId -> !probes.containsKey(nodeId) || getProbe(nodeId).getDelayMillis() == 0);
+    busyIds.removeIf(nodeId -> !probes.containsKey(nodeId) || getDelayMillis(nodeId) == 0);
 
     boolean hasDegraded = false;
     for (List<String> workerIds : slowDomains.values()) {
@@ -140,7 +144,7 @@ public final class DegradedWorkers {
           LOGGER.info(
               "worker {} is degraded: its pings were overdue for {} ms",
               nodeId,
-              getProbe(nodeId).getDelayMillis());
+              getDelayMillis(nodeId));
           avoidWorker(nodeId);
         }
         hasDegraded = true;
@@ -157,7 +161,10 @@ public final class DegradedWorkers {
     Set<String> slowDomains =
         suspicionEndMillis.keySet().stream()
             .filter(
-                nodeId -> !isDegraded(nodeId) && (isSlow(nodeId) || !membership.hasSession(nodeId)))
+                nodeId ->
+                    !isDegraded(nodeId)
+                        && (getDelayMillis(nodeId) >= CoordinatorTiming.PROBE_ROUND_TRIP.getMillis()
+                            || !membership.hasSession(nodeId)))
             .map(domains::get)
             .collect(Collectors.toSet());
     return domains.keySet().stream()
@@ -177,7 +184,7 @@ public final class DegradedWorkers {
             .filter(
                 nodeId ->
                     isDegraded(nodeId)
-                        || getProbe(nodeId).getDelayMillis()
+                        || getDelayMillis(nodeId)
                             >= CoordinatorTiming.HOST_SUSPICION_DELAY.getMillis() + toleranceMillis)
             .count();
     boolean isHostDegraded =
@@ -226,16 +233,19 @@ public final class DegradedWorkers {
         nodeId, clock.getMillis() + CoordinatorTiming.DEGRADED_AVOIDANCE.getMillis());
   }
 
+  private long getDelayMillis(String nodeId) {
+    DelayProbe probe = probes.get(nodeId);
+    return probe == null ? 0 : probe.getDelayMillis();
+  }
+
   private DelayProbe getProbe(String nodeId) {
     return requireNonNull(probes.get(nodeId));
   }
 
   /** Returns whether the worker may turn out degraded, so that it should get no new task. */
   public boolean isSlow(String nodeId) {
-    DelayProbe probe = probes.get(nodeId);
-    return probe != null
-        && probe.getDelayMillis() * TOLERANCE_FACTOR
-            >= CoordinatorTiming.SUSPICION_DELAY.getMillis();
+    return getDelayMillis(nodeId) * TOLERANCE_FACTOR
+        >= CoordinatorTiming.SUSPICION_DELAY.getMillis();
   }
 
   /** In a cluster with one host, each worker counts as a domain. */
@@ -313,13 +323,13 @@ public final class DegradedWorkers {
   private boolean isWithinBudget(List<String> nodeIds, Map<String, String> domains) {
     long minDelayMillis = CoordinatorTiming.HOST_SUSPICION_DELAY.getMillis();
     long delayMillis =
-        nodeIds.stream().mapToLong(nodeId -> getProbe(nodeId).getDelayMillis()).max().orElseThrow();
+        nodeIds.stream().mapToLong(nodeId -> getDelayMillis(nodeId)).max().orElseThrow();
     Set<String> countedIds = new HashSet<>(nodeIds);
     probes.keySet().stream()
         .filter(
             nodeId ->
                 !isDegraded(nodeId)
-                    && 2 * getProbe(nodeId).getDelayMillis()
+                    && 2 * getDelayMillis(nodeId)
                         >= Math.clamp(
                             delayMillis,
                             minDelayMillis,
