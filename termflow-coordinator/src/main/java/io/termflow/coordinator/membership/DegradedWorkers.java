@@ -142,9 +142,10 @@ public final class DegradedWorkers {
       if (!foundIds.isEmpty() && isWithinBudget(foundIds, domains)) {
         for (String nodeId : foundIds) {
           LOGGER.info(
-              "worker {} is degraded: its pings were overdue for {} ms",
+              "worker {} is degraded: its pings were overdue for {} ms, those of other workers for {} ms",
               nodeId,
-              getDelayMillis(nodeId));
+              getDelayMillis(nodeId),
+              computeReferenceDelay(nodeId, domains));
           avoidWorker(nodeId);
         }
         hasDegraded = true;

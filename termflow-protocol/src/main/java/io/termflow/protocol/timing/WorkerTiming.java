@@ -51,7 +51,9 @@ public enum WorkerTiming implements Timing {
   FIRST_CHUNK_TIMEOUT(1000),
   SILENT_DOMAIN_TIMEOUT(750),
   LOCAL_STORE_TIMEOUT(30_000),
-  CHAIN_REPAIR_DELAY(500),
+  /** The views of a lost machine catch up before its checkpoint copies are replaced. */
+  CHAIN_REPAIR_DELAY(1500),
+  MAX_CHAIN_REPAIR_PAUSE(500),
   COPY_CONFIRMATION_LIFETIME(300_000),
   /** A holder that is this much slower than the finished copies is bypassed. */
   HOLDER_BYPASS(150),

@@ -17,6 +17,11 @@ import org.jspecify.annotations.Nullable;
 /** Copies older chunks, in the background, to each long-term holder that has not confirmed them. */
 final class ChainRepair {
 
+  /**
+   * The loss of a machine starts a repair for many tasks, which together would saturate the others.
+   */
+  private static final int PAUSE_PER_COPY_MILLISECOND = 3;
+
   private final EventLoop loop;
   private final TaskId task;
   private final ChunkChain chain;
@@ -114,6 +119,7 @@ final class ChainRepair {
 
   private CompletableFuture<Long> copyChunks(
       WorkerEndpoint target, TaskId writer, Checkpoint.ChunkRange range) {
+    long startMillis = loop.getMonotonicMillis();
     return fetcher
         .fetchChunks(
             new FetchChunks(writer, range.firstSequence(), range.endSequence(), Selection.ALL),
@@ -125,6 +131,13 @@ final class ChainRepair {
                         target,
                         new StoreChunks(writer, range.firstSequence(), fetched.response().chunks()),
                         true)
+                    .thenCompose(
+                        _ ->
+                            loop.createDelay(
+                                Math.min(
+                                    PAUSE_PER_COPY_MILLISECOND
+                                        * (loop.getMonotonicMillis() - startMillis),
+                                    WorkerTiming.MAX_CHAIN_REPAIR_PAUSE.getMillis())))
                     .thenApply(_ -> fetched.response().nextSequence()));
   }
 }
