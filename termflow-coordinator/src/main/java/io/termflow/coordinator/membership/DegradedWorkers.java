@@ -74,6 +74,10 @@ public final class DegradedWorkers {
         nodeId, clock.getMillis() + CoordinatorTiming.PROBE_DURATION.getMillis());
   }
 
+  public boolean hasSlowDomain() {
+    return !fastProbedIds.isEmpty();
+  }
+
   public boolean isDegraded(String nodeId) {
     return avoidanceEndMillis.containsKey(nodeId);
   }
@@ -107,6 +111,7 @@ public final class DegradedWorkers {
     if (suspicionEndMillis.isEmpty() && avoidanceEndMillis.isEmpty()) {
       probes.clear();
       busyIds.clear();
+      fastProbedIds.clear();
       return false;
     }
     Map<String, String> domains = mapLiveWorkersToDomains();

@@ -52,6 +52,9 @@ final class ProgressMonitor {
   void handleTick() {
     long nowMillis = context.clock().getMillis();
     if (nowMillis < nextCheckMillis) {
+      if (degraded.hasSlowDomain() && degraded.checkSuspects(overloadMillis)) {
+        streamTerms().toList().forEach(this::leaveDegradedWorkers);
+      }
       return;
     }
     nextCheckMillis =
@@ -71,18 +74,20 @@ final class ProgressMonitor {
     List<TermDriver> lateTerms = streamTerms().filter(this::isLate).toList();
     lateTerms.forEach(driver -> listMemberIds(driver).forEach(degraded::suspectWorker));
     // A view that is not late yet would be later, so it leaves a degraded worker with the others.
-    for (TermDriver driver :
-        degraded.checkSuspects(overloadMillis) ? streamTerms().toList() : lateTerms) {
-      listMemberIds(driver).stream()
-          .filter(degraded::isDegraded)
-          .forEach(
-              nodeId ->
-                  resetView(
-                      driver,
-                      nodeId,
-                      new TermEvent.ResetRequired("worker " + nodeId + " is degraded")));
-    }
+    (degraded.checkSuspects(overloadMillis) ? streamTerms().toList() : lateTerms)
+        .forEach(this::leaveDegradedWorkers);
     lateTerms.stream().filter(TermDriver::isActive).forEach(this::checkLinks);
+  }
+
+  private void leaveDegradedWorkers(TermDriver driver) {
+    listMemberIds(driver).stream()
+        .filter(degraded::isDegraded)
+        .forEach(
+            nodeId ->
+                resetView(
+                    driver,
+                    nodeId,
+                    new TermEvent.ResetRequired("worker " + nodeId + " is degraded")));
   }
 
   private Stream<TermDriver> streamTerms() {

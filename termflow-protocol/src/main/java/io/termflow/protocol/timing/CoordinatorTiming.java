@@ -121,7 +121,7 @@ public enum CoordinatorTiming implements Timing {
   SUSPICION_DELAY(600),
 
   /** The same for a host, if most of its workers have this delay. */
-  HOST_SUSPICION_DELAY(280),
+  HOST_SUSPICION_DELAY(270),
 
   /** The interval of the pings to a host with a slow worker, which finds packet loss sooner. */
   FAST_PROBE_INTERVAL(10),
