@@ -84,3 +84,6 @@ SELECT s.c1, a.c0 FROM (SELECT s.c1, s.c3, {s.FLOAT}::float8 AS x FROM {s} WHERE
 SELECT s.c0 % 3, max({s.TEXT1}) [|, min({s.TEXT1})] [|, count(*), sum(s."Col 2"), min(s.c3)] FROM {s} WHERE {s.now} GROUP BY 1 [|HAVING count(*) > 2]
 SELECT s.c0, s.c3, s."Col 2" FROM {s} LEFT JOIN {k} ON k.c0 [=|<] s.c0 WHERE [{s.now}|true] ORDER BY [2|3] [|DESC], 1, 2, 3 LIMIT 3 [|OFFSET 2]
 SELECT [*|c0, l.n < r.n|l.n, r.w] FROM (SELECT a."Col 2" AS c0, count(*) AS n FROM {a} WHERE [{a.now}|true] GROUP BY 1 [|HAVING count(*) > 1]) l FULL JOIN (SELECT b."Col 2" AS c0, [avg|max](b.c0) AS n, [1|count(*)] AS w FROM {b} WHERE [{b.now}|true] GROUP BY 1) r USING (c0)
+
+-- Repeated subtrees
+WITH g AS (SELECT a.c0, [a.c1|1] AS c1, [count(*)|sum(a."Col 2")] AS n FROM {a} WHERE [{a.now}|{a.?}|true] GROUP BY a.c0, 2) SELECT l.* FROM g l [WHERE n > (SELECT avg(n) FROM g [|WHERE c0 = l.c0])|JOIN g r ON [l.c0 = r.c0|l.c1 = r.c1 AND l.c0 = r.c0|l.c0 = r.n] AND l.n >= r.n|UNION ALL SELECT * FROM g WHERE n > 1]

@@ -58,7 +58,7 @@ public sealed interface PlanNode {
     }
   }
 
-  /** The rows of {@code DataflowPlan.sources[sourceIndex]}; each source has exactly one scan. */
+  /** The first columns of the rows of {@code DataflowPlan.sources[sourceIndex]}. */
   @StoredName("Scan")
   record Scan(int sourceIndex, List<DataType> types) implements Leaf {}
 

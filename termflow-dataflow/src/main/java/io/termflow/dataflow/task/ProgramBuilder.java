@@ -8,6 +8,7 @@ import io.termflow.dataflow.join.ExpireOperator;
 import io.termflow.dataflow.join.FullLookupJoinOperator;
 import io.termflow.dataflow.join.JoinOperator;
 import io.termflow.dataflow.join.LookupJoinOperator;
+import io.termflow.dataflow.join.TableChangesOperator;
 import io.termflow.dataflow.join.TableFunctionOperator;
 import io.termflow.dataflow.operator.DelayOperator;
 import io.termflow.dataflow.operator.FailureSites;
@@ -43,7 +44,9 @@ import io.termflow.dataflow.window.NearestJoinOperator;
 import io.termflow.dataflow.window.PercentileOperator;
 import io.termflow.dataflow.window.WindowOperator;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -51,6 +54,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates the operators of one task from a plan, inputs before their consumers. */
 final class ProgramBuilder {
+  /** {@code table} is present if lookup joins read it, and {@code fanOut} then carries no rows. */
+  private record RepeatedOutput(FanOutOperator fanOut, @Nullable SharedTable table) {}
+
   private final DataflowPlan plan;
   private final int taskIndex;
   private final int taskCount;
@@ -58,6 +64,8 @@ final class ProgramBuilder {
   private final StateStore state;
   private final FailureSites failures;
   private final PlanProfile profile;
+  private final RepeatedNodes repeatedNodes;
+  private final Map<Object, RepeatedOutput> repeatedOutputs = new HashMap<>();
   private final List<BatchQueue> inputs = new ArrayList<>();
   private final List<OperatorDriver> drivers = new ArrayList<>();
 
@@ -82,6 +90,7 @@ final class ProgramBuilder {
     this.exchangeOutput = exchangeOutput;
     this.state = state;
     profile = new PlanProfile(plan.root(), state);
+    repeatedNodes = new RepeatedNodes(plan);
     failures = new FailureSites(plan.root(), plan.timeZone(), taskCount, new FailureTable(state));
     plan.sources().forEach(_ -> inputs.add(new BatchQueue()));
   }
@@ -152,9 +161,42 @@ final class ProgramBuilder {
   }
 
   private BatchQueue buildNode(PlanNode node, @Nullable List<Expression> resultColumns) {
-    BatchQueue output = buildOperators(node, resultColumns, null);
+    RepeatedOutput repeated = obtainRepeatedOutput(node);
+    BatchQueue output =
+        repeated == null
+            ? buildOperators(node, resultColumns, null)
+            : addConsumer(repeated, node.getOutputTypes().size());
     profile.assignOperators(node, output, drivers);
     return output;
+  }
+
+  /** Builds {@code node} at its first occurrence; returns null if it has no other. */
+  private @Nullable RepeatedOutput obtainRepeatedOutput(PlanNode node) {
+    Object identity = repeatedNodes.findIdentity(node);
+    if (identity != null && !repeatedOutputs.containsKey(identity)) {
+      List<Integer> lookupKeys = repeatedNodes.findLookupKeys(node);
+      BatchQueue output = buildOperators(node, null, lookupKeys);
+      var repeated =
+          new RepeatedOutput(
+              new FanOutOperator(),
+              lookupKeys == null ? null : getLastTableOperator().getSharedTable());
+      addOperator(List.of(output), null, _ -> repeated.fanOut);
+      repeatedOutputs.put(identity, repeated);
+    }
+    return repeatedOutputs.get(identity);
+  }
+
+  private BatchQueue addConsumer(RepeatedOutput repeated, int columnCount) {
+    BatchQueue queue = repeated.fanOut.addConsumer(columnCount);
+    SharedTable table = repeated.table;
+    return table == null
+        ? queue
+        : addOperator(
+            List.of(queue), null, context -> new TableChangesOperator(context, table, columnCount));
+  }
+
+  private TableOperator getLastTableOperator() {
+    return (TableOperator) drivers.getLast().operator;
   }
 
   /**
@@ -166,9 +208,16 @@ final class ProgramBuilder {
       queues.add(buildNode(input.node(), null));
       return null;
     }
-    queues.add(buildOperators(input.node(), null, input.keys()));
+    RepeatedOutput repeated =
+        input.keys().equals(repeatedNodes.findLookupKeys(input.node()))
+            ? obtainRepeatedOutput(input.node())
+            : null;
+    queues.add(
+        repeated == null
+            ? buildOperators(input.node(), null, input.keys())
+            : repeated.fanOut.addConsumer(0));
     profile.assignOperators(input.node(), queues.getLast(), drivers);
-    return ((TableOperator) drivers.getLast().operator).getSharedTable();
+    return repeated == null ? getLastTableOperator().getSharedTable() : repeated.table;
   }
 
   private BatchQueue buildLookupJoin(PlanNode.LookupJoin join, List<Expression> columns) {
@@ -217,8 +266,9 @@ final class ProgramBuilder {
     if ((node instanceof PlanNode.Project
             || (node instanceof PlanNode.Filter filter
                 && !Expressions.containsNow(filter.predicate())))
-        && PlanTables.findKeyColumns(node.getInputs().getFirst()) != null) {
-      ((TableOperator) drivers.getLast().operator).setConsumer((PlanNode.Unary) node);
+        && PlanTables.findKeyColumns(node.getInputs().getFirst()) != null
+        && repeatedNodes.findIdentity(node.getInputs().getFirst()) == null) {
+      getLastTableOperator().setConsumer((PlanNode.Unary) node);
     } else if (node instanceof PlanNode.AdditiveJoin join) {
       nodeInputs.add(buildNode(join.input().right().node(), null));
     } else if (node instanceof PlanNode.SlidingAggregate aggregate && reducedInput == null) {

@@ -21,8 +21,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -76,13 +78,19 @@ final class PlanModel {
                   null));
       case PlanNode.PackedJoin join -> evaluateJoin(join.stream(), join.table());
       case PlanNode.KeyedTable table -> evaluateNode(table.input());
-      case PlanNode.LookupJoin join -> evaluateLookupJoin(join);
+      case PlanNode.LookupJoin join ->
+          evaluateMarkedJoin(
+              new PlanNode.Join(
+                  join.kind(), join.left(), join.right(), join.areNullsEqual(), join.residual()));
+      case PlanNode.Expire expire -> selectLiveRows(expire, expire.expiry());
       case PlanNode.TopN topN -> evaluateTopN(topN);
       case PlanNode.Window window ->
           groupRows(window, window.groupKeys(), window.expiry()).values().stream()
               .flatMap(group -> WindowModel.evaluateGroup(window, group).stream())
               .toList();
       case PlanNode.Join join when join.nearestColumn() >= 0 -> evaluateNearestJoin(join);
+      case PlanNode.Join join ->
+          evaluateMarkedJoin(join).stream().map(row -> row.subList(0, row.size() - 1)).toList();
       default -> throw new IllegalArgumentException("the model lacks " + node);
     };
   }
@@ -286,33 +294,44 @@ final class PlanModel {
     return output;
   }
 
-  /** The residual is absent, or bounds one column by another. */
-  private List<List<Value>> evaluateLookupJoin(PlanNode.LookupJoin join) {
-    Map<List<Value>, List<Value>> rightRows =
+  /**
+   * Appends whether each row is a match. The residual is absent, or bounds one column by another.
+   */
+  private List<List<Value>> evaluateMarkedJoin(PlanNode.Join join) {
+    Map<List<Value>, List<List<Value>>> rightRows =
         evaluateInput(join.right()).stream()
             .collect(
-                Collectors.toMap(
-                    row -> ColumnLists.selectItems(row, join.right().keys()), row -> row));
+                Collectors.groupingBy(row -> ColumnLists.selectItems(row, join.right().keys())));
+    Set<List<Value>> matchedRightRows = new HashSet<>();
     List<List<Value>> output = new ArrayList<>();
     for (List<Value> left : evaluateInput(join.left())) {
       List<Value> key = ColumnLists.selectItems(left, join.left().keys());
-      List<Value> pair = new ArrayList<>(left);
-      pair.addAll(
-          rightRows.getOrDefault(
-              key, Collections.nCopies(join.right().node().getOutputTypes().size(), Value.NULL)));
-      boolean isMatch =
-          rightRows.containsKey(key)
-              && (!key.contains(Value.NULL) || join.areNullsEqual().getFirst())
-              && isAtMost(pair, join.residual());
-      if (!isMatch) {
-        Collections.fill(pair.subList(left.size(), pair.size()), Value.NULL);
-      }
-      pair.add(Value.of(isMatch));
-      if (join.kind() != (isMatch ? JoinKind.ANTI : JoinKind.INNER)) {
-        output.add(pair);
+      List<List<Value>> matches =
+          key.contains(Value.NULL) && !join.areNullsEqual().getFirst()
+              ? List.of()
+              : rightRows.getOrDefault(key, List.of()).stream()
+                  .filter(right -> isAtMost(createPair(left, right, true), join.residual()))
+                  .toList();
+      matchedRightRows.addAll(matches);
+      if (matches.isEmpty() && join.kind().isLeftPreserved()) {
+        output.add(createPair(left, createNulls(join.right()), false));
+      } else if (join.kind() != JoinKind.ANTI) {
+        matches.forEach(right -> output.add(createPair(left, right, true)));
       }
     }
+    rightRows.values().stream()
+        .flatMap(List::stream)
+        .filter(right -> join.kind().isRightPreserved() && !matchedRightRows.contains(right))
+        .forEach(right -> output.add(createPair(createNulls(join.left()), right, false)));
     return output;
+  }
+
+  private static List<Value> createPair(List<Value> left, List<Value> right, boolean isMatch) {
+    return Stream.of(left, right, List.of(Value.of(isMatch))).<Value>flatMap(List::stream).toList();
+  }
+
+  private static List<Value> createNulls(PlanNode.JoinInput input) {
+    return Collections.nCopies(input.node().getOutputTypes().size(), Value.NULL);
   }
 
   private static boolean isAtMost(List<Value> row, @Nullable Expression comparison) {

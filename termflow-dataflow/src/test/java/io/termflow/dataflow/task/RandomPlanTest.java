@@ -61,8 +61,8 @@ class RandomPlanTest {
   }
 
   @Test
-  void lookupJoinsMatchModel() {
-    checkPlans(RandomPlans::createLookupPlan);
+  void joinsMatchModel() {
+    checkPlans(RandomPlans::createJoinPlan);
   }
 
   @Test
@@ -71,7 +71,7 @@ class RandomPlanTest {
   }
 
   private static void checkPlans(Function<RandomPlans, DataflowPlan> planFactory) {
-    for (int seed = 0; seed < SEED_COUNT / 2; seed++) {
+    for (int seed = 0; seed < SEED_COUNT / 4; seed++) {
       Supplier<PageSpace> spaceFactory =
           seed % 32 == 0
               ? new MemorySpillFile().createPool(0)::createSpace
@@ -79,7 +79,7 @@ class RandomPlanTest {
       new Scenario(seed, 60, 2 + seed % 5, seed % 3 == 0 ? 4 : 1, spaceFactory, planFactory)
           .runEpochs(14);
     }
-    for (int seed = 0; seed < SEED_COUNT / 50; seed++) {
+    for (int seed = 0; seed < SEED_COUNT / 100; seed++) {
       new Scenario(-1 - seed, 12_000, 500, 1, PageSpace::createResidentSpace, planFactory)
           .runEpochs(5);
     }

@@ -161,30 +161,54 @@ final class RandomPlans {
         .createPlan();
   }
 
-  /** Joins a table of any kind with an aggregate, by an integer, a text or no key. */
-  DataflowPlan createLookupPlan() {
-    List<Integer> keys = random.nextInt(5) == 0 ? List.of() : List.of(random.nextInt(2));
-    PlanNode.JoinInput left = createTableInput(0, keys, false);
-    PlanNode.JoinInput right = createTableInput(1, keys, true);
+  /** Joins a table of any kind or a stream with an aggregate or a stream, by up to one key. */
+  DataflowPlan createJoinPlan() {
+    List<Integer> keys =
+        keyCount < 100 && random.nextInt(5) == 0 ? List.of() : List.of(random.nextInt(2));
+    JoinKind kind =
+        List.of(JoinKind.INNER, JoinKind.INNER, JoinKind.LEFT, JoinKind.ANTI, JoinKind.FULL)
+            .get(random.nextInt(5));
+    boolean joinsStreams =
+        isAppendOnly
+            && kind == JoinKind.INNER
+            && !keys.isEmpty()
+            && keyCount > 4
+            && random.nextBoolean();
+    int sourceCount = random.nextInt(1, 3);
+    PlanNode.JoinInput left =
+        joinsStreams
+            ? createSealedInput(0, keys)
+            : createTableInput(0, keys, kind == JoinKind.FULL);
+    PlanNode.JoinInput right =
+        joinsStreams
+            ? createSealedInput(sourceCount - 1, keys)
+            : createTableInput(sourceCount - 1, keys, true);
     List<DataType> types = new ArrayList<>(left.node().getOutputTypes());
     types.addAll(right.node().getOutputTypes());
-    DataType type = types.getLast();
+    int boundColumn = types.size() - 1 - random.nextInt(right.node().getOutputTypes().size());
+    DataType type = types.get(boundColumn);
     Expression residual =
-        random.nextBoolean()
+        kind == JoinKind.FULL || random.nextBoolean()
             ? null
             : Expressions.createCall(
                 "<=",
                 DataType.BOOLEAN,
                 new Expression.Column(types.indexOf(type), type),
-                new Expression.Column(types.size() - 1, type));
+                new Expression.Column(boundColumn, type));
+    List<Boolean> areNullsEqual =
+        Collections.nCopies(keys.size(), keyCount < 100 && random.nextBoolean());
     node =
-        new PlanNode.LookupJoin(
-            List.of(JoinKind.INNER, JoinKind.LEFT, JoinKind.ANTI).get(random.nextInt(3)),
-            left,
-            right,
-            Collections.nCopies(keys.size(), random.nextBoolean()),
-            residual);
-    return createDistributedPlan(projectColumns(pickColumns(random.nextInt(1, 6), _ -> true)), 2);
+        joinsStreams
+            ? new PlanNode.Join(kind, left, right, areNullsEqual, residual)
+            : new PlanNode.LookupJoin(kind, left, right, areNullsEqual, residual);
+    return createDistributedPlan(
+        projectColumns(pickColumns(random.nextInt(1, 6), _ -> true)), sourceCount);
+  }
+
+  private PlanNode.JoinInput createSealedInput(int sourceIndex, List<Integer> keys) {
+    node = new PlanNode.Scan(sourceIndex, TYPES);
+    return new PlanNode.JoinInput(
+        new PlanNode.Exchange(node, keys), keys, pickTime(), keys, true, false, true);
   }
 
   /** Returns the plan of a {@code node} that has {@code sourceCount} scans. */
@@ -203,9 +227,12 @@ final class RandomPlans {
     node = new PlanNode.Scan(sourceIndex, TYPES);
     PlanNode input = new PlanNode.Exchange(node, keys);
     if (!isUnique && isAppendOnly && random.nextBoolean()) {
-      return new PlanNode.JoinInput(input, keys, pickTime(), keys, true, false, true);
+      return createSealedInput(sourceIndex, keys);
     }
     if (!isUnique && random.nextBoolean()) {
+      if (isAppendOnly) {
+        input = new PlanNode.Exchange(new PlanNode.Expire(node, requireNonNull(pickTime())), keys);
+      }
       return new PlanNode.JoinInput(
           new PlanNode.TemporalFilter(
               input,

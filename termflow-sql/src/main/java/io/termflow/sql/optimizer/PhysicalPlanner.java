@@ -47,7 +47,7 @@ final class PhysicalPlanner {
   PhysicalPlanner(PlannerContext context, boolean isOneOff) {
     this.context = context;
     this.isOneOff = isOneOff;
-    scans = new ScanPlanner(context);
+    scans = new ScanPlanner(context, !isOneOff);
   }
 
   DataflowPlan planView(LogicalPlan root, List<Column> columns) {

@@ -245,7 +245,10 @@ final class PlanExplainer {
   private List<String> getNames(PlanNode node, List<String> names, List<Output> inputs) {
     List<String> outputNames =
         switch (node) {
-          case Scan scan -> Lists.mapList(getSpec(scan).columns(), getColumnNames(scan)::get);
+          case Scan scan ->
+              Lists.mapList(
+                  getSpec(scan).columns().subList(0, scan.types().size()),
+                  getColumnNames(scan)::get);
           case Values values ->
               IntStream.rangeClosed(1, values.types().size())
                   .mapToObj(number -> "column" + number)

@@ -2,6 +2,7 @@ package io.termflow.sql.optimizer;
 
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.plan.ColumnLists;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Column;
@@ -13,13 +14,20 @@ import io.termflow.sql.logical.OrderKey;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** Collects the sources of one plan, and decides which filters and limits they apply. */
 final class ScanPlanner {
   private final PlannerContext context;
+  private final boolean sharesSources;
   private final List<DataflowPlan.Source> sources = new ArrayList<>();
 
-  ScanPlanner(PlannerContext context) {
+  /** With {@code sharesSources}, the scans of one relation with one filter have one source. */
+  ScanPlanner(PlannerContext context, boolean sharesSources) {
+    this.sharesSources = sharesSources;
     this.context = context;
   }
 
@@ -58,18 +66,38 @@ final class ScanPlanner {
             : Expressions.substituteColumns(
                 Expressions.joinConjuncts(conjuncts),
                 column -> new Column(scan.columns().indexOf(column), column.type()));
+    int sourceIndex =
+        IntStream.range(0, sharesSources ? sources.size() : 0)
+            .filter(
+                index ->
+                    sources.get(index).relationId() == scan.relationId()
+                        && Objects.equals(sources.get(index).scan().filter(), filter))
+            .findFirst()
+            .orElse(sources.size());
+    List<Integer> usedColumns = Lists.mapList(columns, scan.columns()::indexOf);
+    List<Integer> fetchedColumns =
+        ColumnLists.appendMissing(
+            sourceIndex < sources.size() ? sources.remove(sourceIndex).scan().columns() : List.of(),
+            usedColumns);
     sources.add(
+        sourceIndex,
         new DataflowPlan.Source(
             scan.relationId(),
-            new ScanSpec(
-                Lists.mapList(columns, scan.columns()::indexOf),
-                filter,
-                List.of(),
-                -1,
-                context.zone().getId())));
+            new ScanSpec(fetchedColumns, filter, List.of(), -1, context.zone().getId())));
+    Map<Integer, Expression> definitions = new TreeMap<>();
+    int columnCount = 0;
+    for (int index = 0; index < columns.size(); index++) {
+      int position = fetchedColumns.indexOf(usedColumns.get(index));
+      definitions.put(columns.get(index).index(), new Column(position, columns.get(index).type()));
+      columnCount = Math.max(columnCount, position + 1);
+    }
     return new Dataflow(
-        new PlanNode.Scan(sources.size() - 1, Lists.mapList(columns, Column::type)),
-        Dataflow.definePositions(columns, 0),
+        new PlanNode.Scan(
+            sourceIndex,
+            Lists.mapList(
+                fetchedColumns.subList(0, columnCount),
+                column -> scan.columns().get(column).type())),
+        definitions,
         null,
         scan.isAppendOnly(),
         List.of());

@@ -56,6 +56,27 @@ class PlannerTest {
   }
 
   @Test
+  void repeatedScansHaveOneSource() {
+    assertEquals(
+        1,
+        database
+            .planView("SELECT a, count(DISTINCT s), sum(b) FROM e WHERE " + RECENT + " GROUP BY a")
+            .sources()
+            .size());
+  }
+
+  @Test
+  void filtersOfOuterRowsBoundTheDomainOfASubquery() {
+    String plan =
+        database.explainView(
+            "SELECT x.id, p.b FROM e x, LATERAL (SELECT b FROM e WHERE a = x.a AND ts <= x.ts AND "
+                + RECENT
+                + " ORDER BY ts DESC LIMIT 1) p WHERE x."
+                + RECENT);
+    assertFalse(plan.contains("unbounded state"), plan);
+  }
+
+  @Test
   void latestRowExpiresInTopN() {
     assertOperators(
         "SELECT DISTINCT ON (a) a, b FROM e WHERE " + RECENT + " ORDER BY a, ts DESC",
