@@ -55,6 +55,7 @@ attempts. Its figures are those of the code at that time. [docs/](../docs) descr
 - [Expiring rows by group, by pane or by row](expiry-by-group-pane-or-row.md)
 - [Plans that move fewer rows between operators](pruning-and-additive-plans.md)
 - [Plans that keep only what later input needs](small-state-rules.md)
+- [Lookup joins, sealed rows and comparisons with totals](lookup-joins-and-sealed-rows.md)
 - [Prefilters at the source](prefilters-at-the-source.md)
 
 ## Operators and state

@@ -39,11 +39,26 @@ the copies of rows. They still exhaust it before 240 s, with the checkpoint chai
 The first version kept the hash chains beside the treap, and a hash index of all rows of an append-only
 window input. Both were removed, and links are prefetched; these gains were not measured separately.
 
+## Second pass
+
+The treap is a `DerivedIndex` (`RowTreap`), so it follows rollbacks and a standby's deltas. One task, one run
+each, at 500,000 events/s unless stated:
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| `DerivedIndex` | Rollback of `hard_braking` | 1,583 ms | 120 ms |
+| | Rollback of `speed_percentiles` | 107 ms | 48 ms |
+| All changes | Restore of `hard_braking` without a standby, at the full rate | 16.1 s | 6.0 s |
+| | `hard_braking` at the full rate | 0.37 cores | 0.31 cores |
+
+Running totals and ranks are evaluated from the first changed row, and `RANGE` frames only near a change.
+A `RANGE` count costs 20% of what it did, and a `lag` that reads only earlier rows 53%. A median per vehicle
+costs 45%: prefetching gave 85%, and evaluating each group before and after its changes in one step the rest.
+
 ## What remains
 
-- A new term rebuilds the treap, also on a standby; the earlier operator sorted in its first epochs
-  instead, which the restore time above omits. It should follow the deltas as a `DerivedIndex`.
+- A restore without a standby rebuilds the treap.
 - Cache misses in comparisons and tree walks lead the profile. Sealed, sorted panes would avoid them.
-- The nearest match still stores the outer rows three times: as the domain, in the join and for the join back.
-- Ranks, running totals and whole-partition frames evaluate the partition, so `speed_against_carrier`
-  gained nothing. Joins with two bounds still scan all rows of a key.
+- `ntile`, `percent_rank` and `string_agg` evaluate the partition. So do ranks and running totals when its first
+  row expires.
+- A join with two bounds visits every sealed segment that holds the key.

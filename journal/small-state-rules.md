@@ -64,8 +64,8 @@ again whenever one of its panes changes.
 
 ## What remains
 
-- Text keys cost 130 to 180 bytes in a join, so keyed tables and joins of two streams are now most of the state.
-  An aggregate and the join above it could share one table.
+- Joins were then most of the state. [Lookup joins and sealed rows](lookup-joins-and-sealed-rows.md) replaced the
+  packed join in new plans, and have the later figures of the shapes that got slower here.
 - A late row walks its group's panes from the end. Expiry times that are random over hours make that walk long.
 - `RankFilter`, `TopCandidates` and `AdditiveJoin` stay: they prune the changes of an aggregate, which none of
   these rules does.
