@@ -75,13 +75,25 @@ class HostFailureTest {
 
   @Test
   void shortPausesOfAHostResetNothing() {
-    cluster.script.isStalled = _ -> true;
+    Set<Long> hostedViews = findHostedViews(listWorkerIds("host-4"));
+    cluster.script.isStalled = task -> hostedViews.contains(task.viewId());
     for (int count = 0; count < 3; count++) {
       cluster.simulation.runFor(2500);
       listWorkerIds("host-4").forEach(id -> cluster.getMachine(id).setPaused(true));
       cluster.simulation.runFor(250);
       listWorkerIds("host-4").forEach(id -> cluster.getMachine(id).setPaused(false));
     }
+    assertEquals(initialTerms, cluster.getTerms());
+  }
+
+  @Test
+  void longerPauseOfAHostResetsNothingWhileAllViewsAreLate() {
+    cluster.script.isStalled = _ -> true;
+    listWorkerIds("host-4").forEach(id -> cluster.getMachine(id).setPaused(true));
+    cluster.simulation.runFor(800);
+    listWorkerIds("host-4").forEach(id -> cluster.getMachine(id).setPaused(false));
+    cluster.resumeTasks();
+    cluster.waitUntilRunning();
     assertEquals(initialTerms, cluster.getTerms());
   }
 

@@ -49,6 +49,7 @@ public final class DegradedWorkers {
   private final Map<String, Long> suspicionEndMillis = new TreeMap<>();
   private final Map<String, Long> avoidanceEndMillis = new TreeMap<>();
   private List<String> referenceIds = List.of();
+  private long surgeMillis;
 
   /** The probed workers whose process was busy during an overdue ping, as in a collection. */
   private final Set<String> busyIds = new HashSet<>();
@@ -102,9 +103,11 @@ public final class DegradedWorkers {
 
   /**
    * Returns whether a worker has just become degraded. {@code overloadMillis} is by how much the
-   * typical view's commits are late.
+   * typical view's commits are late, and {@code newSurgeMillis} by how much many barriers are late
+   * right now.
    */
-  public boolean checkSuspects(long overloadMillis) {
+  public boolean checkSuspects(long overloadMillis, long newSurgeMillis) {
+    surgeMillis = newSurgeMillis;
     long nowMillis = clock.getMillis();
     suspicionEndMillis.values().removeIf(endMillis -> endMillis <= nowMillis);
     avoidanceEndMillis.values().removeIf(endMillis -> endMillis <= nowMillis);
@@ -143,7 +146,8 @@ public final class DegradedWorkers {
 
     boolean hasDegraded = false;
     for (List<String> workerIds : slowDomains.values()) {
-      List<String> foundIds = findDegradedWorkers(workerIds, domains, overloadMillis);
+      List<String> foundIds =
+          findDegradedWorkers(workerIds, domains, Math.max(overloadMillis, surgeMillis));
       if (!foundIds.isEmpty() && isWithinBudget(foundIds, domains)) {
         for (String nodeId : foundIds) {
           LOGGER.info(
@@ -190,7 +194,7 @@ public final class DegradedWorkers {
             .filter(
                 nodeId ->
                     isDegraded(nodeId)
-                        || getDelayMillis(nodeId)
+                        || getUnexplainedDelayMillis(nodeId)
                             >= CoordinatorTiming.HOST_SUSPICION_DELAY.getMillis() + toleranceMillis)
             .count();
     boolean isHostDegraded =
@@ -204,6 +208,12 @@ public final class DegradedWorkers {
                     || getWorkerDelayMillis(nodeId)
                         >= CoordinatorTiming.SUSPICION_DELAY.getMillis() + toleranceMillis)
         .toList();
+  }
+
+  /** Omits the current ping while the process is known to be busy. */
+  private long getUnexplainedDelayMillis(String nodeId) {
+    return getDelayMillis(nodeId)
+        - (detector.hasBeenBusy(nodeId) ? getProbe(nodeId).getOverdueMillis() : 0);
   }
 
   /** An overdue ping also makes the silence before it count, up to the age of a late barrier. */
@@ -296,6 +306,8 @@ public final class DegradedWorkers {
           membership.pingHeartbeatThread(nodeId),
           _ -> {
             probe.finishPing(clock.getMillis());
+            // A delay that a surge has excused must not count after the surge.
+            probe.reduceDelay(TOLERANCE_FACTOR * surgeMillis);
             if (fastProbedIds.contains(nodeId)) {
               loop.schedule(
                   CoordinatorTiming.FAST_PROBE_INTERVAL.getMillis(), () -> sendPing(nodeId, probe));
@@ -331,6 +343,9 @@ public final class DegradedWorkers {
     long delayMillis =
         nodeIds.stream().mapToLong(nodeId -> getDelayMillis(nodeId)).max().orElseThrow();
     Set<String> countedIds = new HashSet<>(nodeIds);
+    Map<String, Long> workerCounts =
+        domains.values().stream()
+            .collect(Collectors.groupingBy(domain -> domain, Collectors.counting()));
     probes.keySet().stream()
         .filter(
             nodeId ->
@@ -340,7 +355,15 @@ public final class DegradedWorkers {
                             delayMillis,
                             minDelayMillis,
                             CoordinatorTiming.SUSPICION_DELAY.getMillis()))
-        .forEach(countedIds::add);
+        .collect(Collectors.groupingBy(nodeId -> requireNonNull(domains.get(nodeId))))
+        .forEach(
+            (domain, delayedIds) -> {
+              // A pause of one worker is no sign that its host shares the fault of a whole host.
+              if (nodeIds.size() < MIN_SLOW_HOST_WORKER_COUNT
+                  || 2L * delayedIds.size() >= requireNonNull(workerCounts.get(domain))) {
+                countedIds.addAll(delayedIds);
+              }
+            });
     if (nodeIds.stream().anyMatch(nodeId -> getProbe(nodeId).getOverdueMillis() < minDelayMillis)) {
       countedIds.addAll(avoidanceEndMillis.keySet());
     }

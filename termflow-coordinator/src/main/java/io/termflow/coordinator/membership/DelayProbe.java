@@ -40,6 +40,10 @@ final class DelayProbe {
     delayMillis = 0;
   }
 
+  void reduceDelay(long excusedMillis) {
+    delayMillis = Math.max(0, delayMillis - excusedMillis);
+  }
+
   /** Returns for how long the current ping has been overdue. */
   long getOverdueMillis() {
     return isAwaiting ? Math.max(0, updateMillis - pingMillis - roundTripMillis) : 0;

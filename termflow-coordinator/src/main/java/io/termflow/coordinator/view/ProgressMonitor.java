@@ -36,6 +36,7 @@ final class ProgressMonitor {
   private final Map<ViewMember, Long> backoffEndMillis = new HashMap<>();
   private final LinkMonitor links;
   private long overloadMillis;
+  private long surgeMillis;
   private long nextCheckMillis;
 
   ProgressMonitor(
@@ -52,7 +53,7 @@ final class ProgressMonitor {
   void handleTick() {
     long nowMillis = context.clock().getMillis();
     if (nowMillis < nextCheckMillis) {
-      if (degraded.hasSlowDomain() && degraded.checkSuspects(overloadMillis)) {
+      if (degraded.hasSlowDomain() && degraded.checkSuspects(overloadMillis, surgeMillis)) {
         streamTerms().toList().forEach(this::leaveDegradedWorkers);
       }
       return;
@@ -73,10 +74,36 @@ final class ProgressMonitor {
                 CoordinatorTiming.MAX_OVERLOAD_DELAY.getMillis()));
     List<TermDriver> lateTerms = streamTerms().filter(this::isLate).toList();
     lateTerms.forEach(driver -> listMemberIds(driver).forEach(degraded::suspectWorker));
+    surgeMillis = computeSurgeMillis(lateTerms);
     // A view that is not late yet would be later, so it leaves a degraded worker with the others.
-    (degraded.checkSuspects(overloadMillis) ? streamTerms().toList() : lateTerms)
+    (degraded.checkSuspects(overloadMillis, surgeMillis) ? streamTerms().toList() : lateTerms)
         .forEach(this::leaveDegradedWorkers);
     lateTerms.stream().filter(TermDriver::isActive).forEach(this::checkLinks);
+  }
+
+  /**
+   * Returns by how much the barriers of a third of the views are late without a slow member. This
+   * shows a sudden overload before any commit does.
+   */
+  private long computeSurgeMillis(List<TermDriver> lateTerms) {
+    long[] ages =
+        lateTerms.stream()
+            .filter(
+                driver ->
+                    listMemberIds(driver).stream()
+                        .allMatch(
+                            nodeId ->
+                                context.membership().hasSession(nodeId)
+                                    && !degraded.isSlow(nodeId)))
+            .mapToLong(TermDriver::getBarrierAgeMillis)
+            .sorted()
+            .toArray();
+    int index = ages.length - 1 - supervisors.size() / 3;
+    return index < 0
+        ? 0
+        : Math.min(
+            ages[index] - CoordinatorTiming.LATE_BARRIER.getMillis(),
+            CoordinatorTiming.MAX_OVERLOAD_DELAY.getMillis());
   }
 
   private void leaveDegradedWorkers(TermDriver driver) {
