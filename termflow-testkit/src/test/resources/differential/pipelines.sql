@@ -58,6 +58,9 @@ operator: SELECT a.k, [count(*)|percentile_disc(0.5) WITHIN GROUP (ORDER BY a.n)
 
 -- Joins, and aggregates of joins
 operator: SELECT * FROM {joined} a
+operator: SELECT a.k, b.n, a.v, b.t FROM {input} a {join_kind} {input} b ON [|{equality} AND] abs(a.{number}::float8 - b.{number}::float8) [<|<=] [0|1|2.5|'Infinity'|'NaN']::float8
+operator: SELECT [a.k, c.n, b.v, a.t {chain}|c.n AS k, [count(*)|sum(a.n * [b|c].n)] AS n, {sum}([a|b|c].v) AS v, max(a.t) AS t {chain} GROUP BY 1]
+chain: FROM {stream} a [||LEFT] JOIN {table} b ON a.k = b.k [||LEFT] JOIN keyed c ON c.k = [b.n|b.n|a.n] [|AND c.n {comparison} a.n]
 operator: SELECT {side}.[k|n] AS k, [count(*)|count({side}.v)|sum({side}.n)|sum(a.n * b.n)|count(DISTINCT {side}.n)|[sum|count](CASE WHEN {residual} THEN {side}.n [|ELSE 1|ELSE {side}.k] END)] AS n, [{sum}|{extreme}]([{side}.v|{side}.v|coalesce(a.v, b.v)|CASE WHEN {residual} THEN {side}.v ELSE [{value}|{side}.v] END|{side}.v {scaling}]) [|||FILTER (WHERE {residual})] AS v, {extreme}({side}.t) AS t FROM {join} GROUP BY 1
 operator: SELECT [b.n AS k, [count(*)|sum(a.n)|count(a.v)] AS n, {value} AS v, NULL::timestamptz AS t FROM {stream} a JOIN {table} b ON {equality} GROUP BY 1|count(*) AS k, count({side}.n) AS n, {sum}({side}.v) AS v, max({side}.t) AS t FROM {join}]
 operator: SELECT DISTINCT {side}.k, {side}.n, [{side}.v|{value}] AS v, [NULL::timestamptz|{side}.t] AS t FROM {join}

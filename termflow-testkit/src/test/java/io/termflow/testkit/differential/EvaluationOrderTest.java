@@ -40,6 +40,7 @@ final class EvaluationOrderTest {
       WITH c AS (SELECT x, x / avg(x) OVER (PARTITION BY k) AS share FROM measures) SELECT count(*) FROM c l JOIN c r USING (x, share)
       SELECT count(*) FROM t WHERE a * 14 >= 12 * (SELECT avg(s.a) FROM t s WHERE s.k = t.k) AND a * 14 <= 12 * (SELECT avg(s.a) FROM t s WHERE s.k = t.k)
       SELECT ARRAY(SELECT e FROM unnest(ARRAY[b, (SELECT max(k) FROM u), a]) e), ARRAY(SELECT e + (SELECT max(k) FROM u) FROM unnest(ARRAY[b, a]) e) FROM t
+      SELECT count(*) FROM (SELECT x FROM measures WHERE k = 1) l JOIN (VALUES ('Infinity'::float8), (0)) r (y) ON abs(x - y) <= 'Infinity'
       SELECT sum(duration) FROM measures JOIN tariffs USING (k)
       WITH c AS (SELECT k, sum(x) AS total FROM measures GROUP BY k) SELECT count(*) FROM c l JOIN c r USING (total)
       WITH c AS (SELECT k, avg(x) AS mean FROM measures WHERE created_at > now() GROUP BY k) SELECT k, (SELECT count(*) FROM c r WHERE r.mean > l.mean) FROM c l
