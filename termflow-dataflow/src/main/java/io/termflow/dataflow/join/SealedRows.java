@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class SealedRows {
   private static final DataType SEGMENT_TYPE = DataType.of(TypeKind.BYTEA);
   private static final int NEXT_SECOND_COLUMN = 1;
+  private static final int MAX_STEP_BYTES = 2 << 20;
 
   private final PlanNode.JoinInput input;
   private final List<Integer> columns;
@@ -160,7 +161,18 @@ final class SealedRows {
   }
 
   static boolean hasRoomForSegment(SegmentRuns runs) {
-    return runs.getRowCount() <= Batch.TARGET_ROW_COUNT - SegmentIndex.MAX_SEGMENT_ROW_COUNT;
+    return runs.getRowCount() <= Batch.TARGET_ROW_COUNT - SegmentIndex.MAX_SEGMENT_ROW_COUNT
+        && runs.getByteCount() < MAX_STEP_BYTES;
+  }
+
+  /** A spilled segment is a copy, so even a run of one row holds all of its bytes. */
+  void addRun(SegmentRuns runs, int tableRow, Segment segment, int startRow, int endRow) {
+    long segmentBytes = index.getSegmentBytes(tableRow);
+    runs.addRun(segment, startRow, endRow);
+    runs.addBytes(
+        table.getSpace().getSpilledBytes() > 0
+            ? segmentBytes
+            : segmentBytes * (endRow - startRow) / segment.getRowCount());
   }
 
   Batch readRows(SegmentRuns runs) {
@@ -177,7 +189,8 @@ final class SealedRows {
     Segment segment = index.openSegment(row);
     int rowCount = segment.getRowCount();
     int end = countRowsBefore(segment, second + 1);
-    runs.addRun(segment, countRowsBefore(segment, table.getWord(row, NEXT_SECOND_COLUMN)), end);
+    addRun(
+        runs, row, segment, countRowsBefore(segment, table.getWord(row, NEXT_SECOND_COLUMN)), end);
     if (end < rowCount - rowCount / 8) {
       table.setExpiry(row, segment.getLong(secondColumn, end));
       return;

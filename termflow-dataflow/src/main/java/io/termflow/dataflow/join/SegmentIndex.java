@@ -151,6 +151,10 @@ final class SegmentIndex extends DerivedIndex {
     return new Segment(table.getPool().getData(id), table.getPool().getStart(id));
   }
 
+  int getSegmentBytes(int row) {
+    return table.getPool().getLength(table.getWord(row, 0));
+  }
+
   void addSegment(int row) {
     Segment segment = openSegment(row);
     addSegment(row, segment.readRows(keys, 0, segment.getRowCount()));
@@ -172,7 +176,7 @@ final class SegmentIndex extends DerivedIndex {
       }
     }
     long id = table.getWord(row, 0);
-    int length = table.getPool().getEnd(id) - table.getPool().getStart(id);
+    int length = getSegmentBytes(row);
     int ordinal = generation.segmentCount++;
     generation.segments.ensureCapacity(3L * generation.segmentCount);
     generation.segments.setWord(3 * ordinal, row);

@@ -138,7 +138,7 @@ final class SegmentLookup {
     }
     int start = entries.getStartRow(entry);
     if (rows.isPresent(tableRow, segment, start)) {
-      runs.addRun(segment, start, entries.getEndRow(entry, segment));
+      rows.addRun(runs, tableRow, segment, start, entries.getEndRow(entry, segment));
       while (pairProbes.size() < runs.getRowCount()) {
         pairProbes.add(probe);
       }

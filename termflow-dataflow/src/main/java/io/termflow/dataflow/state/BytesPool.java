@@ -198,7 +198,7 @@ public final class BytesPool {
         || dictionary.getStart(entryCount) <= (long) MAX_SPLIT_LENGTH * entryCount;
   }
 
-  private int getLength(long id) {
+  public int getLength(long id) {
     if (!hasEntry(id)) {
       return PackedBytes.getLength(id);
     }

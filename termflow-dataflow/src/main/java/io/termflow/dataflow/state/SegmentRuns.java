@@ -18,6 +18,7 @@ public final class SegmentRuns {
 
   private final List<Run> runs = new ArrayList<>();
   private int rowCount;
+  private long byteCount;
 
   /** Keeps the compiler from eliminating the loads that prefetch. */
   @SuppressWarnings("unused")
@@ -32,6 +33,15 @@ public final class SegmentRuns {
 
   public int getRowCount() {
     return rowCount;
+  }
+
+  /** Counts memory that the runs hold, or that reading them allocates. */
+  public void addBytes(long addedBytes) {
+    byteCount += addedBytes;
+  }
+
+  public long getByteCount() {
+    return byteCount;
   }
 
   /** Returns the rows at the ascending {@code positions[0..count)}. */

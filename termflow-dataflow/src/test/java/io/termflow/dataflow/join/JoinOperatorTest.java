@@ -26,6 +26,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -65,6 +66,45 @@ class JoinOperatorTest {
             TYPES, List.of(List.of(Value.of(1), Value.of(1)), List.of(Value.of(1), Value.of(2)))));
     finishEpoch(join);
     assertEquals(2 * leftCount, result.size());
+  }
+
+  @Test
+  void wideSealedRowsAreMatchedAndExpiredInStepsOfBoundedSize() {
+    PlanNode scan = new PlanNode.Scan(0, List.of(DataType.BIGINT, DataType.BIGINT, DataType.TEXT));
+    var expiry = new Expression.Column(1, DataType.TIMESTAMPTZ);
+    var rows =
+        new SealedRows(
+            createContext(new StateStore(0, 1), scan),
+            new PlanNode.JoinInput(scan, List.of(0), expiry, List.of(0), true),
+            null);
+    Batch input =
+        Batch.fromRows(
+            scan.getOutputTypes(),
+            IntStream.range(0, 500)
+                .mapToObj(
+                    key ->
+                        List.of(
+                            Value.of(key), Value.of(1_000_000), Value.of(key + "x".repeat(40_000))))
+                .toList());
+    rows.addRows(input);
+    rows.sealRows();
+    assertEquals(500, countRowsOfSmallBatches(rows::readInsertedRows));
+    assertEquals(
+        500,
+        countRowsOfSmallBatches(
+            rows.startLookup(input.selectColumns(List.of(0)), List.of())::readMatches));
+    rows.beginEpoch(2_000_000);
+    assertEquals(500, countRowsOfSmallBatches(rows::readExpiredRows));
+  }
+
+  private static int countRowsOfSmallBatches(Supplier<Batch> reader) {
+    int rowCount = 0;
+    for (Batch batch = reader.get(); batch != null; batch = reader.get()) {
+      assertTrue(
+          batch.estimateBytes() < 5 << 20, "a batch has " + batch.estimateBytes() + " bytes");
+      rowCount += batch.rowCount();
+    }
+    return rowCount;
   }
 
   /** A row that is a small share of the input must not be stored, and paired, once per copy. */
