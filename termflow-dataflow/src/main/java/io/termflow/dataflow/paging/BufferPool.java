@@ -53,7 +53,16 @@ public final class BufferPool {
 
   /** Returns a space that the caller must release. */
   public PageSpace createSpace() {
+    return createSpace(0);
+  }
+
+  /**
+   * The pool leaves {@code scratchBytes} to the owner's work arrays until the space is released.
+   */
+  public PageSpace createSpace(long scratchBytes) {
     PageSpace space = new PageSpace(this);
+    space.scratchBytes = scratchBytes;
+    unpagedBytes += scratchBytes;
     spaces.add(space);
     return space;
   }
@@ -131,6 +140,7 @@ public final class BufferPool {
 
   void removeSpace(PageSpace space) {
     spaces.remove(space);
+    unpagedBytes -= space.scratchBytes;
     updateReservation();
     try {
       file.truncateFile();

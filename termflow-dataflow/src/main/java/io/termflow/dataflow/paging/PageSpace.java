@@ -23,6 +23,9 @@ public final class PageSpace {
   private long directoryBytes;
   private long unpagedBytes;
 
+  /** Counted by the pool, but no part of the state. */
+  long scratchBytes;
+
   /** The memory that this space has taken since the pool's writes began to fail. */
   private long excessBytes;
 

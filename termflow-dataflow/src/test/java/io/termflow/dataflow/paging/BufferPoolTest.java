@@ -44,6 +44,17 @@ class BufferPoolTest {
   }
 
   @Test
+  void pagesLeaveRoomForScratchBytesUntilTheirSpaceIsReleased() {
+    PageSpace scratchSpace = pool.createSpace(LIMIT_BYTES / 2);
+    appendIndexes(space, array, LIMIT_WORDS);
+    assertTrue(file.budget.getUsedBytes() <= LIMIT_BYTES / 2);
+
+    scratchSpace.releaseSpace();
+    space.releaseSpace();
+    assertEquals(0, pool.getUsedBytes());
+  }
+
+  @Test
   void smallSpaceStaysResidentAndHotBlocksStayCached() {
     PageSpace smallSpace = pool.createSpace();
     appendIndexes(smallSpace, new PagedLongArray(smallSpace), LIMIT_WORDS / 4);

@@ -3,6 +3,7 @@ package io.termflow.worker.runtime;
 import io.termflow.core.budget.Budget;
 import io.termflow.core.budget.Reservation;
 import io.termflow.dataflow.paging.BufferPool;
+import io.termflow.dataflow.paging.PageSpace;
 import io.termflow.dataflow.paging.SpillFile;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.MemoryShares;
@@ -13,6 +14,9 @@ import java.util.Queue;
 
 /** A worker's memory budget, its limits for state, and the fetches that wait for memory. */
 public final class WorkerMemory {
+
+  /** The work arrays and buffers of a typical task's operators, measured in heap dumps. */
+  private static final long TASK_SCRATCH_BYTES = 512 << 10;
 
   private record Waiter(Reservation reservation, long byteCount, Runnable onReserved) {}
 
@@ -32,6 +36,11 @@ public final class WorkerMemory {
     bufferPoolBytes = environment.getBufferPoolBytes();
     bufferPool =
         new BufferPool(spillFile, bufferPoolBytes, budget.createReservation("state pages"));
+  }
+
+  /** Returns the space of a task or standby, which the caller must release. */
+  public PageSpace createTaskSpace() {
+    return bufferPool.createSpace(Math.min(TASK_SCRATCH_BYTES, bufferPoolBytes / 64));
   }
 
   public BufferPool getBufferPool() {

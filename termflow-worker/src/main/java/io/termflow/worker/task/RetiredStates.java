@@ -10,6 +10,7 @@ import io.termflow.protocol.timing.WorkerTiming;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +60,13 @@ final class RetiredStates implements Budget.Reclaimer {
       }
     }
     return null;
+  }
+
+  void closeStates(LongPredicate isViewSelected) {
+    entries.stream()
+        .filter(entry -> isViewSelected.test(entry.task.viewId()))
+        .toList()
+        .forEach(this::closeEntry);
   }
 
   @Nullable ResultStore findResult(ReadResult read) {

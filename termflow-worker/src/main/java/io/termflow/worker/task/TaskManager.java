@@ -42,6 +42,8 @@ import org.slf4j.LoggerFactory;
 public final class TaskManager {
   private static final Logger LOGGER = LoggerFactory.getLogger(TaskManager.class);
 
+  private static final double MAX_POOL_UTILIZATION = 0.95;
+
   private record MonitoredTask(Task task, StallMonitor monitor) {}
 
   private final WorkerServices services;
@@ -278,6 +280,10 @@ public final class TaskManager {
   }
 
   private void enforceMemoryLimits() {
+    // A state that the next term has not taken over is not worth spilling anything.
+    if (services.memory().getPoolUtilization(0) > MAX_POOL_UTILIZATION) {
+      retiredStates.closeStates(tasks::containsKey);
+    }
     for (Task task; (task = arbiter.enforceLimits()) != null; ) {
       long byteCount = task.getMemory().getReservedBytes();
       evictTask(task, arbiter.describeShortage(byteCount, arbiter.countTaskBytes() - byteCount));

@@ -93,7 +93,7 @@ final class TaskState {
     this.taskIndex = taskIndex;
     this.taskCount = taskCount;
     bufferBytes = TaskPrograms.estimateBufferBytes(plan);
-    space = services.memory().getBufferPool().createSpace();
+    space = services.memory().createTaskSpace();
     try {
       currentProgram = services.programs().createProgram(plan, taskIndex, taskCount, output, space);
     } catch (RuntimeException | Error failure) {

@@ -73,8 +73,8 @@ class StandbysTest {
                         .advanceStandby(new AdvanceStandby(viewId, 0, epoch, false), Long.MAX_VALUE)
                         .isAccepted())
             .count();
-    // Three quarters of a buffer pool of 624 MiB.
-    assertEquals(23, acceptedCount);
+    // Three quarters of a buffer pool of 624 MiB; each standby also has 512 KiB of work arrays.
+    assertEquals(22, acceptedCount);
   }
 
   private boolean announceEpoch(CommittedEpoch epoch, long freeBytes) {
