@@ -10,12 +10,6 @@
 
   <dependencies>
     <dependency>
-      <groupId>org.rocksdb</groupId>
-      <artifactId>rocksdbjni</artifactId>
-      <version>9.10.0</version>
-      <classifier>linux64</classifier>
-    </dependency>
-    <dependency>
       <groupId>io.termflow</groupId>
       <artifactId>termflow-log-client</artifactId>
       <version>${project.version}</version>

@@ -55,7 +55,6 @@ import io.termflow.worker.runtime.DiskReporter;
 import io.termflow.worker.runtime.DiskSpillFile;
 import io.termflow.worker.runtime.PeerProbe;
 import io.termflow.worker.runtime.Peers;
-import io.termflow.worker.runtime.RocksSpillFile;
 import io.termflow.worker.runtime.Scheduler;
 import io.termflow.worker.runtime.WorkerDisk;
 import io.termflow.worker.runtime.WorkerMemory;
@@ -110,11 +109,7 @@ public final class WorkerNode {
             loop,
             new Scheduler(loop),
             new WorkerMemory(
-                loop,
-                environment,
-                Boolean.getBoolean("termflow.spill.rocksdb")
-                    ? new RocksSpillFile(config.dataDirectory().resolve("spill-rocksdb"))
-                    : new DiskSpillFile(environment.getDisk(), diskSpace)),
+                loop, environment, new DiskSpillFile(environment.getDisk(), diskSpace)),
             peers,
             log,
             coordinator,
