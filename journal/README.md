@@ -12,6 +12,7 @@ attempts. Its figures are those of the code at that time. [docs/](../docs) descr
 - [Checkpoints as chains of chunks](checkpoint-chains.md)
 - [Standbys, rollback and the parts of a recovery](standby-and-rollback.md)
 - [Prepared replacements and planned moves](prepared-replacements.md)
+- [The parts of a recovery after a kill](recovery-after-a-kill.md)
 - [Checkpoint loss and drains](checkpoint-loss-and-drains.md)
 - [View changes come from undo logs and checkpoints](view-changes-from-undo-logs-and-checkpoints.md)
 - [Common cuts for views on views](common-cuts.md)

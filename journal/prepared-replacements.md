@@ -96,4 +96,5 @@ generation alone a kill cost 23 s, and with neither change 4 s.
 With the old defaults, `48b3cf43` still took 9.0 and 7.4 worker cores against 7.5 and 6.9, and a kill cost 6.9 and
 2.0 s against 3.1 and 1.3 s, on a noisy host. Untested suspects: two tasks for views that had one, the larger
 deltas of packed panes, and a scheduler that runs a recovering task last because it is the busiest.
+[recovery-after-a-kill.md](recovery-after-a-kill.md) has the causes.
 The causes of the CPU time are in [worker-profile.md](worker-profile.md#the-regression).

@@ -89,6 +89,39 @@ posting, and the view fell 40 s behind while it grew. They keep their size.
 
 Halving the bitmaps and caching single rows are the next things to try.
 
+## On 8 cores of their own
+
+The first and the fourth run above, repeated. Every run checked the first answer after the reset, and none was wrong.
+
+| State | Version | Steady p99 by run | Worst staleness by run |
+|---|---|---|---|
+| 3.3 times all heaps | Both standbys on one worker | 0.62, 1.07, 0.41, 0.77 s | 1.52, 3.33, 0.49, 1.81 s |
+| | **A worker for each standby** | 0.67, 0.78, 0.62 s | 0.69, 1.27, 0.60 s |
+| 10 times its heap, a twentieth in use | `d9b047e`, `fe08dccc` | 0.65, 0.62 s | 0.61, 0.48 s |
+| | Later, on two machines | 0.83, 1.16, 0.94 s | 0.56, 1.34, 0.90 s |
+
+Two tasks shared their third holder, so the bitmaps and summaries of both standbys filled its pool. The promoted task
+spent 55% of its time loading blocks, the same ones for the update, the output and the checkpoint.
+
+T22's 0.75 s holds in some runs only, and its p99 of 0.5 s in none. The cause is unchanged: the hot rows do not fit
+beside the bitmaps and summaries. The attempts were the smaller summaries above, and the overlay and prefetching before.
+
+## RocksDB on whole workloads
+
+Commit `5d15b372` stores the spilled blocks in RocksDB (LZ4, Bloom filters, no WAL) under the same buffer pool; the
+next commit removes it. One run each on 8 vCPUs, with `-Dtermflow.spill.rocksdb=true` or `false`. No checked answer was wrong.
+
+| Workload | Heaps | Spill file: p99, worker cores, resident | RocksDB |
+|---|---|---|---|
+| 100 reference views, 300,000 events/s, 460 MiB | 3 of 256 MiB | 0.33 s, 0.94, 1,015 MiB | 0.33 s, 0.74, 1,112 MiB |
+| | 3 of 160 MiB | 0.37 s, 1.59, 714 MiB | 4.49 s, 3.25, 885 MiB |
+| A sixth of the untuned views, 100,000 events/s, 240 MiB | 3 of 256 MiB | 0.32 s, 0.56, 959 MiB | 0.33 s, 0.47, 1,024 MiB |
+| | 3 of 160 MiB | 0.33 s, 0.72, 737 MiB | 0.62 s, 1.09, 847 MiB |
+| `ledger`, 20,000 events/s, 2.1 GiB | 4 of 160 MiB | 0.62 to 0.78 s, 1.4 to 1.7 | 26 and 43 s behind after 120 s; the second run did not recover from a kill within 180 s |
+
+The larger heaps spill little, so their rows show mostly the variation between runs. Once blocks are evicted in every
+epoch, RocksDB takes 1.5 to 2 times the cores. The spill file stays.
+
 ## Wrong guesses
 
 - Caching index blocks would be enough. A twentieth of the keys touches every block of a hash table.

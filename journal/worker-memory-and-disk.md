@@ -78,6 +78,10 @@ loads were admitted at a 64th of their size, and all six workers exited. Standby
 only while nothing spills, except for one per worker, and a load reserves for its chunks. The two changes were tested together; all
 120 views then kept running.
 
+An audit then ended workers of 160 MB with 31 spilled views, a kill and a series of resets. Heap dumps showed 19 to
+47 MB of copies of spilled segments within one step, and 27 MB of work arrays of 54 current and retired tasks. The copies
+are now bounded, the pool leaves 512 KiB to each task, and a full pool closes retired states. The script then exhausted no heap.
+
 ## Light views beside overloaded ones
 
 Two workers ran four light views and eight joins whose input far exceeded their speed, for 40 s.
@@ -92,6 +96,11 @@ Two workers ran four light views and eight joins whose input far exceeded their 
 An epoch wakes its task several times, and each time it waited for a slice of every heavy view. What
 remained, against a target of 0.5 s, coincided with 148 full collections, those inspected of 60 to 120 ms:
 300 MB were live in an old generation of 320 MB.
+
+A heavier overload on 8 vCPUs had eight spilling `ledger` views, which ended 58 s behind after 70 s, on two workers of
+400 MB. No node exited, no view was reset and no read failed. The light views had a p50 of 0.25 s and a p99 of 0.92 s.
+Collections took 14% of the workers' time, and the full ones 106 ms each. In the simulator, which has no collector,
+light views stay under 0.5 s (`MemoryPressureTest`).
 
 The rule that gave one task to a view with a filter `column = constant` is gone. It had saved 3% of the
 worker cores on the reference workload ([cores-at-full-load.md](cores-at-full-load.md)). Merging light
@@ -114,3 +123,14 @@ A small young generation alone gained little: the old generation filled with gar
 of live data. The target is missed because that garbage is collected only when it equals the live data;
 collecting sooner means more full pauses. Running two variants at once on the same 4 cores saturated
 them, and gave no usable figure.
+
+The release's young generation became the default again ([prepared-replacements.md](prepared-replacements.md)). The same
+load on 8 vCPUs of its own has about 480 MiB of state and one standby, for a target of about 970 MiB:
+
+| Setting | Resident | Worker cores | Longest young collection | Staleness p99 |
+|---|---|---|---|---|
+| **Default** | 2,000 MiB | 0.83 | 355 ms | 0.34 s |
+| Heaps of 450 MiB | 1,351 MiB | 0.74 | 56 ms | 0.35 s |
+| ZGC with a soft limit of 300 MiB | Not measured: the benchmark omits its shared mapping | 2.11 | | 0.32 s |
+
+T21 is missed. The three young generations alone are 1,152 MiB of the default's figure.
