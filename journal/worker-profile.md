@@ -19,7 +19,7 @@ async-profiler gave this division of the untuned run. No method had over 5%.
 
 The same code varied by up to 50% between consecutive runs on one 8-core VM. Either two clusters therefore
 ran at once on it, or a run was scaled by the CPU time of its load generator. Changes inside operators ran
-without a cluster, both versions at once, with equal results. Every figure is a single run or pair.
+without a cluster, both versions at once, with equal results. Except under Result, every figure is a single run or pair.
 
 ## The regression
 
@@ -42,11 +42,26 @@ With these and the lookups below, the reference views took 3% more than the rele
 | A key lookup compares values instead of compiling its filter | `openCursor` from 19 to 8 thousandths of a core |
 | Loops that only load slots and rows, before lookups, expiry and checkpoints | 3% of the untuned operators |
 | No unpredictable branch when a sliding group is extended; a pane's width by one multiplication | 2% of the sliding views' operators |
-| One receive buffer per thread | The pool's 0.8% left the profile |
+| One receive buffer per thread | Not timed; the pool had taken 0.8% |
+| A standby compares and copies an updated row in one pass | 2% of the reference workers under C1, which is within the noise |
 | C2 after 800 calls instead of 5,000 | 5% of the workers, in seconds 70 to 140 |
 | After 300 calls, with earlier C1 and fewer loop compilations | 3% more |
 
 The last two move compilation into the first minute, and gain less in a long run.
+
+## Result
+
+These include the planner and log changes of the same day. All have one coordinator and one frontend.
+
+| Load | Release, worker cores | Now |
+|---|---|---|
+| `--built-in untuned --workers 8 --view-stride 3 --rate 300000`, seconds 90 to 150, alternated | 2.70, 2.83, 3.48; 3,180 MiB of state | 1.19, 1.09, 1.50; 860 MiB |
+| `--workers 4 --view-stride 4 --rate 800000`, seconds 90 to 150, both at once | 0.64, 0.69, 0.69 | 0.62, 0.66, 0.66 |
+| The same with C1 only and two tasks per view, seconds 50 to 100 | 1.30 | 1.37 |
+| `--workers 16 --rate 2000000` on 16 vCPUs, seconds 60 to 110 | 5.63; the engine 9.5 | 4.71; the engine 8.3 |
+
+A third of the untuned cores and T7's 6 cores are both missed. Under C1 the workers remain 5% slower; the
+profiles differed most in standbys, pre-reductions and checkpoint encoding.
 
 ## Tried and not kept
 
