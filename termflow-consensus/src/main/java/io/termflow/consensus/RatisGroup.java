@@ -234,16 +234,19 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
   }
 
   private void handleReport() {
+    // A joint configuration may be an entry that this member sent, but never synced.
+    MemberSet latest = members.getLatestMembers();
     if (isConfiguredAsSingle()
-        && members.getLoggedMembers().getMemberCount() == 1
-        && members.getLatestMembers().getMemberCount() > 1) {
+        && latest.getMemberCount() > 1
+        && latest.previous().isEmpty()
+        && members.getLoggedMembers().getMemberCount() == 1) {
       handleFailure(
           new TermflowException(
               SqlState.CONFIG_FILE_ERROR,
               "node "
                   + environment.getConfig().nodeId()
                   + " has the settings of a single member, but its group now is "
-                  + members.getLatestMembers().getAddresses().values()
+                  + latest.getAddresses().values()
                   + "; start it with an empty directory and --join"));
     }
     startMonitors();
@@ -525,7 +528,9 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
       return false;
     }
     lease.addGrant(peerIndex, term, requestMillis);
-    if (linkMonitor.addRenewal(term, peerIndex, dueMillis, loop.getMonotonicMillis())) {
+    // With fewer than three members, the followers cannot do without the leader.
+    if (linkMonitor.addRenewal(term, peerIndex, dueMillis, loop.getMonotonicMillis())
+        && members.getLoggedMembers().current().size() > 2) {
       LOGGER.warn(
           "Raft member {} resigns in term {}: its requests to all followers were recently delayed by {} ms in all",
           layout.selfIndex(),
@@ -655,7 +660,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
   public void handleShutdown() {
     if (members.getLoggedMembers().current().containsKey(layout.selfIndex())) {
       handleFailure(new IOException("the Raft server stopped; its error is logged above"));
-    } else if (members.getLoggedMembers().hasMember(layout.selfIndex())) {
+    } else if (members.getLatestMembers().hasMember(layout.selfIndex())) {
       hasStoppedDuringRemoval = true;
     } else if (!isClosed) {
       LOGGER.info("Raft member {} was removed from its group", layout.selfIndex());

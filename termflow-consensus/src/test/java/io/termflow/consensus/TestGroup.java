@@ -173,7 +173,7 @@ final class TestGroup implements AutoCloseable {
   /** Returns the addresses, by index, of the members that are started without relays. */
   List<Address> listFixedAddresses() {
     // Outgoing connections cannot take a port below the ephemeral range while its member is down.
-    for (int port = ThreadLocalRandom.current().nextInt(28_100, 28_900);
+    for (int port = ThreadLocalRandom.current().nextInt(9_000, 9_990);
         fixedAddresses.size() < replicas.length;
         port++) {
       try (ServerSocket probe = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
