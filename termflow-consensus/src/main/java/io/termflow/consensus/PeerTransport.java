@@ -260,7 +260,11 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
           canTakeOver(),
           null);
     }
-    return describeMember(member);
+    MemberStatus status = describeMember(member);
+    if (status.isLeaderSilent()) {
+      guard.ignoreLeader(status.lastEntry().term());
+    }
+    return status;
   }
 
   MemberStatus describeMember(RaftServer.Division member) {

@@ -470,6 +470,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
               own, guard.getSuccessorIndex(own.term()), loop.getMonotonicMillis())) {
         return;
       }
+      guard.ignoreLeader(own.term());
       LOGGER.info(
           "Raft member {} stands for election: the leader of term {} has been silent for {} ms",
           layout.selfIndex(),

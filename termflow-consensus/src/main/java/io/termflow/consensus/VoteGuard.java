@@ -24,6 +24,9 @@ final class VoteGuard {
   /** Also the silence after which followers replace their leader. */
   static final long VOTE_DELAY_MILLIS = 300;
 
+  /** Covers the time from the selection of a candidate to the vote. */
+  static final long ELECTION_WINDOW_MILLIS = 150;
+
   static final long RECOVERY_TIMEOUT_MILLIS = 5000;
 
   private final int selfIndex;
@@ -41,6 +44,8 @@ final class VoteGuard {
   private long highestVoteTerm;
   private long highestLeaderTerm;
   private long leaseTerm;
+  private long ignoredTerm;
+  private long ignoringEndMillis;
   private volatile Resignation resignation = Resignation.NONE;
 
   VoteGuard(
@@ -125,7 +130,10 @@ final class VoteGuard {
    * Returns whether entries or a snapshot from the leader of {@code leaderTerm} may be accepted.
    */
   synchronized boolean admitLeader(long leaderTerm) {
-    if (needsPeerStatus() || leaderTerm < minTerm || leaderTerm <= resignation.term()) {
+    if (needsPeerStatus()
+        || leaderTerm < minTerm
+        || leaderTerm <= resignation.term()
+        || (leaderTerm <= ignoredTerm && clock.getAsLong() < ignoringEndMillis)) {
       return false;
     }
     highestLeaderTerm = Math.max(highestLeaderTerm, leaderTerm);
@@ -161,6 +169,15 @@ final class VoteGuard {
   /** Returns the member that the leader of {@code term} named when it resigned, or -1. */
   synchronized int getSuccessorIndex(long term) {
     return resignation.term() == term ? resignation.successorIndex() : -1;
+  }
+
+  /**
+   * Refuses the silent leader of {@code term} during the election that follows. One delayed message
+   * of it would otherwise make this member withhold its vote.
+   */
+  synchronized void ignoreLeader(long term) {
+    ignoredTerm = term;
+    ignoringEndMillis = clock.getAsLong() + ELECTION_WINDOW_MILLIS;
   }
 
   Resignation getResignation() {

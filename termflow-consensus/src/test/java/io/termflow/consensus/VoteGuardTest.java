@@ -76,6 +76,18 @@ class VoteGuardTest {
   }
 
   @Test
+  void delayedRenewalDoesNotPreventAnAnnouncedVote() {
+    VoteGuard guard = createGuard(3, true);
+    reportPeers(guard);
+    guard.ignoreLeader(5);
+    assertFalse(guard.grantLease(5, 5));
+    assertTrue(guard.admitVote(6, LATEST_ENTRY, true));
+
+    nowMillis += VoteGuard.ELECTION_WINDOW_MILLIS;
+    assertTrue(guard.grantLease(5, 5), "no election took place");
+  }
+
+  @Test
   void leaseEndsBeforeItsGrantorVotes() {
     VoteGuard guard = createGuard(3, true);
     reportPeers(guard);
