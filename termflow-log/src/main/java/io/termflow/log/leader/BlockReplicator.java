@@ -1,5 +1,6 @@
 package io.termflow.log.leader;
 
+import java.util.stream.Stream;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.log.storage.PendingBlocks;
@@ -29,6 +30,9 @@ public final class BlockReplicator {
   private static final long CALL_TIMEOUT_MILLIS = 20_000;
   private static final long RETRY_MILLIS = 25;
 
+/** Virtual networks limit each flow, and a lost packet delays only the blocks of its own. */
+private static final int CONNECTIONS_PER_FOLLOWER = 4;
+
   /** Bounds how long a large statement delays the others. */
   private static final int CONCURRENT_BLOCKS_PER_STATEMENT = 3;
 
@@ -36,7 +40,8 @@ public final class BlockReplicator {
   private final PendingBlocks localBlocks;
   private List<Address> peers = List.of();
   private final long windowBytes;
-  private final ConnectionPool connections;
+  private final List<ConnectionPool> connectionPools;
+private int nextPoolIndex;
   private final Map<Address, Long> unacknowledgedBytes = new HashMap<>();
 
   /** A loop per follower encrypts and sends its blocks, so that they do not delay commits. */
@@ -58,7 +63,7 @@ public final class BlockReplicator {
     this.loop = loop;
     this.localBlocks = localBlocks;
     this.windowBytes = windowBytes;
-    connections = new ConnectionPool(loop, Connection.Handler.NONE);
+    connectionPools = Stream.generate(() -> new ConnectionPool(loop, Connection.Handler.NONE)).limit(CONNECTIONS_PER_FOLLOWER).toList();
   }
 
   /** Applies to later statements. Members change one at a time, so the majorities intersect. */
@@ -77,7 +82,8 @@ public final class BlockReplicator {
    * with the whole statement can apply it. Fails only when this server stops leading.
    */
   CompletableFuture<?> replicateBlocks(List<StoreBlock> blocks) {
-    Transfer transfer = new Transfer(blocks);
+    nextPoolIndex = (nextPoolIndex + 1) % CONNECTIONS_PER_FOLLOWER;
+Transfer transfer = new Transfer(blocks);
     transfer.sendToFollowers();
     if (transfer.acknowledged.isCompletedExceptionally()) {
       return transfer.acknowledged;
@@ -139,6 +145,7 @@ public final class BlockReplicator {
     private final Deque<StoreBlock> unsentBlocks;
     private final Runnable onComplete;
     private int inFlightCount;
+private int poolIndex = nextPoolIndex;
 
     FollowerTransfer(Address peer, List<StoreBlock> blocks, Runnable onComplete) {
       this.peer = peer;
@@ -157,7 +164,7 @@ public final class BlockReplicator {
     private void sendBlock(StoreBlock block) {
       inFlightCount++;
       unacknowledgedBytes.merge(peer, (long) block.address().length(), Long::sum);
-      Connection connection = connections.getConnection(peer);
+      Connection connection = connectionPools.get(poolIndex++ % CONNECTIONS_PER_FOLLOWER).getConnection(peer);
       connection.moveSocket(socketLoops.computeIfAbsent(peer, _ -> socketLoopFactory.get()), 0);
       loop.observe(
           connection
