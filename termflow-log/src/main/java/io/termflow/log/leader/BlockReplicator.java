@@ -1,6 +1,5 @@
 package io.termflow.log.leader;
 
-import java.util.stream.Stream;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.log.storage.PendingBlocks;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Stores blocks on the leader and a majority of its group, outside Raft. Blocks are pipelined and
@@ -30,8 +30,8 @@ public final class BlockReplicator {
   private static final long CALL_TIMEOUT_MILLIS = 20_000;
   private static final long RETRY_MILLIS = 25;
 
-/** Virtual networks limit each flow, and a lost packet delays only the blocks of its own. */
-private static final int CONNECTIONS_PER_FOLLOWER = 4;
+  /** Virtual networks limit each flow, and a lost packet delays only the blocks of its own. */
+  private static final int CONNECTIONS_PER_FOLLOWER = 4;
 
   /** Bounds how long a large statement delays the others. */
   private static final int CONCURRENT_BLOCKS_PER_STATEMENT = 3;
@@ -41,7 +41,7 @@ private static final int CONNECTIONS_PER_FOLLOWER = 4;
   private List<Address> peers = List.of();
   private final long windowBytes;
   private final List<ConnectionPool> connectionPools;
-private int nextPoolIndex;
+  private int nextPoolIndex;
   private final Map<Address, Long> unacknowledgedBytes = new HashMap<>();
 
   /** A loop per follower encrypts and sends its blocks, so that they do not delay commits. */
@@ -63,7 +63,10 @@ private int nextPoolIndex;
     this.loop = loop;
     this.localBlocks = localBlocks;
     this.windowBytes = windowBytes;
-    connectionPools = Stream.generate(() -> new ConnectionPool(loop, Connection.Handler.NONE)).limit(CONNECTIONS_PER_FOLLOWER).toList();
+    connectionPools =
+        Stream.generate(() -> new ConnectionPool(loop, Connection.Handler.NONE))
+            .limit(CONNECTIONS_PER_FOLLOWER)
+            .toList();
   }
 
   /** Applies to later statements. Members change one at a time, so the majorities intersect. */
@@ -83,7 +86,7 @@ private int nextPoolIndex;
    */
   CompletableFuture<?> replicateBlocks(List<StoreBlock> blocks) {
     nextPoolIndex = (nextPoolIndex + 1) % CONNECTIONS_PER_FOLLOWER;
-Transfer transfer = new Transfer(blocks);
+    Transfer transfer = new Transfer(blocks);
     transfer.sendToFollowers();
     if (transfer.acknowledged.isCompletedExceptionally()) {
       return transfer.acknowledged;
@@ -145,7 +148,7 @@ Transfer transfer = new Transfer(blocks);
     private final Deque<StoreBlock> unsentBlocks;
     private final Runnable onComplete;
     private int inFlightCount;
-private int poolIndex = nextPoolIndex;
+    private int poolIndex = nextPoolIndex;
 
     FollowerTransfer(Address peer, List<StoreBlock> blocks, Runnable onComplete) {
       this.peer = peer;
@@ -164,7 +167,8 @@ private int poolIndex = nextPoolIndex;
     private void sendBlock(StoreBlock block) {
       inFlightCount++;
       unacknowledgedBytes.merge(peer, (long) block.address().length(), Long::sum);
-      Connection connection = connectionPools.get(poolIndex++ % CONNECTIONS_PER_FOLLOWER).getConnection(peer);
+      Connection connection =
+          connectionPools.get(poolIndex++ % CONNECTIONS_PER_FOLLOWER).getConnection(peer);
       connection.moveSocket(socketLoops.computeIfAbsent(peer, _ -> socketLoopFactory.get()), 0);
       loop.observe(
           connection

@@ -65,7 +65,8 @@ public final class NodeTls {
           .sslProvider(isNative ? SslProvider.OPENSSL_REFCNT : SslProvider.JDK)
           .trustManager(keys.trustManagers())
           .protocols(PROTOCOL)
-          .ciphers(List.of(CIPHER_SUITE))
+          // BoringSSL has a fixed list, which starts with the same suite.
+          .ciphers(isNative ? null : List.of(CIPHER_SUITE))
           .build();
     } catch (SSLException failure) {
       throw new TermflowException(
