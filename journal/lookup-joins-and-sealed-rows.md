@@ -66,6 +66,21 @@ third of that by the rule for first and last values.
 Of the shapes that the small-state rules had slowed, `latest_by_self_join` and `overdue_express` are above, and
 `depot_summary` went from 15 to 12. `origin_cube` did not improve.
 
+## The examples at 2 million events/s
+
+`termflow-bench --built-in examples --rate 2000000`, with all roles and the load generator on one machine.
+The longest window is 5 minutes.
+
+| Commit | Cores | Workers | Seconds | Highest p99 of a view | Answers checked |
+|---|---|---|---|---|---|
+| `624b4f25` | 16 | 8 | 375 | 0.49 s | none |
+| `a6a91dfb` | 8 | 6 | 420 | 1.37 s; three views over 1 s | 26, none wrong |
+| `c18f4318` | 8 | 4 | 420 | 1.03 s; one view over 1 s | 72, none wrong |
+| `c18f4318` | 8 | 8 | 420 | no result | none |
+
+In the last row, `hard_braking` fell up to 2 minutes behind, from the second at which another view began to prepare
+a division. The cause is unknown. Later the disk filled, and four views ended suspended.
+
 ## What failed, or was rejected
 
 - **Plain hash chains over segments.** A probe walked two entries in each of many generations, one miss at a time:
