@@ -386,6 +386,9 @@ class JdbcClientTest {
   @Test
   void refusesWhatExceedsALimit() throws Exception {
     assertFails("54000", "SELECT '" + "x".repeat(Limits.MAX_MESSAGE_BYTES) + "'");
+    assertFails(
+        "53200",
+        "SELECT ('[' || repeat('1,', n) || '1]')::json ->> 5 FROM generate_series(1000000, 1000000) n");
     getCopyManager().copyIn("COPY u FROM STDIN", new StringReader("1\n".repeat(1 << 20)));
     assertFails("53200", "SELECT a, a + 1, a + 2, a + 3, a + 4 FROM u ORDER BY a");
     assertEquals("1", query("SELECT a FROM u ORDER BY a + 1 LIMIT 1"));

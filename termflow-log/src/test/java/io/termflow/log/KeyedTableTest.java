@@ -99,24 +99,40 @@ class KeyedTableTest {
     SimulatedLog log = new SimulatedLog(1, 1);
     String clientName = log.cluster.getMachines().getLast().getName();
     log.insertRows(TABLE, 7, 1);
-    var step =
-        new MutationStep(
-            new ReturnRows(new DeleteRows(null, "UTC"), List.of(0), null),
-            0,
-            CheckedMutation.DRY_RUN);
     log.cluster.getNetwork().blockLink("log-0", clientName);
-    CompletableFuture<WriteResult> dryRun =
-        log.client.write(
-            TABLE,
-            new CheckedMutation(
-                new MutationSequence(List.of(), List.of(step)), CheckedMutation.DRY_RUN),
-            null);
+    CompletableFuture<WriteResult> dryRun = readColumn(log, 0);
     log.cluster.runFor(500);
     assertFalse(dryRun.isDone());
     log.restartAfterPowerLoss();
     log.cluster.runFor(10_000);
     log.cluster.getNetwork().healPartitions();
     assertEquals(new ReturnedRows(List.of(List.of(Value.of(7)))), log.await(dryRun).returned());
+  }
+
+  @Test
+  void dryRunReservesMemoryForItsResponse() {
+    SimulatedLog log = new SimulatedLog(1, 1);
+    log.servers.getFirst().setMemoryBytes(64 << 20);
+    log.restartAfterPowerLoss();
+    for (int id = 0; id < 4; id++) {
+      List<Value> row = List.of(Value.of(id), Value.of(id + "x".repeat(2 << 20)), Value.NULL);
+      log.await(log.client.write(TABLE, SimulatedLog.createInsert(TABLE, List.of(row)), null));
+    }
+    assertEquals(4, log.await(readColumn(log, 0)).rowCount());
+    assertEquals(SqlState.OUT_OF_MEMORY, log.awaitError(readColumn(log, 1)));
+  }
+
+  private static CompletableFuture<WriteResult> readColumn(SimulatedLog log, int column) {
+    var step =
+        new MutationStep(
+            new ReturnRows(new DeleteRows(null, "UTC"), List.of(column), null),
+            0,
+            CheckedMutation.DRY_RUN);
+    return log.client.write(
+        TABLE,
+        new CheckedMutation(
+            new MutationSequence(List.of(), List.of(step)), CheckedMutation.DRY_RUN),
+        null);
   }
 
   @Test

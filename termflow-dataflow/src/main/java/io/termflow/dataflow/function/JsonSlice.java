@@ -2,9 +2,7 @@ package io.termflow.dataflow.function;
 
 import io.termflow.core.batch.Value;
 import io.termflow.dataflow.value.Json;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,14 +25,25 @@ record JsonSlice(byte[] data, int start, int end) {
 
   /** A negative {@code index} counts from the end. */
   @Nullable JsonSlice findElement(long index) {
-    List<JsonSlice> elements = new ArrayList<>();
+    long remainingCount = index < 0 ? index + countElements() : index;
     for (int position = start + 1;
         isArray() && position < end - 1;
-        position = elements.getLast().end + 2) {
-      elements.add(new JsonSlice(data, position, skipValue(position)));
+        position = skipValue(position) + 2) {
+      if (remainingCount-- == 0) {
+        return new JsonSlice(data, position, skipValue(position));
+      }
     }
-    long absolute = index < 0 ? index + elements.size() : index;
-    return absolute >= 0 && absolute < elements.size() ? elements.get((int) absolute) : null;
+    return null;
+  }
+
+  private int countElements() {
+    int count = 0;
+    for (int position = start + 1;
+        isArray() && position < end - 1;
+        position = skipValue(position) + 2) {
+      count++;
+    }
+    return count;
   }
 
   boolean isArray() {

@@ -35,6 +35,7 @@ public final class BufferPool {
   private long pageBytes;
   private long residentBytes;
   private long unpagedBytes;
+  private long withheldBytes;
   private @Nullable TermflowException writeFailure;
 
   /**
@@ -65,6 +66,16 @@ public final class BufferPool {
     unpagedBytes += scratchBytes;
     spaces.add(space);
     return space;
+  }
+
+  /** Lowers the limit by {@code byteCount} until the next call, for memory outside the pool. */
+  public void setWithheldBytes(long byteCount) {
+    long addedBytes = byteCount - withheldBytes;
+    withheldBytes = byteCount;
+    unpagedBytes += addedBytes;
+    if (addedBytes > 0 && !spaces.isEmpty()) {
+      enforceLimit();
+    }
   }
 
   public Statistics getStatistics() {

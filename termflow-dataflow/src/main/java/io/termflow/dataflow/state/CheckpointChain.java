@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class CheckpointChain {
   private static final int TARGET_CHUNK_BYTES = 128 * 1024;
   private static final int PARTIAL_DELTA_BYTES = 2 << 20;
+  private static final int MAX_RETAINED_BUFFER_BYTES = 4 * TARGET_CHUNK_BYTES;
 
   /** The cost of storing and fetching one more chunk, which keeps small tables' chains short. */
   private static final int CHUNK_OVERHEAD_CELLS = 2048;
@@ -36,7 +37,7 @@ final class CheckpointChain {
   final List<TableCheckpoint> tables = new ArrayList<>();
   private final int[] rows = new int[Batch.TARGET_ROW_COUNT];
   private final long[] words = new long[Batch.TARGET_ROW_COUNT];
-  private final ByteWriter output = new ByteWriter(1024);
+  private ByteWriter output = new ByteWriter(1024);
   private final List<StateDelta.Chunk> chunks = new ArrayList<>();
   private boolean isResultChunk;
   private long sweepNumber;
@@ -220,5 +221,8 @@ final class CheckpointChain {
     totalChunkBytes += bytes.length;
     pendingChunkBytes += bytes.length;
     output.truncate(0);
+    if (output.getBuffer().length > MAX_RETAINED_BUFFER_BYTES) {
+      output = new ByteWriter(TARGET_CHUNK_BYTES);
+    }
   }
 }

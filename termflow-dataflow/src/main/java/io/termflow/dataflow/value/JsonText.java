@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.core.budget.TemporaryMemory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -23,6 +24,9 @@ public final class JsonText {
     T readValue(JsonParser parser) throws IOException;
   }
 
+  private static final int MIN_CHARGED_LENGTH = 16 << 10;
+  private static final long NODE_BYTES = 96;
+
   private static final JsonFactory FACTORY =
       JsonFactory.builder()
           .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
@@ -35,7 +39,23 @@ public final class JsonText {
 
   private JsonText() {}
 
+  /**
+   * {@code reader} creates objects for each value, which can take 50 times the size of the text.
+   */
   static <T> T readDocument(String text, Reader<T> reader) {
+    if (text.length() < MIN_CHARGED_LENGTH) {
+      return parseDocument(text, reader);
+    }
+    long nodeCount =
+        text.chars().filter(symbol -> symbol == ',' || symbol == '[' || symbol == '{').count();
+    return TemporaryMemory.runPart(
+        () -> {
+          TemporaryMemory.reserveBytes(NODE_BYTES * nodeCount + 4L * text.length());
+          return parseDocument(text, reader);
+        });
+  }
+
+  private static <T> T parseDocument(String text, Reader<T> reader) {
     try (JsonParser parser = FACTORY.createParser(text.toCharArray())) {
       if (parser.nextToken() == null) {
         throw createSyntaxError(text, "the input is empty");
@@ -53,7 +73,7 @@ public final class JsonText {
   }
 
   public static void checkSyntax(String text) {
-    readDocument(text, parser -> parser.skipChildren().currentToken());
+    parseDocument(text, parser -> parser.skipChildren().currentToken());
   }
 
   /** Returns the name that json_typeof reports for the valid document {@code text}. */

@@ -24,7 +24,6 @@ import io.termflow.protocol.model.Relation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The writes of a transaction block, which are all to one table and commit as one mutation. */
@@ -177,10 +176,7 @@ final class PendingWrites {
       ClusterGateway cluster, ScanSpec scan, MemoryPool.Reservation statementMemory) {
     Relation.Table written = requireNonNull(table);
     Mutation read =
-        new ReturnRows(
-            new DeleteRows(scan.filter(), scan.timeZone()),
-            IntStream.range(0, written.columns().size()).boxed().toList(),
-            null);
+        new ReturnRows(new DeleteRows(scan.filter(), scan.timeZone()), scan.columns(), null);
     finishAppendStep();
     steps.add(new MutationStep(read, 0, CheckedMutation.DRY_RUN));
     try {
@@ -189,9 +185,9 @@ final class PendingWrites {
                   createDryRun(KeySteps.findKey(written, read, List.of()), List.of())
                       .execute(cluster, written)
                       .returned())
-              .toBatches(written.getColumnTypes());
+              .toBatches(scan.columns().stream().map(written.getColumnTypes()::get).toList());
       rows.forEach(batch -> statementMemory.reserveBytes(batch.estimateBytes()));
-      return BatchSource.fromBatches(rows).applyScan(scan);
+      return BatchSource.fromBatches(rows);
     } finally {
       steps.removeLast();
     }

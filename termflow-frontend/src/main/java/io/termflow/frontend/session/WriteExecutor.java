@@ -186,7 +186,9 @@ final class WriteExecutor {
             input);
     decoder.setExpectedRowCount(session.lastCopyRowCount);
     List<EncodedBatch> encodedRows = new ArrayList<>();
-    for (Batch fields = decoder.readBatch(); fields != null; fields = decoder.readBatch()) {
+    for (Batch fields = execution.memory.runStep(decoder::readBatch);
+        fields != null;
+        fields = execution.memory.runStep(decoder::readBatch)) {
       Batch batch = addDefaults(table, copy.columns(), fields);
       checkNotNull(table, batch);
       if (session.transaction == null) {

@@ -33,7 +33,10 @@ import org.jspecify.annotations.Nullable;
 /** Computes and validates what one statement removes and adds, without changing the table. */
 final class ChangeSet {
   private static final int MAX_SHOWN_LENGTH = 100;
-  private static final long MAX_RETURNED_BYTES = 128 << 20;
+  private static final long MAX_RETURNED_BYTES = 32 << 20;
+
+  /** The values, the growing buffer of their response, and its copy in the socket. */
+  private static final int RETURNED_COPY_COUNT = 5;
 
   private final KeyedRows rows;
   private final Relation.Table table;
@@ -190,8 +193,8 @@ final class ChangeSet {
     List<List<Value>> values = new ArrayList<>();
     long byteCount = 0;
     for (Value[] row : affectedRows) {
-      Value[] selected =
-          reserveRow(step.columns().stream().map(column -> row[column]).toArray(Value[]::new));
+      Value[] selected = step.columns().stream().map(column -> row[column]).toArray(Value[]::new);
+      memory.reserveBytes(RETURNED_COPY_COUNT * KeyedRows.estimateBytes(selected));
       byteCount += KeyedRows.estimateBytes(selected);
       if (byteCount > MAX_RETURNED_BYTES) {
         throw new TermflowException(

@@ -33,6 +33,11 @@ public interface NodeEnvironment {
     return MemoryShares.getBufferPoolBytes(getMemoryBytes());
   }
 
+  /** Returns the heap's live data after the latest full collection; 0 if that is unknown. */
+  default long getLiveHeapBytes() {
+    return 0;
+  }
+
   /** Returns the one budget from which the node's consumers reserve, on and off the heap. */
   Budget getMemoryBudget();
 

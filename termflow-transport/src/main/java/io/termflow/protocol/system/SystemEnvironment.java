@@ -141,6 +141,11 @@ public final class SystemEnvironment implements NodeEnvironment, AutoCloseable {
   }
 
   @Override
+  public long getLiveHeapBytes() {
+    return LiveHeap.measureBytes();
+  }
+
+  @Override
   public Budget getMemoryBudget() {
     return memoryBudget;
   }

@@ -22,6 +22,9 @@ public final class WorkerMemory {
 
   private final EventLoop loop;
   private final Budget budget;
+  private final NodeEnvironment environment;
+  private final HeapPressure heapPressure;
+  private long lastHeapCheckMillis;
   private final long memoryBytes;
   private final BufferPool bufferPool;
   private final long bufferPoolBytes;
@@ -34,6 +37,8 @@ public final class WorkerMemory {
     budget = environment.getMemoryBudget();
     memoryBytes = environment.getMemoryBytes();
     bufferPoolBytes = environment.getBufferPoolBytes();
+    this.environment = environment;
+    heapPressure = new HeapPressure(memoryBytes, bufferPoolBytes);
     bufferPool =
         new BufferPool(spillFile, bufferPoolBytes, budget.createReservation("state pages"));
   }
@@ -41,6 +46,17 @@ public final class WorkerMemory {
   /** Returns the space of a task or standby, which the caller must release. */
   public PageSpace createTaskSpace() {
     return bufferPool.createSpace(Math.min(TASK_SCRATCH_BYTES, bufferPoolBytes / 64));
+  }
+
+  /** Spills state if the heap is fuller than the reservations say. No step may be in progress. */
+  public void adaptPoolToHeap() {
+    long nowMillis = loop.getMonotonicMillis();
+    if (nowMillis - lastHeapCheckMillis >= WorkerTiming.MEMORY_POLL_INTERVAL.getMillis()) {
+      lastHeapCheckMillis = nowMillis;
+      bufferPool.setWithheldBytes(
+          heapPressure.computeWithheldBytes(
+              environment.getLiveHeapBytes(), bufferPool.getUsedBytes(), nowMillis));
+    }
   }
 
   public BufferPool getBufferPool() {

@@ -37,6 +37,7 @@ final class MemoryArbiter {
 
   /** Frees optional memory as needed, and returns the task to evict if that is not enough. */
   @Nullable Task enforceLimits() {
+    services.memory().adaptPoolToHeap();
     standbys.preventSpilling();
     WorkerMemory memory = services.memory();
     if (memory.getBudget().getUsedBytes() <= memory.getAdmissionLimitBytes()) {
