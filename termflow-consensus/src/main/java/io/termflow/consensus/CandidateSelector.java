@@ -34,7 +34,8 @@ final class CandidateSelector {
    * ranked by member index, with {@code preferredIndex} first.
    */
   synchronized boolean isSelected(MemberStatus own, int preferredIndex, long nowMillis) {
-    int voterCount = 1;
+    // The leader that named this member votes for it too.
+    int voterCount = selfIndex == preferredIndex ? 2 : 1;
     for (Map.Entry<Integer, Report> entry : reports.entrySet()) {
       MemberStatus peer = entry.getValue().status();
       if (nowMillis - entry.getValue().requestMillis() > MAX_STATUS_AGE_MILLIS

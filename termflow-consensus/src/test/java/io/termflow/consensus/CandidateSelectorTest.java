@@ -32,6 +32,7 @@ class CandidateSelectorTest {
   @Test
   void successorWinsAmongEqualLogsOnly() {
     CandidateSelector successor = new CandidateSelector(2, () -> 2);
+    assertTrue(successor.isSelected(createStatus(10, true), 2, 0), "the other follower is down");
     successor.addPeerStatus(1, createStatus(10, true), 0);
     assertTrue(successor.isSelected(createStatus(10, true), 2, 0));
     assertFalse(successor.isSelected(createStatus(9, true), 2, 0));
