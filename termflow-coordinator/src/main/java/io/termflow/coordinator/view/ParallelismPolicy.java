@@ -50,7 +50,7 @@ final class ParallelismPolicy {
    * A view with fewer tasks than the default is divided when it cannot catch up at 5 times its
    * input.
    */
-  private static final double MAX_UNDIVIDED_BUSY_FRACTION = 0.2;
+  private static final double MAX_SINGLE_TASK_BUSY_FRACTION = 0.2;
 
   /** If the largest task exceeds the mean by more, a hot key dominates and cannot be divided. */
   private static final double MAX_SKEW = 1.75;
@@ -158,7 +158,7 @@ final class ParallelismPolicy {
    * @param areSamplesDistorted whether a recovery or a general overload inflates the busy times
    * @param workerCount the workers that accept tasks
    */
-  @Nullable Decision decideRaise(
+  @Nullable Decision decideIncrease(
       List<Sample> samples, boolean areSamplesDistorted, int workerCount, long nowMillis) {
     long laggingCount =
         samples.stream()
@@ -185,10 +185,10 @@ final class ParallelismPolicy {
         }
       }
     }
-    return dueViews.isEmpty() ? null : chooseRaise(dueViews, samples, workerCount, busyLimit);
+    return dueViews.isEmpty() ? null : chooseIncrease(dueViews, samples, workerCount, busyLimit);
   }
 
-  private @Nullable Decision chooseRaise(
+  private @Nullable Decision chooseIncrease(
       List<Sample> dueViews, List<Sample> samples, int workerCount, double busyLimit) {
     // The budget keeps the number of views that one worker's death resets small.
     int spareTaskCount =
@@ -231,7 +231,8 @@ final class ParallelismPolicy {
     boolean isOutlier =
         sample.maxBusyFraction() > busyLimit && 2 * sample.taskCount() <= MAX_PARALLELISM_FOR_LOAD;
     boolean needsDefaultCount =
-        sample.taskCount() < minTaskCount && sample.maxBusyFraction() > MAX_UNDIVIDED_BUSY_FRACTION;
+        sample.taskCount() < minTaskCount
+            && sample.maxBusyFraction() > MAX_SINGLE_TASK_BUSY_FRACTION;
     return (isSaturated || isOutlier || needsDefaultCount)
         && sample.maxBusyFraction() * sample.taskCount() <= MAX_SKEW * sample.totalBusyFraction();
   }

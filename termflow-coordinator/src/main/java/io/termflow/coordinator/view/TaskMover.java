@@ -238,7 +238,7 @@ final class TaskMover {
             .toList();
     boolean isRecovering = isAnyViewRecovering();
     ParallelismPolicy.Decision decision =
-        parallelismPolicy.decideRaise(
+        parallelismPolicy.decideIncrease(
             samples,
             isRecovering
                 || LoadMeter.isClusterSaturated(

@@ -26,7 +26,7 @@ class ParallelismPolicyTest {
     return IntStream.range(1, 60)
         .mapToObj(
             second ->
-                policy.decideRaise(
+                policy.decideIncrease(
                     samples, second % recoveryPeriodSeconds == 0, 16, second * 1000L))
         .filter(Objects::nonNull)
         .findFirst()

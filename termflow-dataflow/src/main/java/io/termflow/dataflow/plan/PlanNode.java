@@ -4,6 +4,7 @@ import io.termflow.core.batch.Value;
 import io.termflow.core.schema.Added;
 import io.termflow.core.schema.StoredName;
 import io.termflow.core.type.DataType;
+import io.termflow.dataflow.expression.Inequality;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

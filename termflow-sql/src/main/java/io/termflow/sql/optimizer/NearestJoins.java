@@ -2,9 +2,9 @@ package io.termflow.sql.optimizer;
 
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.expression.Inequality;
 import io.termflow.dataflow.operator.FailureSites;
 import io.termflow.dataflow.plan.Expression;
-import io.termflow.dataflow.plan.Inequality;
 import io.termflow.dataflow.plan.JoinKind;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.plan.Ranking;

@@ -1,8 +1,9 @@
-package io.termflow.dataflow.plan;
+package io.termflow.dataflow.expression;
 
 import io.termflow.core.type.DataType;
 import io.termflow.core.type.TypeKind;
-import io.termflow.dataflow.expression.Expressions;
+import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.PlanNode;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
