@@ -4,7 +4,6 @@ import io.termflow.core.batch.Value;
 import io.termflow.core.schema.Added;
 import io.termflow.core.schema.StoredName;
 import io.termflow.core.type.DataType;
-import io.termflow.dataflow.expression.Inequality;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -208,9 +207,8 @@ public sealed interface PlanNode {
    *
    * @param areNullsEqual for each key, whether NULL matches NULL
    * @param residual a further condition on the left columns followed by the right ones
-   * @param nearestColumn -1, or an output column that {@code residual} bounds as an {@link
-   *     Inequality}; each row of the other input is then paired only with its matches nearest to
-   *     the bound
+   * @param nearestColumn -1, or an output column that {@code residual} bounds as an inequality;
+   *     each row of the other input is then paired only with its matches nearest to the bound
    */
   @StoredName("Join")
   record Join(
