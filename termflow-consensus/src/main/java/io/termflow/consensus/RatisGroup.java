@@ -15,47 +15,28 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
-import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
-import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
-import org.apache.ratis.protocol.RaftPeerId;
-import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
-import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One member: its Ratis server, its leadership as the event loop sees it, and its lease. */
-final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
+final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener, PeerMonitors.Owner {
   private static final Logger LOGGER = LoggerFactory.getLogger(RatisGroup.class);
-
-  /** Replaces the lease renewal interval while an election is imminent or in progress. */
-  private static final long ELECTION_POLL_MILLIS = 10;
-
-  private static final long FOLLOWER_POLL_MILLIS = 60;
-
-  /** For how long a transfer delays appends, while the successor receives the earlier ones. */
-  private static final long TRANSFER_TIMEOUT_MILLIS = 150;
-
-  /** Keeps a connection between followers open, so that an election needs no TLS handshake. */
-  private static final long KEEP_ALIVE_MILLIS = 20_000;
 
   private static final long MARKER_RENEWAL_MILLIS = 1000;
 
@@ -74,23 +55,15 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
   private final StorageMarker marker;
   private final RaftLogFiles logFiles;
   private final MemberTracker members;
-  private final Set<Integer> monitoredIndexes = ConcurrentHashMap.newKeySet();
   private final VoteGuard guard;
-  private final LeaderDiskMonitor diskMonitor;
-  private final LeaderLinkMonitor linkMonitor;
   private final Consumer<Throwable> failureHandler;
-  private final LeaderLease lease;
-  private final Candidacy candidacy;
-  private final Set<Thread> monitorThreads = ConcurrentHashMap.newKeySet();
-  private final Set<Integer> possibleSuccessors = ConcurrentHashMap.newKeySet();
-  private final CandidateSelector selector;
+  private final PeerMonitors monitors;
   private final PeerTransport transport;
   private final RatisStateMachine stateMachine;
   private final ExecutorService submitter =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("raft-submit").factory());
   private volatile RaftServer.@Nullable Division division;
   private volatile @Nullable GroupSeed seed;
-  private volatile boolean isStarted;
   private volatile boolean hasStoppedDuringRemoval;
   private volatile boolean isClosed;
   private volatile long openingMillis;
@@ -140,13 +113,8 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
             members::getLatestMembers,
             marker.verifyStorage(),
             loop::getMonotonicMillis);
-    lease = new LeaderLease();
-    selector =
-        new CandidateSelector(layout.selfIndex(), () -> members.getLoggedMembers().getMajority());
     this.failureHandler = failureHandler;
-    linkMonitor = new LeaderLinkMonitor(() -> members.getLoggedMembers().getMemberCount() - 1);
-    diskMonitor = new LeaderDiskMonitor(loop::getMonotonicMillis);
-    candidacy = new Candidacy(loop::getMonotonicMillis);
+    var candidacy = new Candidacy(loop::getMonotonicMillis);
     transport =
         new PeerTransport(
             layout,
@@ -157,6 +125,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
             candidacy,
             this::unparkMonitors,
             this::handleReport);
+    monitors = new PeerMonitors(this, loop, layout, members, guard, candidacy, transport);
     transport.setSeeding(seed != null);
     stateMachine =
         new RatisStateMachine(loop, target, this, logFiles, snapshotIntervalBytes, appliedEntry);
@@ -200,37 +169,8 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
     members.setDivision(member);
     guard.startRecovery();
     hasRecovered = guard.isRecovered();
-    isStarted = true;
     transport.startServing(member);
-    startMonitors();
-  }
-
-  /** Starts a thread for each new peer, and with the first peer one for the storage marker. */
-  private void startMonitors() {
-    MemberSet current = getMemberSet();
-    if (!isStarted
-        || isClosed
-        || (current.getMemberCount() == 1 && current.hasMember(layout.selfIndex()))) {
-      return;
-    }
-    RaftServer.Division member = requireNonNull(division);
-    current
-        .getAddresses()
-        .forEach(
-            (index, address) -> {
-              if (!monitoredIndexes.add(index)) {
-                return;
-              }
-              if (index == layout.selfIndex()) {
-                Thread.ofPlatform().daemon().name("raft-marker").start(() -> renewMarker(member));
-              } else {
-                transport.addPeer(index, address);
-                Thread.ofPlatform()
-                    .daemon()
-                    .name("raft-probe-" + index)
-                    .start(() -> monitorPeer(index, member.getInfo()));
-              }
-            });
+    monitors.start(member);
   }
 
   private void handleReport() {
@@ -249,11 +189,12 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
                   + latest.getAddresses().values()
                   + "; start it with an empty directory and --join"));
     }
-    startMonitors();
+    monitors.startMonitors();
   }
 
   /** Replaces the storage marker after changes to the term or the log, until this member closes. */
-  private void renewMarker(RaftServer.Division member) {
+  @Override
+  public void renewMarker(RaftServer.Division member) {
     LogPosition markedPosition = null;
     try {
       while (!isClosed) {
@@ -273,6 +214,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
   synchronized void close() {
     isClosed = true;
     stateMachine.detachFromLoop();
+    monitors.stop();
     submitter.shutdown();
     marker.close();
     RaftServer.Division member = division;
@@ -297,22 +239,6 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
     return stateMachine.awaitCallbacks();
   }
 
-  private void unparkMonitors() {
-    monitorThreads.forEach(LockSupport::unpark);
-  }
-
-  /** Ends this member's lease before any follower can learn of the resignation. */
-  private void resignLeadership(long term, int successorIndex) {
-    guard.recordResignation(new Resignation(term, successorIndex));
-    loop.execute(this::handleRoleChange);
-    unparkMonitors();
-  }
-
-  private void resignAsSlow(long term) {
-    candidacy.startBackoff();
-    resignLeadership(term, -1);
-  }
-
   @Override
   public CompletableFuture<Boolean> transferLeadership(long term, Address successor) {
     return getMemberSet().getAddresses().entrySet().stream()
@@ -325,7 +251,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
   @Override
   public CompletableFuture<Boolean> transferLeadership(long term, int memberIndex) {
     try {
-      return CompletableFuture.supplyAsync(() -> tryTransfer(term, memberIndex), submitter)
+      return CompletableFuture.supplyAsync(() -> monitors.tryTransfer(term, memberIndex), submitter)
           .thenApplyAsync(hasResigned -> hasResigned, loop);
     } catch (RejectedExecutionException closed) {
       return CompletableFuture.completedFuture(false);
@@ -346,206 +272,43 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
       long deadlineMillis = loop.getMonotonicMillis() + VoteGuard.VOTE_DELAY_MILLIS;
       while (member.getInfo().getCurrentTerm() == term
           && loop.getMonotonicMillis() < deadlineMillis) {
-        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(ELECTION_POLL_MILLIS));
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(PeerMonitors.ELECTION_POLL_MILLIS));
       }
     }
   }
 
-  /** Runs on the submitter, and so holds back later appends. */
-  private boolean tryTransfer(long term, int memberIndex) {
-    long deadlineMillis = loop.getMonotonicMillis() + TRANSFER_TIMEOUT_MILLIS;
-    while (isLeading(term) && loop.getMonotonicMillis() < deadlineMillis) {
-      List<Integer> indexes =
-          possibleSuccessors.stream()
-              .filter(index -> memberIndex == ANY_MEMBER || index == memberIndex)
-              .toList();
-      if (indexes.isEmpty()) {
-        break;
-      }
-      long lastIndex = requireNonNull(division).getRaftLog().getNextIndex() - 1;
-      for (int index : indexes) {
-        if (transport.getMatchIndex(index) >= lastIndex) {
-          LOGGER.info(
-              "Raft member {} transfers its leadership of term {} to member {}",
-              layout.selfIndex(),
-              term,
-              index);
-          resignLeadership(term, index);
-          return true;
-        }
-      }
-      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
-    }
-    return false;
+  private void unparkMonitors() {
+    monitors.unparkMonitors();
   }
 
-  private void resignIfDiskLags(long term) {
-    long followerIndex = transport.getFollowerQuorumIndex(members.getLoggedMembers().getMajority());
-    if (diskMonitor.addSample(
-        term, followerIndex, requireNonNull(division).getRaftLog().getFlushIndex())) {
-      LOGGER.warn(
-          "Raft member {} resigns in term {}: its disk is more than {} ms behind those of its followers",
-          layout.selfIndex(),
-          term,
-          LeaderDiskMonitor.MAX_LAG_MILLIS);
-      resignAsSlow(term);
-    }
-  }
-
-  private void monitorPeer(int peerIndex, DivisionInfo info) {
-    monitorThreads.add(Thread.currentThread());
-    long renewalDueMillis = Long.MAX_VALUE;
-    long keepAliveDueMillis = Long.MIN_VALUE;
-    try {
-      while (!isClosed && getMemberSet().hasMember(peerIndex)) {
-        startMonitors();
-        long term = info.getCurrentTerm();
-        if (isLeading(term)) {
-          guard.admitLeader(term);
-          resignIfDiskLags(term);
-        }
-        if (!guard.needsPeerStatus() && isLeading(term)) {
-          renewalDueMillis = Math.min(renewalDueMillis, loop.getMonotonicMillis());
-          if (renewLease(peerIndex, term, renewalDueMillis)) {
-            renewalDueMillis = loop.getMonotonicMillis() + LeaderLease.RENEWAL_INTERVAL_MILLIS;
-          }
-        } else {
-          renewalDueMillis = Long.MAX_VALUE;
-          // Ratis still reports a resigned member as the leader, and its probes announce the
-          // resignation.
-          if (guard.needsPeerStatus() || info.isLeader()) {
-            requestStatus(peerIndex);
-          } else if (transport.isLeaderSilent(info)) {
-            requestStatus(peerIndex);
-            standForElectionIfSelected();
-          } else if (loop.getMonotonicMillis() >= keepAliveDueMillis) {
-            keepAliveDueMillis = loop.getMonotonicMillis() + KEEP_ALIVE_MILLIS;
-            Thread.startVirtualThread(() -> requestStatus(peerIndex));
-          }
-        }
-        if (guard.finishRecovery(stateMachine.getAppliedEntry()) && !isClosed) {
-          marker.markRecovered();
-          LOGGER.info(
-              "Raft member {} has recovered at {} after {} ms, of which {} ms opened its log",
-              layout.selfIndex(),
-              stateMachine.getAppliedEntry(),
-              loop.getMonotonicMillis() - startMillis,
-              openingMillis);
-          hasRecovered = true;
-        }
-        long overdueMillis = guard.getSilenceMillis() - VoteGuard.VOTE_DELAY_MILLIS;
-        LockSupport.parkNanos(
-            TimeUnit.MILLISECONDS.toNanos(
-                info.isLeader()
-                    ? LeaderLease.RENEWAL_INTERVAL_MILLIS
-                    : overdueMillis > VoteGuard.VOTE_DELAY_MILLIS
-                        ? FOLLOWER_POLL_MILLIS
-                        : Math.clamp(-overdueMillis, ELECTION_POLL_MILLIS, FOLLOWER_POLL_MILLIS)));
-      }
-    } catch (IOException | RuntimeException failure) {
-      handleFailure(failure);
-      return;
-    }
-    possibleSuccessors.remove(peerIndex);
-    linkMonitor.removeFollower(peerIndex);
-    monitorThreads.remove(Thread.currentThread());
-    monitoredIndexes.remove(peerIndex);
-  }
-
-  /**
-   * Uses Ratis's leadership transfer in the name of the silent leader, which requires an entry of
-   * that leader's term.
-   */
-  private synchronized void standForElectionIfSelected() {
-    RaftServer.Division member = requireNonNull(division);
-    RaftPeerId leaderId = member.getInfo().getLeaderId();
-    try {
-      MemberStatus own = transport.describeMember(member);
-      if (isClosed
-          || leaderId == null
-          || leaderId.equals(member.getId())
-          || !members.getLoggedMembers().hasMember(layout.selfIndex())
-          || own.lastEntry().term() != own.term()
-          || !selector.isSelected(
-              own, guard.getSuccessorIndex(own.term()), loop.getMonotonicMillis())) {
-        return;
-      }
-      guard.ignoreLeader(own.term());
+  @Override
+  public void checkRecovery() throws IOException {
+    if (guard.finishRecovery(stateMachine.getAppliedEntry()) && !isClosed) {
+      marker.markRecovered();
       LOGGER.info(
-          "Raft member {} stands for election: the leader of term {} has been silent for {} ms",
+          "Raft member {} has recovered at {} after {} ms, of which {} ms opened its log",
           layout.selfIndex(),
-          own.term(),
-          guard.getSilenceMillis());
-      member
-          .getRaftServer()
-          .startLeaderElection(
-              StartLeaderElectionRequestProto.newBuilder()
-                  .setServerRequest(
-                      RaftRpcRequestProto.newBuilder()
-                          .setRequestorId(leaderId.toByteString())
-                          .setReplyId(member.getId().toByteString())
-                          .setRaftGroupId(
-                              ProtoUtils.toRaftGroupIdProtoBuilder(
-                                  member.getMemberId().getGroupId())))
-                  .setLeaderLastEntry(
-                      TermIndexProto.newBuilder()
-                          .setTerm(own.term())
-                          .setIndex(own.lastEntry().index()))
-                  .build());
-    } catch (IOException failure) {
-      LOGGER.debug("cannot start an election", failure);
+          stateMachine.getAppliedEntry(),
+          loop.getMonotonicMillis() - startMillis,
+          openingMillis);
+      hasRecovered = true;
     }
   }
 
-  private void requestStatus(int peerIndex) {
-    long requestMillis = loop.getMonotonicMillis();
-    try {
-      MemberStatus status = transport.probePeer(peerIndex, 0);
-      members.addReport(requireNonNull(status.members()));
-      guard.addPeerStatus(peerIndex, status);
-      selector.addPeerStatus(peerIndex, status, requestMillis);
-    } catch (IOException failure) {
-      LOGGER.debug("cannot probe member {}", peerIndex, failure);
-    }
-  }
-
-  /** Returns whether the peer granted the lease. */
-  private boolean renewLease(int peerIndex, long term, long dueMillis) {
-    long requestMillis = loop.getMonotonicMillis();
-    MemberStatus status;
-    try {
-      status = transport.probePeer(peerIndex, term);
-    } catch (IOException failure) {
-      LOGGER.debug("cannot renew the lease with member {}", peerIndex, failure);
-      possibleSuccessors.remove(peerIndex);
-      return false;
-    }
-    if (status.canTakeOver()) {
-      possibleSuccessors.add(peerIndex);
-    } else {
-      possibleSuccessors.remove(peerIndex);
-    }
-    if (!status.isLeaseGranted()) {
-      return false;
-    }
-    lease.addGrant(peerIndex, term, requestMillis);
-    // With fewer than three members, the followers cannot do without the leader.
-    if (linkMonitor.addRenewal(term, peerIndex, dueMillis, loop.getMonotonicMillis())
-        && members.getLoggedMembers().current().size() > 2) {
-      LOGGER.warn(
-          "Raft member {} resigns in term {}: its requests to all followers were recently delayed by {} ms in all",
-          layout.selfIndex(),
-          term,
-          LeaderLinkMonitor.MAX_DELAY_MILLIS);
-      resignAsSlow(term);
-    }
+  @Override
+  public void handleLeaseGrant() {
     if (hasWaitingReads) {
       loop.execute(this::completeWaitingReads);
     }
-    return true;
   }
 
-  private boolean isLeading(long term) {
+  @Override
+  public boolean isClosed() {
+    return isClosed;
+  }
+
+  @Override
+  public boolean isLeading(long term) {
     RaftServer.Division member = division;
     return !isClosed
         && term > guard.getResignation().term()
@@ -621,7 +384,8 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
     return List.copyOf(getMemberSet().getAddresses().values());
   }
 
-  private MemberSet getMemberSet() {
+  @Override
+  public MemberSet getMemberSet() {
     return hasRecovered ? members.getLoggedMembers() : members.getLatestMembers();
   }
 
@@ -696,8 +460,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
   }
 
   private boolean hasLease() {
-    return lease.isValid(leaderTerm, members.getLoggedMembers(), loop.getMonotonicMillis())
-        && isLeading(leaderTerm);
+    return monitors.isLeaseValid(leaderTerm) && isLeading(leaderTerm);
   }
 
   private void completeWaitingReads() {
@@ -711,7 +474,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
   public void handleEntryCommitted() {
     RaftServer.Division member = division;
     try {
-      if (member != null && member.getInfo().isLeader() && !monitoredIndexes.isEmpty()) {
+      if (member != null && member.getInfo().isLeader() && monitors.hasHadPeers()) {
         marker.recordEntries(LogPosition.getSyncedPosition(member));
       }
     } catch (IOException failure) {
@@ -745,7 +508,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener {
           _ -> {},
           this::handleFailure);
     }
-    startMonitors();
+    monitors.startMonitors();
     handleRoleChange();
     if (leaderTerm == 0 && isLeading(term)) {
       leaderTerm = term;
