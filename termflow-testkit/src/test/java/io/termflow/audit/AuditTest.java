@@ -144,6 +144,25 @@ final class AuditTest {
   }
 
   @Test
+  void plannedChangeExcusesOnlyItsOwnMoves() {
+    long term = lastStatus.term() + 1;
+    for (String cause : List.of("rebalance", "draining another-worker")) {
+      assertFound(
+          Rule.P4_TERM_CHANGED,
+          new Event.Fault(laterMicros, laterMicros, "drain", "drained-worker"),
+          new Event.Fault(laterMicros, laterMicros, "join", "unused-worker"),
+          new Status("moved", laterMicros, laterMicros, "RUNNING", term - 1, "drained-worker", ""),
+          new Status("moved", laterMicros, laterMicros, "RUNNING", term, "old-worker", ""),
+          new Event.Reset("moved", term, "FINISHED", cause));
+    }
+    assertFound(
+        Rule.P4_COMMIT_GAP,
+        new Event.Fault(laterMicros, laterMicros, "drain", lastStatus.members()),
+        readNextEpoch(0),
+        readNextEpoch(3));
+  }
+
+  @Test
   void unfinishedResetIsFound() {
     assertFound(Rule.P5_RESET_UNFINISHED, createStatus("RESETTING", lastStatus.term()));
     assertFound(
