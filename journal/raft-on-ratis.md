@@ -46,7 +46,8 @@ Ratis calls the state machine's `flush` before it writes the entries, so a copy 
 have the new link without them. The link is replaced after the write instead: before a follower's reply,
 and before the leader applies. docs/deployment.md lists the restores that leave no evidence.
 
-Peer ids are indexes in the member list, so a machine is replaced by changing its address.
+The founders' peer ids are indexes in the member list, and those of [added members](growing-without-a-restore.md)
+are hashes of their addresses.
 
 ## Reads
 

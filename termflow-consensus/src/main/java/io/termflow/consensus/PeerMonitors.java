@@ -1,8 +1,8 @@
 package io.termflow.consensus;
 
-import io.termflow.protocol.runtime.ConsensusGroup;
 import static java.util.Objects.requireNonNull;
 
+import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.EventLoop;
 import java.io.IOException;
 import java.util.List;
