@@ -120,7 +120,7 @@ class RowFileFaultTest {
                     log.servers.forEach(server -> waitForRecovery(log, server));
                     history.waitForWrites();
                   },
-                  60_000),
+                  10_000),
           "seed " + seed);
     }
   }

@@ -48,9 +48,20 @@ public final class JsonText {
     }
     long nodeCount =
         text.chars().filter(symbol -> symbol == ',' || symbol == '[' || symbol == '{').count();
+    long byteCount = NODE_BYTES * nodeCount + 4L * text.length();
+    // Views and the filters of fetches have no account to charge.
+    if (byteCount > Runtime.getRuntime().maxMemory() / 4) {
+      throw new TermflowException(
+          SqlState.OUT_OF_MEMORY,
+          "a JSON document of "
+              + text.length()
+              + " characters needs about "
+              + (byteCount >> 20)
+              + " MiB, which exceeds a quarter of the node's memory");
+    }
     return TemporaryMemory.runPart(
         () -> {
-          TemporaryMemory.reserveBytes(NODE_BYTES * nodeCount + 4L * text.length());
+          TemporaryMemory.reserveBytes(byteCount);
           return parseDocument(text, reader);
         });
   }

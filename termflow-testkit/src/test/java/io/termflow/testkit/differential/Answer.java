@@ -43,7 +43,9 @@ sealed interface Answer {
     }
 
     boolean isRefusal() {
-      return sqlState.equals("0A000") || sqlState.equals("53200") || sqlState.startsWith("54");
+      return sqlState.equals("0A000")
+          || (sqlState.equals("53200") && Boolean.getBoolean("allowMemoryErrors"))
+          || sqlState.startsWith("54");
     }
   }
 

@@ -191,14 +191,22 @@ final class FaultScenarios {
     List<ViewStatus> before = listViews();
     List<String> memberIds = new ArrayList<>(before.getFirst().taskNodeIds());
     for (int round = 0; round < 4; round++) {
-      Collections.shuffle(memberIds, random);
-      trace.accept("delayed link " + memberIds.subList(0, 2));
-      cluster.getNetwork().blockLink(memberIds.get(0), memberIds.get(1));
-      cluster.runFor(random.nextLong(600, CoordinatorTiming.LINK_TIMEOUT.getMillis() - 100));
-      cluster.getNetwork().healPartitions();
-      readEachEpoch(view);
+      delayLink(view, memberIds, CoordinatorTiming.LINK_TIMEOUT.getMillis() - 100);
     }
     checkViewsCommit(before.stream().map(ViewStatus::term).toList());
+    // These delays can exceed the link timeout, so the withheld batches arrive during a reset.
+    for (int round = 0; round < 4; round++) {
+      delayLink(view, memberIds, 1500);
+    }
+  }
+
+  private void delayLink(History.View view, List<String> memberIds, long maxDelayMillis) {
+    Collections.shuffle(memberIds, random);
+    trace.accept("delayed link " + memberIds.subList(0, 2));
+    cluster.getNetwork().blockLink(memberIds.get(0), memberIds.get(1));
+    cluster.runFor(random.nextLong(600, maxDelayMillis));
+    cluster.getNetwork().healPartitions();
+    readEachEpoch(view);
   }
 
   /** Reads densely, because the next epoch can hide a wrong one. */
