@@ -17,13 +17,20 @@ final class HeapGrowthLimiter {
 
   private static final long MEAN_CHECK_INTERVAL_MILLIS = 10_000;
 
+  /**
+   * This much live data is collected in about 0.1 s, so its heap need not grow to make collections
+   * rare. Such a worker promotes about 1 MiB per minute, and would keep growing for hours.
+   */
+  private static final long MAX_SMALL_LIVE_BYTES = 48L << 20;
+
   private final long initialHeapBytes;
   private long limitBytes;
   private boolean wasAboveLimit;
 
   HeapGrowthLimiter(long initialHeapBytes) {
     this.initialHeapBytes = initialHeapBytes;
-    limitBytes = initialHeapBytes * 3 / 2;
+    limitBytes =
+        initialHeapBytes <= 2 * MAX_SMALL_LIVE_BYTES ? initialHeapBytes : initialHeapBytes * 3 / 2;
   }
 
   static void startIfEnabled() {
@@ -47,7 +54,12 @@ final class HeapGrowthLimiter {
 
   /** Memory that the heap still has after a collection can fill again at no cost to the machine. */
   void recordCollection(long heapBytes, long liveBytes) {
-    limitBytes = Math.max(heapBytes, initialHeapBytes + 2 * liveBytes);
+    limitBytes =
+        Math.max(
+            heapBytes,
+            liveBytes <= MAX_SMALL_LIVE_BYTES
+                ? liveBytes * 5 / 2
+                : initialHeapBytes + 2 * liveBytes);
   }
 
   private void checkRepeatedly() {
