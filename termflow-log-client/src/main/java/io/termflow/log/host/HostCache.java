@@ -35,7 +35,7 @@ public final class HostCache {
   private static final long RETRY_TIMEOUT_MILLIS = 25;
   private static final long IDLE_TIMEOUT_MILLIS = 5_000;
   private static final long MAX_RESPONSE_BYTES = 4 << 20;
-  private static final CachedPartitions MISS = new CachedPartitions(null);
+  static final CachedPartitions MISS = new CachedPartitions(null);
 
   private final EventLoop loop;
   private final Supplier<RemoteLogClient> logFactory;
@@ -83,7 +83,8 @@ public final class HostCache {
       if (partition.startsAfter(read)) {
         return CompletableFuture.completedFuture(MISS);
       }
-      if (partition.needsRefresh(read, arrivalMillis - MAX_END_AGE_MILLIS)) {
+      // A reader that has waited for a slow fetch accepts its end, because a miss adds traffic.
+if (partition.needsRefresh(read, arrivalMillis - (isRepeat ? HostCacheClient.TIMEOUT_MILLIS : MAX_END_AGE_MILLIS))) {
         stale.add(partition);
       }
     }

@@ -53,7 +53,7 @@ public final class HostCacheClient implements FetchInterceptor {
     final Map<PartitionKey, PartitionUsage> partitions = new LinkedHashMap<>();
     long fetchedBytes;
     long startMillis;
-    boolean shouldUseCache;
+    boolean shouldUseCache; boolean isCacheLate;
 
     /** Null while the group is fetched directly. */
     @Nullable Address cache;
@@ -97,21 +97,7 @@ public final class HostCacheClient implements FetchInterceptor {
         usageByGroup.computeIfAbsent(group, _ -> new GroupUsage(loop.getMonotonicMillis()));
     Address cache = usage.cache;
     CompletableFuture<List<EncodedPartitionData>> response =
-        cache == null
-            ? directFetch.get()
-            : connections
-                .getConnection(cache)
-                .call(new FetchCached(reads), TIMEOUT_MILLIS)
-                .exceptionally(
-                    _ -> {
-                      usage.cache = null;
-                      return new CachedPartitions(null);
-                    })
-                .thenCompose(
-                    cached ->
-                        cached.partitions() == null
-                            ? directFetch.get()
-                            : CompletableFuture.completedFuture(cached.partitions()));
+cache == null ? directFetch.get() : askCache(cache, reads, usage).thenCompose(cached -> cached.partitions() == null ? directFetch.get() : CompletableFuture.completedFuture(cached.partitions()));
     return response.thenApply(
         data -> {
           for (int index = 0; index < reads.size(); index++) {
@@ -124,7 +110,16 @@ public final class HostCacheClient implements FetchInterceptor {
         });
   }
 
-  private boolean canUseCache(List<Address> servers, List<PartitionRead> reads) {
+  /** Reports a miss after the timeout. Later fetches skip the cache until it responds again. */
+private CompletableFuture<CachedPartitions> askCache(Address cache, List<PartitionRead> reads, GroupUsage usage) {
+if (usage.isCacheLate) { return CompletableFuture.completedFuture(HostCache.MISS); }
+CompletableFuture<CachedPartitions> result = connections.getConnection(cache).call(new FetchCached(reads), REPORT_INTERVAL_MILLIS)
+.handle((cached, failure) -> { usage.isCacheLate = failure != null; return failure == null ? cached : HostCache.MISS; }).copy();
+EventLoop.Timer timeout = loop.schedule(TIMEOUT_MILLIS, () -> { usage.isCacheLate = true; result.complete(HostCache.MISS); });
+return result.whenComplete((_, _) -> timeout.cancel());
+}
+
+private boolean canUseCache(List<Address> servers, List<PartitionRead> reads) {
     for (Address server : servers) {
       if (isLocal(server)) {
         return false;
@@ -139,23 +134,17 @@ public final class HostCacheClient implements FetchInterceptor {
   }
 
   private static void recordRead(GroupUsage usage, PartitionRead read, EncodedPartitionData data) {
-    if (data.nextOffset() < (read.toOffset() < 0 ? data.endOffset() : read.toOffset())) {
-      // No cache holds a backlog.
-      return;
-    }
     for (List<EncodedBatch> batches : data.batches()) {
       usage.fetchedBytes += EncodedBatches.countBytes(batches);
     }
     PartitionUsage partition =
         usage.partitions.computeIfAbsent(
-            new PartitionKey(read), _ -> new PartitionUsage(data.startOffset()));
-    long addedRowCount = data.nextOffset() - Math.max(data.startOffset(), partition.highestOffset);
-    if (addedRowCount > 0) {
-      partition.addedBytes +=
-          data.scannedBytes() * addedRowCount / (data.nextOffset() - data.startOffset());
-      partition.highestOffset = data.nextOffset();
-    }
-  }
+            new PartitionKey(read), _ -> new PartitionUsage(data.endOffset()));
+long rowCount = data.nextOffset() - data.startOffset();
+if (rowCount > 0 && data.endOffset() > partition.highestOffset) {
+partition.addedBytes += data.scannedBytes() * (data.endOffset() - partition.highestOffset) / rowCount;
+partition.highestOffset = data.endOffset();
+}}
 
   private void reportRates(int group, GroupUsage usage) {
     long elapsedMillis = loop.getMonotonicMillis() - usage.startMillis;
@@ -190,7 +179,7 @@ public final class HostCacheClient implements FetchInterceptor {
                 report.group(),
                 decision.shouldUseCache() ? "through the host's cache at " + cache : "directly");
           }
-          usage.shouldUseCache = decision.shouldUseCache();
+          usage.isCacheLate = false; usage.shouldUseCache = decision.shouldUseCache();
           usage.cache = decision.shouldUseCache() ? cache : null;
         },
         _ -> {
