@@ -42,7 +42,10 @@ import org.junit.jupiter.api.Test;
 final class HostCacheTest {
   private static final Relation.Table TABLE = SimulatedLog.createTable(1, 1, false, -1);
 
-  private final SimulatedLog log = new SimulatedLog(1, 3);
+  /** With the small limits, followers miss blocks, and a cache that reads from one lags. */
+private final SimulatedLog log = new SimulatedLog(1, 3, LogLimits.createDefault(1 << 30));
+
+
   private final RandomGenerator random = new SplittableRandom(1);
   private final SimulatedMachine cacheMachine =
       log.cluster.addMachine("cache", Role.WORKER, "host");
