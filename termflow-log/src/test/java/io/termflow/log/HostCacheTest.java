@@ -13,6 +13,7 @@ import io.termflow.log.client.RemoteLogClient;
 import io.termflow.log.host.HostCache;
 import io.termflow.log.host.HostCacheClient;
 import io.termflow.log.host.HostCachePolicy;
+import io.termflow.log.limits.LogLimits;
 import io.termflow.protocol.message.LogMessage.FetchCached;
 import io.termflow.protocol.message.LogMessage.PartitionData;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
@@ -43,8 +44,7 @@ final class HostCacheTest {
   private static final Relation.Table TABLE = SimulatedLog.createTable(1, 1, false, -1);
 
   /** With the small limits, followers miss blocks, and a cache that reads from one lags. */
-private final SimulatedLog log = new SimulatedLog(1, 3, LogLimits.createDefault(1 << 30));
-
+  private final SimulatedLog log = new SimulatedLog(1, 3, LogLimits.createDefault(1 << 30));
 
   private final RandomGenerator random = new SplittableRandom(1);
   private final SimulatedMachine cacheMachine =

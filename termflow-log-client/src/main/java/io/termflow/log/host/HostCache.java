@@ -84,7 +84,8 @@ public final class HostCache {
         return CompletableFuture.completedFuture(MISS);
       }
       // A reader that has waited for a slow fetch accepts its end, because a miss adds traffic.
-if (partition.needsRefresh(read, arrivalMillis - (isRepeat ? HostCacheClient.TIMEOUT_MILLIS : MAX_END_AGE_MILLIS))) {
+      if (partition.needsRefresh(
+          read, arrivalMillis - (isRepeat ? HostCacheClient.TIMEOUT_MILLIS : MAX_END_AGE_MILLIS))) {
         stale.add(partition);
       }
     }

@@ -53,7 +53,8 @@ public final class HostCacheClient implements FetchInterceptor {
     final Map<PartitionKey, PartitionUsage> partitions = new LinkedHashMap<>();
     long fetchedBytes;
     long startMillis;
-    boolean shouldUseCache; boolean isCacheLate;
+    boolean shouldUseCache;
+    boolean isCacheLate;
 
     /** Null while the group is fetched directly. */
     @Nullable Address cache;
@@ -97,7 +98,14 @@ public final class HostCacheClient implements FetchInterceptor {
         usageByGroup.computeIfAbsent(group, _ -> new GroupUsage(loop.getMonotonicMillis()));
     Address cache = usage.cache;
     CompletableFuture<List<EncodedPartitionData>> response =
-cache == null ? directFetch.get() : askCache(cache, reads, usage).thenCompose(cached -> cached.partitions() == null ? directFetch.get() : CompletableFuture.completedFuture(cached.partitions()));
+        cache == null
+            ? directFetch.get()
+            : askCache(cache, reads, usage)
+                .thenCompose(
+                    cached ->
+                        cached.partitions() == null
+                            ? directFetch.get()
+                            : CompletableFuture.completedFuture(cached.partitions()));
     return response.thenApply(
         data -> {
           for (int index = 0; index < reads.size(); index++) {
@@ -111,15 +119,32 @@ cache == null ? directFetch.get() : askCache(cache, reads, usage).thenCompose(ca
   }
 
   /** Reports a miss after the timeout. Later fetches skip the cache until it responds again. */
-private CompletableFuture<CachedPartitions> askCache(Address cache, List<PartitionRead> reads, GroupUsage usage) {
-if (usage.isCacheLate) { return CompletableFuture.completedFuture(HostCache.MISS); }
-CompletableFuture<CachedPartitions> result = connections.getConnection(cache).call(new FetchCached(reads), REPORT_INTERVAL_MILLIS)
-.handle((cached, failure) -> { usage.isCacheLate = failure != null; return failure == null ? cached : HostCache.MISS; }).copy();
-EventLoop.Timer timeout = loop.schedule(TIMEOUT_MILLIS, () -> { usage.isCacheLate = true; result.complete(HostCache.MISS); });
-return result.whenComplete((_, _) -> timeout.cancel());
-}
+  private CompletableFuture<CachedPartitions> askCache(
+      Address cache, List<PartitionRead> reads, GroupUsage usage) {
+    if (usage.isCacheLate) {
+      return CompletableFuture.completedFuture(HostCache.MISS);
+    }
+    CompletableFuture<CachedPartitions> result =
+        connections
+            .getConnection(cache)
+            .call(new FetchCached(reads), REPORT_INTERVAL_MILLIS)
+            .handle(
+                (cached, failure) -> {
+                  usage.isCacheLate = failure != null;
+                  return failure == null ? cached : HostCache.MISS;
+                })
+            .copy();
+    EventLoop.Timer timeout =
+        loop.schedule(
+            TIMEOUT_MILLIS,
+            () -> {
+              usage.isCacheLate = true;
+              result.complete(HostCache.MISS);
+            });
+    return result.whenComplete((_, _) -> timeout.cancel());
+  }
 
-private boolean canUseCache(List<Address> servers, List<PartitionRead> reads) {
+  private boolean canUseCache(List<Address> servers, List<PartitionRead> reads) {
     for (Address server : servers) {
       if (isLocal(server)) {
         return false;
@@ -140,11 +165,13 @@ private boolean canUseCache(List<Address> servers, List<PartitionRead> reads) {
     PartitionUsage partition =
         usage.partitions.computeIfAbsent(
             new PartitionKey(read), _ -> new PartitionUsage(data.endOffset()));
-long rowCount = data.nextOffset() - data.startOffset();
-if (rowCount > 0 && data.endOffset() > partition.highestOffset) {
-partition.addedBytes += data.scannedBytes() * (data.endOffset() - partition.highestOffset) / rowCount;
-partition.highestOffset = data.endOffset();
-}}
+    long rowCount = data.nextOffset() - data.startOffset();
+    if (rowCount > 0 && data.endOffset() > partition.highestOffset) {
+      partition.addedBytes +=
+          data.scannedBytes() * (data.endOffset() - partition.highestOffset) / rowCount;
+      partition.highestOffset = data.endOffset();
+    }
+  }
 
   private void reportRates(int group, GroupUsage usage) {
     long elapsedMillis = loop.getMonotonicMillis() - usage.startMillis;
@@ -179,7 +206,8 @@ partition.highestOffset = data.endOffset();
                 report.group(),
                 decision.shouldUseCache() ? "through the host's cache at " + cache : "directly");
           }
-          usage.isCacheLate = false; usage.shouldUseCache = decision.shouldUseCache();
+          usage.isCacheLate = false;
+          usage.shouldUseCache = decision.shouldUseCache();
           usage.cache = decision.shouldUseCache() ? cache : null;
         },
         _ -> {

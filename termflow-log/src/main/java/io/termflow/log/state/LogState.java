@@ -1,6 +1,5 @@
 package io.termflow.log.state;
 
-import java.util.function.Supplier;
 import io.termflow.core.codec.DiskFormat;
 import io.termflow.core.schema.Added;
 import io.termflow.log.client.EncodedBatches;
@@ -29,6 +28,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,7 +64,7 @@ public final class LogState {
   private volatile PartitionSeals seals = new PartitionSeals(List.of());
   private ProducerTable producers = new ProducerTable();
   private long entryCount;
-private CompletableFuture<?> lastRemoval = CompletableFuture.completedFuture(Message.DONE);
+  private CompletableFuture<?> lastRemoval = CompletableFuture.completedFuture(Message.DONE);
 
   public LogState(SegmentStores stores, long cacheBytes) {
     this.stores = stores;
@@ -245,7 +245,11 @@ private CompletableFuture<?> lastRemoval = CompletableFuture.completedFuture(Mes
   private void releaseRowFiles(LogCommand.ReleaseRowFiles release) {
     Set<Long> usedIds = rowFiles.removeFiles(release.fileIds());
     Set<Long> releasedIds = Set.copyOf(release.fileIds());
-    submitRemoval(() -> () -> stores.getRowFiles()
+    submitRemoval(
+        () ->
+            () ->
+                stores
+                    .getRowFiles()
                     .deleteFiles(
                         id ->
                             releasedIds.contains(id)
@@ -281,18 +285,23 @@ private CompletableFuture<?> lastRemoval = CompletableFuture.completedFuture(Mes
   }
 
   /**
- * Queues the changes of retention in order, but one at a time. Each takes syncs, and on a busy disk those of all partitions together would delay the appends until writes are refused.
- */
-private void submitRemoval(Supplier<Runnable> changeFactory) {
-lastRemoval = lastRemoval.thenCompose(_ -> stores.submitChange(changeFactory.get()));
-}
+   * Queues the changes of retention in order, but one at a time. Each takes syncs, and on a busy
+   * disk those of all partitions together would delay the appends until writes are refused.
+   */
+  private void submitRemoval(Supplier<Runnable> changeFactory) {
+    lastRemoval = lastRemoval.thenCompose(_ -> stores.submitChange(changeFactory.get()));
+  }
 
-private void trimPartition(TrimPartition trim) {
+  private void trimPartition(TrimPartition trim) {
     Partition partition = partitions.get(trim.partition());
     if (partition != null && !seals.isSealed(trim.partition())) {
       partition.trimRows(trim.floorOffset(), trim.startOffset());
       // A removal that has waited uses the latest floor, and the later ones then do nothing.
-submitRemoval(() -> { long floorOffset = partition.getBounds().floorOffset(); return () -> partition.getStore().raiseFloor(floorOffset); });
+      submitRemoval(
+          () -> {
+            long floorOffset = partition.getBounds().floorOffset();
+            return () -> partition.getStore().raiseFloor(floorOffset);
+          });
     }
   }
 
