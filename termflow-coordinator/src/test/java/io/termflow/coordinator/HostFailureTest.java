@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.termflow.protocol.message.CatalogMessage.Rebalance;
 import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.List;
 import java.util.Map;
@@ -74,8 +75,35 @@ class HostFailureTest {
   }
 
   @Test
+  void viewsLeaveAHostThatAnswersPingsButFinishesNoEpoch() {
+    for (int index = 0; index < 20; index++) {
+      cluster.createView(2);
+    }
+    cluster.waitUntilRunning();
+    initialTerms.putAll(cluster.getTerms());
+    List<String> workerIds = listWorkerIds("host-4");
+    Set<Long> hostedViews = findHostedViews(workerIds);
+    checkViewsLeave(
+        workerIds,
+        1500,
+        () ->
+            cluster.script.isStalled =
+                task -> task.term() == 1 && hostedViews.contains(task.viewId()));
+  }
+
+  @Test
+  void rebalanceMovesNoViewToAWorkerThatCannotPrepareIt() {
+    String addedId = cluster.addWorker("host-9");
+    cluster.workers.get(addedId).isStandbyStalled = true;
+    cluster.simulation.runFor(1000);
+    cluster.changeCatalog(new Rebalance());
+    cluster.simulation.runFor(40_000);
+    assertEquals(Set.of(), cluster.findHostedViews(addedId));
+  }
+
+  @Test
   void shortPausesOfAHostResetNothing() {
-    Set<Long> hostedViews = findHostedViews(listWorkerIds("host-4"));
+    Set<Long> hostedViews = findHostedViews(listWorkerIds("host-4").subList(0, 1));
     cluster.script.isStalled = task -> hostedViews.contains(task.viewId());
     for (int count = 0; count < 3; count++) {
       cluster.simulation.runFor(2500);

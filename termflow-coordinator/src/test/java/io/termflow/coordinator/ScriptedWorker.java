@@ -64,6 +64,7 @@ final class ScriptedWorker implements NodeSession.Listener {
 
   final List<HoldChannels> channelHolds = new ArrayList<>();
   final NodeSession session;
+  boolean isStandbyStalled;
   private final EventLoop loop;
   private final WorkerScript script;
   private final String nodeId;
@@ -106,7 +107,9 @@ final class ScriptedWorker implements NodeSession.Listener {
   public CompletableFuture<? extends Message> handleRequest(Request<?> request) {
     if (request instanceof TaskMessage) {
       long epoch =
-          request instanceof TaskMessage.AdvanceStandby advance ? advance.epoch().epoch() : 0;
+          request instanceof TaskMessage.AdvanceStandby advance && !isStandbyStalled
+              ? advance.epoch().epoch()
+              : 0;
       return CompletableFuture.completedFuture(new TaskMessage.StandbyStatus(true, epoch, epoch));
     }
     if (request instanceof ProbePeers probe) {

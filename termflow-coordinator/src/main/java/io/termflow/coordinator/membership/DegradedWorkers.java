@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 
 /**
@@ -86,6 +87,27 @@ public final class DegradedWorkers {
   /** Returns a few workers in different failure domains, while there are suspects. */
   public List<String> getReferenceIds() {
     return referenceIds;
+  }
+
+  /**
+   * Degrades all workers of a host that answers pings but whose views stall, and returns whether
+   * the budget allowed it.
+   */
+  public boolean degradeStalledHost(String hostId) {
+    Map<String, String> domains = mapLiveWorkersToDomains();
+    List<String> workerIds =
+        domains.keySet().stream()
+            .filter(nodeId -> hostId.equals(domains.get(nodeId)) && !isDegraded(nodeId))
+            .toList();
+    if (workerIds.size() < MIN_SLOW_HOST_WORKER_COUNT
+        || workerIds.stream().anyMatch(membership::isDelayExplained)
+        || !areFewDomains(
+            Stream.concat(workerIds.stream(), avoidanceEndMillis.keySet().stream()), domains)) {
+      return false;
+    }
+    LOGGER.info("host {} is degraded: most of its views are stalled, and few others", hostId);
+    workerIds.forEach(this::avoidWorker);
+    return true;
   }
 
   boolean isHostDegraded(String hostId) {
@@ -216,14 +238,22 @@ public final class DegradedWorkers {
         - (detector.hasBeenBusy(nodeId) ? getProbe(nodeId).getOverdueMillis() : 0);
   }
 
-  /** An overdue ping also makes the silence before it count, up to the age of a late barrier. */
+  /**
+   * The silence before the first ping counts only for a stopped process: two retransmissions of TCP
+   * also take 600 ms.
+   */
   private long getWorkerDelayMillis(String nodeId) {
-    DelayProbe probe = getProbe(nodeId);
+    long delayMillis = getDelayMillis(nodeId);
+    long currentMillis =
+        detector.hasBeenBusy(nodeId)
+            ? 0
+            : Math.min(delayMillis, getProbe(nodeId).getOverdueMillis());
+    long earlierMillis =
+        detector.isStopped(nodeId) ? CoordinatorTiming.LATE_BARRIER.getMillis() : 0;
     return Math.max(
-        probe.getDelayMillis() / (busyIds.contains(nodeId) ? TOLERANCE_FACTOR : 1),
+        delayMillis / (busyIds.contains(nodeId) ? TOLERANCE_FACTOR : 1),
         Math.min(
-            detector.getUnexplainedSilenceMillis(nodeId, clock.getMillis()),
-            probe.getOverdueMillis() + CoordinatorTiming.LATE_BARRIER.getMillis()));
+            detector.getSilenceMillis(nodeId, clock.getMillis()), currentMillis + earlierMillis));
   }
 
   /**
@@ -367,7 +397,11 @@ public final class DegradedWorkers {
     if (nodeIds.stream().anyMatch(nodeId -> getProbe(nodeId).getOverdueMillis() < minDelayMillis)) {
       countedIds.addAll(avoidanceEndMillis.keySet());
     }
-    return countedIds.stream().map(domains::get).filter(Objects::nonNull).distinct().count()
+    return areFewDomains(countedIds.stream(), domains);
+  }
+
+  private static boolean areFewDomains(Stream<String> nodeIds, Map<String, String> domains) {
+    return nodeIds.map(domains::get).filter(Objects::nonNull).distinct().count()
         <= Math.max(1, Set.copyOf(domains.values()).size() / DOMAINS_PER_DEGRADED_DOMAIN);
   }
 }

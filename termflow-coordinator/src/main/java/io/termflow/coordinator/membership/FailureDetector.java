@@ -120,12 +120,15 @@ final class FailureDetector {
     return history != null && history.hasBeenBusy;
   }
 
-  /** Returns the time since the last contact, or 0 if the process was found busy since then. */
-  long getUnexplainedSilenceMillis(String nodeId, long nowMillis) {
+  boolean isStopped(String nodeId) {
     History history = histories.get(nodeId);
-    return history == null || history.hasBeenBusy || nowMillis < history.warmUpEndMillis
-        ? 0
-        : nowMillis - history.lastContactMillis;
+    return history != null && history.processState == ProcessState.STOPPED;
+  }
+
+  /** Returns the time since the last contact, or 0 without a session. */
+  long getSilenceMillis(String nodeId, long nowMillis) {
+    History history = histories.get(nodeId);
+    return history == null ? 0 : nowMillis - history.lastContactMillis;
   }
 
   /** Has the node's process inspected until the next contact, even if the node is not late yet. */

@@ -40,6 +40,7 @@ final class PlannedMove {
   private final Deque<CommittedEpoch> retainedEpochs = new ArrayDeque<>();
 
   private boolean isPrepared;
+  private boolean hasStalledTarget;
 
   PlannedMove(LeaderContext context, TermDriver driver, Change.PlaceView placement) {
     this.context = context;
@@ -62,8 +63,10 @@ final class PlannedMove {
     return isPrepared;
   }
 
-  boolean areMembersAlive() {
-    return placement.members().stream().allMatch(context.state().getNodes()::isAlive);
+  /** A rebalance is optional, so it does not move a view to a worker that may be degraded. */
+  boolean areMembersUsable() {
+    return !(hasStalledTarget && placement.cause().equals(TaskMover.REBALANCE_CAUSE))
+        && placement.members().stream().allMatch(context.state().getNodes()::isAlive);
   }
 
   List<CommittedEpoch> listRetainedEpochs() {
@@ -128,7 +131,10 @@ final class PlannedMove {
           .observe(
               session.call(request, CoordinatorTiming.MOVE_PROGRESS_TIMEOUT.getMillis()),
               status -> handleStatus(epoch.epoch(), status),
-              failure -> skipPreparation(failure.getMessage()));
+              failure -> {
+                hasStalledTarget = true;
+                skipPreparation(failure.getMessage());
+              });
     }
 
     private void handleStatus(long announcedEpoch, StandbyStatus status) {
@@ -139,6 +145,7 @@ final class PlannedMove {
         stepCount = status.stepCount();
         progressMillis = nowMillis;
       } else if (nowMillis - progressMillis > CoordinatorTiming.MOVE_PROGRESS_TIMEOUT.getMillis()) {
+        hasStalledTarget = true;
         skipPreparation("its standby makes no progress");
       }
       if (status.loadedEpoch() > loadedEpoch) {

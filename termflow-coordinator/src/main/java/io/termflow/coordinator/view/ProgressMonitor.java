@@ -9,13 +9,16 @@ import io.termflow.protocol.message.TaskMessage.FailureKind;
 import io.termflow.protocol.message.TaskMessage.TaskFailed;
 import io.termflow.protocol.timing.CoordinatorTiming;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -26,6 +29,9 @@ import java.util.stream.Stream;
 final class ProgressMonitor {
   /** By how much the estimate of overload can rise in one check. */
   private static final long OVERLOAD_STEP_MILLIS = 1;
+
+  /** Fewer views could all be slow from their own work. */
+  private static final int MIN_STALLED_VIEW_COUNT = 8;
 
   private record ViewMember(long viewId, String nodeId) {}
 
@@ -76,7 +82,9 @@ final class ProgressMonitor {
     lateTerms.forEach(driver -> listMemberIds(driver).forEach(degraded::suspectWorker));
     surgeMillis = computeSurgeMillis(lateTerms);
     // A view that is not late yet would be later, so it leaves a degraded worker with the others.
-    (degraded.checkSuspects(overloadMillis, surgeMillis) ? streamTerms().toList() : lateTerms)
+    (degraded.checkSuspects(overloadMillis, surgeMillis) || checkStalledHost(lateTerms)
+            ? streamTerms().toList()
+            : lateTerms)
         .forEach(this::leaveDegradedWorkers);
     lateTerms.stream().filter(TermDriver::isActive).forEach(this::checkLinks);
   }
@@ -104,6 +112,47 @@ final class ProgressMonitor {
         : Math.min(
             ages[index] - CoordinatorTiming.LATE_BARRIER.getMillis(),
             CoordinatorTiming.MAX_OVERLOAD_DELAY.getMillis());
+  }
+
+  /**
+   * A link that lacks bandwidth can still pass pings promptly. Returns whether a host was degraded:
+   * one with two thirds of its views stalled, and nine tenths of all stalled views.
+   */
+  private boolean checkStalledHost(List<TermDriver> lateTerms) {
+    List<TermDriver> stalledTerms =
+        lateTerms.stream()
+            .filter(
+                driver ->
+                    driver.getBarrierAgeMillis() >= CoordinatorTiming.STALLED_BARRIER.getMillis()
+                        && context
+                                .state()
+                                .getChannelHolds()
+                                .getOrDefault(driver.getTaskId(0).viewId(), 0L)
+                            == 0)
+            .toList();
+    if (stalledTerms.size() < MIN_STALLED_VIEW_COUNT || overloadMillis + surgeMillis > 0) {
+      return false;
+    }
+    Map.Entry<String, Long> host =
+        Collections.max(
+            stalledTerms.stream()
+                .flatMap(this::streamHostIds)
+                .collect(
+                    Collectors.groupingBy(hostId -> hostId, TreeMap::new, Collectors.counting()))
+                .entrySet(),
+            Map.Entry.comparingByValue());
+    long hostedCount =
+        streamTerms().flatMap(this::streamHostIds).filter(host.getKey()::equals).count();
+    return 10 * host.getValue() >= 9L * stalledTerms.size()
+        && 3 * host.getValue() >= 2 * hostedCount
+        && 2 * hostedCount <= supervisors.size()
+        && degraded.degradeStalledHost(host.getKey());
+  }
+
+  private Stream<String> streamHostIds(TermDriver driver) {
+    return listMemberIds(driver).stream()
+        .map(nodeId -> context.state().getNodes().getNode(nodeId).getHostId())
+        .distinct();
   }
 
   private void leaveDegradedWorkers(TermDriver driver) {

@@ -26,6 +26,7 @@ import java.util.function.Supplier;
  * outgrown it.
  */
 final class TaskMover {
+  static final String REBALANCE_CAUSE = "rebalance";
   private static final int MAX_CONCURRENT_MOVES = 4;
 
   private final LeaderContext context;
@@ -220,7 +221,7 @@ final class TaskMover {
     }
     taskCounts.merge(target.getKey(), 1, Integer::sum);
     rebalancedViewIds.add(view.viewId());
-    moveTasks(supervisor, "rebalance", sourceIds, view.parallelism());
+    moveTasks(supervisor, REBALANCE_CAUSE, sourceIds, view.parallelism());
   }
 
   private void adjustParallelism(List<ViewSupervisor> runningViews, long nowMillis) {

@@ -295,7 +295,7 @@ final class ViewSupervisor {
   void handleCommit() {
     if (move != null && findActiveDriver() != null) {
       move.handleCommit(requireNonNull(getView().committed()));
-      if (!move.areMembersAlive()) {
+      if (!move.areMembersUsable()) {
         // The cause of the move persists, and starts another.
         move.dropStandbys();
         move = null;
@@ -458,7 +458,7 @@ final class ViewSupervisor {
   }
 
   private void proposePlacement(ViewRecord view, Placer placer) {
-    if (move != null && move.isPrepared() && move.areMembersAlive()) {
+    if (move != null && move.isPrepared() && move.areMembersUsable()) {
       proposeChange(move.getPlacement());
       return;
     }

@@ -123,6 +123,11 @@ public enum CoordinatorTiming implements Timing {
   /** The same for a host, if most of its workers have this delay. */
   HOST_SUSPICION_DELAY(270),
 
+  /**
+   * A host is degraded if most of its views, and few others, have waited this long for a barrier.
+   */
+  STALLED_BARRIER(900),
+
   /** The interval of the pings to a host with a slow worker, which finds packet loss sooner. */
   FAST_PROBE_INTERVAL(10),
   /** For how long two responsive workers may fail to reach each other. */
