@@ -41,6 +41,9 @@ attempts. Its figures are those of the code at that time. [docs/](../docs) descr
 
 - [One state machine for a single and a replicated log](log-journal-and-segments.md)
 - [Rows beside Raft](rows-beside-raft.md)
+- [The write path against its limits](log-write-path.md)
+- [Moving a named producer between partitions](moving-producers.md)
+- [TLS without the optimizing compiler](native-tls.md)
 - [The log's fetch path](log-fetch-path.md)
 - [Removing rows under readers that have only an offset](log-compaction-and-retention.md)
 - [Log groups, and the first runs on separate machines](log-groups.md)

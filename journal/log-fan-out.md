@@ -49,3 +49,33 @@ of the engine.
 ## Choice
 
 Filtering at the log stays, and log groups (log-groups.md) spread its cost.
+
+## Host caches
+
+The per-host design was then built, without relays between hosts. One worker per host and group fetches
+the columns that its neighbors use, and runs the log's own scanner on them. It fetches on demand, and a
+miss or 150 ms of silence sends the reader to the log, so no view depends on it. The workers report
+their fetched bytes and the partitions' growth, and the ratio decides.
+
+Single runs on 12 machines at 2 million events/s. Each machine has a replica of one of the four groups,
+which its workers now prefer, so three groups can be cached.
+
+| Views | Design | Network bytes per event | Log and worker cores | Staleness |
+|---|---|---|---|---|
+| 300 untuned | Per task, which the engine chooses | 462 | 22.0 | p99 0.40 s |
+| 1,200 regional | Per task | 506 | 26.8 | p99 0.46 s |
+| 1,200 regional | Cached from a ratio of 1.25 | 467 | 27.9 | p99 0.47 s |
+| 1,176 over all regions | Per task | Not recorded; about 1,300 by extrapolation | | Behind from second 30 |
+| The same | First cache | | | Behind from second 40 |
+| The same | Revised cache | About 390 | | Under 0.6 s in the samples until second 59, when attaching a profiler crashed a frontend |
+| The same | Revised cache, again | | | Behind from second 40 |
+
+The full rate began at second 35. The second and third rows raised the ratio to 2: the cache adds a local
+transfer, which costs as much CPU time as it saves at the log.
+
+The first cache failed when it was needed. A refresh of over 25 ms caused misses, one timeout bypassed it
+for 2 s, and readers that were behind did not count, so overload turned it off. With those corrected, the
+densest load held in one run and not in the other. There the heaviest views fell behind, two hosts were
+emptied as degraded, and readers behind the cache went to the log. A cache that also serves backlogs, and
+scans on its own thread, is the next thing to try. This did not predict that 3,000 views would meet T16,
+so that run was not repeated.

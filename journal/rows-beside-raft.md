@@ -83,3 +83,24 @@ Fetches pay for it, partly because more rows arrive. Staleness is the sum of bot
 Taking a snapshot was at first one of the ordered steps, including its syncs. Entries then waited behind
 it on the leader too, whose appends complete on the assumption that they are applied. The simulator
 reported a missing write result within two seeds.
+
+## A later review: a majority for each block is not enough
+
+Each block waited for its own majority. With followers that failed in turn, one had the first blocks of
+an acknowledged statement and the other the rest. Peers supply only applied rows, so after the leader's
+loss neither could apply it, and the group stopped for good. A statement now needs a majority of
+replicas that each have all of its blocks. Fetching blocks by address would also work, but needs a second
+way of copying, because a peer can have the rows only in a segment.
+
+| Also found | Change |
+|---|---|
+| A follower acknowledged a block, lost its disk and reported recovery before the statement committed | Its first read lease waits for the statements in progress |
+| A peer never supplied its open tail, so a snapshot installation could wait forever | The request seals the tail |
+| A block whose sync had failed was trusted after a restart (by reading; no test) | It is written again before the sync |
+| A follower with all entries but few rows could be elected, and stopped writes while it copied | It passes the leadership on after 300 ms |
+
+The tests had missed these because the audit made about one `COPY` in 600 large, the simulator one
+statement in one seed of 25, and every fault ended with the server's return. `RowFileFaultTest` requires
+progress without the lost leader, and 4 of 11 simulator seeds now use row files for most statements.
+
+A follower whose disk is full still cannot apply the entries that would free space.
