@@ -182,8 +182,37 @@ failed member, which `AvailabilityCheckTest` checks.
 one machine (6 with its disk) and one of all, a replaced machine, 17 partitions, 6 slow disks and 4 clock steps. There was no
 violation in 183,721 writes and 79,559 epochs. The longest gap was 1,043 ms without a failed member, and 5,318 ms with one.
 
+## Features combined
+
+This review read the new mechanisms against the docs, and then combined them on one loaded machine, with
+scripts that are not in the repository. Each row is one run unless it says otherwise. No view had a wrong row.
+
+| Case | Result |
+|---|---|
+| 31 views and a backup written by 1c89524; then added partitions, rescaling, kills, resets and a restore, compared with PostgreSQL | Equal; after the fixes below, also with 627 MB of state on four workers of 160 MB |
+| Producers that repeat their ids on two frontends, `RETURNING`, suspended and dependent views, retention, a subscriber and a backup, while groups, members and partitions change; a kill, freeze, old or empty disk in each change | Three runs: 33,919 writes and 7,038 reads, all exact. The second used the hosts' fetch caches |
+| Single servers that grew or shrank, restarted with older or empty directories | Refused in all five cases |
+| 28 types, with arrays and infinities, in keys, indexes, joins, windows and `COPY` | Equal to PostgreSQL |
+
+| Fault | Cause and fix |
+|---|---|
+| `RETURNING` failed with an internal error if the response of its dry run was lost | The repeat got the stored result, which has no rows. It now runs again |
+| A repeated block misreported its counts after a failed or rolled-back statement | Counts were stored by committed step, and now by executed statement |
+| A retry applied a block twice | `ROLLBACK TO` had cleared its write id. Keeping the id could discard a later write instead, so the block is refused |
+| A gap in Kafka would stop the reader for good after a partition move | The gap stored the rows' position in the log group of the errors. It has its own producer |
+| One kill ended three other workers of 160 MB | Each match held a copy of its spilled segment (26 to 30 MB in all), and the work arrays of tasks were not counted |
+| Rows with 5% of 30 KB values ended four workers of 512 MB | Up to 58 MB of checkpoint buffers stayed allocated, and frames, chunks and channel data took 10 to 50 MB each. The buffers are released, and the pool yields by the measured live heap. Both were tested together: the same load then survived three kills with 2 GB of state |
+| Four dry runs that each returned 70 MB ended a log server of 512 MB | Their responses had no reservation |
+| Four JSON arrays of 14 MB ended a frontend | Nor had their trees |
+
+Debezium's truncate event deletes in steps of 4 MiB, because a table can exceed a statement's memory. Each
+step is fenced by the reader's position, which only the last one advances.
+
 ## Open
 
+- From Ratis's source, not reproduced: a member refuses candidates outside the configuration in its own log.
+  One that was down during a change therefore cannot elect an added member until it has caught up.
+- Debezium's truncate event is only reported for a topic with several partitions.
 - Runs 6 and 7 precede that restriction, [planned moves](prepared-replacements.md) and
   [failover by progress](failover-by-progress.md). Run 8 covers them, but barely hit the coordinator leader.
 - A view with a failed member stalled for up to 14 s in these two runs, and for up to 27 s after a partition
