@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.protocol.message.CatalogMessage.Rebalance;
 import io.termflow.protocol.timing.CoordinatorTiming;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -99,6 +100,33 @@ class HostFailureTest {
     cluster.changeCatalog(new Rebalance());
     cluster.simulation.runFor(40_000);
     assertEquals(Set.of(), cluster.findHostedViews(addedId));
+  }
+
+  @Test
+  void newLeaderMovesTasksToTheStandbysOfTheLostOne() {
+    cluster.script.stateBytes = 70 << 20;
+    cluster.simulation.runFor(2000);
+    Map<String, Set<Long>> standbyViewIds = new HashMap<>();
+    cluster.workers.forEach(
+        (id, worker) -> standbyViewIds.put(id, Set.copyOf(worker.standbyViewIds)));
+    String leaderId = cluster.getLeaderName();
+    List<String> workerIds = listWorkerIds(cluster.getMachine(leaderId).getConfig().hostId());
+    Map<Long, List<String>> memberIds = new HashMap<>();
+    findHostedViews(workerIds).forEach(id -> memberIds.put(id, cluster.getView(id).taskNodeIds()));
+
+    workerIds.forEach(id -> cluster.getMachine(id).losePower());
+    cluster.getMachine(leaderId).losePower();
+    cluster.waitUntil(() -> findHostedViews(workerIds).isEmpty());
+
+    assertFalse(memberIds.isEmpty());
+    memberIds.forEach(
+        (viewId, previousIds) -> {
+          for (String nodeId : cluster.getView(viewId).taskNodeIds()) {
+            assertTrue(
+                previousIds.contains(nodeId) || standbyViewIds.get(nodeId).contains(viewId),
+                nodeId);
+          }
+        });
   }
 
   @Test

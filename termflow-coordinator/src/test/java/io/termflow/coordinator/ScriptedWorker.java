@@ -30,9 +30,11 @@ import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeEnvironment;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -64,6 +66,7 @@ final class ScriptedWorker implements NodeSession.Listener {
 
   final List<HoldChannels> channelHolds = new ArrayList<>();
   final NodeSession session;
+  final Set<Long> standbyViewIds = new HashSet<>();
   boolean isStandbyStalled;
   private final EventLoop loop;
   private final WorkerScript script;
@@ -105,6 +108,9 @@ final class ScriptedWorker implements NodeSession.Listener {
 
   @Override
   public CompletableFuture<? extends Message> handleRequest(Request<?> request) {
+    if (request instanceof TaskMessage.AdvanceStandby advance) {
+      standbyViewIds.add(advance.viewId());
+    }
     if (request instanceof TaskMessage) {
       long epoch =
           request instanceof TaskMessage.AdvanceStandby advance && !isStandbyStalled

@@ -33,6 +33,7 @@ final class StandbyAssignments {
   private final LeaderContext context;
   private final Map<Integer, Member> standbys = new TreeMap<>();
   private final Map<String, Long> refusalEndMillis = new HashMap<>();
+  private boolean hasHandledCommit;
 
   StandbyAssignments(LeaderContext context) {
     this.context = context;
@@ -43,6 +44,21 @@ final class StandbyAssignments {
     return standby != null && context.state().getNodes().isAlive(standby) ? standby.nodeId() : null;
   }
 
+  /** Before this leader's first commit, returns the worker that the previous one probably chose. */
+  @Nullable String findLikelyNodeId(ViewRecord view, int taskIndex) {
+    CommittedEpoch epoch = view.committed();
+    if (hasHandledCommit
+        || epoch == null
+        || taskIndex >= epoch.checkpoints().size()
+        || epoch.checkpoints().get(taskIndex).stateBytes() < context.standbyThresholdBytes()) {
+      return findNodeId(taskIndex);
+    }
+    return CheckpointLocations.listHolders(context.state().getNodes(), view, taskIndex).stream()
+        .filter(nodeId -> !epoch.owners().contains(nodeId))
+        .findFirst()
+        .orElse(null);
+  }
+
   /** {@code policies} are the holder policies of the tasks, by task index. */
   void handleCommit(long viewId, Map<Integer, HolderPolicy> policies) {
     ViewRecord view = context.state().findView(viewId);
@@ -50,6 +66,7 @@ final class StandbyAssignments {
     if (view == null || epoch == null) {
       return;
     }
+    hasHandledCommit = true;
     for (int taskIndex = 0; taskIndex < epoch.checkpoints().size(); taskIndex++) {
       // The lower threshold keeps a state near the limit from being loaded over and over.
       boolean isLarge =

@@ -512,7 +512,7 @@ final class ViewSupervisor {
           new PlacementRequest.Task(
               previousIds,
               holderIds,
-              isMoving ? null : standbys.findNodeId(taskIndex),
+              isMoving ? null : standbys.findLikelyNodeId(view, taskIndex),
               getTaskLoad(view, taskIndex, parallelism)));
     }
     return new PlacementRequest(
