@@ -24,6 +24,7 @@ attempts. Its figures are those of the code at that time. [docs/](../docs) descr
 - [False suspicions, and what the large checks found](false-suspicions-and-final-checks.md)
 - [Connections that detect their own death](connection-liveness.md)
 - [Failover by lack of progress](failover-by-progress.md)
+- [Losing one machine of a rack](failover-on-a-rack.md)
 - [Narrow or wide placement](narrow-and-wide-placement.md)
 - [Automatic parallelism](automatic-parallelism.md)
 

@@ -55,11 +55,4 @@ Simulated work takes no time, so starvation was measured with real processes: 6 
 - The proposer, which now lets other views' changes pass one that waits for a lease revocation, at first
   left a ready change queued while two entries were in flight. One simulator seed in 240 showed it.
 
-## Not done
-
-- A plain silent loss is no faster. The old detector therefore
-  remains, and process inspection, where available, still excuses a long collection.
-- The loss of the leader's machine adds up: an election, 0.1 s for registrations and 0.65 s of suspicion.
-  Starting the suspicion during the election would overlap the two largest.
-- The resignation of a Raft leader with slow links has only a unit test.
-- None of this was measured on separate machines.
+None of this had run on separate machines; [failover-on-a-rack.md](failover-on-a-rack.md) continues there.

@@ -44,7 +44,7 @@ code, and none with 400 workers.
 
 In the loaded runs, the election took 43 to 580 ms, and the workers' registration 17 to 1,096 ms. Both were shortest on a
 member that had led before, whose classes were loaded and linked. That cost of a first leadership is the
-largest part that remains. A warm-up run on the followers was not built.
+largest part that remains. The followers [now warm up](failover-on-a-rack.md#changes).
 
 ## What went wrong
 
