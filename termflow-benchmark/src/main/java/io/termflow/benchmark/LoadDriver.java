@@ -255,7 +255,7 @@ final class LoadDriver implements AutoCloseable {
         readers.submit(
             () -> {
               try (var client = new SqlClient(frontends, 0)) {
-                Sample sample = ViewQueries.readSample(client, view, Sample.Kind.FINAL);
+                Sample sample = EpochPoller.readFinalSample(view, client, history);
                 history.addSample(sample);
                 Epoch epoch = sample.epoch();
                 lastWrites.values().stream()

@@ -85,7 +85,7 @@ public record NodeProcess(long id, String identity) {
   public long getMemoryBytes() {
     return readFile("/proc/" + id + "/status")
         .lines()
-        .filter(line -> line.startsWith("RssAnon:"))
+        .filter(line -> line.startsWith("RssAnon:") || line.startsWith("RssShmem:"))
         .mapToLong(line -> 1024 * Long.parseLong(line.replaceAll("\\D", "")))
         .sum();
   }

@@ -155,7 +155,7 @@ public final class KeyedTable {
    */
   public @Nullable Outcome runIfQuick(
       Mutation mutation, long inputRowCount, Supplier<Outcome> execution) {
-    if (!isQuick(mutation, inputRowCount) || !rows.lock.tryLock()) {
+    if (!canRunOnEventLoop(mutation, inputRowCount) || !rows.lock.tryLock()) {
       return null;
     }
     try {
@@ -165,18 +165,18 @@ public final class KeyedTable {
     }
   }
 
-  private boolean isQuick(Mutation mutation, long inputRowCount) {
+  private boolean canRunOnEventLoop(Mutation mutation, long inputRowCount) {
     return switch (mutation) {
       case InsertRows _, InsertEncodedRows _, MergeRows _ -> inputRowCount <= MAX_QUICK_ROW_COUNT;
       case UpdateRows update -> KeyLookup.findKeys(table, update.filter()) != null;
       case DeleteRows delete -> KeyLookup.findKeys(table, delete.filter()) != null;
       case RecordWriteId _ -> true;
       case TruncateRows _ -> false;
-      case ReturnRows returning -> isQuick(returning.mutation(), inputRowCount);
+      case ReturnRows returning -> canRunOnEventLoop(returning.mutation(), inputRowCount);
       case MutationSequence sequence ->
           sequence.steps().size() == 1
-              && isQuick(sequence.steps().getFirst().mutation(), inputRowCount);
-      case CheckedMutation checked -> isQuick(checked.mutation(), inputRowCount);
+              && canRunOnEventLoop(sequence.steps().getFirst().mutation(), inputRowCount);
+      case CheckedMutation checked -> canRunOnEventLoop(checked.mutation(), inputRowCount);
     };
   }
 

@@ -27,7 +27,9 @@ final class ProcessMeter {
         ProcessHandle.current().info().totalCpuDuration().map(Duration::toMillis).orElse(0L);
     return new ProcessUsage(
         cpuMillis,
-        readNumber("/proc/self/status", "RssAnon:") * 1024,
+        // ZGC maps its heap as shared memory.
+        (readNumber("/proc/self/status", "RssAnon:") + readNumber("/proc/self/status", "RssShmem:"))
+            * 1024,
         SENT_BYTES.sum(),
         readInterfaceSentBytes(localAddress),
         budget.getCapacityBytes(),
