@@ -38,17 +38,22 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Readers that share a host's cache get the same rows as from the log, also when it fails. */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 final class HostCacheTest {
   private static final Relation.Table TABLE = SimulatedLog.createTable(1, 1, false, -1);
 
   /** With the small limits, followers miss blocks, and a cache that reads from one lags. */
-  private final SimulatedLog log = new SimulatedLog(1, 3, LogLimits.createDefault(1 << 30));
+  private final boolean hasSmallLimits;
+
+  private final SimulatedLog log;
 
   private final RandomGenerator random = new SplittableRandom(1);
-  private final SimulatedMachine cacheMachine =
-      log.cluster.addMachine("cache", Role.WORKER, "host");
+  private final SimulatedMachine cacheMachine;
   private final List<Reader> readers = new ArrayList<>();
   private final Set<Long> statementEnds = new HashSet<>(List.of(0L));
   private final List<Throwable> failures = new ArrayList<>();
@@ -57,6 +62,14 @@ final class HostCacheTest {
   private int hitCount;
   private int fetchCount;
   private long maxFetchMicros;
+
+  HostCacheTest(boolean hasSmallLimits) {
+    this.hasSmallLimits = hasSmallLimits;
+    log =
+        new SimulatedLog(
+            1, 3, hasSmallLimits ? SimulatedLog.SMALL_LIMITS : LogLimits.createDefault(1 << 30));
+    cacheMachine = log.cluster.addMachine("cache", Role.WORKER, "host");
+  }
 
   @Test
   void sparseHostFetchesDirectly() {
@@ -120,7 +133,9 @@ final class HostCacheTest {
     hitCount = 0;
     fetchCount = 0;
     runLoad(50, this::appendRows);
-    assertTrue(hitCount > 0.9 * fetchCount, hitCount + " of " + fetchCount + " fetches hit");
+    assertTrue(
+        hitCount > (hasSmallLimits ? 0.5 : 0.9) * fetchCount,
+        hitCount + " of " + fetchCount + " fetches hit");
   }
 
   private static Expression createLessThan(int column, long limit) {
