@@ -182,6 +182,11 @@ failed member, which `AvailabilityCheckTest` checks.
 one machine (6 with its disk) and one of all, a replaced machine, 17 partitions, 6 slow disks and 4 clock steps. There was no
 violation in 183,721 writes and 79,559 epochs. The longest gap was 1,043 ms without a failed member, and 5,318 ms with one.
 
+**Run 9**, 1,320 s on the same layout, commit 39bb606b, after the shorter Raft and link timeouts: 49 random faults over
+1,156 s, and then a power loss of all machines. They were 12 power losses (9 with the disk), 21 partitions, 7 freezes,
+6 slow disks and 3 clock steps; 22 of them hit a coordinator's machine. There was no violation in 189,407 writes, of
+which 838 had several blocks, and 82,142 epochs. The longest gap was 1,082 ms without a failed member, and 7,672 ms with one.
+
 ## Features combined
 
 This review read the new mechanisms against the docs, and then combined them on one loaded machine, with
@@ -213,11 +218,8 @@ step is fenced by the reader's position, which only the last one advances.
 - From Ratis's source, not reproduced: a member refuses candidates outside the configuration in its own log.
   One that was down during a change therefore cannot elect an added member until it has caught up.
 - Debezium's truncate event is only reported for a topic with several partitions.
-- Runs 6 and 7 precede that restriction, [planned moves](prepared-replacements.md) and
-  [failover by progress](failover-by-progress.md). Run 8 covers them, but barely hit the coordinator leader.
-- A view with a failed member stalled for up to 14 s in these two runs, and for up to 27 s after a partition
-  between workers in the release audit. Failover by progress shortens the stall of such a partition to 2.4 s,
-  but that is a simulated figure.
+- A view with a failed member stalled for up to 27 s after a partition between workers in the release audit, 14 s in
+  runs 6 and 7, and 7.7 s in run 9. Which fault caused that last stall was not determined.
 - During elections, `NodeTls` sometimes warned of a failed handshake in the first audit. No effect was seen.
 - Most faults on separate machines came one at a time. Single nodes, groups of five, full disks after run
   2, and Kafka input were not audited there.
