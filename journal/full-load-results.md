@@ -182,3 +182,31 @@ On an 8-vCPU machine, with both engines in turn and an earlier version of Termfl
 | 25 views, 200,000 events/s, 8 workers, 3 kills | Fresh after 0.43, 1.17 and 0.97 s | All jobs checkpointed after 2.86, 3.47 and 2.80 s | 2.9 (medians) |
 
 Recovery is just short of the goal of 3 times faster, and was not compared at the full load.
+
+## One hour on `8137fac`
+
+```sh
+bin/termflow-bench --workers 400 --rate 2000000 --seconds 3780 --readers 128 --samples 100 --check-rows 700000000
+```
+
+This run of commit `8137fac` had a shared host, on which the same load cost 22.4 cores. It held the full rate and no read failed, but
+it missed T5 and T6: steady p99 1.03 s (worst 7.0 s), read p99 116 ms, write p99 202 ms. Its only reset
+raised one view's parallelism, in the warm-up. Ten answers were checked, all from the first 700 million rows.
+
+| About minute | 5 | 15 | 30 | 45 | 52 | 62 |
+|---|---|---|---|---|---|---|
+| Resident memory of all nodes, GiB | 68.8 | 72.8 | 75.6 | 77.6 | 79.1 | 79.5 |
+| Disk, GiB | 13.0 | 14.5 | 15.4 | 15.4 | 15.4 | 16.3 |
+
+The views' state stayed at 4.6 to 4.8 GiB. Memory grows because a small worker collects its old generation only
+after its heap has grown by half; four such workers had 23 to 31 MiB of live data after 50 minutes. The run
+did not reach a flat line.
+
+On `efff1099` the workers still grew by about 200 MiB per minute after 15 minutes. Six of them had 8 to 22 MiB of live data,
+which a full collection took 31 to 74 ms to find. Since `017ba1f8` a worker with so little is collected as soon as its heap
+grows, and the workers stayed at 70.4 to 71.0 GiB from minute 20 to 45. The coordinators' growth is probably promoted
+garbage too, but their live data was not measured.
+
+Both of those runs shared the machine with other programs, and fell behind. The second needed 16 minutes to catch up,
+during which the log server read 126 MB/s from its disk and took 3.2 cores. Row files bypass the page cache, so a
+backlog costs more than current input does. That may be why an overload on one machine sustains itself; it was not tested.

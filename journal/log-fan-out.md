@@ -77,5 +77,18 @@ The first cache failed when it was needed. A refresh of over 25 ms caused misses
 for 2 s, and readers that were behind did not count, so overload turned it off. With those corrected, the
 densest load held in one run and not in the other. There the heaviest views fell behind, two hosts were
 emptied as degraded, and readers behind the cache went to the log. A cache that also serves backlogs, and
-scans on its own thread, is the next thing to try. This did not predict that 3,000 views would meet T16,
-so that run was not repeated.
+scans on its own thread, is the next thing to try.
+
+## 3,000 views on `d9b86584`
+
+T16 is missed. Two runs had 63 machines with 16 workers each, 12 log groups, `--view-copies 10` and 192 readers.
+
+| Attempt | Result |
+|---|---|
+| All readers on one frontend with its default memory | The run ended after 160 s: prepared statements had used up the frontend's budget |
+| Readers on three frontends of 12 GB | 2 million events/s on 118 cores, with 2,646 network bytes per event and a write p99 of 103 ms. Only 3,045 of 5,000 reads/s were answered, so the read p99 was 29 s and 96,500 reads counted as failed. Twelve answers were checked, and none was wrong |
+
+The views themselves kept up: in seven samples the median `staleness_ms` was 286 to 438, and the maximum 996 to 2,820. The
+network carried 5.3 GB/s, or 84 MB/s per machine, of at least 230. The cause of the slow reads was not found. 64 reads hit
+the limit of 10,000 prepared statements per connection, so the readers' statement cache is a suspect. Four machines were
+emptied as degraded without an injected fault, which reset 317 views.
