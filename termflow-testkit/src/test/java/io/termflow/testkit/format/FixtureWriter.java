@@ -26,7 +26,12 @@ public final class FixtureWriter {
           "Window",
           "RankFilter",
           "TopCandidates",
-          "AdditiveJoin");
+          "AdditiveJoin",
+          "SlidingAggregate",
+          "Delay",
+          "KeyedTable",
+          "LookupJoin",
+          "OrderedAggregate");
 
   /** Each pattern matches a file of the archive. */
   private static final List<String> REQUIRED_FILES =
