@@ -133,11 +133,27 @@ class JdbcClientTest {
         execute("BEGIN; " + block);
         assertEquals("", query("SHOW termflow.write_id"), block);
       }
+      for (String end : List.of("ROLLBACK", "COMMIT")) {
+        execute(setId);
+        execute("BEGIN");
+        assertFails("22012", "SELECT 1 / 0");
+        execute(end);
+        assertEquals("", query("SHOW termflow.write_id"), end);
+      }
       execute(setId);
       assertFails("22012", "SELECT 1 / 0");
       execute("INSERT INTO u VALUES (1)");
       assertEquals("p:1", frontend.getLog().writeIds.getLast());
     }
+  }
+
+  @Test
+  void csvEndMarkerWithoutLineEndingIsData() throws Exception {
+    execute("CREATE TABLE paths (path text)");
+    String copy = "COPY paths FROM STDIN (FORMAT csv)";
+    assertEquals(2, getCopyManager().copyIn(copy, new StringReader("a\n\\.")));
+    assertEquals(1, getCopyManager().copyIn(copy, new StringReader("b\n\\.\n")));
+    assertEquals("\\.;a;b", query("SELECT path FROM paths ORDER BY path"));
   }
 
   @Test

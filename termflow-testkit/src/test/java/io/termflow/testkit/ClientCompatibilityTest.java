@@ -192,6 +192,28 @@ final class ClientCompatibilityTest {
   }
 
   @Test
+  void repeatedOrOlderBlockThatReplacesItsTableChangesNothing() throws SQLException {
+    String block =
+        "BEGIN; SET termflow.write_id = 'p:%d'; DROP TABLE IF EXISTS rates; CREATE TABLE rates (id int PRIMARY KEY); INSERT INTO rates VALUES (1); COMMIT";
+    try (Connection connection = openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute(block.formatted(2));
+      statement.execute("INSERT INTO rates VALUES (2)");
+      statement.execute(block.formatted(2));
+      ResultSet position = statement.executeQuery("SHOW termflow.last_write");
+      assertTrue(position.next());
+      assertEquals("0:1", position.getString(1));
+      assertEquals(
+          "22023",
+          assertThrows(SQLException.class, () -> statement.execute(block.formatted(1)))
+              .getSQLState());
+      assertTrue(statement.executeQuery("SELECT 1 FROM rates HAVING count(*) = 2").next());
+      statement.execute(block.formatted(3));
+      assertTrue(statement.executeQuery("SELECT 1 FROM rates HAVING count(*) = 1").next());
+    }
+  }
+
+  @Test
   void plainViewsExpandInQueriesAndMaterializedViews() throws SQLException {
     try (Connection connection = openConnection();
         Statement statement = connection.createStatement()) {

@@ -6,10 +6,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
 
 /** Ends the running statement of one connection, on a cancel request or a timeout. */
 public final class Cancellation {
+  private static final long LOCK_POLL_MILLIS = 500;
+
   private volatile boolean isRequested;
   private volatile @Nullable CompletableFuture<?> awaitedFuture;
   private long timeoutMillis;
@@ -54,6 +57,18 @@ public final class Cancellation {
       throw TermflowException.from(failure);
     } finally {
       awaitedFuture = null;
+    }
+  }
+
+  /** Blocks until it holds {@code lock} or the statement is canceled. */
+  public void acquireLock(Lock lock) {
+    try {
+      while (!lock.tryLock(LOCK_POLL_MILLIS, TimeUnit.MILLISECONDS)) {
+        throwIfCanceled();
+      }
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+      throw TermflowException.from(interruption);
     }
   }
 

@@ -316,11 +316,17 @@ final class DelimitedSplitter extends RowSplitter {
         : END_OF_INPUT;
   }
 
-  /** Consumes the line {@code \.}, which psql sends. Rows after it are refused, not dropped. */
+  /**
+   * Consumes the line {@code \.}, which psql sends. Rows after it are refused, not dropped. In CSV,
+   * as in PostgreSQL, those characters are data unless a line ending follows.
+   */
   private boolean skipEndMarker() {
     cursor = END_MARKER.length;
     int next = peekByte();
-    if (next == delimiter || !isFieldEnd(next) || !buffer.skipPrefix(END_MARKER)) {
+    if (next == delimiter
+        || !isFieldEnd(next)
+        || (isCsv && next == END_OF_INPUT)
+        || !buffer.skipPrefix(END_MARKER)) {
       return false;
     }
     while (buffer.ensureBytes(1)) {

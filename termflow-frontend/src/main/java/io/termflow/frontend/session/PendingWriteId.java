@@ -100,10 +100,11 @@ public final class PendingWriteId {
     }
   }
 
+  /** A block that does not commit consumes the id, also if it ends before its first write. */
   void finishTransaction(boolean isCommitted) {
     hadIdInBlock = false;
     isClearedByRollback = false;
-    if (isLocal || (isSetInBlock && !isCommitted)) {
+    if (isLocal || !isCommitted) {
       discardId();
     }
     isSetInBlock = false;

@@ -37,7 +37,7 @@ final class PipelinedInserts implements AutoCloseable {
    */
   boolean tryAddRows(Relation.Table target, List<Batch> batches, long batchBytes) {
     if (table != null
-        && (table.id() != target.id()
+        && (!table.equals(target)
             || statementCount == MAX_STATEMENT_COUNT
             || byteCount + batchBytes > MAX_BYTES)) {
       writeRows();

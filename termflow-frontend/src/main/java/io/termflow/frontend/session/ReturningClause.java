@@ -20,7 +20,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
@@ -31,7 +30,7 @@ import java.util.stream.Stream;
  * come from a dry run, and the log applies the write only if it affects the same rows.
  */
 final class ReturningClause {
-  private static final long LOCK_POLL_MILLIS = 500;
+
   private static final long MAX_BACKOFF_NANOS = 5_000_000;
 
   /** By a hash of table and key. They only keep this frontend's statements from conflicting. */
@@ -116,7 +115,7 @@ final class ReturningClause {
         LOCKS.get(
             Math.floorMod(
                 Objects.hash(table.id(), KeySteps.findKey(table, mutation, rows)), LOCKS.size()));
-    acquireLock(lock);
+    execution.cancellation.acquireLock(lock);
     try {
       while (true) {
         execution.memory.releaseAll();
@@ -141,17 +140,6 @@ final class ReturningClause {
       }
     } finally {
       lock.unlock();
-    }
-  }
-
-  private void acquireLock(ReentrantLock lock) {
-    try {
-      while (!lock.tryLock(LOCK_POLL_MILLIS, TimeUnit.MILLISECONDS)) {
-        execution.cancellation.throwIfCanceled();
-      }
-    } catch (InterruptedException interruption) {
-      Thread.currentThread().interrupt();
-      throw TermflowException.from(interruption);
     }
   }
 }

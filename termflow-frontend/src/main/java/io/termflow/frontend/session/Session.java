@@ -214,7 +214,8 @@ public final class Session implements AutoCloseable {
             ReturningClause.describeColumns(execution.plan.binding().statement().returning()));
       }
       try {
-        return StatementDispatcher.dispatchOrDefer(execution);
+        return UnknownOutcomes.applyStatement(
+            node, () -> StatementDispatcher.dispatchOrDefer(execution));
       } catch (TermflowException failure) {
         boolean isRepeatable =
             switch (node) {
@@ -276,6 +277,8 @@ public final class Session implements AutoCloseable {
           || utility instanceof UtilityStatement.RoleStatement
           || utility instanceof UtilityStatement.Flush) {
         services.catalogCache().getCurrent(cancellation);
+      } else {
+        services.catalogCache().refreshIfReachable();
       }
       authorizeStatement(utility, hasPendingWrite);
       if (hasPendingWrite && transaction != null && transaction.deferredNode != null) {

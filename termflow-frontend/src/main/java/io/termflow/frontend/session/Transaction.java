@@ -4,10 +4,14 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.memory.MemoryPool;
+import io.termflow.protocol.message.LogMessage.Mutation;
+import io.termflow.protocol.message.LogMessage.RecordWriteId;
 import io.termflow.protocol.message.LogMessage.WriteId;
+import io.termflow.protocol.message.Message;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.ast.StatementNode;
+import io.termflow.sql.ast.UtilityStatement;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -141,24 +145,52 @@ final class Transaction implements AutoCloseable {
 
   void commitChanges(Session session) {
     Consumer<Relation.Table> writer =
-        table ->
-            session
-                .getSettings()
-                .setLastWrite(
-                    session
-                        .services
-                        .cluster()
-                        .write(
-                            table,
-                            writes.createMutation(session.getZone().getId()),
-                            writes.getWriteId()));
-    if (deferredCommand != null) {
-      deferredAction.run();
-    } else if (!tables.isEmpty()) {
-      tables.commitChanges(session, writes.getTable(), writer);
-    } else if (writes.getTable() != null) {
-      writer.accept(writes.getTable());
+        table -> writeMutation(session, table, writes.createMutation(session.getZone().getId()));
+    Relation.Table written = writes.getTable();
+    if (deferredCommand == null && tables.isEmpty()) {
+      if (written != null) {
+        writer.accept(written);
+      }
+      return;
     }
+    Relation.Table original = written == null ? null : findTableWithWriteId(session, written);
+    if (original != null) {
+      // The log reports the original's position, or refuses an older id.
+      writeMutation(session, original, new RecordWriteId(0, List.of()));
+      return;
+    }
+    UnknownOutcomes.applyStatement(
+        new UtilityStatement.Commit(),
+        () -> {
+          if (deferredCommand != null) {
+            deferredAction.run();
+          } else {
+            tables.commitChanges(session, written, writer);
+          }
+          return Message.DONE;
+        });
+  }
+
+  private void writeMutation(Session session, Relation.Table table, Mutation mutation) {
+    session
+        .getSettings()
+        .setLastWrite(session.services.cluster().write(table, mutation, writes.getWriteId()));
+  }
+
+  /**
+   * Returns the table that {@code created} would replace, if it has recorded the block's write id
+   * or a later one. The log keeps ids by table, so it cannot detect a repeat on the new table.
+   */
+  private Relation.@Nullable Table findTableWithWriteId(Session session, Relation.Table created) {
+    WriteId writeId = writes.getWriteId();
+    if (writeId == null
+        || !(session.services.catalogCache().getCached().findRelation(created.name())
+            instanceof Relation.Table replaced)) {
+      return null;
+    }
+    long sequence =
+        session.services.cluster().getSequences(replaced).getOrDefault(writeId.producer(), -1L);
+    return sequence >= writeId.sequence() ? replaced : null;
   }
 
   void createSavepoint(String name, Settings settings) {

@@ -65,7 +65,9 @@ final class UtilityExecutor {
       }
       case UtilityStatement.ReleaseResources(String tag) -> Result.fromTag(tag);
       case UtilityStatement.Flush _ -> flushViews();
-      case UtilityStatement.RoleStatement role -> new RoleExecutor(session).executeStatement(role);
+      case UtilityStatement.RoleStatement role ->
+          UnknownOutcomes.applyStatement(
+              role, () -> new RoleExecutor(session).executeStatement(role));
     };
   }
 

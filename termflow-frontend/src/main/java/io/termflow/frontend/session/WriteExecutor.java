@@ -352,9 +352,12 @@ final class WriteExecutor {
   private Optional<StatementOutcome> findOriginalOutcome(
       Relation.Table table, PendingWrites writes) {
     WriteId blockId = writes.getWriteId();
-    if (blockId != null && !PendingTables.isProvisional(table)) {
+    // The original of a block that creates the table has created the one with that name.
+    if (blockId != null
+        && execution.plan.catalog().getCommitted().findRelation(table.name())
+            instanceof Relation.Table stored) {
       for (ProducerPosition position :
-          execution.cluster.getPositions(List.of(table), execution.cancellation).producers()) {
+          execution.cluster.getPositions(List.of(stored), execution.cancellation).producers()) {
         if (position.producer().equals(blockId.producer())
             && position.sequence() == blockId.sequence()) {
           return Optional.of(position.getOutcome(writes.getOutcomeCount()));

@@ -13,6 +13,7 @@ import io.termflow.frontend.session.RawParameter;
 import io.termflow.frontend.session.Result;
 import io.termflow.frontend.session.ResultColumn;
 import io.termflow.frontend.session.Session;
+import io.termflow.frontend.session.UnknownOutcomes;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
@@ -80,12 +81,22 @@ final class Portal implements AutoCloseable {
     Result current = computeResult(false);
     String tag = current.commandTag();
     if (current.columns() != null) {
-      long rowCount =
-          sendRows(
-              writer,
-              current.columns(),
-              current.rows(),
-              maxRowCount > 0 ? maxRowCount : Long.MAX_VALUE);
+      long rowCount;
+      try {
+        rowCount =
+            sendRows(
+                writer,
+                current.columns(),
+                current.rows(),
+                maxRowCount > 0 ? maxRowCount : Long.MAX_VALUE);
+      } catch (TermflowException failure) {
+        throw statement.hasReturning()
+                && !session.isInTransaction()
+                && !(failure instanceof FatalException)
+            ? UnknownOutcomes.createError(
+                "the write was applied, but its result cannot be sent", failure)
+            : failure;
+      }
       if (batch != null) {
         writer.sendEmptyMessage('s');
         return;
@@ -127,7 +138,10 @@ final class Portal implements AutoCloseable {
     List<ValueFormat> valueFormats = createFormats(columns);
     long rowCount = 0;
     for (; batch != null; batch = source.readBatch()) {
-      session.getCancellation().throwIfCanceled();
+      // The write of a statement with RETURNING can no longer be canceled.
+      if (!statement.hasReturning()) {
+        session.getCancellation().throwIfCanceled();
+      }
       for (; nextRow < batch.rowCount(); nextRow++) {
         if (rowCount == maxRowCount) {
           return rowCount;
