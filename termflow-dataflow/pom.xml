@@ -30,4 +30,38 @@
       <version>1.8</version>
     </dependency>
   </dependencies>
+
+  <profiles>
+    <!-- Unless -Dtest selects tests, runs the random plans again with small size thresholds. -->
+    <profile>
+      <id>small-thresholds</id>
+      <activation>
+        <property>
+          <name>!test</name>
+        </property>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>small-thresholds</id>
+                <goals>
+                  <goal>test</goal>
+                </goals>
+                <configuration>
+                  <test>RandomPlanTest</test>
+                  <reportNameSuffix>small-thresholds</reportNameSuffix>
+                  <systemPropertyVariables>
+                    <termflow.smallThresholds>true</termflow.smallThresholds>
+                  </systemPropertyVariables>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

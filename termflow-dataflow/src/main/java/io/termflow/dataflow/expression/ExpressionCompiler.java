@@ -1,4 +1,5 @@
 package io.termflow.dataflow.expression;
+import io.termflow.dataflow.state.Thresholds;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
@@ -31,7 +32,7 @@ public final class ExpressionCompiler {
    */
   record Fusion(int minCallCount, long kernelRowCount, boolean hasCompactDecimals) {
     /** See journal/generated-loops-or-shared-kernels.md. */
-    static final Fusion DEFAULT = new Fusion(3, 1 << 22, true);
+    static final Fusion DEFAULT = new Fusion(3, Thresholds.selectValue(1 << 22, 32), true);
 
     static final Fusion NEVER = new Fusion(Integer.MAX_VALUE, 0, false);
   }

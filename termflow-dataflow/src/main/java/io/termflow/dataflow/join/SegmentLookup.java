@@ -1,4 +1,5 @@
 package io.termflow.dataflow.join;
+import io.termflow.dataflow.state.Thresholds;
 
 import static java.util.Objects.requireNonNull;
 
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the {@link SealedRows} of a batch of keys in bounded steps. NULL equals NULL. */
 final class SegmentLookup {
-  private static final int MAX_STEP_ENTRY_COUNT = 4 * Batch.TARGET_ROW_COUNT;
+  private static final int MAX_STEP_ENTRY_COUNT = Thresholds.selectValue(4 * Batch.TARGET_ROW_COUNT, 8);
 
   private final SealedRows rows;
   private final SegmentIndex index;

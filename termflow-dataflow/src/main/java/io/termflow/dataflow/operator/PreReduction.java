@@ -1,4 +1,5 @@
 package io.termflow.dataflow.operator;
+import io.termflow.dataflow.state.Thresholds;
 
 import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.state.StateTable;
@@ -10,7 +11,7 @@ import io.termflow.dataflow.state.TableSpec;
  * a third, rows bypass it for a while.
  */
 public abstract class PreReduction implements Operator {
-  protected static final int MAX_ROW_COUNT = 1 << 15;
+  protected static final int MAX_ROW_COUNT = Thresholds.selectValue(1 << 15, 8);
   private static final int MIN_REDUCTION_FACTOR = 3;
   private static final int BYPASS_FACTOR = 128;
 

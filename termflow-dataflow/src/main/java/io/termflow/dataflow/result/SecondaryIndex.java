@@ -1,4 +1,5 @@
 package io.termflow.dataflow.result;
+import io.termflow.dataflow.state.Thresholds;
 
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Hashing;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * It is not checkpointed: lookups build it, and build it again when most entries are outdated.
  */
 final class SecondaryIndex {
-  private static final int MIN_REBUILD_ENTRY_COUNT = 1 << 16;
+  private static final int MIN_REBUILD_ENTRY_COUNT = Thresholds.selectValue(1 << 16, 8);
   private static final long INCOMPLETE = Long.MAX_VALUE;
 
   private final ResultTable result;

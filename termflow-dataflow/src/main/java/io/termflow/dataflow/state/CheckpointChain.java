@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * the live state.
  */
 final class CheckpointChain {
-  private static final int TARGET_CHUNK_BYTES = 128 * 1024;
+  private static final int TARGET_CHUNK_BYTES = Thresholds.selectValue(128 * 1024, 256);
   private static final int PARTIAL_DELTA_BYTES = 2 << 20;
   private static final int MAX_RETAINED_BUFFER_BYTES = 4 * TARGET_CHUNK_BYTES;
 

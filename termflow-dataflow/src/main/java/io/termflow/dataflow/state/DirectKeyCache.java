@@ -24,7 +24,7 @@ final class DirectKeyCache {
   private static final int SLOT_PER_ROW_BITS = 3;
 
   /** The least number of lookups after which their outcomes are evaluated. */
-  private static final int SAMPLE_LOOKUP_COUNT = 1 << 12;
+  private static final int SAMPLE_LOOKUP_COUNT = Thresholds.selectValue(1 << 12, 16);
 
   /** One in this many keys may be outside the ranges. */
   private static final int LOOKUPS_PER_OUTLIER = 16;

@@ -24,11 +24,11 @@ final class HashIndex {
   private static final int UNRESOLVED = -2;
 
   /** Other tasks evict a larger index from the cache between two epochs. */
-  private static final int MAX_CACHED_ENTRY_COUNT = 1 << 10;
+  private static final int MAX_CACHED_ENTRY_COUNT = Thresholds.selectValue(1 << 10, 4);
 
   private static final int MIN_SLOT_COUNT = 64;
   private static final int SLOTS_PER_STEP = 1 << 17;
-  private static final int MAX_UNSEGMENTED_ENTRY_COUNT = 1 << 15;
+  private static final int MAX_UNSEGMENTED_ENTRY_COUNT = Thresholds.selectValue(1 << 15, 256);
 
   /**
    * One page per segment. A slot has the hash in its high half and the id plus 1 below, or is 0.

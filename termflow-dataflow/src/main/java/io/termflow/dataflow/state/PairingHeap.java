@@ -11,7 +11,7 @@ public final class PairingHeap {
   public static final int WORD_COUNT = 2;
 
   /** In a smaller table, removing a root is fast however many children it has. */
-  private static final int MIN_PAIRED_ROW = 1 << 19;
+  private static final int MIN_PAIRED_ROW = Thresholds.selectValue(1 << 19, 16);
 
   private final RowStore store;
   private final RowComparator comparator;

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** A list of row ranges of segments that have the same columns. */
 public final class SegmentRuns {
   /** Looking for repeated values does not pay in a shorter run. */
-  private static final int MIN_DEDUPLICATED_ROW_COUNT = 32;
+  private static final int MIN_DEDUPLICATED_ROW_COUNT = Thresholds.selectValue(32, 2);
 
   private record Run(Segment segment, int start, int end) {}
 

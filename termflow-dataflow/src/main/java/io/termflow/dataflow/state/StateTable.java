@@ -25,7 +25,7 @@ public final class StateTable extends RowStore {
   /** After this many batches of mostly new keys, a lookup before the insertions is wasted. */
   private static final int INSERTING_BATCH_LIMIT = 4;
 
-  public static final int SAMPLE_ROW_COUNT = 2048;
+  public static final int SAMPLE_ROW_COUNT = Thresholds.selectValue(2048, 4);
   private static final int UNMERGED_ROWS_PER_SAMPLE = 16;
 
   final TableSpec spec;

@@ -1,4 +1,5 @@
 package io.termflow.dataflow.window;
+import io.termflow.dataflow.state.Thresholds;
 
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * groups.
  */
 final class GroupDifference {
-  private static final int MIN_PREFIX_DISTANCE = 32;
+  private static final int MIN_PREFIX_DISTANCE = Thresholds.selectValue(32, 1);
 
   private final PlanNode.Window window;
   private final @Nullable ObjIntConsumer<GroupPrefix> prefixConsumer;

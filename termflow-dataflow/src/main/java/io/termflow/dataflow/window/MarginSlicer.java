@@ -1,4 +1,5 @@
 package io.termflow.dataflow.window;
+import io.termflow.dataflow.state.Thresholds;
 
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.plan.SortKey;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * emitted.
  */
 final class MarginSlicer extends GroupSlicer {
-  private static final int PREFETCHED_ROW_COUNT = 256;
+  private static final int PREFETCHED_ROW_COUNT = Thresholds.selectValue(256, 3);
 
   private final OrderedRows index;
 

@@ -1,4 +1,5 @@
 package io.termflow.dataflow.window;
+import io.termflow.dataflow.state.Thresholds;
 
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
@@ -26,7 +27,7 @@ public final class PercentileOperator implements Operator {
   /** {@code oldResult} is null if the group was empty or failed; {@code row} is any of its rows. */
   private record ChangedGroup(int row, @Nullable List<Value> oldResult) {}
 
-  private static final int STEP_ROW_COUNT = 256;
+  private static final int STEP_ROW_COUNT = Thresholds.selectValue(256, 3);
 
   private final OperatorContext context;
   private final PlanNode.Window window;

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** A total order of the distinct rows of a table, by their ids. */
+/** A strict total order of the rows of a table. Copies of one row are in the order of their ids. */
 final class StoredRowOrder {
   private final RowStore store;
   private final SortKey[] keys;
@@ -46,12 +46,11 @@ final class StoredRowOrder {
         return isLong[column]
             ? Long.compare(store.getWord(left, column), store.getWord(right, column))
             : Arrays.compare(store.getBytes(left, column), store.getBytes(right, column));
-      }
-    }
-    return 0;
-  }
+      } }
+// A table with a partial key can store one row several times.
+return Integer.compare(left, right); }
 
-  /** Compares two values of one representation in the direction of {@code key}. */
+/** Compares two values of one representation in the direction of {@code key}. */
   int compareCells(SortKey key, int leftRow, int leftColumn, int rightRow, int rightColumn) {
     int comparison =
         Boolean.compare(store.isNull(leftRow, leftColumn), store.isNull(rightRow, rightColumn));

@@ -1,4 +1,5 @@
 package io.termflow.dataflow.window;
+import io.termflow.core.Checks;
 
 import static java.util.Objects.requireNonNull;
 
@@ -30,8 +31,9 @@ final class SuffixSlicer extends GroupSlicer {
 
   SuffixSlicer(OrderedRows index, PlanNode.Window window) {
     this.index = index;
-    areCallsRunning = window.calls().stream().allMatch(SuffixSlicer::isRunning);
-  }
+    areCallsRunning = areCallsRunning(window); }
+
+static boolean areCallsRunning(PlanNode.Window window) { return window.calls().stream().allMatch(SuffixSlicer::isRunning); }
 
   @Override
   boolean hasUnreadSlices() {
@@ -56,7 +58,8 @@ final class SuffixSlicer extends GroupSlicer {
       start = index.tree.getPrevious(start);
     }
     if (start != RowTreap.NONE) {
-      GroupPrefix prefix = requireNonNull(prefixesByNextRow.get(start));
+      Checks.checkState(index.rows.getDelta(start) == 0, "a window slice starts at a changed row");
+GroupPrefix prefix = requireNonNull(prefixesByNextRow.get(start));
       int outputStart = output.size();
       if (prefix.rowCount() + appendRows(start, output) <= WindowOperator.MAX_GROUP_ROW_COUNT) {
         rememberPrefix(prefix, start);

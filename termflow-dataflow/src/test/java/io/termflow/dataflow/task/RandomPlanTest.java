@@ -1,4 +1,5 @@
 package io.termflow.dataflow.task;
+import io.termflow.dataflow.state.Thresholds;
 
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -70,7 +71,12 @@ class RandomPlanTest {
     checkPlans(RandomPlans::createOrderedPlan);
   }
 
-  private static void checkPlans(Function<RandomPlans, DataflowPlan> planFactory) {
+  @Test
+void runningWindowsMatchModelWithFewChangesPerEpoch() {
+for (int seed = 0; seed < SEED_COUNT / 4; seed++) {
+ new Scenario(seed, 8, 2, 4, PageSpace::createResidentSpace, RandomPlans::createRunningWindowPlan).runEpochs(60); } }
+
+private static void checkPlans(Function<RandomPlans, DataflowPlan> planFactory) {
     for (int seed = 0; seed < SEED_COUNT / 4; seed++) {
       Supplier<PageSpace> spaceFactory =
           seed % 32 == 0
@@ -110,6 +116,7 @@ class RandomPlanTest {
     private final int maxChangeCount;
     private final Random random;
     private final boolean isAppendOnly;
+private final boolean restoresEveryEpoch;
     private final RandomPlans generator;
     private final DataflowPlan plan;
     private final ScanSpec fullScan;
@@ -139,6 +146,7 @@ class RandomPlanTest {
         Supplier<PageSpace> spaceFactory,
         Function<RandomPlans, DataflowPlan> planFactory) {
       this.seed = seed;
+restoresEveryEpoch = Thresholds.ARE_SMALL && seed % 4 == 1;
       this.maxChangeCount = maxChangeCount;
       random = new Random(Hashing.combineHash(1, seed));
       isAppendOnly = timeFactor > 1 || random.nextBoolean();
@@ -155,8 +163,7 @@ class RandomPlanTest {
           runEpoch();
           checkReads(tasks.loadResults(), tasks.getEpoch());
           checkSlices();
-          if (random.nextInt(4) == 0) {
-            int taskCount = random.nextBoolean() ? tasks.getTaskCount() : random.nextInt(1, 5);
+          if (restoresEveryEpoch || random.nextInt(4) == 0) { int taskCount = random.nextBoolean() ? tasks.getTaskCount() : random.nextInt(1, 5);
             tasks.restoreTasks(taskCount);
             expectedRows.headMap(tasks.getEpoch()).clear();
           } else if (tasks.hasPreparedTasks() && random.nextInt(3) == 0) {
@@ -246,7 +253,7 @@ class RandomPlanTest {
           Collections.swap(sourceRows, random.nextInt(sourceRows.size()), sourceRows.size() - 1);
           changes.add(Map.entry(sourceRows.removeLast(), -1L));
         } else {
-          List<Value> row = generator.createRow(timeMicros);
+          List<Value> row = createRow();
           int weight = random.nextInt(10) == 0 ? 3 : 1;
           sourceRows.addAll(Collections.nCopies(weight, row));
           changes.add(Map.entry(row, (long) weight));
@@ -268,7 +275,13 @@ class RandomPlanTest {
       return batches;
     }
 
-    private void checkReads(List<ResultStore> results, long epoch) {
+    /** With small thresholds, some rows repeat a recent one, which a table may then store twice. */
+private List<Value> createRow() {
+return Thresholds.ARE_SMALL && !sourceRows.isEmpty() && random.nextInt(6) == 0
+ ? sourceRows.get(sourceRows.size() - 1 - random.nextInt(Math.min(sourceRows.size(), 40))) : generator.createRow(timeMicros);
+}
+
+private void checkReads(List<ResultStore> results, long epoch) {
       List<List<Value>> expected = requireNonNull(expectedRows.get(epoch));
       ResultReads.assertSameRows(expected, ResultReads.readRows(results, epoch, fullScan));
       List<DataType> types = plan.root().getOutputTypes();

@@ -156,7 +156,11 @@ final class RandomPlans {
     return createPlan(new PlanNode.Exchange(root, rootKeys), key, rootKeys);
   }
 
-  DataflowPlan createOrderedPlan() {
+  DataflowPlan createRunningWindowPlan() {
+return new RandomOrderedPlans(random, isAppendOnly, /* requiresKey= */ keyCount > 100).createRunningWindowPlan();
+}
+
+DataflowPlan createOrderedPlan() {
     return new RandomOrderedPlans(random, isAppendOnly, /* requiresKey= */ keyCount > 100)
         .createPlan();
   }

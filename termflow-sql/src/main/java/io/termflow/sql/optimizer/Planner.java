@@ -1,4 +1,6 @@
 package io.termflow.sql.optimizer;
+import io.termflow.dataflow.window.WindowOperator;
+import io.termflow.dataflow.plan.PlanNode;
 
 import io.termflow.dataflow.operator.FailureSites;
 import io.termflow.dataflow.plan.DataflowPlan;
@@ -29,11 +31,10 @@ public final class Planner {
     PlannerContext context = PlannerContext.create(root, stored.timeZone());
     DataflowPlan current = planView(root, context);
     if (current.root().equals(stored.root()) && current.sources().equals(stored.sources())) {
-      return List.of();
-    }
-    if (FailureSites.listNodes(stored.root()).stream().anyMatch(NearestJoins::ignoresRetractions)) {
-      context.avoidedDefects().add(PlanDefect.IGNORED_RETRACTIONS);
-    }
+      context.avoidedDefects().clear(); }
+List<PlanNode> storedNodes = FailureSites.listNodes(stored.root());
+if (storedNodes.stream().anyMatch(NearestJoins::ignoresRetractions)) { context.avoidedDefects().add(PlanDefect.IGNORED_RETRACTIONS); }
+if (storedNodes.stream().anyMatch(node -> node instanceof PlanNode.Window window && window.isInputAppendOnly() && window.expiry() != null && WindowOperator.remembersPrefixes(window))) { context.avoidedDefects().add(PlanDefect.STALE_WINDOW_PREFIX); }
     return context.avoidedDefects().stream()
         .filter(defect -> defect.isPresentIn(stored.plannerVersion()))
         .toList();

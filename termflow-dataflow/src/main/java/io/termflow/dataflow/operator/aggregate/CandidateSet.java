@@ -1,4 +1,5 @@
 package io.termflow.dataflow.operator.aggregate;
+import io.termflow.dataflow.state.Thresholds;
 
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.BytesVector;
@@ -22,7 +23,7 @@ import java.util.BitSet;
  */
 final class CandidateSet {
   /** At least one of this many groups is a candidate, which amortizes scans over deletions. */
-  private static final int GROUPS_PER_CANDIDATE = 256;
+  private static final int GROUPS_PER_CANDIDATE = Thresholds.selectValue(256, 4);
 
   /** A scan of this many groups costs about as much as one emitted change. */
   private static final int GROUPS_PER_CHANGE = 16;

@@ -1,4 +1,5 @@
 package io.termflow.dataflow.operator.topn;
+import io.termflow.dataflow.state.Thresholds;
 
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.LongVector;
@@ -21,7 +22,7 @@ import java.util.List;
  * nothing is checkpointed.
  */
 public final class RankFilterOperator implements Operator {
-  private static final int MAX_BUCKET_COUNT = 1 << 17;
+  private static final int MAX_BUCKET_COUNT = Thresholds.selectValue(1 << 17, 32);
 
   private final OperatorContext context;
   private final PlanNode.RankFilter node;

@@ -1,4 +1,5 @@
 package io.termflow.dataflow.operator.topn;
+import io.termflow.dataflow.state.Thresholds;
 
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Batches;
@@ -22,9 +23,11 @@ public final class TopNOperator implements Operator {
   /**
    * The unmerged rows of an append-only input at which rows beyond the limit are discarded early.
    */
-  private static final int MAX_UNMERGED_ROW_COUNT = 1 << 16;
+  private static final int MAX_UNMERGED_ROW_COUNT = Thresholds.selectValue(1 << 16, 8);
 
-  private final PlanNode.TopN node;
+  private static final int MAX_UNMERGED_EXPIRING_ROW_COUNT = Thresholds.selectValue(Batch.TARGET_ROW_COUNT / 2, 4);
+
+private final PlanNode.TopN node;
   private final TopNLayout layout;
   private final ExpiryFilter expiry;
   private final StateTable table;
@@ -89,7 +92,7 @@ public final class TopNOperator implements Operator {
       unmergedRowCount += live.rowCount();
       if (unmergedRowCount
           > Math.max(
-              node.isExpiryUnordered() ? Batch.TARGET_ROW_COUNT / 2 : MAX_UNMERGED_ROW_COUNT,
+              node.isExpiryUnordered() ? MAX_UNMERGED_EXPIRING_ROW_COUNT : MAX_UNMERGED_ROW_COUNT,
               table.getRowCount() / 2)) {
         beginMerge(TopNOrder.Merge.DISCARD);
       }
