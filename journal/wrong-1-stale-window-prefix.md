@@ -33,3 +33,11 @@ original case.
 ## Cost
 
 One more comparison for identical rows, and one replacement of each such view after the upgrade.
+
+## A second find
+
+With small thresholds, 12 of 3,000 random pipelines failed with `XX000`. `PercentileOperator` emitted a result
+for a group whose changes continued in the next step, and retracted it later. A one-off query treats all inputs as
+append-only, so the join with its other aggregates rejected the retraction. With the default thresholds
+it needs over 2,048 groups, after which the join stops merging equal rows. The operator now visits the changes in the order of their groups;
+`OrderedFunctionsTest.percentileOfSeveralStepsIsJoinedOnce` shows it. Views were not affected.

@@ -1,5 +1,4 @@
 package io.termflow.dataflow.expression;
-import io.termflow.dataflow.state.Thresholds;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
@@ -17,6 +16,7 @@ import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.dataflow.plan.Expression.Literal;
 import io.termflow.dataflow.plan.Expression.Now;
 import io.termflow.dataflow.plan.Expression.Parameter;
+import io.termflow.dataflow.state.Thresholds;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;

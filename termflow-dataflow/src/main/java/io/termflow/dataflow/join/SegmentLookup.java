@@ -1,5 +1,4 @@
 package io.termflow.dataflow.join;
-import io.termflow.dataflow.state.Thresholds;
 
 import static java.util.Objects.requireNonNull;
 
@@ -10,13 +9,15 @@ import io.termflow.dataflow.state.IntList;
 import io.termflow.dataflow.state.Partitioner;
 import io.termflow.dataflow.state.Segment;
 import io.termflow.dataflow.state.SegmentRuns;
+import io.termflow.dataflow.state.Thresholds;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the {@link SealedRows} of a batch of keys in bounded steps. NULL equals NULL. */
 final class SegmentLookup {
-  private static final int MAX_STEP_ENTRY_COUNT = Thresholds.selectValue(4 * Batch.TARGET_ROW_COUNT, 8);
+  private static final int MAX_STEP_ENTRY_COUNT =
+      Thresholds.selectValue(4 * Batch.TARGET_ROW_COUNT, 8);
 
   private final SealedRows rows;
   private final SegmentIndex index;

@@ -1,5 +1,4 @@
 package io.termflow.dataflow.join;
-import io.termflow.dataflow.state.Thresholds;
 
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Batches;
@@ -7,6 +6,7 @@ import io.termflow.core.batch.LongVector;
 import io.termflow.dataflow.plan.ColumnLists;
 import io.termflow.dataflow.state.Partitioner;
 import io.termflow.dataflow.state.SegmentWriter;
+import io.termflow.dataflow.state.Thresholds;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -14,7 +14,8 @@ import java.util.TreeSet;
 
 /** Collects the arriving rows of {@link SealedRows}, and turns them into segments. */
 final class SegmentSorter {
-  private static final int MAX_BUFFERED_ROW_COUNT = Thresholds.selectValue(3 * Batch.TARGET_ROW_COUNT, 8);
+  private static final int MAX_BUFFERED_ROW_COUNT =
+      Thresholds.selectValue(3 * Batch.TARGET_ROW_COUNT, 8);
   private static final int MAX_BUFFERED_BYTES = 4 << 20;
   private static final int MAX_SEGMENT_VALUE_BYTES = 64 << 10;
 

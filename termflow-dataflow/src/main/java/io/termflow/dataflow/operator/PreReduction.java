@@ -1,9 +1,9 @@
 package io.termflow.dataflow.operator;
-import io.termflow.dataflow.state.Thresholds;
 
 import io.termflow.core.batch.Batch;
 import io.termflow.dataflow.state.StateTable;
 import io.termflow.dataflow.state.TableSpec;
+import io.termflow.dataflow.state.Thresholds;
 
 /**
  * Combines rows of equal keys before an exchange. Its table is small enough to stay in cache, and

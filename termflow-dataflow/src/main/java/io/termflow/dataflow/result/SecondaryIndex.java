@@ -1,5 +1,4 @@
 package io.termflow.dataflow.result;
-import io.termflow.dataflow.state.Thresholds;
 
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Hashing;
@@ -12,6 +11,7 @@ import io.termflow.dataflow.state.RowStore;
 import io.termflow.dataflow.state.StateStore;
 import io.termflow.dataflow.state.StateTable;
 import io.termflow.dataflow.state.TableSpec;
+import io.termflow.dataflow.state.Thresholds;
 import io.termflow.dataflow.state.UndoLog;
 import java.util.Arrays;
 import java.util.List;

@@ -1,5 +1,4 @@
 package io.termflow.dataflow.window;
-import io.termflow.dataflow.state.Thresholds;
 
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
@@ -12,6 +11,7 @@ import io.termflow.dataflow.operator.FailureSite;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.plan.WindowCall;
 import io.termflow.dataflow.state.IntList;
+import io.termflow.dataflow.state.Thresholds;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;

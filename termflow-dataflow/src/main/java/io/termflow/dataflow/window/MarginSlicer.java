@@ -1,10 +1,10 @@
 package io.termflow.dataflow.window;
-import io.termflow.dataflow.state.Thresholds;
 
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.plan.SortKey;
 import io.termflow.dataflow.plan.WindowCall;
 import io.termflow.dataflow.state.IntList;
+import io.termflow.dataflow.state.Thresholds;
 import java.util.BitSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;

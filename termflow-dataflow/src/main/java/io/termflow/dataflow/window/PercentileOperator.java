@@ -1,5 +1,4 @@
 package io.termflow.dataflow.window;
-import io.termflow.dataflow.state.Thresholds;
 
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
@@ -13,6 +12,7 @@ import io.termflow.dataflow.plan.SortKey;
 import io.termflow.dataflow.plan.WindowCall;
 import io.termflow.dataflow.state.IntList;
 import io.termflow.dataflow.state.RowStore;
+import io.termflow.dataflow.state.Thresholds;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -125,7 +125,9 @@ public final class PercentileOperator implements Operator {
                 instanceof Value.LongValue(long bits)
             ? Double.longBitsToDouble(bits)
             : 0);
-    for (int row : rows) {
+    // In this order only the last group can have further changes, so no partial result is emitted.
+    for (int position = rows.length - 1; position >= 0; position--) {
+      int row = rows[position];
       changedGroups.computeIfAbsent(
           index.tree.getGroup(row), _ -> new ChangedGroup(row, evaluateGroup(row, -1)));
       index.tree.addWeight(row, index.rows.getDelta(row));

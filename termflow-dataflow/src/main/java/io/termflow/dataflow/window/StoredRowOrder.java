@@ -46,11 +46,13 @@ final class StoredRowOrder {
         return isLong[column]
             ? Long.compare(store.getWord(left, column), store.getWord(right, column))
             : Arrays.compare(store.getBytes(left, column), store.getBytes(right, column));
-      } }
-// A table with a partial key can store one row several times.
-return Integer.compare(left, right); }
+      }
+    }
+    // A table with a partial key can store one row several times.
+    return Integer.compare(left, right);
+  }
 
-/** Compares two values of one representation in the direction of {@code key}. */
+  /** Compares two values of one representation in the direction of {@code key}. */
   int compareCells(SortKey key, int leftRow, int leftColumn, int rightRow, int rightColumn) {
     int comparison =
         Boolean.compare(store.isNull(leftRow, leftColumn), store.isNull(rightRow, rightColumn));

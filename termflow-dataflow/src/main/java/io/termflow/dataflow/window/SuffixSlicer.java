@@ -1,8 +1,8 @@
 package io.termflow.dataflow.window;
-import io.termflow.core.Checks;
 
 import static java.util.Objects.requireNonNull;
 
+import io.termflow.core.Checks;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.plan.WindowCall;
 import io.termflow.dataflow.state.IntList;
@@ -31,9 +31,12 @@ final class SuffixSlicer extends GroupSlicer {
 
   SuffixSlicer(OrderedRows index, PlanNode.Window window) {
     this.index = index;
-    areCallsRunning = areCallsRunning(window); }
+    areCallsRunning = areCallsRunning(window);
+  }
 
-static boolean areCallsRunning(PlanNode.Window window) { return window.calls().stream().allMatch(SuffixSlicer::isRunning); }
+  static boolean areCallsRunning(PlanNode.Window window) {
+    return window.calls().stream().allMatch(SuffixSlicer::isRunning);
+  }
 
   @Override
   boolean hasUnreadSlices() {
@@ -59,7 +62,7 @@ static boolean areCallsRunning(PlanNode.Window window) { return window.calls().s
     }
     if (start != RowTreap.NONE) {
       Checks.checkState(index.rows.getDelta(start) == 0, "a window slice starts at a changed row");
-GroupPrefix prefix = requireNonNull(prefixesByNextRow.get(start));
+      GroupPrefix prefix = requireNonNull(prefixesByNextRow.get(start));
       int outputStart = output.size();
       if (prefix.rowCount() + appendRows(start, output) <= WindowOperator.MAX_GROUP_ROW_COUNT) {
         rememberPrefix(prefix, start);

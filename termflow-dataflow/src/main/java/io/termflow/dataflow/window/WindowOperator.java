@@ -48,10 +48,11 @@ public final class WindowOperator implements Operator {
   }
 
   /** Returns whether the evaluation of a changed group can start at a {@link GroupPrefix}. */
-public static boolean remembersPrefixes(PlanNode.Window window) {
-return !MarginSlicer.canSlice(window) && SuffixSlicer.areCallsRunning(window); }
+  public static boolean remembersPrefixes(PlanNode.Window window) {
+    return !MarginSlicer.canSlice(window) && SuffixSlicer.areCallsRunning(window);
+  }
 
-static OrderedRows createIndex(
+  static OrderedRows createIndex(
       OperatorContext context, PlanNode.Window window, boolean hasTotals) {
     return new OrderedRows(
         context,

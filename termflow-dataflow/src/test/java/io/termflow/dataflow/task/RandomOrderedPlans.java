@@ -46,13 +46,29 @@ final class RandomOrderedPlans {
   }
 
   /** Returns ranks of expiring rows, whose evaluation starts at a remembered prefix. */
-DataflowPlan createRunningWindowPlan() {
-PlanNode.JoinInput input = createInput(0, EXPIRY + 1);
-List<WindowCall> calls = Stream.of(WindowCall.Kind.ROW_NUMBER, WindowCall.Kind.RANK).map(kind -> new WindowCall(kind, List.of(), WindowCall.Frame.WHOLE_GROUP, DataType.BIGINT)).toList();
-return RandomPlans.createDistributedPlan(new PlanNode.Window(input.node(), keys, List.of(createSortKey(random.nextInt(EXPIRY + 1))), List.of(), calls, false, input.expiry(), keys, isAppendOnly), 1);
-}
+  DataflowPlan createRunningWindowPlan() {
+    PlanNode.JoinInput input = createInput(0, EXPIRY + 1);
+    List<WindowCall> calls =
+        Stream.of(WindowCall.Kind.ROW_NUMBER, WindowCall.Kind.RANK)
+            .map(
+                kind ->
+                    new WindowCall(kind, List.of(), WindowCall.Frame.WHOLE_GROUP, DataType.BIGINT))
+            .toList();
+    return RandomPlans.createDistributedPlan(
+        new PlanNode.Window(
+            input.node(),
+            keys,
+            List.of(createSortKey(random.nextInt(EXPIRY + 1))),
+            List.of(),
+            calls,
+            false,
+            input.expiry(),
+            keys,
+            isAppendOnly),
+        1);
+  }
 
-private PlanNode.JoinInput createInput(int sourceIndex, int columnCount) {
+  private PlanNode.JoinInput createInput(int sourceIndex, int columnCount) {
     List<Expression> columns =
         Stream.of(0, 1, 3, 4)
             .limit(columnCount)

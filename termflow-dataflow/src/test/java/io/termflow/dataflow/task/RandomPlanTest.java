@@ -1,5 +1,4 @@
 package io.termflow.dataflow.task;
-import io.termflow.dataflow.state.Thresholds;
 
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -21,6 +20,7 @@ import io.termflow.dataflow.plan.SortKey;
 import io.termflow.dataflow.result.NetChanges;
 import io.termflow.dataflow.result.ResultStore;
 import io.termflow.dataflow.result.RowSlice;
+import io.termflow.dataflow.state.Thresholds;
 import io.termflow.dataflow.value.ValueOrder;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -72,11 +72,15 @@ class RandomPlanTest {
   }
 
   @Test
-void runningWindowsMatchModelWithFewChangesPerEpoch() {
-for (int seed = 0; seed < SEED_COUNT / 4; seed++) {
- new Scenario(seed, 8, 2, 4, PageSpace::createResidentSpace, RandomPlans::createRunningWindowPlan).runEpochs(60); } }
+  void runningWindowsMatchModelWithFewChangesPerEpoch() {
+    for (int seed = 0; seed < SEED_COUNT / 4; seed++) {
+      new Scenario(
+              seed, 8, 2, 4, PageSpace::createResidentSpace, RandomPlans::createRunningWindowPlan)
+          .runEpochs(60);
+    }
+  }
 
-private static void checkPlans(Function<RandomPlans, DataflowPlan> planFactory) {
+  private static void checkPlans(Function<RandomPlans, DataflowPlan> planFactory) {
     for (int seed = 0; seed < SEED_COUNT / 4; seed++) {
       Supplier<PageSpace> spaceFactory =
           seed % 32 == 0
@@ -116,7 +120,7 @@ private static void checkPlans(Function<RandomPlans, DataflowPlan> planFactory) 
     private final int maxChangeCount;
     private final Random random;
     private final boolean isAppendOnly;
-private final boolean restoresEveryEpoch;
+    private final boolean restoresEveryEpoch;
     private final RandomPlans generator;
     private final DataflowPlan plan;
     private final ScanSpec fullScan;
@@ -146,7 +150,7 @@ private final boolean restoresEveryEpoch;
         Supplier<PageSpace> spaceFactory,
         Function<RandomPlans, DataflowPlan> planFactory) {
       this.seed = seed;
-restoresEveryEpoch = Thresholds.ARE_SMALL && seed % 4 == 1;
+      restoresEveryEpoch = Thresholds.ARE_SMALL && seed % 4 == 1;
       this.maxChangeCount = maxChangeCount;
       random = new Random(Hashing.combineHash(1, seed));
       isAppendOnly = timeFactor > 1 || random.nextBoolean();
@@ -163,7 +167,8 @@ restoresEveryEpoch = Thresholds.ARE_SMALL && seed % 4 == 1;
           runEpoch();
           checkReads(tasks.loadResults(), tasks.getEpoch());
           checkSlices();
-          if (restoresEveryEpoch || random.nextInt(4) == 0) { int taskCount = random.nextBoolean() ? tasks.getTaskCount() : random.nextInt(1, 5);
+          if (restoresEveryEpoch || random.nextInt(4) == 0) {
+            int taskCount = random.nextBoolean() ? tasks.getTaskCount() : random.nextInt(1, 5);
             tasks.restoreTasks(taskCount);
             expectedRows.headMap(tasks.getEpoch()).clear();
           } else if (tasks.hasPreparedTasks() && random.nextInt(3) == 0) {
@@ -276,12 +281,13 @@ restoresEveryEpoch = Thresholds.ARE_SMALL && seed % 4 == 1;
     }
 
     /** With small thresholds, some rows repeat a recent one, which a table may then store twice. */
-private List<Value> createRow() {
-return Thresholds.ARE_SMALL && !sourceRows.isEmpty() && random.nextInt(6) == 0
- ? sourceRows.get(sourceRows.size() - 1 - random.nextInt(Math.min(sourceRows.size(), 40))) : generator.createRow(timeMicros);
-}
+    private List<Value> createRow() {
+      return Thresholds.ARE_SMALL && !sourceRows.isEmpty() && random.nextInt(6) == 0
+          ? sourceRows.get(sourceRows.size() - 1 - random.nextInt(Math.min(sourceRows.size(), 40)))
+          : generator.createRow(timeMicros);
+    }
 
-private void checkReads(List<ResultStore> results, long epoch) {
+    private void checkReads(List<ResultStore> results, long epoch) {
       List<List<Value>> expected = requireNonNull(expectedRows.get(epoch));
       ResultReads.assertSameRows(expected, ResultReads.readRows(results, epoch, fullScan));
       List<DataType> types = plan.root().getOutputTypes();

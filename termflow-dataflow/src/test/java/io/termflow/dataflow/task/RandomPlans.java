@@ -157,10 +157,11 @@ final class RandomPlans {
   }
 
   DataflowPlan createRunningWindowPlan() {
-return new RandomOrderedPlans(random, isAppendOnly, /* requiresKey= */ keyCount > 100).createRunningWindowPlan();
-}
+    return new RandomOrderedPlans(random, isAppendOnly, /* requiresKey= */ keyCount > 100)
+        .createRunningWindowPlan();
+  }
 
-DataflowPlan createOrderedPlan() {
+  DataflowPlan createOrderedPlan() {
     return new RandomOrderedPlans(random, isAppendOnly, /* requiresKey= */ keyCount > 100)
         .createPlan();
   }

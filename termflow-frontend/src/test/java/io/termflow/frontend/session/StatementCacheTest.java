@@ -11,6 +11,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class StatementCacheTest {
@@ -30,7 +31,8 @@ class StatementCacheTest {
                 List.of(),
                 List.of(),
                 false,
-                expandedLength),
+                expandedLength,
+                Set.of()),
             null,
             Map.of()));
     return statement;

@@ -21,10 +21,12 @@ import io.termflow.sql.ast.StatementNode;
 import io.termflow.sql.logical.Assignment;
 import io.termflow.sql.logical.ColumnAllocator;
 import io.termflow.sql.logical.LogicalPlan;
+import io.termflow.sql.optimizer.PlanDefect;
 import io.termflow.sql.optimizer.Planner;
 import io.termflow.sql.parser.SqlParser;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +56,7 @@ final class BindContext {
 
   private @Nullable String sessionFunction;
   private long expandedLength;
+  private final Set<PlanDefect> avoidedDefects = EnumSet.noneOf(PlanDefect.class);
 
   /** Those of the view whose query text is being bound. */
   private List<InputBinding> inputBindings = List.of();
@@ -86,6 +89,11 @@ final class BindContext {
 
   ComplexityCounter getComplexity() {
     return complexity;
+  }
+
+  /** Receives each defect whose correction this statement needs. */
+  Set<PlanDefect> getAvoidedDefects() {
+    return avoidedDefects;
   }
 
   Column createColumn(DataType type) {

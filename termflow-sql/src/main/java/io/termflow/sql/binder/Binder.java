@@ -84,7 +84,8 @@ public final class Binder {
         context.getParameters().getParameterTypes(),
         context.getParameters().getInlinedIndexes(),
         context.getSessionFunction() != null,
-        context.getExpandedLength());
+        context.getExpandedLength(),
+        context.getAvoidedDefects());
   }
 
   private BoundStatement bindNode(StatementNode statement) {

@@ -1,7 +1,9 @@
 package io.termflow.sql.binder;
 
 import io.termflow.core.type.DataType;
+import io.termflow.sql.optimizer.PlanDefect;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The result of binding a statement.
@@ -13,10 +15,12 @@ import java.util.List;
  *     Catalog#findFunction}, which a later execution must compute again
  * @param expandedLength the characters of all uses of plain views, which the statement's own length
  *     does not bound
+ * @param avoidedDefects the defects of older binders whose correction this statement needs
  */
 public record Binding(
     BoundStatement statement,
     List<DataType> parameterTypes,
     List<Integer> inlinedIndexes,
     boolean usesSessionFunctions,
-    long expandedLength) {}
+    long expandedLength,
+    Set<PlanDefect> avoidedDefects) {}

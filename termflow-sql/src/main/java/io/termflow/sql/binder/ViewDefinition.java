@@ -57,7 +57,8 @@ public record ViewDefinition(
               catalog);
       return ((BoundStatement.CreatePlainView) bound).view().withInputBindings(inputBindings);
     }
-    BoundStatement.CreateView create = bindMaterializedView(catalog);
+    BoundStatement.CreateView create =
+        (BoundStatement.CreateView) bindMaterializedView(catalog).statement();
     return create
         .createRelation(Planner.planView(create.query().plan(), timeZone))
         .withInputBindings(inputBindings);
@@ -65,8 +66,11 @@ public record ViewDefinition(
 
   /** Returns the defects of an older planner that can affect the rows of {@code view}. */
   public static List<PlanDefect> findPlanDefects(Relation.View view, Catalog catalog) {
+    Binding binding = fromView(view).bindMaterializedView(catalog);
     return Planner.findDefects(
-        fromView(view).bindMaterializedView(catalog).query().plan(), view.plan());
+        ((BoundStatement.CreateView) binding.statement()).query().plan(),
+        binding.avoidedDefects(),
+        view.plan());
   }
 
   /** Returns whether the query of {@code view} fails, or means something else, without a column. */
@@ -95,18 +99,17 @@ public record ViewDefinition(
     }
   }
 
-  private BoundStatement.CreateView bindMaterializedView(Catalog catalog) {
-    return (BoundStatement.CreateView)
-        bindStatement(
-            new StatementNode.CreateView(
-                QualifiedName.of(name),
-                false,
-                false,
-                listColumnNames(),
-                List.of(),
-                parseQuery().query(),
-                query),
-            catalog);
+  private Binding bindMaterializedView(Catalog catalog) {
+    return createBinding(
+        new StatementNode.CreateView(
+            QualifiedName.of(name),
+            false,
+            false,
+            listColumnNames(),
+            List.of(),
+            parseQuery().query(),
+            query),
+        catalog);
   }
 
   private List<String> listColumnNames() {
@@ -118,8 +121,11 @@ public record ViewDefinition(
   }
 
   private BoundStatement bindStatement(StatementNode node, Catalog catalog) {
+    return createBinding(node, catalog).statement();
+  }
+
+  private Binding createBinding(StatementNode node, Catalog catalog) {
     return Binder.bindStatement(
-            node, List.of(), Map.of(), inputBindings, catalog, ZoneId.of(timeZone))
-        .statement();
+        node, List.of(), Map.of(), inputBindings, catalog, ZoneId.of(timeZone));
   }
 }

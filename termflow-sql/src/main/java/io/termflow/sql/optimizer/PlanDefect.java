@@ -13,7 +13,8 @@ public enum PlanDefect {
       2,
       "two evaluations of one floating-point sum or string_agg can differ where the query compares them"),
   IGNORED_RETRACTIONS(2, "the first rank of an inequality join can count a row more than once"),
-  STALE_WINDOW_PREFIX(3, Effect.UNLIKELY, "identical rows can have the rank or running total of an expired row");
+  STALE_WINDOW_PREFIX(
+      3, Effect.UNLIKELY, "identical rows can have the rank or running total of an expired row");
 
   /** When the rows of a view with the defect can differ from those of a new view. */
   private enum Effect {

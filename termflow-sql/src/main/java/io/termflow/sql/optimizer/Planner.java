@@ -1,14 +1,15 @@
 package io.termflow.sql.optimizer;
-import io.termflow.dataflow.window.WindowOperator;
-import io.termflow.dataflow.plan.PlanNode;
 
 import io.termflow.dataflow.operator.FailureSites;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.plan.Expression.Column;
+import io.termflow.dataflow.plan.PlanNode;
+import io.termflow.dataflow.window.WindowOperator;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.logical.ColumnAllocator;
 import io.termflow.sql.logical.LogicalPlan;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
@@ -26,15 +27,28 @@ public final class Planner {
    * Returns the defects that can affect the rows of {@code stored}, which is a plan of {@code
    * query}.
    */
-  public static List<PlanDefect> findDefects(LogicalPlan query, DataflowPlan stored) {
+  public static List<PlanDefect> findDefects(
+      LogicalPlan query, Set<PlanDefect> binderDefects, DataflowPlan stored) {
     LogicalPlan root = OrderInheritance.rewritePlan(query);
     PlannerContext context = PlannerContext.create(root, stored.timeZone());
+    context.avoidedDefects().addAll(binderDefects);
     DataflowPlan current = planView(root, context);
     if (current.root().equals(stored.root()) && current.sources().equals(stored.sources())) {
-      context.avoidedDefects().clear(); }
-List<PlanNode> storedNodes = FailureSites.listNodes(stored.root());
-if (storedNodes.stream().anyMatch(NearestJoins::ignoresRetractions)) { context.avoidedDefects().add(PlanDefect.IGNORED_RETRACTIONS); }
-if (storedNodes.stream().anyMatch(node -> node instanceof PlanNode.Window window && window.isInputAppendOnly() && window.expiry() != null && WindowOperator.remembersPrefixes(window))) { context.avoidedDefects().add(PlanDefect.STALE_WINDOW_PREFIX); }
+      context.avoidedDefects().clear();
+    }
+    List<PlanNode> storedNodes = FailureSites.listNodes(stored.root());
+    if (storedNodes.stream().anyMatch(NearestJoins::ignoresRetractions)) {
+      context.avoidedDefects().add(PlanDefect.IGNORED_RETRACTIONS);
+    }
+    if (storedNodes.stream()
+        .anyMatch(
+            node ->
+                node instanceof PlanNode.Window window
+                    && window.isInputAppendOnly()
+                    && window.expiry() != null
+                    && WindowOperator.remembersPrefixes(window))) {
+      context.avoidedDefects().add(PlanDefect.STALE_WINDOW_PREFIX);
+    }
     return context.avoidedDefects().stream()
         .filter(defect -> defect.isPresentIn(stored.plannerVersion()))
         .toList();

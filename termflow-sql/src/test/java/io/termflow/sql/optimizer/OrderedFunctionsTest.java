@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 
 /** Line N of ordered-results.txt holds what PostgreSQL 15 returns for query N of ordered.sql. */
@@ -69,5 +70,16 @@ class OrderedFunctionsTest {
                                 " ; ",
                                 ViewChecker.runQuery(
                                     createDatabase(), queries.get(index), NOW_MICROS)))));
+  }
+
+  /** A one-off query treats every input as append-only, so a partial result is never retracted. */
+  @Test
+  void percentileOfSeveralStepsIsJoinedOnce() {
+    assertEquals(
+        List.of("1000"),
+        ViewChecker.runQuery(
+            createDatabase(),
+            "SELECT count(*) FROM (SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY n) AS median, min(n) AS low FROM generate_series(0, 7999) n GROUP BY CASE WHEN n < 3000 THEN n / 3 ELSE n END) g WHERE median = low + 1",
+            0));
   }
 }

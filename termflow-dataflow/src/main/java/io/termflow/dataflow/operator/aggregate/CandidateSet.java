@@ -1,5 +1,4 @@
 package io.termflow.dataflow.operator.aggregate;
-import io.termflow.dataflow.state.Thresholds;
 
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.BytesVector;
@@ -12,6 +11,7 @@ import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.plan.SortKey;
 import io.termflow.dataflow.state.RowStore;
 import io.termflow.dataflow.state.StateTable;
+import io.termflow.dataflow.state.Thresholds;
 import io.termflow.dataflow.value.ValueOrder;
 import java.util.Arrays;
 import java.util.BitSet;

@@ -1,5 +1,4 @@
 package io.termflow.dataflow.operator.topn;
-import io.termflow.dataflow.state.Thresholds;
 
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.LongVector;
@@ -11,6 +10,7 @@ import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.state.Partitioner;
 import io.termflow.dataflow.state.StateTable;
 import io.termflow.dataflow.state.TableSpec;
+import io.termflow.dataflow.state.Thresholds;
 import io.termflow.dataflow.value.ValueOrder;
 import java.util.Arrays;
 import java.util.List;

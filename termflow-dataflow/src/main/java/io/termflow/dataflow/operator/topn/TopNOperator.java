@@ -1,5 +1,4 @@
 package io.termflow.dataflow.operator.topn;
-import io.termflow.dataflow.state.Thresholds;
 
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Batches;
@@ -11,6 +10,7 @@ import io.termflow.dataflow.state.PairingHeap;
 import io.termflow.dataflow.state.StateStore;
 import io.termflow.dataflow.state.StateTable;
 import io.termflow.dataflow.state.TableSpec;
+import io.termflow.dataflow.state.Thresholds;
 
 /**
  * Executes any {@link PlanNode.TopN}. The table is the multiset of input rows, which a {@link
@@ -25,9 +25,10 @@ public final class TopNOperator implements Operator {
    */
   private static final int MAX_UNMERGED_ROW_COUNT = Thresholds.selectValue(1 << 16, 8);
 
-  private static final int MAX_UNMERGED_EXPIRING_ROW_COUNT = Thresholds.selectValue(Batch.TARGET_ROW_COUNT / 2, 4);
+  private static final int MAX_UNMERGED_EXPIRING_ROW_COUNT =
+      Thresholds.selectValue(Batch.TARGET_ROW_COUNT / 2, 4);
 
-private final PlanNode.TopN node;
+  private final PlanNode.TopN node;
   private final TopNLayout layout;
   private final ExpiryFilter expiry;
   private final StateTable table;
