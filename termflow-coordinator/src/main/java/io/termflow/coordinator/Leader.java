@@ -280,7 +280,7 @@ final class Leader {
             ? catalogMemory.admitChange(request.change())
             : 0;
     proposer.proposeChange(
-        new Change.AlterCatalog(request.requestId(), request.change()),
+        new Change.AlterCatalog(request.requestId(), request.change(), request.expectedSchemas()),
         outcome -> {
           catalogMemory.finishChange(admittedBytes);
           if (outcome.error() != null) {

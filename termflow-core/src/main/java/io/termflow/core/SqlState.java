@@ -50,6 +50,8 @@ public enum SqlState {
   SERIALIZATION_FAILURE("40001"),
   /** The client can repeat its transaction, but a node must not repeat the request. */
   WRITE_CONFLICT("40001"),
+  /** A change was not applied, because its statement was bound to an older catalog. */
+  STALE_CATALOG("40001"),
   STATEMENT_COMPLETION_UNKNOWN("40003"),
   INSUFFICIENT_PRIVILEGE("42501"),
   SYNTAX_ERROR("42601"),
@@ -105,7 +107,7 @@ public enum SqlState {
 
   /** Returns whether repeating the operation can succeed: classes 08, 40 and 57P. */
   public boolean isRetryable() {
-    return this != WRITE_CONFLICT
+    return this != WRITE_CONFLICT && this != STALE_CATALOG
         && (code.startsWith("08") || code.startsWith("40") || code.startsWith("57P"));
   }
 }

@@ -1,5 +1,6 @@
 package io.termflow.coordinator.state;
 
+import io.termflow.protocol.model.InputBinding;
 import io.termflow.core.SqlState;
 import io.termflow.core.schema.Added;
 import io.termflow.core.schema.StoredName;
@@ -24,7 +25,12 @@ public sealed interface Change {
   record DeclareDead(Member node) implements Change {}
 
   @StoredName("AlterCatalog")
-  record AlterCatalog(long requestId, CatalogChange change) implements Change {}
+  record AlterCatalog(long requestId, CatalogChange change, @Added List<InputBinding> expectedSchemas) implements Change {
+    /** A change that was not bound to any relation's name or columns. */
+    public AlterCatalog(long requestId, CatalogChange change) {
+      this(requestId, change, List.of());
+    }
+  }
 
   @StoredName("SetChannelHold")
   record SetChannelHold(long viewId, long maxTerm) implements Change {}

@@ -344,6 +344,7 @@ public final class ClusterState {
     if (recentResponses.containsKey(request.requestId())) {
       return false;
     }
+    catalog.checkSchemas(request.expectedSchemas());
     long relationId = applyCatalogChange(request.change(), wallMicros);
     nodes.getLogLayout().updateTables(catalog);
     recentResponses.put(request.requestId(), new CatalogChanged(catalog.getVersion(), relationId));
@@ -377,16 +378,8 @@ public final class ClusterState {
         resets.renameView(oldName, alteration.name());
         removeViews(droppedIds, wallMicros);
       }
-      case CatalogMessage.ReplaceViews(Map<Long, Long> replacementIds) -> {
-        catalog.replaceViews(replacementIds, this::describePredecessor, wallMicros);
-        for (long id : replacementIds.values()) {
-          String name = catalog.getRelation(id).name();
-          resets.renameView(name, "");
-          resets.renameView(name + Relation.REPLACEMENT_SUFFIX, name);
-        }
-        removeViews(replacementIds.keySet(), wallMicros);
-      }
-      case SetRetention(long tableId, long retentionMillis) ->
+      case CatalogMessage.ReplaceViews replacement -> replaceViews(replacement, wallMicros);
+case SetRetention(long tableId, long retentionMillis) ->
           catalog.setRetention(tableId, retentionMillis);
       case CatalogMessage.SetPartitionCount(long tableId, int partitionCount) ->
           catalog.setPartitionCount(tableId, partitionCount);
@@ -403,17 +396,47 @@ public final class ClusterState {
       }
       case CatalogMessage.SetErrorPolicy(long viewId, boolean skipsFailingRows) -> {
         catalog.setErrorPolicy(viewId, skipsFailingRows);
-        if (skipsFailingRows && retainedEpochs.findFailure(viewId) != null) {
-          retainedEpochs.supersedeServedEpoch(getView(viewId), wallMicros);
-        }
+        applyErrorPolicy(viewId, wallMicros);
       }
-      case ResetView(long viewId) ->
+case ResetView(long viewId) ->
           resetView(getView(viewId), "requested by ALTER MATERIALIZED VIEW", wallMicros);
       case SetDraining(String target, boolean isDraining) -> nodes.setDraining(target, isDraining);
       case Rebalance _ -> isRebalancing = true;
       case CatalogMessage.RoleChange roleChange -> catalog.changeRoles(roleChange);
     }
     return 0;
+  }
+
+  private void applyErrorPolicy(long viewId, long wallMicros) {
+    if (catalog.getView(viewId).skipsFailingRows() && retainedEpochs.findFailure(viewId) != null) {
+      retainedEpochs.supersedeServedEpoch(getView(viewId), wallMicros);
+    }
+  }
+
+  private void replaceViews(CatalogMessage.ReplaceViews change, long wallMicros) {
+    catalog.replaceViews(change, this::describePredecessor, wallMicros);
+    change
+        .replacementIds()
+        .forEach(
+            (replacedId, id) -> {
+              String name = catalog.getRelation(id).name();
+              resets.renameView(name, "");
+              resets.renameView(name + Relation.REPLACEMENT_SUFFIX, name);
+              ViewRecord replaced = views.get(replacedId);
+              if (replaced == null) {
+                return;
+              }
+              applyErrorPolicy(id, wallMicros);
+              int parallelism = replaced.getRequestedParallelism();
+              if (change.keepsProperty(replacedId, CatalogMessage.ViewProperty.PARALLELISM)
+                  && parallelism != getView(id).getRequestedParallelism()) {
+                resetView(
+                    getView(id).withRequestedParallelism(parallelism),
+                    describeParallelismChange(parallelism),
+                    wallMicros);
+              }
+            });
+    removeViews(change.replacementIds().keySet(), wallMicros);
   }
 
   /** A replacement keeps the parallelism that the user chose for its view. */
@@ -423,7 +446,7 @@ public final class ClusterState {
             ? catalog.findRelation(view.name().replace(Relation.REPLACEMENT_SUFFIX, ""))
             : null;
     ViewRecord record = replaced == null ? null : views.get(replaced.id());
-    return record != null && record.isParallelismFixed() ? record.parallelism() : 0;
+    return record == null ? 0 : record.getRequestedParallelism();
   }
 
   private Predecessor describePredecessor(Relation.View view) {

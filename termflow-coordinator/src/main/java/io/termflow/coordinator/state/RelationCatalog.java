@@ -1,5 +1,9 @@
 package io.termflow.coordinator.state;
 
+import io.termflow.protocol.message.CatalogMessage.ViewProperty;
+import io.termflow.protocol.message.CatalogMessage.ReplaceViews;
+import java.util.function.Predicate;
+import java.util.ArrayList;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.schema.Added;
@@ -128,6 +132,10 @@ public final class RelationCatalog {
         .orElse(null);
   }
 
+  void checkSchemas(List<InputBinding> expectedSchemas) {
+    expectedSchemas.forEach(schema -> schema.checkUnchanged(relations.get(schema.relationId())));
+  }
+
   /** The dependents keep the names that their queries use. Returns the ids of the dropped views. */
   Set<Long> alterSchema(CatalogMessage.AlterSchema change) {
     Relation relation = getRelation(change.relationId());
@@ -193,37 +201,17 @@ public final class RelationCatalog {
 
   /** Every dependent of a replaced view must be replaced too. */
   void replaceViews(
-      Map<Long, Long> replacementIds,
-      Function<Relation.View, Predecessor> describeView,
-      long wallMicros) {
+      ReplaceViews change, Function<Relation.View, Predecessor> describeView, long wallMicros) {
+    Map<Long, Long> replacementIds = change.replacementIds();
+    checkReplacements(replacementIds);
     replacementIds.forEach(
         (replacedId, replacementId) -> {
-          if (!relations.containsKey(replacedId) || !relations.containsKey(replacementId)) {
-            throw new TermflowException(
-                SqlState.WRITE_CONFLICT,
-                "could not replace a view, because another statement has replaced or dropped it");
-          }
-        });
-    for (Relation relation : relations.values()) {
-      for (long inputId : relation.listDependencyIds()) {
-        if (replacementIds.containsKey(inputId) && !replacementIds.containsKey(relation.id())) {
-          throw createConflict(getRelation(inputId));
-        }
-      }
-    }
-    replacementIds.forEach(
-        (replacedId, replacementId) -> {
-          String name = getRelation(replacedId).name();
-          Relation replacement =
-              getRelation(replacementId)
-                  .withComments(
-                      getRelation(replacedId).comment(), getRelation(replacedId).columns());
+          Relation successor = inheritProperties(getRelation(replacedId), getRelation(replacementId), change);
           putRelation(
-              replacement instanceof Relation.View view
-                  ? view.withSchema(name, view.columns(), view.indexes())
-                      .withPredecessor(describeView.apply(getView(replacedId)))
-                  : ((Relation.PlainView) replacement).withSchema(name, replacement.columns()));
-          if (relations.remove(replacedId) instanceof Relation.View replaced) {
+              successor instanceof Relation.View view
+                  ? view.withPredecessor(describeView.apply(getView(replacedId)))
+                  : successor);
+if (relations.remove(replacedId) instanceof Relation.View replaced) {
             replacedPlans.put(
                 replacedId,
                 new ReplacedPlan(
@@ -233,10 +221,68 @@ public final class RelationCatalog {
     replacedPlans.values().removeIf(replaced -> replaced.expiryMicros() < wallMicros);
   }
 
+  /**
+   * A conflict with another replacement is not {@link SqlState#STALE_CATALOG}: statements that
+   * started again would drop each other's replacements without end.
+   */
+  private void checkReplacements(Map<Long, Long> replacementIds) {
+    if (!relations.keySet().containsAll(replacementIds.values())) {
+      throw new TermflowException(
+          SqlState.WRITE_CONFLICT,
+          "could not replace a view, because another statement has dropped its replacement");
+    }
+    if (!relations.keySet().containsAll(replacementIds.keySet())) {
+      throw new TermflowException(
+          SqlState.STALE_CATALOG,
+          "could not replace a view, because another statement has replaced or dropped it");
+    }
+    for (Relation relation : relations.values()) {
+      for (long inputId : relation.listDependencyIds()) {
+        if (replacementIds.containsKey(inputId) && !replacementIds.containsKey(relation.id())) {
+          throw new TermflowException(
+              relation.isReplacement() ? SqlState.WRITE_CONFLICT : SqlState.STALE_CATALOG,
+              "could not replace \""
+                  + getRelation(inputId).name()
+                  + "\", because the concurrently created view \""
+                  + relation.name()
+                  + "\" depends on it");
+        }
+      }
+    }
+  }
+
+  /** Returns {@code replacement} with the name, comments and kept properties of {@code replaced}. */
+  private static Relation inheritProperties(
+      Relation replaced, Relation replacement, ReplaceViews change) {
+    Predicate<ViewProperty> isKept = property -> change.keepsProperty(replaced.id(), property);
+    List<Relation.ColumnDefinition> columns = new ArrayList<>(replacement.columns());
+    if (isKept.test(ViewProperty.COLUMN_NAMES)) {
+      for (int position = 0; position < Math.min(columns.size(), replaced.columns().size()); position++) {
+        columns.set(position, columns.get(position).withName(replaced.columns().get(position).name()));
+      }
+    }
+    if (!(replaced instanceof Relation.View oldView && replacement instanceof Relation.View newView)) {
+      return ((Relation.PlainView) replacement)
+          .withSchema(replaced.name(), columns)
+          .withComments(replaced.comment(), replaced.columns());
+    }
+    Relation.View view = newView.withSchema(oldView.name(), columns, newView.indexes());
+    if (isKept.test(ViewProperty.INDEXES)) {
+      view = view.withSchema(view.name(), columns, oldView.mapIndexes(view));
+    }
+    if (isKept.test(ViewProperty.ERROR_POLICY)) {
+      view = view.withErrorPolicy(oldView.skipsFailingRows());
+    }
+    if (isKept.test(ViewProperty.STATE_LIMIT)) {
+      view = view.withStateLimit(oldView.stateLimitBytes());
+    }
+    return view.withComments(oldView.comment(), oldView.columns());
+  }
+
   private static TermflowException createConflict(Relation relation) {
     return new TermflowException(
-        SqlState.WRITE_CONFLICT,
-        "could not change \"" + relation.name() + "\" due to a concurrent change of the catalog");
+        SqlState.STALE_CATALOG,
+"could not change \"" + relation.name() + "\" due to a concurrent change of the catalog");
   }
 
   long createRelation(Relation template) {
@@ -256,7 +302,7 @@ public final class RelationCatalog {
 
   /** Dependents are refused, because a relation's id must stay above those of its inputs. */
   void replacePlainView(long viewId, Relation.PlainView view) {
-    getRelation(viewId);
+    Relation replaced = getRelation(viewId);
     view.inputIds().forEach(this::getRelation);
     for (Relation relation : Stream.concat(relations.values().stream(), Stream.of(view)).toList()) {
       if (relation.listDependencyIds().contains(viewId)) {
@@ -269,7 +315,7 @@ public final class RelationCatalog {
       }
     }
     relations.remove(viewId);
-    createRelation(view);
+    createRelation(view.withComments(replaced.comment(), replaced.columns()));
   }
 
   void setRetention(long tableId, long retentionMillis) {

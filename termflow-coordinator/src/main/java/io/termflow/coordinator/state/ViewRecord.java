@@ -38,6 +38,11 @@ public record ViewRecord(
     return committed == null ? 0 : committed.epoch();
   }
 
+  /** Returns the parallelism that the user chose, or 0. */
+  public int getRequestedParallelism() {
+    return isParallelismFixed ? parallelism : 0;
+  }
+
   public long getStateBytes() {
     return committed == null
         ? 0

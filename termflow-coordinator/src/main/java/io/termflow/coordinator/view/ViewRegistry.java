@@ -154,16 +154,19 @@ public final class ViewRegistry implements Membership.Listener {
           supervisor.synchronizeWithRecord(true);
         }
       }
-      case DropRelations _,
-          CatalogMessage.AlterSchema _,
-          CatalogMessage.ReplaceViews _,
-          CatalogMessage.PublishTables _ -> {
-        List.copyOf(supervisors.keySet()).stream()
-            .filter(id -> context.state().findView(id) == null)
-            .forEach(this::removeSupervisor);
-        cuts.synchronizeWithCatalog();
+      case DropRelations _, CatalogMessage.AlterSchema _, CatalogMessage.PublishTables _ -> removeDroppedViews();
+      case CatalogMessage.ReplaceViews replacement -> {
+        removeDroppedViews();
+        // The switch can change a replacement's parallelism and error policy.
+        for (long viewId : replacement.replacementIds().values()) {
+          ViewSupervisor supervisor = supervisors.get(viewId);
+          if (supervisor != null) {
+            supervisor.synchronizeWithRecord(true);
+            services.handleViewChange(viewId);
+          }
+        }
       }
-      case ResetView(long viewId) ->
+case ResetView(long viewId) ->
           requireNonNull(supervisors.get(viewId)).synchronizeWithRecord(true);
       case CatalogMessage.SetErrorPolicy(long viewId, _) -> services.handleViewChange(viewId);
       case SetParallelism(long viewId, _) ->
@@ -176,6 +179,13 @@ public final class ViewRegistry implements Membership.Listener {
           Rebalance _,
           CatalogMessage.RoleChange _ -> {}
     }
+  }
+
+  private void removeDroppedViews() {
+    List.copyOf(supervisors.keySet()).stream()
+        .filter(id -> context.state().findView(id) == null)
+        .forEach(this::removeSupervisor);
+    cuts.synchronizeWithCatalog();
   }
 
   private void removeSupervisor(long viewId) {

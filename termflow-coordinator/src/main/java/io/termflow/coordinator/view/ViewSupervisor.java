@@ -247,7 +247,7 @@ final class ViewSupervisor {
   /** Handles one of the repeated {@link ChangeParallelism} requests of a statement. */
   MoveState changeParallelism(int parallelism) {
     ViewRecord view = getView();
-    if ((view.isParallelismFixed() ? view.parallelism() : 0) == parallelism) {
+    if (view.getRequestedParallelism() == parallelism) {
       return MoveState.FINISHED;
     }
     if (isRunning() && !context.areAllWorkersKnown()) {

@@ -16,7 +16,7 @@ public enum DiskFormat {
   RAFT_MEMBERS(1, 1),
   RAFT_SNAPSHOT(1, 1),
   /** The coordinator's entries and snapshots, which include the plans of the views. */
-  COORDINATOR_STATE(3, 4),
+  COORDINATOR_STATE(3, 5),
   /** The log server's frames, entries and snapshots. */
   LOG(1, 2),
   CHECKPOINT_SEGMENT(1, 1),

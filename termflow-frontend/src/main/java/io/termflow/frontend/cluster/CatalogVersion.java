@@ -97,6 +97,15 @@ public final class CatalogVersion {
     return relationsByName.get(name);
   }
 
+  public @Nullable Relation findRelation(long relationId) {
+    return relationsById.get(relationId);
+  }
+
+  /** Returns the relations on which {@code view} depends. */
+  public List<Relation> listDependencies(Relation view) {
+    return view.listDependencyIds().stream().map(this::getRelation).toList();
+  }
+
   public Relation getRelation(long relationId) {
     Relation relation = relationsById.get(relationId);
     if (relation == null) {

@@ -1,5 +1,7 @@
 package io.termflow.frontend.cluster;
 
+import io.termflow.protocol.model.InputBinding;
+import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.budget.Budget;
@@ -123,13 +125,21 @@ public final class ClusterGateway {
         readLoop, () -> coordinator.call(request, COORDINATOR_TIMEOUT_MILLIS), cancellation);
   }
 
-  /** Cannot be canceled, because the change could still take effect. */
+  /** Applies a change that was not bound to any relation's name or columns. */
   public CatalogChanged changeCatalog(CatalogChange change) {
-    return callCoordinator(
-        new ChangeCatalog(environment.getSeedSource().nextLong(), change), new Cancellation());
+    return changeCatalog(change, List.of());
   }
 
-  public Epochs getEpochs(List<Long> viewIds, Cancellation cancellation) {
+  /**
+   * Fails with {@link SqlState#STALE_CATALOG} if one of {@code boundRelations} no longer has that
+   * name or those columns. Cannot be canceled, because the change could still take effect.
+   */
+  public CatalogChanged changeCatalog(CatalogChange change, List<? extends Relation> boundRelations) {
+    return callCoordinator(
+        new ChangeCatalog(environment.getSeedSource().nextLong(), change, boundRelations.stream().map(InputBinding::fromRelation).distinct().toList()), new Cancellation());
+  }
+
+public Epochs getEpochs(List<Long> viewIds, Cancellation cancellation) {
     return call(readLoop, () -> epochClient.getEpochs(viewIds), cancellation);
   }
 

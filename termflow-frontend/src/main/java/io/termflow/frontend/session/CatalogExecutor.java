@@ -1,5 +1,7 @@
 package io.termflow.frontend.session;
 
+import io.termflow.protocol.model.InputBinding;
+import io.termflow.frontend.cluster.CatalogVersion;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.SqlState;
@@ -58,27 +60,71 @@ final class CatalogExecutor {
 
   Result applyChange(String command, CatalogChange change) {
     checkAllowed(command);
-    cluster.changeCatalog(change);
+    cluster.changeCatalog(change, listBoundRelations());
     return Result.fromTag(command);
+  }
+
+  /** Returns the relations whose names or columns the statement has resolved. */
+  private List<Relation> listBoundRelations() {
+    CatalogVersion catalog = execution.plan.catalog();
+    return switch (execution.plan.binding().statement()) {
+      case BoundStatement.CreateView create -> create.dependencyIds().stream().map(catalog::getRelation).toList();
+      case BoundStatement.CreatePlainView create ->
+          Stream.concat(catalog.listDependencies(create.view()).stream(), Stream.ofNullable(create.replaced())).toList();
+      case BoundStatement.DropRelations drop -> drop.relations();
+      case BoundStatement.AlterSchema alter -> List.of(catalog.getRelation(alter.relation().id()));
+      case BoundStatement.SetComment set -> List.of(catalog.getRelation(set.comment().relationId()));
+      case BoundStatement.SetPartitionCount alter -> List.of(alter.table());
+      case BoundStatement.SetRetention alter -> List.of(alter.table());
+      case BoundStatement.SetParallelism alter -> List.of(alter.view());
+      case BoundStatement.SetErrorPolicy alter -> List.of(alter.view());
+      case BoundStatement.ResetView reset -> List.of(reset.view());
+      default -> List.of();
+    };
   }
 
   /** Returns when the term with the new parallelism is recorded. */
   Result changeParallelism(long viewId, int parallelism) {
     String command = "ALTER MATERIALIZED VIEW";
     checkAllowed(command);
+    checkViewIsUnchanged(viewId);
     MoveState state;
-    do {
-      state =
-          cluster
-              .callCoordinator(new ChangeParallelism(viewId, parallelism), execution.cancellation)
-              .state();
-    } while (state == MoveState.PENDING);
+    try {
+      do {
+        state =
+            cluster
+                .callCoordinator(new ChangeParallelism(viewId, parallelism), execution.cancellation)
+                .state();
+      } while (state == MoveState.PENDING);
+    } catch (TermflowException failure) {
+      if (failure.getSqlState() == SqlState.UNDEFINED_TABLE) {
+        checkViewIsUnchanged(viewId);
+      }
+      throw failure;
+    }
     return state == MoveState.FINISHED
         ? Result.fromTag(command)
         : applyChange(command, new SetParallelism(viewId, parallelism));
   }
 
-  Result createTable(BoundStatement.CreateTable create) {
+  private void checkViewIsUnchanged(long viewId) {
+    InputBinding.fromRelation(execution.plan.catalog().getRelation(viewId))
+        .checkUnchanged(session.services.catalogCache().getCurrent(execution.cancellation).findRelation(viewId));
+  }
+
+  /** A replacement changes its name, or is dropped, regardless of other views that read it. */
+  private void checkReadsNoReplacement(List<Long> dependencyIds) {
+    for (long inputId : dependencyIds) {
+      Relation input = execution.plan.catalog().getRelation(inputId);
+      if (input.isReplacement()) {
+        throw new TermflowException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "a view cannot depend on the unfinished replacement \"" + input.name() + "\"");
+      }
+    }
+  }
+
+Result createTable(BoundStatement.CreateTable create) {
     checkAllowed("CREATE TABLE");
     KafkaSource kafka = create.table().kafka();
     if (kafka != null
@@ -103,6 +149,7 @@ final class CatalogExecutor {
             "a materialized view on the system table \"" + input.name() + "\"");
       }
     }
+    checkReadsNoReplacement(create.dependencyIds());
     DataflowPlan plan = planView(create.query());
     Relation.View view = create.createRelation(plan);
     if (create.replaced() != null) {
@@ -169,6 +216,7 @@ final class CatalogExecutor {
   }
 
   Result createPlainView(BoundStatement.CreatePlainView create) {
+    checkReadsNoReplacement(create.view().inputIds());
     return applyChange(
         "CREATE VIEW",
         create.replaced() == null
@@ -279,7 +327,7 @@ final class CatalogExecutor {
   private @Nullable CatalogChanged createRelation(
       Relation relation, int parallelism, boolean isIfNotExists) {
     try {
-      return cluster.changeCatalog(new CreateRelation(relation, parallelism));
+      return cluster.changeCatalog(new CreateRelation(relation, parallelism), listBoundRelations());
     } catch (TermflowException failure) {
       if (!isIfNotExists || failure.getSqlState() != SqlState.DUPLICATE_TABLE) {
         throw failure;

@@ -1,5 +1,6 @@
 package io.termflow.frontend.session;
 
+import java.util.function.Predicate;
 import io.termflow.core.TermflowException;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.cluster.ClusterGateway;
@@ -19,10 +20,11 @@ import org.jspecify.annotations.Nullable;
  * see.
  *
  * @param createdTables with provisional ids, which no relation of the cluster has
+ * @param boundRelations the dropped and commented relations, as the statements saw them
  */
 record PendingTables(
-    List<Long> droppedIds, List<Relation.Table> createdTables, List<Comment> comments) {
-  static final PendingTables NONE = new PendingTables(List.of(), List.of(), List.of());
+    List<Long> droppedIds, List<Relation.Table> createdTables, List<Comment> comments, List<Relation> boundRelations) {
+  static final PendingTables NONE = new PendingTables(List.of(), List.of(), List.of(), List.of());
   private static final long FIRST_PROVISIONAL_ID = 1L << 30;
 
   static boolean isProvisional(Relation table) {
@@ -37,20 +39,18 @@ record PendingTables(
     long id = createdTables.isEmpty() ? FIRST_PROVISIONAL_ID : createdTables.getLast().id() + 1;
     return new PendingTables(
         droppedIds,
-        Stream.concat(createdTables.stream(), Stream.of(table.withId(id))).toList(),
-        comments);
+        Stream.concat(createdTables.stream(), Stream.of(table.withId(id))).toList(), comments, boundRelations);
   }
 
-  PendingTables addComment(Comment comment) {
+  PendingTables addComment(Comment comment, CatalogVersion catalog) {
     return comment.relationId() >= FIRST_PROVISIONAL_ID
         ? new PendingTables(
             droppedIds,
-            createdTables.stream().map(table -> (Relation.Table) comment.applyTo(table)).toList(),
-            comments)
+            createdTables.stream().map(table -> (Relation.Table) comment.applyTo(table)).toList(), comments, boundRelations)
         : new PendingTables(
             droppedIds,
             createdTables,
-            Stream.concat(comments.stream(), Stream.of(comment)).toList());
+            Stream.concat(comments.stream(), Stream.of(comment)).toList(), listBoundRelationsWith(relation -> relation.id() == comment.relationId(), catalog));
   }
 
   PendingTables dropRelations(BoundStatement.DropRelations drop, CatalogVersion catalog) {
@@ -64,7 +64,11 @@ record PendingTables(
     return new PendingTables(
         ids.stream().filter(id -> id < FIRST_PROVISIONAL_ID).toList(),
         createdTables.stream().filter(table -> !ids.contains(table.id())).toList(),
-        comments);
+        comments, listBoundRelationsWith(relation -> ids.contains(relation.id()), catalog));
+  }
+
+  private List<Relation> listBoundRelationsWith(Predicate<Relation> isBound, CatalogVersion catalog) {
+    return Stream.concat(boundRelations.stream(), catalog.getCommitted().getRelations().stream().filter(isBound)).distinct().toList();
   }
 
   CatalogVersion applyTo(CatalogVersion catalog) {
@@ -85,25 +89,25 @@ record PendingTables(
       Session session, Relation.@Nullable Table writtenTable, Consumer<Relation.Table> writer) {
     ClusterGateway cluster = session.services.cluster();
     if (writtenTable == null) {
-      cluster.changeCatalog(createChange(null, 0));
+      cluster.changeCatalog(createChange(null, 0), boundRelations);
       return;
     }
     Relation.Table template =
         writtenTable
             .withId(0)
             .withSchema(writtenTable.name() + Relation.REPLACEMENT_SUFFIX, writtenTable.columns());
-    ViewReplacement.dropAbandonedReplacements(cluster, List.of(writtenTable));
-    long id = cluster.changeCatalog(new CatalogMessage.CreateRelation(template, 0)).relationId();
+    ViewReplacement.dropAbandonedReplacements(cluster, List.of(writtenTable), boundRelations);
+    Relation.Table hiddenTable = template.withId(cluster.changeCatalog(new CatalogMessage.CreateRelation(template, 0)).relationId());
     try {
-      writer.accept(writtenTable.withId(id));
-      cluster.changeCatalog(createChange(writtenTable, id));
+      writer.accept(writtenTable.withId(hiddenTable.id()));
+      cluster.changeCatalog(createChange(writtenTable, hiddenTable.id()), Stream.concat(boundRelations.stream(), Stream.of(hiddenTable)).toList());
     } catch (TermflowException failure) {
-      ViewReplacement.dropAfterFailure(cluster, id, failure);
+      ViewReplacement.dropAfterFailure(cluster, hiddenTable, failure);
       throw failure;
     }
   }
 
-  private CatalogMessage.PublishTables createChange(
+private CatalogMessage.PublishTables createChange(
       Relation.@Nullable Table writtenTable, long writtenId) {
     return new CatalogMessage.PublishTables(
         droppedIds,

@@ -220,15 +220,14 @@ public final class Session implements AutoCloseable {
         boolean isRepeatable =
             switch (node) {
               case StatementNode.Query _ -> failure.getSqlState() == SqlState.UNDEFINED_TABLE;
-              case StatementNode.AlterSchema _, StatementNode.DropIndex _ ->
-                  failure.getSqlState() == SqlState.WRITE_CONFLICT;
-              default -> false;
+              default -> failure.getSqlState() == SqlState.STALE_CATALOG;
             };
         if (!isRepeatable
             || services.catalogCache().getCurrent(cancellation).getVersion()
                 == execution.plan.catalog().getVersion()) {
           throw failure;
         }
+        cancellation.throwIfCanceled();
         memory.releaseAll();
       }
     }

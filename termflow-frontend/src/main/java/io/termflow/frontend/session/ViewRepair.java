@@ -93,13 +93,9 @@ public final class ViewRepair {
       return;
     }
     try {
-      var definition =
-          (Relation.View)
-              ViewDefinition.fromView(view)
-                  .createRelation(SessionCatalog.createForStoredViews(catalog));
       new ViewReplacement(
               services, catalog, cancellation, LOGGER::info, /* allowsRemovedRows= */ false)
-          .replaceView(view, definition.withErrorPolicy(view.skipsFailingRows()), 0);
+          .replanView(view);
       LOGGER.info("replaced the defective plan of materialized view {}", name);
     } catch (TermflowException failure) {
       LOGGER.warn(

@@ -1,5 +1,8 @@
 package io.termflow.frontend.session;
 
+import io.termflow.protocol.message.CatalogMessage.ViewProperty;
+import java.util.stream.Stream;
+import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.SqlState;
@@ -29,7 +32,8 @@ import java.util.function.Consumer;
 /**
  * Runs CREATE OR REPLACE MATERIALIZED VIEW. The new definition, and a copy of every dependent view,
  * run as ordinary views under reserved names. Once all have caught up, one catalog change gives
- * them the old views' names. Until then a failure leaves the old views untouched.
+ * them the old views' names. Until then a failure leaves the old views untouched. All are bound to one
+ * version of the catalog; what other statements alter in the old views is carried over at the switch.
  */
 final class ViewReplacement {
   private static final long MAX_FINAL_WAIT_MILLIS = 250;
@@ -58,7 +62,24 @@ final class ViewReplacement {
     catalogCache = services.catalogCache();
   }
 
+  /** {@code parallelism}, and the state limit of {@code definition}, are 0 to keep the old one. */
   void replaceView(Relation.View replaced, Relation.View definition, int parallelism) {
+    List<ViewProperty> keptProperties = new ArrayList<>(List.of(ViewProperty.INDEXES));
+    if (parallelism == 0) {
+      keptProperties.add(ViewProperty.PARALLELISM);
+    }
+    if (definition.stateLimitBytes() == 0) {
+      keptProperties.add(ViewProperty.STATE_LIMIT);
+    }
+    replaceWithDependents(replaced, definition, parallelism, keptProperties);
+  }
+
+  /** Replaces {@code view} with a new plan of its own query. */
+  void replanView(Relation.View view) {
+    replaceWithDependents(view, (Relation.View) bindStoredView(view), 0, List.of(ViewProperty.values()));
+  }
+
+  private void replaceWithDependents(Relation.View replaced, Relation.View definition, int parallelism, List<ViewProperty> keptProperties) {
     List<Relation> oldViews = listWithDependents(replaced);
     for (Relation view : oldViews) {
       if (definition.listDependencyIds().contains(view.id())) {
@@ -77,36 +98,52 @@ final class ViewReplacement {
         checkRemovedRows(view, cluster.getOffsets(listStreams(view), cancellation));
       }
     }
-    dropAbandonedReplacements(cluster, oldViews);
+    dropAbandonedReplacements(cluster, oldViews, List.of(replaced));
     try {
       createReplacement(replaced, definition, parallelism);
-      oldViews.stream().skip(1).forEach(view -> createReplacement(view, bindDependent(view), 0));
+      oldViews.stream().skip(1).forEach(view -> createReplacement(view, bindStoredView(view), 0));
       awaitReplacements();
       Map<Long, Long> ids = new LinkedHashMap<>();
-      replacements.forEach((id, replacement) -> ids.put(id, replacement.id()));
-      cluster.changeCatalog(new CatalogMessage.ReplaceViews(ids));
+      Map<Long, List<ViewProperty>> properties = new LinkedHashMap<>();
+      replacements.forEach(
+          (id, replacement) -> {
+            ids.put(id, replacement.id());
+            properties.put(id, id == replaced.id() ? keptProperties : List.of(ViewProperty.values()));
+          });
+      cluster.changeCatalog(new CatalogMessage.ReplaceViews(ids, properties), List.of(replaced));
     } catch (TermflowException failure) {
       Relation first = replacements.get(replaced.id());
       if (first != null) {
-        dropAfterFailure(cluster, first.id(), failure);
+        dropAfterFailure(cluster, first, failure);
       }
-      throw failure;
+      throw failure.getSqlState() == SqlState.UNDEFINED_TABLE || failure.getSqlState() == SqlState.DUPLICATE_TABLE
+          ? new TermflowException(
+              SqlState.WRITE_CONFLICT,
+              "could not replace \"" + replaced.name() + "\", because another statement has dropped or created one of the replacements: " + failure.getMessage(),
+              failure)
+          : failure;
     }
+    List<String> keptNames = replaced.mapIndexes(definition).stream().map(Relation.Index::name).toList();
+    replaced.indexes().stream()
+        .filter(index -> !keptNames.contains(index.name()))
+        .forEach(index -> noticeSink.accept("index \"" + index.name() + "\" is dropped with its column"));
   }
 
-  /** After a retryable error the replacement may have taken its final name, so it must stay. */
-  static void dropAfterFailure(
-      ClusterGateway cluster, long replacementId, TermflowException failure) {
+  /**
+   * Drops {@code replacement} and its dependents, unless it has taken its final name. After an
+   * error that can mean that the coordinator is unavailable, this does not wait for it again.
+   */
+  static void dropAfterFailure(ClusterGateway cluster, Relation replacement, TermflowException failure) {
     if (!failure.getSqlState().isRetryable()) {
       try {
-        cluster.changeCatalog(new CatalogMessage.DropRelations(List.of(replacementId), true));
+        cluster.changeCatalog(new CatalogMessage.DropRelations(List.of(replacement.id()), true), List.of(replacement));
       } catch (TermflowException cleanupFailure) {
         failure.addSuppressed(cleanupFailure);
       }
     }
   }
 
-  /** The catalog lists each view after its inputs. */
+/** The catalog lists each view after its inputs. */
   private List<Relation> listWithDependents(Relation view) {
     Map<Long, Relation> views = new LinkedHashMap<>(Map.of(view.id(), view));
     for (Relation relation : oldCatalog.getRelations()) {
@@ -130,15 +167,14 @@ final class ViewReplacement {
   }
 
   /** Drops by name, because another session can finish a replacement whose id was looked up. */
-  static void dropAbandonedReplacements(ClusterGateway cluster, List<Relation> relations) {
+  static void dropAbandonedReplacements(ClusterGateway cluster, List<Relation> relations, List<Relation> boundRelations) {
     cluster.changeCatalog(
         new CatalogMessage.PublishTables(
             List.of(),
             List.of(),
             relations.stream()
                 .map(relation -> relation.name() + Relation.REPLACEMENT_SUFFIX)
-                .toList(),
-            List.of()));
+                .toList(), List.of()), boundRelations);
   }
 
   private void createReplacement(Relation replaced, Relation definition, int parallelism) {
@@ -146,36 +182,22 @@ final class ViewReplacement {
     String name = replaced.name() + Relation.REPLACEMENT_SUFFIX;
     Relation relation =
         definition instanceof Relation.View view
-            ? view.withSchema(name, view.columns(), mapIndexes((Relation.View) replaced, view))
+            ? view.withSchema(name, view.columns(), List.of())
                 .withStateLimit(
                     (view.stateLimitBytes() > 0 ? view : (Relation.View) replaced)
                         .stateLimitBytes())
             : ((Relation.PlainView) definition).withSchema(name, definition.columns());
+    List<Relation> boundRelations =
+        relation.listDependencyIds().stream().map(oldCatalog::findRelation).filter(Objects::nonNull).toList();
     long id =
         cluster
-            .changeCatalog(new CatalogMessage.CreateRelation(relation, parallelism))
+            .changeCatalog(new CatalogMessage.CreateRelation(relation, parallelism), boundRelations)
             .relationId();
     replacements.put(
         replaced.id(),
         relation instanceof Relation.View view
             ? view.withId(id)
             : ((Relation.PlainView) relation).withId(id));
-  }
-
-  private List<Relation.Index> mapIndexes(Relation.View replaced, Relation definition) {
-    List<Relation.Index> indexes = new ArrayList<>();
-    for (Relation.Index index : replaced.indexes()) {
-      List<Integer> positions =
-          index.positions().stream()
-              .map(position -> mapPosition(replaced, position, definition))
-              .toList();
-      if (positions.contains(-1)) {
-        noticeSink.accept("index \"" + index.name() + "\" is dropped with its column");
-      } else {
-        indexes.add(new Relation.Index(index.name(), positions));
-      }
-    }
-    return indexes;
   }
 
   private static int mapPosition(Relation replaced, int position, Relation replacement) {
@@ -185,8 +207,8 @@ final class ViewReplacement {
   /**
    * Binds the view's query to the replacements of its inputs, whose columns are matched by name.
    */
-  private Relation bindDependent(Relation view) {
-    SessionCatalog names = SessionCatalog.createForStoredViews(getCatalog());
+  private Relation bindStoredView(Relation view) {
+    SessionCatalog names = SessionCatalog.createForStoredViews(oldCatalog.createProvisional(Stream.concat(oldCatalog.getRelations().stream(), replacements.values().stream()).toList()));
     Map<Long, InputBinding> bindings = new LinkedHashMap<>();
     view.inputBindings().forEach(binding -> bindings.put(binding.relationId(), binding));
     for (long inputId : view.listDependencyIds()) {

@@ -1,5 +1,6 @@
 package io.termflow.protocol.message;
 
+import io.termflow.protocol.model.InputBinding;
 import io.termflow.core.SqlState;
 import io.termflow.core.schema.Added;
 import io.termflow.core.schema.StoredName;
@@ -30,9 +31,17 @@ public sealed interface CatalogMessage extends Message {
   /**
    * Applies a change. Repeating a recent {@code requestId} changes nothing and gives the original
    * response, so the request can be retried.
+   *
+   * @param expectedSchemas the relations that the change was bound to; it is rejected unless each
+   *     still exists with this name and these columns
    */
-  record ChangeCatalog(long requestId, CatalogChange change)
-      implements CatalogMessage, Request<CatalogChanged> {}
+  record ChangeCatalog(long requestId, CatalogChange change, List<InputBinding> expectedSchemas)
+      implements CatalogMessage, Request<CatalogChanged> {
+    /** A change that was not bound to any relation's name or columns. */
+    public ChangeCatalog(long requestId, CatalogChange change) {
+      this(requestId, change, List.of());
+    }
+  }
 
   record CatalogChanged(long version, long relationId) implements CatalogMessage {}
 
@@ -128,11 +137,31 @@ public sealed interface CatalogMessage extends Message {
       @Added List<Comment> comments)
       implements CatalogChange {}
 
-  /** Atomically drops views and gives their names to their replacements, by the id of each view. */
-  @StoredName("ReplaceViews")
-  record ReplaceViews(Map<Long, Long> replacementIds) implements CatalogChange {}
-
   /**
+   * Atomically drops views and gives their names to their replacements. The keys of both maps are
+   * the ids of the replaced views.
+   *
+   * @param keptProperties what each replacement takes from its view as that is at the switch
+   */
+  @StoredName("ReplaceViews")
+  record ReplaceViews(
+      Map<Long, Long> replacementIds, @Added Map<Long, List<ViewProperty>> keptProperties)
+      implements CatalogChange {
+    public boolean keepsProperty(long viewId, ViewProperty property) {
+      return keptProperties.getOrDefault(viewId, List.of()).contains(property);
+    }
+  }
+
+  /** What a statement can alter in a view, apart from its name and comments. */
+  enum ViewProperty {
+    COLUMN_NAMES,
+    INDEXES,
+    ERROR_POLICY,
+    STATE_LIMIT,
+    PARALLELISM
+  }
+
+/**
    * Moves a running view to {@code parallelism} tasks, or with 0 to an automatic number, while it
    * keeps committing. It is repeated while the move is pending.
    */

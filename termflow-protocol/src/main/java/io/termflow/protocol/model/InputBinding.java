@@ -1,11 +1,14 @@
 package io.termflow.protocol.model;
 
+import org.jspecify.annotations.Nullable;
+import io.termflow.core.TermflowException;
+import io.termflow.core.SqlState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 
 /**
- * What a name in a view's query text means, after its relation was renamed, altered or replaced.
+ * What a relation's name meant to a statement or to a view's query text when that was bound.
  *
  * @param columnNames the columns that the query sees
  * @param positions for each of them, its index in the relation
@@ -20,6 +23,17 @@ public record InputBinding(
         relation.id(),
         positions.stream().map(position -> relation.columns().get(position).name()).toList(),
         positions);
+  }
+
+  /** Throws unless {@code current}, the relation with this id, has this name and these columns. */
+  public void checkUnchanged(@Nullable Relation current) {
+    if (current == null || !equals(fromRelation(current))) {
+      throw new TermflowException(
+          SqlState.STALE_CATALOG,
+          "could not serialize access, because a concurrent statement has renamed, altered, replaced or dropped \""
+              + name
+              + "\"");
+    }
   }
 
   /** Omits the columns for which {@code newPosition} is negative. */

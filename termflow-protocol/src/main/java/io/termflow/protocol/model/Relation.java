@@ -1,5 +1,6 @@
 package io.termflow.protocol.model;
 
+import io.termflow.dataflow.value.ValueOrder;
 import io.termflow.core.batch.Value;
 import io.termflow.core.schema.Added;
 import io.termflow.core.schema.StoredName;
@@ -461,6 +462,27 @@ public sealed interface Relation {
           skipsFailingRows,
           stateLimitBytes,
           comment);
+    }
+
+    /**
+     * Returns this view's indexes on the columns of {@code replacement} that have the same names.
+     * It omits an index if such a column is missing, or has a type that cannot be indexed.
+     */
+    public List<Index> mapIndexes(View replacement) {
+      return indexes.stream()
+          .map(
+              index ->
+                  new Index(
+                      index.name(),
+                      index.positions().stream()
+                          .map(position -> replacement.findPosition(columns.get(position).name()))
+                          .toList()))
+          .filter(index -> index.positions().stream().allMatch(replacement::isIndexable))
+          .toList();
+    }
+
+    private boolean isIndexable(int position) {
+      return position >= 0 && ValueOrder.isCanonical(columns.get(position).type());
     }
 
     /** Returns what clients see added to each epoch number, which therefore never decreases. */
