@@ -16,6 +16,7 @@ import io.termflow.protocol.message.ChangeMessage.EpochSteps;
 import io.termflow.protocol.message.ChangeMessage.GetInputSteps;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.EpochStep;
+import io.termflow.protocol.model.Predecessor;
 import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.timing.CoordinatorTiming;
@@ -125,7 +126,7 @@ final class ChangeRequests {
           "materialized view \""
               + getName(view.viewId())
               + "\" is suspended at epoch "
-              + retained.getServedEpoch(view)
+              + state.getClientEpoch(view.viewId(), retained.getServedEpoch(view))
               + ": "
               + ViewInputs.findError(state, view));
     }
@@ -145,13 +146,13 @@ final class ChangeRequests {
       throw new TermflowException(
           SqlState.INVALID_PARAMETER_VALUE,
           "epoch "
-              + fromEpoch
+              + state.getClientEpoch(view.viewId(), fromEpoch)
               + " of materialized view \""
               + name
               + "\" is not committed; its latest epoch is "
-              + servedEpoch);
+              + state.getClientEpoch(view.viewId(), servedEpoch));
     }
-    if (lag == 0) {
+    if (lag == 0 || isBehindPredecessor(view)) {
       checkNotSuspended(view);
       return NO_STEPS;
     }
@@ -160,11 +161,11 @@ final class ChangeRequests {
       throw new TermflowException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "epoch "
-              + fromEpoch
+              + state.getClientEpoch(view.viewId(), fromEpoch)
               + " of materialized view \""
               + name
               + "\" is no longer retained; the oldest retained epoch is "
-              + retained.getOldestEpoch(view)
+              + state.getClientEpoch(view.viewId(), retained.getOldestEpoch(view))
               + ", and the retention is "
               + RetainedEpochs.HISTORY_SECONDS
               + " seconds; subscribe without FROM EPOCH to receive a new snapshot");
@@ -177,6 +178,13 @@ final class ChangeRequests {
         List.of(
             new EpochStep(
                 view.viewId(), name, from, requireNonNull(retained.findEpoch(view, toEpoch)))));
+  }
+
+  /** Returns whether a reader of the served epoch would see its time or an offset decrease. */
+  private boolean isBehindPredecessor(ViewRecord view) {
+    Predecessor predecessor = state.getCatalog().getView(view.viewId()).predecessor();
+    PinnedEpoch served = retained.findServedEpoch(view);
+    return predecessor != null && served != null && predecessor.isAheadOf(served.epoch());
   }
 
   private EpochSteps createResponse(List<EpochStep> steps) {

@@ -107,7 +107,8 @@ public enum SqlState {
 
   /** Returns whether repeating the operation can succeed: classes 08, 40 and 57P. */
   public boolean isRetryable() {
-    return this != WRITE_CONFLICT && this != STALE_CATALOG
+    return this != WRITE_CONFLICT
+        && this != STALE_CATALOG
         && (code.startsWith("08") || code.startsWith("40") || code.startsWith("57P"));
   }
 }

@@ -15,6 +15,7 @@ import io.termflow.cli.cluster.Ports;
 import io.termflow.cli.cluster.Waiting;
 import io.termflow.cli.command.Commands;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -32,6 +33,9 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.postgresql.PGConnection;
 
 /** Alters tables and replaces views on a running cluster. */
 @Timeout(value = 10, unit = TimeUnit.MINUTES)
@@ -364,6 +368,134 @@ final class SchemaChangeTest {
     }
     assertRows("TABLE totals", "1");
     assertRows("SELECT view_name FROM termflow.views", "totals");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          DROP TABLE events CASCADE | ALTER TABLE events RENAME TO renamed
+          DROP TABLE events CASCADE; CREATE TABLE events (id int); INSERT INTO events VALUES (1) | ALTER TABLE events RENAME TO renamed
+          DROP MATERIALIZED VIEW totals | CREATE OR REPLACE MATERIALIZED VIEW totals AS TABLE events
+          COMMENT ON COLUMN events.amount IS 'x' | ALTER TABLE events RENAME amount TO cents
+          CREATE VIEW other AS TABLE events | ALTER TABLE events ADD extra int
+          CREATE OR REPLACE VIEW plain AS TABLE events | ALTER VIEW plain RENAME TO other
+          CREATE MATERIALIZED VIEW other AS TABLE plain | ALTER VIEW plain RENAME amount TO cents
+          CREATE OR REPLACE MATERIALIZED VIEW totals AS TABLE events | ALTER MATERIALIZED VIEW totals RENAME TO other
+          ALTER TABLE events SET (retention = '1 second') | ALTER TABLE events RENAME TO renamed
+          ALTER TABLE events SET (partitions = 8) | ALTER TABLE events RENAME TO renamed
+          ALTER MATERIALIZED VIEW totals SET (on_error = 'skip') | ALTER MATERIALIZED VIEW totals RENAME TO other
+          ALTER MATERIALIZED VIEW totals SET (parallelism = 2) | ALTER MATERIALIZED VIEW totals RENAME TO other
+          ALTER MATERIALIZED VIEW totals RESET | CREATE OR REPLACE MATERIALIZED VIEW totals AS TABLE events
+          """)
+  void blockFailsIfWhatItWasBoundToChanges(String block, String concurrentChange)
+      throws SQLException {
+    execute(
+        """
+        CREATE TABLE events (id int, amount int);
+        CREATE VIEW plain AS TABLE events;
+        CREATE MATERIALIZED VIEW totals AS TABLE events""");
+    String catalogQuery = "SELECT oid, relname FROM pg_class";
+    try (Connection connection = openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute("BEGIN; " + block);
+      execute(concurrentChange);
+      List<String> expected = QueryLines.queryLines(client, catalogQuery, "|");
+      assertEquals(
+          "40001",
+          assertThrows(SQLException.class, () -> statement.execute("COMMIT")).getSQLState());
+      assertEquals(expected, QueryLines.queryLines(client, catalogQuery, "|"));
+    }
+  }
+
+  @Test
+  void replacementKeepsChangesSinceItsBinding() throws SQLException {
+    execute(
+        """
+        CREATE TABLE events (id int, amount int);
+        INSERT INTO events VALUES (1, 10);
+        CREATE MATERIALIZED VIEW totals AS TABLE events;
+        CREATE VIEW plain AS TABLE totals;
+        CREATE MATERIALIZED VIEW dependent AS SELECT id, 100 / amount AS share FROM plain;
+        CREATE INDEX dropped ON dependent (id)""");
+    try (Connection connection = openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute(
+          "BEGIN; CREATE OR REPLACE MATERIALIZED VIEW totals AS SELECT 2 * amount AS amount, id FROM events");
+      execute(
+          """
+          CREATE INDEX added ON totals (id);
+          DROP INDEX dropped;
+          ALTER VIEW plain RENAME amount TO cents;
+          ALTER MATERIALIZED VIEW dependent RENAME share TO ratio;
+          ALTER MATERIALIZED VIEW dependent SET (on_error = 'skip');
+          ALTER MATERIALIZED VIEW dependent SET (parallelism = 1);
+          ALTER MATERIALIZED VIEW dependent RENAME TO shares""");
+      statement.execute("COMMIT");
+    }
+    execute("INSERT INTO events VALUES (2, 0), (3, 1); FLUSH");
+    assertRows("SELECT count(*) FROM termflow.tasks WHERE view_name = 'shares'", "1");
+    backUpAndRestore("replacement-backup");
+    assertRows("SELECT id, ratio FROM shares", "1|5", "3|50");
+    assertRows("SELECT cents FROM plain", "0", "2", "20");
+    assertRows(
+        "SELECT indexdef FROM pg_indexes", "CREATE INDEX added ON public.totals USING hash (id)");
+  }
+
+  @Test
+  void statementOutsideABlockIsBoundAgainAfterAConcurrentChange() throws Exception {
+    execute("CREATE TABLE events (id int); INSERT INTO events VALUES (1)");
+    var alterations =
+        new FutureTask<>(
+            () -> {
+              for (int index = 0; index < 100; index++) {
+                execute("ALTER TABLE events ADD column_" + index + " int");
+              }
+              return true;
+            });
+    Thread.ofPlatform().daemon().start(alterations);
+    for (int index = 0; index < 100; index++) {
+      execute("CREATE VIEW view_" + index + " AS TABLE events");
+    }
+    assertTrue(alterations.get());
+    for (int index = 0; index < 100; index++) {
+      assertRows("SELECT id FROM view_" + index, "1");
+    }
+  }
+
+  @Test
+  void subscriptionDoesNotResumeOnARecreatedView() throws Exception {
+    String create = "CREATE MATERIALIZED VIEW totals AS SELECT count(*) FROM events";
+    execute("CREATE TABLE events (id int); " + create);
+    long oldEpoch = readFirstEpoch("totals");
+    execute("ALTER MATERIALIZED VIEW totals RENAME TO other");
+    assertTrue(readFirstEpoch("other FROM EPOCH " + oldEpoch) > oldEpoch);
+    execute("ALTER MATERIALIZED VIEW other RENAME TO totals");
+    assertTrue(readFirstEpoch("totals FROM EPOCH " + oldEpoch) > oldEpoch);
+    execute("DROP MATERIALIZED VIEW totals");
+    restartCluster();
+    execute(create);
+    long newEpoch = readFirstEpoch("totals");
+    assertEquals(
+        "55000",
+        assertThrows(SQLException.class, () -> readFirstEpoch("totals FROM EPOCH " + oldEpoch))
+            .getSQLState());
+    assertTrue(readFirstEpoch("totals FROM EPOCH " + newEpoch) > newEpoch);
+    assertRows("SELECT DISTINCT epoch > " + newEpoch + " FROM termflow.get_epoch('totals')", "t");
+  }
+
+  private static long readFirstEpoch(String subscription) throws SQLException {
+    try (Connection connection = openConnection()) {
+      byte[] row =
+          connection
+              .unwrap(PGConnection.class)
+              .getCopyAPI()
+              .copyOut("COPY (SUBSCRIBE " + subscription + ") TO STDOUT")
+              .readFromCopy();
+      String line = new String(row, StandardCharsets.UTF_8);
+      return Long.parseLong(line.substring(0, line.indexOf('\t')));
+    }
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.termflow.coordinator.state;
 
-import io.termflow.protocol.model.InputBinding;
 import io.termflow.core.SqlState;
 import io.termflow.core.schema.Added;
 import io.termflow.core.schema.StoredName;
@@ -10,6 +9,7 @@ import io.termflow.protocol.message.MembershipMessage.NodeInfo;
 import io.termflow.protocol.message.TaskMessage.TaskId;
 import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.Checkpoint;
+import io.termflow.protocol.model.InputBinding;
 import io.termflow.protocol.model.PartitionRange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +24,18 @@ public sealed interface Change {
   @StoredName("DeclareDead")
   record DeclareDead(Member node) implements Change {}
 
+  /** {@code tracksViewNames} is false in older logs, whose replay must give the same versions. */
   @StoredName("AlterCatalog")
-  record AlterCatalog(long requestId, CatalogChange change, @Added List<InputBinding> expectedSchemas) implements Change {
+  record AlterCatalog(
+      long requestId,
+      CatalogChange change,
+      @Added List<InputBinding> expectedSchemas,
+      @Added boolean tracksViewNames)
+      implements Change {
+    public AlterCatalog(long requestId, CatalogChange change, List<InputBinding> expectedSchemas) {
+      this(requestId, change, expectedSchemas, true);
+    }
+
     /** A change that was not bound to any relation's name or columns. */
     public AlterCatalog(long requestId, CatalogChange change) {
       this(requestId, change, List.of());

@@ -6,6 +6,7 @@ import io.termflow.coordinator.state.RetainedEpochs.PinnedEpoch;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.codec.DiskFormat;
+import io.termflow.core.schema.Added;
 import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.message.CatalogMessage.AttachKafkaSource;
 import io.termflow.protocol.message.CatalogMessage.CatalogChange;
@@ -64,13 +65,15 @@ public final class ClusterState {
       Map<Long, CatalogChanged> recentResponses,
       List<Long> droppedViewIds,
       Map<Long, Long> channelHolds,
-      boolean isRebalancing) {}
+      boolean isRebalancing,
+      @Added FormerViewNames.@Nullable Image formerNames) {}
 
   private final RelationCatalog catalog = new RelationCatalog();
   private final NodeTable nodes = new NodeTable();
   private final ResetHistory resets = new ResetHistory();
   private final RetainedEpochs retainedEpochs = new RetainedEpochs();
   private final LeaderHistory leaders = new LeaderHistory();
+  private final FormerViewNames formerNames = new FormerViewNames();
 
   /** In the order of their ids, which only grow. */
   private final Map<Long, ViewRecord> views = new LinkedHashMap<>();
@@ -129,6 +132,11 @@ public final class ClusterState {
       }
     }
     return new Epochs(catalog.getVersion(), epochs, List.copyOf(workers.values()));
+  }
+
+  /** Returns the number under which clients know the view's {@code epoch}. */
+  public long getClientEpoch(long viewId, long epoch) {
+    return catalog.getView(viewId).getEpochOffset() + epoch;
   }
 
   public RetainedEpochs getRetainedEpochs() {
@@ -345,7 +353,13 @@ public final class ClusterState {
       return false;
     }
     catalog.checkSchemas(request.expectedSchemas());
+    Map<Long, Relation.View> oldViews = catalog.getViewsById();
+    Set<Long> subscribedIds =
+        oldViews.keySet().stream().filter(retainedEpochs::hasHistory).collect(Collectors.toSet());
     long relationId = applyCatalogChange(request.change(), wallMicros);
+    if (request.tracksViewNames()) {
+      formerNames.handleChange(oldViews, subscribedIds, catalog);
+    }
     nodes.getLogLayout().updateTables(catalog);
     recentResponses.put(request.requestId(), new CatalogChanged(catalog.getVersion(), relationId));
     if (recentResponses.size() > MAX_RECENT_COUNT) {
@@ -379,7 +393,7 @@ public final class ClusterState {
         removeViews(droppedIds, wallMicros);
       }
       case CatalogMessage.ReplaceViews replacement -> replaceViews(replacement, wallMicros);
-case SetRetention(long tableId, long retentionMillis) ->
+      case SetRetention(long tableId, long retentionMillis) ->
           catalog.setRetention(tableId, retentionMillis);
       case CatalogMessage.SetPartitionCount(long tableId, int partitionCount) ->
           catalog.setPartitionCount(tableId, partitionCount);
@@ -398,7 +412,7 @@ case SetRetention(long tableId, long retentionMillis) ->
         catalog.setErrorPolicy(viewId, skipsFailingRows);
         applyErrorPolicy(viewId, wallMicros);
       }
-case ResetView(long viewId) ->
+      case ResetView(long viewId) ->
           resetView(getView(viewId), "requested by ALTER MATERIALIZED VIEW", wallMicros);
       case SetDraining(String target, boolean isDraining) -> nodes.setDraining(target, isDraining);
       case Rebalance _ -> isRebalancing = true;
@@ -513,7 +527,8 @@ case ResetView(long viewId) ->
             recentResponses,
             listDroppedViewIds(),
             channelHolds,
-            isRebalancing),
+            isRebalancing,
+            formerNames.createImage()),
         1024);
   }
 
@@ -532,6 +547,9 @@ case ResetView(long viewId) ->
     state.droppedViewIds.addAll(image.droppedViewIds());
     state.channelHolds.putAll(image.channelHolds());
     state.isRebalancing = image.isRebalancing();
+    if (image.formerNames() != null) {
+      state.formerNames.loadImage(image.formerNames());
+    }
     return state;
   }
 }

@@ -1,14 +1,12 @@
 package io.termflow.coordinator.state;
 
-import io.termflow.protocol.message.CatalogMessage.ViewProperty;
-import io.termflow.protocol.message.CatalogMessage.ReplaceViews;
-import java.util.function.Predicate;
-import java.util.ArrayList;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.schema.Added;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.protocol.message.CatalogMessage;
+import io.termflow.protocol.message.CatalogMessage.ReplaceViews;
+import io.termflow.protocol.message.CatalogMessage.ViewProperty;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.InputBinding;
 import io.termflow.protocol.model.KafkaSource;
@@ -16,6 +14,7 @@ import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Predecessor;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.SqlRole;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,6 +22,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -64,6 +64,16 @@ public final class RelationCatalog {
 
   public List<Relation.Table> listTables() {
     return selectTables(relations.values().stream());
+  }
+
+  Map<Long, Relation.View> getViewsById() {
+    Map<Long, Relation.View> views = new TreeMap<>();
+    for (Relation relation : relations.values()) {
+      if (relation instanceof Relation.View view) {
+        views.put(view.id(), view);
+      }
+    }
+    return views;
   }
 
   public Relation.View getView(long viewId) {
@@ -206,12 +216,13 @@ public final class RelationCatalog {
     checkReplacements(replacementIds);
     replacementIds.forEach(
         (replacedId, replacementId) -> {
-          Relation successor = inheritProperties(getRelation(replacedId), getRelation(replacementId), change);
+          Relation successor =
+              inheritProperties(getRelation(replacedId), getRelation(replacementId), change);
           putRelation(
               successor instanceof Relation.View view
                   ? view.withPredecessor(describeView.apply(getView(replacedId)))
                   : successor);
-if (relations.remove(replacedId) instanceof Relation.View replaced) {
+          if (relations.remove(replacedId) instanceof Relation.View replaced) {
             replacedPlans.put(
                 replacedId,
                 new ReplacedPlan(
@@ -251,17 +262,23 @@ if (relations.remove(replacedId) instanceof Relation.View replaced) {
     }
   }
 
-  /** Returns {@code replacement} with the name, comments and kept properties of {@code replaced}. */
+  /**
+   * Returns {@code replacement} with the name, comments and kept properties of {@code replaced}.
+   */
   private static Relation inheritProperties(
       Relation replaced, Relation replacement, ReplaceViews change) {
     Predicate<ViewProperty> isKept = property -> change.keepsProperty(replaced.id(), property);
     List<Relation.ColumnDefinition> columns = new ArrayList<>(replacement.columns());
     if (isKept.test(ViewProperty.COLUMN_NAMES)) {
-      for (int position = 0; position < Math.min(columns.size(), replaced.columns().size()); position++) {
-        columns.set(position, columns.get(position).withName(replaced.columns().get(position).name()));
+      for (int position = 0;
+          position < Math.min(columns.size(), replaced.columns().size());
+          position++) {
+        columns.set(
+            position, columns.get(position).withName(replaced.columns().get(position).name()));
       }
     }
-    if (!(replaced instanceof Relation.View oldView && replacement instanceof Relation.View newView)) {
+    if (!(replaced instanceof Relation.View oldView
+        && replacement instanceof Relation.View newView)) {
       return ((Relation.PlainView) replacement)
           .withSchema(replaced.name(), columns)
           .withComments(replaced.comment(), replaced.columns());
@@ -282,7 +299,7 @@ if (relations.remove(replacedId) instanceof Relation.View replaced) {
   private static TermflowException createConflict(Relation relation) {
     return new TermflowException(
         SqlState.STALE_CATALOG,
-"could not change \"" + relation.name() + "\" due to a concurrent change of the catalog");
+        "could not change \"" + relation.name() + "\" due to a concurrent change of the catalog");
   }
 
   long createRelation(Relation template) {
@@ -344,6 +361,17 @@ if (relations.remove(replacedId) instanceof Relation.View replaced) {
 
   void setErrorPolicy(long viewId, boolean skipsFailingRows) {
     putRelation(getView(viewId).withErrorPolicy(skipsFailingRows));
+  }
+
+  /** Takes a version of its own, so a frontend that has just created the view downloads it. */
+  void setEpochOffset(long viewId, long epochOffset) {
+    Relation.View view = getView(viewId);
+    Predecessor previous =
+        Objects.requireNonNullElse(view.predecessor(), new Predecessor(viewId, 0, 0, List.of()));
+    putRelation(
+        view.withPredecessor(
+            new Predecessor(
+                previous.firstViewId(), epochOffset, previous.timeMicros(), previous.offsets())));
   }
 
   void attachKafkaSource(long tableId, KafkaSource source) {

@@ -154,7 +154,8 @@ public final class ViewRegistry implements Membership.Listener {
           supervisor.synchronizeWithRecord(true);
         }
       }
-      case DropRelations _, CatalogMessage.AlterSchema _, CatalogMessage.PublishTables _ -> removeDroppedViews();
+      case DropRelations _, CatalogMessage.AlterSchema _, CatalogMessage.PublishTables _ ->
+          removeDroppedViews();
       case CatalogMessage.ReplaceViews replacement -> {
         removeDroppedViews();
         // The switch can change a replacement's parallelism and error policy.
@@ -166,7 +167,7 @@ public final class ViewRegistry implements Membership.Listener {
           }
         }
       }
-case ResetView(long viewId) ->
+      case ResetView(long viewId) ->
           requireNonNull(supervisors.get(viewId)).synchronizeWithRecord(true);
       case CatalogMessage.SetErrorPolicy(long viewId, _) -> services.handleViewChange(viewId);
       case SetParallelism(long viewId, _) ->

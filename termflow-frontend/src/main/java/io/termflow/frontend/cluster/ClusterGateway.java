@@ -1,6 +1,5 @@
 package io.termflow.frontend.cluster;
 
-import io.termflow.protocol.model.InputBinding;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
@@ -27,6 +26,7 @@ import io.termflow.protocol.message.ReadMessage.Refusals;
 import io.termflow.protocol.message.Request;
 import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.EpochStep;
+import io.termflow.protocol.model.InputBinding;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.WorkerEndpoint;
@@ -134,12 +134,17 @@ public final class ClusterGateway {
    * Fails with {@link SqlState#STALE_CATALOG} if one of {@code boundRelations} no longer has that
    * name or those columns. Cannot be canceled, because the change could still take effect.
    */
-  public CatalogChanged changeCatalog(CatalogChange change, List<? extends Relation> boundRelations) {
+  public CatalogChanged changeCatalog(
+      CatalogChange change, List<? extends Relation> boundRelations) {
     return callCoordinator(
-        new ChangeCatalog(environment.getSeedSource().nextLong(), change, boundRelations.stream().map(InputBinding::fromRelation).distinct().toList()), new Cancellation());
+        new ChangeCatalog(
+            environment.getSeedSource().nextLong(),
+            change,
+            boundRelations.stream().map(InputBinding::fromRelation).distinct().toList()),
+        new Cancellation());
   }
 
-public Epochs getEpochs(List<Long> viewIds, Cancellation cancellation) {
+  public Epochs getEpochs(List<Long> viewIds, Cancellation cancellation) {
     return call(readLoop, () -> epochClient.getEpochs(viewIds), cancellation);
   }
 

@@ -9,9 +9,13 @@ import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.read.EpochClient;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** Waits until views contain all writes that were acknowledged before the wait began. */
 public final class ViewWaiter {
@@ -42,6 +46,67 @@ public final class ViewWaiter {
     ViewWaiter waiter = new ViewWaiter(cluster, catalog, cancellation);
     int maxDepth = viewIds.stream().mapToInt(waiter::addRelation).max().orElse(-1);
     waiter.awaitDepths(maxDepth);
+  }
+
+  /**
+   * Waits for all views. A view that is replaced meanwhile counts as dropped, so the wait is
+   * repeated for its successor.
+   */
+  public static void flushViews(
+      ClusterGateway cluster, CatalogCache catalogCache, Cancellation cancellation) {
+    CatalogVersion catalog = catalogCache.getCurrent(cancellation);
+    List<Relation.View> views = listFlushedViews(catalog);
+    while (!views.isEmpty()) {
+      awaitViews(cluster, catalog, views.stream().map(Relation::id).toList(), cancellation);
+      catalog = catalogCache.getCurrent(cancellation);
+      views = listSuccessors(views, catalog);
+    }
+  }
+
+  /**
+   * Readers of a replacement wait until it has reached its predecessor's offsets. That covers only
+   * the tables that the predecessor read, so a replacement with other tables is flushed too.
+   */
+  private static List<Relation.View> listFlushedViews(CatalogVersion catalog) {
+    List<Relation.View> views = new ArrayList<>();
+    Map<Long, Set<Long>> tableIds = new HashMap<>();
+    // The catalog lists each view after its inputs, and a replacement after its view.
+    for (Relation relation : catalog.getRelations()) {
+      if (relation instanceof Relation.View view) {
+        Set<Long> ids = new HashSet<>();
+        view.plan()
+            .sources()
+            .forEach(
+                source ->
+                    ids.addAll(
+                        tableIds.getOrDefault(source.relationId(), Set.of(source.relationId()))));
+        tableIds.put(view.id(), ids);
+        Relation replaced =
+            catalog.findRelation(view.name().replace(Relation.REPLACEMENT_SUFFIX, ""));
+        if (!view.isReplacement()
+            || replaced == null
+            || !tableIds.getOrDefault(replaced.id(), Set.of()).containsAll(ids)) {
+          views.add(view);
+        }
+      }
+    }
+    return views;
+  }
+
+  private static List<Relation.View> listSuccessors(
+      List<Relation.View> views, CatalogVersion catalog) {
+    Set<Long> firstViewIds =
+        views.stream()
+            .filter(view -> catalog.findRelation(view.id()) == null)
+            .map(Relation.View::getFirstViewId)
+            .collect(Collectors.toSet());
+    return catalog.getRelations().stream()
+        .filter(
+            relation ->
+                relation instanceof Relation.View view
+                    && firstViewIds.contains(view.getFirstViewId()))
+        .map(Relation.View.class::cast)
+        .toList();
   }
 
   /** Adds a relation and its inputs, and returns its depth; -1 for a table. */

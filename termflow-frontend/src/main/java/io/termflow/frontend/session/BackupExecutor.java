@@ -27,7 +27,9 @@ import io.termflow.sql.binder.ViewDefinition;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
@@ -109,7 +111,7 @@ final class BackupExecutor {
         .filter(position -> !isSkipped(getTable(position.tableId())))
         .gather(Gatherers.windowFixed(PRODUCERS_PER_RECORD))
         .forEach(producers -> sendRecord(new BackupRecord.SavedProducers(producers)));
-    sendViews();
+    sendViews(warnings);
     for (ViewEpoch epoch : snapshot.views()) {
       if (epoch.state() == ViewState.SUSPENDED) {
         warnings.add(
@@ -138,13 +140,30 @@ final class BackupExecutor {
   }
 
   /** A view's id is above those of its inputs, so the order of ids is one of dependency. */
-  private void sendViews() {
+  private void sendViews(List<String> warnings) {
+    SessionCatalog names = SessionCatalog.createForStoredViews(snapshot.catalog());
+    Set<Long> omittedIds = new HashSet<>();
     for (Relation relation :
         snapshot.catalog().getRelations().stream()
             .sorted(Comparator.comparingLong(Relation::id))
             .toList()) {
       if (!(relation instanceof Relation.Table) && !relation.isReplacement()) {
         ViewDefinition view = ViewDefinition.fromView(relation);
+        String bindingError =
+            relation.listDependencyIds().stream().anyMatch(omittedIds::contains)
+                ? "it depends on an omitted view"
+                : ViewDefinition.findBindingError(relation, names);
+        if (bindingError != null) {
+          omittedIds.add(relation.id());
+          warnings.add(
+              "the backup omits view "
+                  + view.name()
+                  + ": "
+                  + bindingError
+                  + "; its query is: "
+                  + view.query());
+          continue;
+        }
         sendRecord(
             new BackupRecord.SavedView(
                 view.name(),

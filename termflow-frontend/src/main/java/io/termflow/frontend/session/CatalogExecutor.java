@@ -1,7 +1,5 @@
 package io.termflow.frontend.session;
 
-import io.termflow.protocol.model.InputBinding;
-import io.termflow.frontend.cluster.CatalogVersion;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.SqlState;
@@ -11,6 +9,7 @@ import io.termflow.core.type.DataType;
 import io.termflow.dataflow.function.FunctionResolver;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.plan.Expression;
+import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.cluster.ClusterGateway;
 import io.termflow.frontend.cluster.ViewWaiter;
 import io.termflow.frontend.kafka.KafkaService;
@@ -27,6 +26,7 @@ import io.termflow.protocol.message.CatalogMessage.ReplacePlainView;
 import io.termflow.protocol.message.CatalogMessage.SetParallelism;
 import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
 import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.model.InputBinding;
 import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
@@ -68,12 +68,17 @@ final class CatalogExecutor {
   private List<Relation> listBoundRelations() {
     CatalogVersion catalog = execution.plan.catalog();
     return switch (execution.plan.binding().statement()) {
-      case BoundStatement.CreateView create -> create.dependencyIds().stream().map(catalog::getRelation).toList();
+      case BoundStatement.CreateView create ->
+          create.dependencyIds().stream().map(catalog::getRelation).toList();
       case BoundStatement.CreatePlainView create ->
-          Stream.concat(catalog.listDependencies(create.view()).stream(), Stream.ofNullable(create.replaced())).toList();
+          Stream.concat(
+                  catalog.listDependencies(create.view()).stream(),
+                  Stream.ofNullable(create.replaced()))
+              .toList();
       case BoundStatement.DropRelations drop -> drop.relations();
       case BoundStatement.AlterSchema alter -> List.of(catalog.getRelation(alter.relation().id()));
-      case BoundStatement.SetComment set -> List.of(catalog.getRelation(set.comment().relationId()));
+      case BoundStatement.SetComment set ->
+          List.of(catalog.getRelation(set.comment().relationId()));
       case BoundStatement.SetPartitionCount alter -> List.of(alter.table());
       case BoundStatement.SetRetention alter -> List.of(alter.table());
       case BoundStatement.SetParallelism alter -> List.of(alter.view());
@@ -109,7 +114,12 @@ final class CatalogExecutor {
 
   private void checkViewIsUnchanged(long viewId) {
     InputBinding.fromRelation(execution.plan.catalog().getRelation(viewId))
-        .checkUnchanged(session.services.catalogCache().getCurrent(execution.cancellation).findRelation(viewId));
+        .checkUnchanged(
+            session
+                .services
+                .catalogCache()
+                .getCurrent(execution.cancellation)
+                .findRelation(viewId));
   }
 
   /** A replacement changes its name, or is dropped, regardless of other views that read it. */
@@ -124,7 +134,7 @@ final class CatalogExecutor {
     }
   }
 
-Result createTable(BoundStatement.CreateTable create) {
+  Result createTable(BoundStatement.CreateTable create) {
     checkAllowed("CREATE TABLE");
     KafkaSource kafka = create.table().kafka();
     if (kafka != null

@@ -1,6 +1,5 @@
 package io.termflow.frontend.session;
 
-import java.util.function.Predicate;
 import io.termflow.core.TermflowException;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.cluster.ClusterGateway;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +23,10 @@ import org.jspecify.annotations.Nullable;
  * @param boundRelations the dropped and commented relations, as the statements saw them
  */
 record PendingTables(
-    List<Long> droppedIds, List<Relation.Table> createdTables, List<Comment> comments, List<Relation> boundRelations) {
+    List<Long> droppedIds,
+    List<Relation.Table> createdTables,
+    List<Comment> comments,
+    List<Relation> boundRelations) {
   static final PendingTables NONE = new PendingTables(List.of(), List.of(), List.of(), List.of());
   private static final long FIRST_PROVISIONAL_ID = 1L << 30;
 
@@ -39,18 +42,23 @@ record PendingTables(
     long id = createdTables.isEmpty() ? FIRST_PROVISIONAL_ID : createdTables.getLast().id() + 1;
     return new PendingTables(
         droppedIds,
-        Stream.concat(createdTables.stream(), Stream.of(table.withId(id))).toList(), comments, boundRelations);
+        Stream.concat(createdTables.stream(), Stream.of(table.withId(id))).toList(),
+        comments,
+        boundRelations);
   }
 
   PendingTables addComment(Comment comment, CatalogVersion catalog) {
     return comment.relationId() >= FIRST_PROVISIONAL_ID
         ? new PendingTables(
             droppedIds,
-            createdTables.stream().map(table -> (Relation.Table) comment.applyTo(table)).toList(), comments, boundRelations)
+            createdTables.stream().map(table -> (Relation.Table) comment.applyTo(table)).toList(),
+            comments,
+            boundRelations)
         : new PendingTables(
             droppedIds,
             createdTables,
-            Stream.concat(comments.stream(), Stream.of(comment)).toList(), listBoundRelationsWith(relation -> relation.id() == comment.relationId(), catalog));
+            Stream.concat(comments.stream(), Stream.of(comment)).toList(),
+            listBoundRelationsWith(relation -> relation.id() == comment.relationId(), catalog));
   }
 
   PendingTables dropRelations(BoundStatement.DropRelations drop, CatalogVersion catalog) {
@@ -64,11 +72,16 @@ record PendingTables(
     return new PendingTables(
         ids.stream().filter(id -> id < FIRST_PROVISIONAL_ID).toList(),
         createdTables.stream().filter(table -> !ids.contains(table.id())).toList(),
-        comments, listBoundRelationsWith(relation -> ids.contains(relation.id()), catalog));
+        comments,
+        listBoundRelationsWith(relation -> ids.contains(relation.id()), catalog));
   }
 
-  private List<Relation> listBoundRelationsWith(Predicate<Relation> isBound, CatalogVersion catalog) {
-    return Stream.concat(boundRelations.stream(), catalog.getCommitted().getRelations().stream().filter(isBound)).distinct().toList();
+  private List<Relation> listBoundRelationsWith(
+      Predicate<Relation> isBound, CatalogVersion catalog) {
+    return Stream.concat(
+            boundRelations.stream(), catalog.getCommitted().getRelations().stream().filter(isBound))
+        .distinct()
+        .toList();
   }
 
   CatalogVersion applyTo(CatalogVersion catalog) {
@@ -97,17 +110,21 @@ record PendingTables(
             .withId(0)
             .withSchema(writtenTable.name() + Relation.REPLACEMENT_SUFFIX, writtenTable.columns());
     ViewReplacement.dropAbandonedReplacements(cluster, List.of(writtenTable), boundRelations);
-    Relation.Table hiddenTable = template.withId(cluster.changeCatalog(new CatalogMessage.CreateRelation(template, 0)).relationId());
+    Relation.Table hiddenTable =
+        template.withId(
+            cluster.changeCatalog(new CatalogMessage.CreateRelation(template, 0)).relationId());
     try {
       writer.accept(writtenTable.withId(hiddenTable.id()));
-      cluster.changeCatalog(createChange(writtenTable, hiddenTable.id()), Stream.concat(boundRelations.stream(), Stream.of(hiddenTable)).toList());
+      cluster.changeCatalog(
+          createChange(writtenTable, hiddenTable.id()),
+          Stream.concat(boundRelations.stream(), Stream.of(hiddenTable)).toList());
     } catch (TermflowException failure) {
       ViewReplacement.dropAfterFailure(cluster, hiddenTable, failure);
       throw failure;
     }
   }
 
-private CatalogMessage.PublishTables createChange(
+  private CatalogMessage.PublishTables createChange(
       Relation.@Nullable Table writtenTable, long writtenId) {
     return new CatalogMessage.PublishTables(
         droppedIds,

@@ -222,7 +222,7 @@ final class QueryExecutor {
             "materialized view \""
                 + view.name()
                 + "\" is suspended at epoch "
-                + requireNonNull(epoch.committed()).epoch()
+                + (view.getEpochOffset() + requireNonNull(epoch.committed()).epoch())
                 + ": "
                 + epoch.lastError());
       } else if (epoch.errorState() != null) {
@@ -263,7 +263,7 @@ final class QueryExecutor {
     PinnedViews.Pin pin = execution.findPin(view);
     return EpochTable.computeRows(
         relationId,
-        view,
+        pin == null ? view : pin.definition(),
         requireNonNull(execution.getEpoch(view).committed()),
         pin == null ? execution.plan.catalog() : pin.catalog());
   }

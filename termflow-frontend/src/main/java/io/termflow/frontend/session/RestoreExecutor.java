@@ -225,7 +225,31 @@ final class RestoreExecutor {
     }
   }
 
+  /** A view whose query cannot be bound is omitted, so that it cannot prevent the restore. */
   private void createView(BackupRecord.SavedView saved) {
+    CatalogVersion catalog = getCatalog();
+    Relation view;
+    try {
+      view = bindView(saved, catalog);
+    } catch (TermflowException failure) {
+      sendWarning(
+          "view "
+              + saved.name()
+              + " was not restored: "
+              + failure.getMessage()
+              + "; its query is: "
+              + saved.query());
+      return;
+    }
+    long id =
+        cluster
+            .changeCatalog(new CreateRelation(view, 0), catalog.listDependencies(view))
+            .relationId();
+    views.put(id, saved);
+    newViewIds.put(saved.id(), id);
+  }
+
+  private Relation bindView(BackupRecord.SavedView saved, CatalogVersion catalog) {
     List<InputBinding> bindings =
         saved.inputBindings().stream()
             .map(
@@ -239,7 +263,7 @@ final class RestoreExecutor {
                 saved.timeZone(),
                 saved.isMaterialized(),
                 bindings)
-            .createRelation(SessionCatalog.createForRestore(getCatalog(), session.getSettings()))
+            .createRelation(SessionCatalog.createForRestore(catalog, session.getSettings()))
             .withComments(saved.comment(), saved.columns());
     if (view instanceof Relation.View materialized) {
       view =
@@ -256,14 +280,25 @@ final class RestoreExecutor {
               + saved.name()
               + "\" yields other column types than in the backup");
     }
-    long id = cluster.changeCatalog(new CreateRelation(view, 0)).relationId();
-    views.put(id, saved);
-    newViewIds.put(saved.id(), id);
+    // A view's id is above those of its inputs. Backups of release 1c89524 have no view ids.
+    for (Map.Entry<Long, Relation.Table> table : tables.entrySet()) {
+      if (saved.id() != 0
+          && table.getKey() > saved.id()
+          && view.listDependencyIds().contains(table.getValue().id())) {
+        throw new TermflowException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "its query names table \""
+                + table.getValue().name()
+                + "\", which was created after the view");
+      }
+    }
+    return view;
   }
 
+  /** Returns 0, which no relation has, for a view that was not restored. */
   private long getNewId(long savedId) {
-    Long viewId = newViewIds.get(savedId);
-    return viewId == null ? getTable(savedId).id() : viewId;
+    Relation.Table table = tables.get(savedId);
+    return table == null ? newViewIds.getOrDefault(savedId, 0L) : table.id();
   }
 
   /** A suspended view is kept, as in the source cluster, so that it cannot prevent the restore. */

@@ -35,7 +35,8 @@ final class StatementDispatcher {
             command, tables -> tables.dropRelations(drop, execution.plan.catalog()));
       }
       case BoundStatement.SetComment set ->
-          transaction.changeTables(command, tables -> tables.addComment(set.comment(), execution.plan.catalog()));
+          transaction.changeTables(
+              command, tables -> tables.addComment(set.comment(), execution.plan.catalog()));
       default -> {
         transaction.checkDeferrable(command, null, session.getSettings());
         transaction.deferStatement(command, () -> dispatchStatement(execution));

@@ -88,7 +88,7 @@ final class SubscribeExecutor {
         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
         "materialized view \""
             + subscribe.view().name()
-            + "\" was replaced; subscribe without FROM EPOCH to receive a new snapshot");
+            + "\" was replaced, or has taken the name of another view; subscribe without FROM EPOCH to receive a new snapshot");
   }
 
   /** A subscription has no end, so its role is checked again before each step is sent. */

@@ -4,10 +4,8 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
-import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.cluster.ClusterGateway;
 import io.termflow.frontend.cluster.ViewWaiter;
-import io.termflow.protocol.model.Relation;
 import io.termflow.sql.ast.UtilityStatement;
 import java.util.List;
 import java.util.stream.Stream;
@@ -178,15 +176,7 @@ final class UtilityExecutor {
   }
 
   private Result flushViews() {
-    CatalogVersion catalog = session.services.catalogCache().getCurrent(session.getCancellation());
-    ViewWaiter.awaitViews(
-        cluster,
-        catalog,
-        catalog.getRelations().stream()
-            .filter(relation -> relation instanceof Relation.View && !relation.isReplacement())
-            .map(Relation::id)
-            .toList(),
-        session.getCancellation());
+    ViewWaiter.flushViews(cluster, session.services.catalogCache(), session.getCancellation());
     return Result.fromTag("FLUSH");
   }
 }

@@ -7,7 +7,6 @@ import io.termflow.protocol.message.MembershipMessage;
 import io.termflow.protocol.message.MembershipMessage.NodeState;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.Role;
-import io.termflow.sql.binder.ViewDefinition;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;

@@ -1,8 +1,5 @@
 package io.termflow.frontend.session;
 
-import io.termflow.protocol.message.CatalogMessage.ViewProperty;
-import java.util.stream.Stream;
-import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.SqlState;
@@ -15,6 +12,7 @@ import io.termflow.frontend.cluster.ViewWaiter;
 import io.termflow.protocol.message.CatalogMessage;
 import io.termflow.protocol.message.CatalogMessage.Epochs;
 import io.termflow.protocol.message.CatalogMessage.ViewEpoch;
+import io.termflow.protocol.message.CatalogMessage.ViewProperty;
 import io.termflow.protocol.model.CommittedEpoch;
 import io.termflow.protocol.model.InputBinding;
 import io.termflow.protocol.model.PartitionRange;
@@ -27,13 +25,16 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Runs CREATE OR REPLACE MATERIALIZED VIEW. The new definition, and a copy of every dependent view,
  * run as ordinary views under reserved names. Once all have caught up, one catalog change gives
- * them the old views' names. Until then a failure leaves the old views untouched. All are bound to one
- * version of the catalog; what other statements alter in the old views is carried over at the switch.
+ * them the old views' names. Until then a failure leaves the old views untouched. All are bound to
+ * one version of the catalog; what other statements alter in the old views is carried over at the
+ * switch.
  */
 final class ViewReplacement {
   private static final long MAX_FINAL_WAIT_MILLIS = 250;
@@ -76,10 +77,15 @@ final class ViewReplacement {
 
   /** Replaces {@code view} with a new plan of its own query. */
   void replanView(Relation.View view) {
-    replaceWithDependents(view, (Relation.View) bindStoredView(view), 0, List.of(ViewProperty.values()));
+    replaceWithDependents(
+        view, (Relation.View) bindStoredView(view), 0, List.of(ViewProperty.values()));
   }
 
-  private void replaceWithDependents(Relation.View replaced, Relation.View definition, int parallelism, List<ViewProperty> keptProperties) {
+  private void replaceWithDependents(
+      Relation.View replaced,
+      Relation.View definition,
+      int parallelism,
+      List<ViewProperty> keptProperties) {
     List<Relation> oldViews = listWithDependents(replaced);
     for (Relation view : oldViews) {
       if (definition.listDependencyIds().contains(view.id())) {
@@ -108,7 +114,8 @@ final class ViewReplacement {
       replacements.forEach(
           (id, replacement) -> {
             ids.put(id, replacement.id());
-            properties.put(id, id == replaced.id() ? keptProperties : List.of(ViewProperty.values()));
+            properties.put(
+                id, id == replaced.id() ? keptProperties : List.of(ViewProperty.values()));
           });
       cluster.changeCatalog(new CatalogMessage.ReplaceViews(ids, properties), List.of(replaced));
     } catch (TermflowException failure) {
@@ -116,34 +123,44 @@ final class ViewReplacement {
       if (first != null) {
         dropAfterFailure(cluster, first, failure);
       }
-      throw failure.getSqlState() == SqlState.UNDEFINED_TABLE || failure.getSqlState() == SqlState.DUPLICATE_TABLE
+      throw failure.getSqlState() == SqlState.UNDEFINED_TABLE
+              || failure.getSqlState() == SqlState.DUPLICATE_TABLE
           ? new TermflowException(
               SqlState.WRITE_CONFLICT,
-              "could not replace \"" + replaced.name() + "\", because another statement has dropped or created one of the replacements: " + failure.getMessage(),
+              "could not replace \""
+                  + replaced.name()
+                  + "\", because another statement has dropped or created one of the replacements: "
+                  + failure.getMessage(),
               failure)
           : failure;
     }
-    List<String> keptNames = replaced.mapIndexes(definition).stream().map(Relation.Index::name).toList();
+    List<String> keptNames =
+        replaced.mapIndexes(definition).stream().map(Relation.Index::name).toList();
     replaced.indexes().stream()
         .filter(index -> !keptNames.contains(index.name()))
-        .forEach(index -> noticeSink.accept("index \"" + index.name() + "\" is dropped with its column"));
+        .forEach(
+            index ->
+                noticeSink.accept("index \"" + index.name() + "\" is dropped with its column"));
   }
 
   /**
    * Drops {@code replacement} and its dependents, unless it has taken its final name. After an
    * error that can mean that the coordinator is unavailable, this does not wait for it again.
    */
-  static void dropAfterFailure(ClusterGateway cluster, Relation replacement, TermflowException failure) {
+  static void dropAfterFailure(
+      ClusterGateway cluster, Relation replacement, TermflowException failure) {
     if (!failure.getSqlState().isRetryable()) {
       try {
-        cluster.changeCatalog(new CatalogMessage.DropRelations(List.of(replacement.id()), true), List.of(replacement));
+        cluster.changeCatalog(
+            new CatalogMessage.DropRelations(List.of(replacement.id()), true),
+            List.of(replacement));
       } catch (TermflowException cleanupFailure) {
         failure.addSuppressed(cleanupFailure);
       }
     }
   }
 
-/** The catalog lists each view after its inputs. */
+  /** The catalog lists each view after its inputs. */
   private List<Relation> listWithDependents(Relation view) {
     Map<Long, Relation> views = new LinkedHashMap<>(Map.of(view.id(), view));
     for (Relation relation : oldCatalog.getRelations()) {
@@ -167,14 +184,17 @@ final class ViewReplacement {
   }
 
   /** Drops by name, because another session can finish a replacement whose id was looked up. */
-  static void dropAbandonedReplacements(ClusterGateway cluster, List<Relation> relations, List<Relation> boundRelations) {
+  static void dropAbandonedReplacements(
+      ClusterGateway cluster, List<Relation> relations, List<Relation> boundRelations) {
     cluster.changeCatalog(
         new CatalogMessage.PublishTables(
             List.of(),
             List.of(),
             relations.stream()
                 .map(relation -> relation.name() + Relation.REPLACEMENT_SUFFIX)
-                .toList(), List.of()), boundRelations);
+                .toList(),
+            List.of()),
+        boundRelations);
   }
 
   private void createReplacement(Relation replaced, Relation definition, int parallelism) {
@@ -188,7 +208,10 @@ final class ViewReplacement {
                         .stateLimitBytes())
             : ((Relation.PlainView) definition).withSchema(name, definition.columns());
     List<Relation> boundRelations =
-        relation.listDependencyIds().stream().map(oldCatalog::findRelation).filter(Objects::nonNull).toList();
+        relation.listDependencyIds().stream()
+            .map(oldCatalog::findRelation)
+            .filter(Objects::nonNull)
+            .toList();
     long id =
         cluster
             .changeCatalog(new CatalogMessage.CreateRelation(relation, parallelism), boundRelations)
@@ -208,7 +231,21 @@ final class ViewReplacement {
    * Binds the view's query to the replacements of its inputs, whose columns are matched by name.
    */
   private Relation bindStoredView(Relation view) {
-    SessionCatalog names = SessionCatalog.createForStoredViews(oldCatalog.createProvisional(Stream.concat(oldCatalog.getRelations().stream(), replacements.values().stream()).toList()));
+    String bindingError =
+        ViewDefinition.findBindingError(view, SessionCatalog.createForStoredViews(oldCatalog));
+    if (bindingError != null) {
+      throw new TermflowException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "view \""
+              + view.name()
+              + "\" cannot be computed again from its stored query, so replace or drop it first: "
+              + bindingError);
+    }
+    SessionCatalog names =
+        SessionCatalog.createForStoredViews(
+            oldCatalog.createProvisional(
+                Stream.concat(oldCatalog.getRelations().stream(), replacements.values().stream())
+                    .toList()));
     Map<Long, InputBinding> bindings = new LinkedHashMap<>();
     view.inputBindings().forEach(binding -> bindings.put(binding.relationId(), binding));
     for (long inputId : view.listDependencyIds()) {

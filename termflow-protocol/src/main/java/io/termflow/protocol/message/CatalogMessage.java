@@ -1,6 +1,5 @@
 package io.termflow.protocol.message;
 
-import io.termflow.protocol.model.InputBinding;
 import io.termflow.core.SqlState;
 import io.termflow.core.schema.Added;
 import io.termflow.core.schema.StoredName;
@@ -9,6 +8,7 @@ import io.termflow.protocol.message.Message.Done;
 import io.termflow.protocol.model.AccessLevel;
 import io.termflow.protocol.model.Comment;
 import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.model.InputBinding;
 import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Password;
@@ -161,7 +161,7 @@ public sealed interface CatalogMessage extends Message {
     PARALLELISM
   }
 
-/**
+  /**
    * Moves a running view to {@code parallelism} tasks, or with 0 to an automatic number, while it
    * keeps committing. It is repeated while the move is pending.
    */

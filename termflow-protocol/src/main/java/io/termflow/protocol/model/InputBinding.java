@@ -1,11 +1,11 @@
 package io.termflow.protocol.model;
 
-import org.jspecify.annotations.Nullable;
-import io.termflow.core.TermflowException;
 import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a relation's name meant to a statement or to a view's query text when that was bound.

@@ -3,7 +3,7 @@ package io.termflow.protocol.model;
 import java.util.List;
 
 /**
- * The last epoch of the view that a view has replaced.
+ * The last epoch of the view that a view has replaced, or whose name it has taken.
  *
  * @param firstViewId the id of the first view in the series of replacements
  * @param lastEpoch as clients saw it; they see it added to the successor's epochs

@@ -1,12 +1,12 @@
 package io.termflow.protocol.model;
 
-import io.termflow.dataflow.value.ValueOrder;
 import io.termflow.core.batch.Value;
 import io.termflow.core.schema.Added;
 import io.termflow.core.schema.StoredName;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.plan.DataflowPlan;
 import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.value.ValueOrder;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

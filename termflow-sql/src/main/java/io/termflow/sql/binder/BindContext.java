@@ -37,6 +37,8 @@ import org.jspecify.annotations.Nullable;
 /** The state of binding one statement: its columns, parameters, relations and complexity. */
 final class BindContext {
 
+  private static final Set<String> JSON_PATH_OPERATORS = Set.of("->", "->>", "#>", "#>>");
+
   private final Catalog catalog;
   private final ZoneId zone;
   private FunctionResolver resolver;
@@ -58,8 +60,11 @@ final class BindContext {
   private long expandedLength;
   private final Set<PlanDefect> avoidedDefects = EnumSet.noneOf(PlanDefect.class);
 
-  /** Those of the view whose query text is being bound. */
-  private List<InputBinding> inputBindings = List.of();
+  /** Those of the stored view whose query text is being bound; null for a client's own text. */
+  private @Nullable List<InputBinding> inputBindings;
+
+  /** The plain view whose query text is being bound. */
+  private Relation.@Nullable PlainView expandedView;
 
   BindContext(
       Catalog catalog,
@@ -159,9 +164,12 @@ final class BindContext {
     FunctionResolver outerResolver = resolver;
     resolver = new FunctionResolver(ZoneId.of(view.timeZone()), zone);
     List<InputBinding> outerBindings = inputBindings;
+    Relation.PlainView outerView = expandedView;
     inputBindings = view.inputBindings();
+    expandedView = view;
     LogicalPlan plan = QueryBinder.bindQuery(query, Environment.createRoot(this)).plan();
     inputBindings = outerBindings;
+    expandedView = outerView;
     resolver = outerResolver;
     if (!view.hasColumnKinds(plan.getColumns().stream().map(Column::type).toList())) {
       throw createError(
@@ -199,13 +207,14 @@ final class BindContext {
     return catalog.findRelation(name.getQualifier(), name.getName());
   }
 
-  void setInputBindings(List<InputBinding> bindings) {
+  void setInputBindings(@Nullable List<InputBinding> bindings) {
     inputBindings = bindings;
   }
 
   /** Returns null if {@code name} has its current meaning. */
   @Nullable InputBinding findInputBinding(QualifiedName name) {
-    if (name.getQualifier() == null || name.getQualifier().equals(Catalog.USER_SCHEMA)) {
+    if (inputBindings != null
+        && (name.getQualifier() == null || name.getQualifier().equals(Catalog.USER_SCHEMA))) {
       for (InputBinding binding : inputBindings) {
         if (binding.name().equals(name.getName())) {
           return binding;
@@ -231,6 +240,17 @@ final class BindContext {
     if (relation == null) {
       throw createError(
           SqlState.UNDEFINED_TABLE, "relation " + quoteName(name) + " does not exist");
+    }
+    if (expandedView != null
+        && relation.id() > 0
+        && !expandedView.inputIds().contains(relation.id())) {
+      throw createError(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "view "
+              + quoteName(expandedView.name())
+              + " was created on another relation named "
+              + quoteName(name)
+              + "; create it again");
     }
     return relation;
   }
@@ -269,6 +289,14 @@ final class BindContext {
   }
 
   Expression resolveCall(String name, List<Expression> arguments) {
+    // Release 1c89524 had no type json, and stored views in which such a literal means jsonb.
+    if (inputBindings != null
+        && JSON_PATH_OPERATORS.contains(name)
+        && arguments.size() == 2
+        && isUntyped(arguments.getFirst())) {
+      return resolveCall(
+          name, resolveCast(arguments.getFirst(), DataType.JSONB), arguments.getLast());
+    }
     return parameters.inferParameters(resolver.resolveCall(name, arguments), arguments);
   }
 

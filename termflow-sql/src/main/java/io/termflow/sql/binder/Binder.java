@@ -16,12 +16,13 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Resolves the names and types of statements by PostgreSQL's rules. */
 public final class Binder {
   private final BindContext context;
 
-  private Binder(BindContext context, List<InputBinding> inputBindings) {
+  private Binder(BindContext context, @Nullable List<InputBinding> inputBindings) {
     this.context = context;
     context.setInputBindings(inputBindings);
   }
@@ -48,14 +49,15 @@ public final class Binder {
       Map<Integer, Value> inlinedValues,
       Catalog catalog,
       ZoneId zone) {
-    return bindStatement(statement, parameterTypes, inlinedValues, List.of(), catalog, zone);
+    return bindStatement(statement, parameterTypes, inlinedValues, null, catalog, zone);
   }
 
+  /** {@code inputBindings} is null unless {@code statement} is the text of a stored view. */
   static Binding bindStatement(
       StatementNode statement,
       List<DataType> parameterTypes,
       Map<Integer, Value> inlinedValues,
-      List<InputBinding> inputBindings,
+      @Nullable List<InputBinding> inputBindings,
       Catalog catalog,
       ZoneId zone) {
     Set<QueryNode.CommonTable> sharedTables = Collections.newSetFromMap(new IdentityHashMap<>());

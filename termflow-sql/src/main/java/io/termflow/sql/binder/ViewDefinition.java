@@ -9,8 +9,11 @@ import io.termflow.sql.optimizer.PlanDefect;
 import io.termflow.sql.optimizer.Planner;
 import io.termflow.sql.parser.SqlParser;
 import java.time.ZoneId;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** What it takes to bind a stored view again. */
 public record ViewDefinition(
@@ -62,6 +65,46 @@ public record ViewDefinition(
     return create
         .createRelation(Planner.planView(create.query().plan(), timeZone))
         .withInputBindings(inputBindings);
+  }
+
+  /**
+   * Returns why the stored text of {@code view} does not mean what the view computes, or null.
+   * Release 6d0b823e stored such views if an input was altered while they were created.
+   */
+  public static @Nullable String findBindingError(Relation view, Catalog catalog) {
+    Relation rebound;
+    try {
+      rebound = fromView(view).createRelation(catalog);
+    } catch (TermflowException failure) {
+      return failure.getMessage();
+    }
+    if (!view.listDependencyIds().containsAll(rebound.listDependencyIds())) {
+      return "its query names another relation than the view reads";
+    }
+    if (!rebound.hasColumnKinds(view.getColumnTypes())) {
+      return "its query yields other column types than the view has";
+    }
+    for (Relation input : catalog.listRelations()) {
+      Set<Integer> positions = collectScannedPositions(view, input);
+      positions.removeAll(collectScannedPositions(rebound, input));
+      // An older planner can scan a column that the query names but does not need.
+      if (positions.stream().anyMatch(position -> !usesColumn(view, input, position, catalog))) {
+        return "its query names other columns of "
+            + Errors.quoteName(input.name())
+            + " than the view reads";
+      }
+    }
+    return null;
+  }
+
+  private static Set<Integer> collectScannedPositions(Relation view, Relation input) {
+    Set<Integer> positions = new HashSet<>();
+    if (view instanceof Relation.View materialized) {
+      materialized.plan().sources().stream()
+          .filter(source -> source.relationId() == input.id())
+          .forEach(source -> positions.addAll(source.scan().columns()));
+    }
+    return positions;
   }
 
   /** Returns the defects of an older planner that can affect the rows of {@code view}. */

@@ -1,0 +1,22 @@
+# LOSS-6: a view created during ALTER TABLE made backups unrestorable
+
+**Found by** independent testers of the clients and of the operator's tools. After a `RENAME COLUMN` or `ADD COLUMN` during a
+`CREATE MATERIALIZED VIEW`, `backup` succeeded and `restore` restored nothing. After a rename of the table, the view was restored from another table.
+
+**Cause.** An `ALTER` records the old names in the views that exist. A view that was bound before it and created after it got no
+such record, so its stored text meant something else than its plan. `restore` stopped at the first view that it could not bind.
+
+**Fix.** The precondition of [LOSS-5](loss-5-block-drops-renamed-table.md) prevents new such views. For those that exist:
+
+- `ViewDefinition.findBindingError` binds the stored text, and compares its relations, column types and scanned columns with the view's.
+  `backup` omits a view that differs, with its dependents, and prints its query. A replacement refuses to copy it.
+- `restore` omits and names a view that it cannot bind, or whose text names a table that is younger than the view.
+- A plain view whose text names a relation that is not among its inputs fails with `55000`.
+
+**What remains.** The old names are stored nowhere. An existing backup of a view whose columns swapped their names holds a valid
+query of the other column, and is restored as that. In a catalog, such a swap is detected unless the view is plain or reads both columns.
+
+**Cost.** A backup plans each view once.
+
+**Tests.** In `reproductions/`: `clients/concurrent_rename_breaks_restore.py`, `operations/view_created_during_alter_breaks_restore.py`, and
+`operations/second_release_misbound_views.py`, which creates such views with `6d0b823e` and restores backups of both versions.
