@@ -218,11 +218,8 @@ public final class Session implements AutoCloseable {
             node, () -> StatementDispatcher.dispatchOrDefer(execution));
       } catch (TermflowException failure) {
         boolean isRepeatable =
-            switch (node) {
-              case StatementNode.Query _ -> failure.getSqlState() == SqlState.UNDEFINED_TABLE;
-              default -> failure.getSqlState() == SqlState.STALE_CATALOG;
-            };
-        if (!isRepeatable
+            failure.getSqlState() == SqlState.STALE_CATALOG || (node instanceof StatementNode.Query && failure.getSqlState() == SqlState.UNDEFINED_TABLE);
+if (!isRepeatable
             || services.catalogCache().getCurrent(cancellation).getVersion()
                 == execution.plan.catalog().getVersion()) {
           throw failure;
