@@ -218,8 +218,10 @@ public final class Session implements AutoCloseable {
             node, () -> StatementDispatcher.dispatchOrDefer(execution));
       } catch (TermflowException failure) {
         boolean isRepeatable =
-            failure.getSqlState() == SqlState.STALE_CATALOG || (node instanceof StatementNode.Query && failure.getSqlState() == SqlState.UNDEFINED_TABLE);
-if (!isRepeatable
+            failure.getSqlState() == SqlState.STALE_CATALOG
+                || (node instanceof StatementNode.Query
+                    && failure.getSqlState() == SqlState.UNDEFINED_TABLE);
+        if (!isRepeatable
             || services.catalogCache().getCurrent(cancellation).getVersion()
                 == execution.plan.catalog().getVersion()) {
           throw failure;
