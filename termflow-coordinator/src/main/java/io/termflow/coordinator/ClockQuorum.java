@@ -48,6 +48,7 @@ final class ClockQuorum {
   private final Map<String, Sample> samples = new HashMap<>();
   private Set<String> deviatingHostIds = Set.of();
   private boolean isAgreed;
+  private boolean isConfirmed;
   private long nextUpdateMillis = Long.MIN_VALUE;
 
   /** {@code nodeClock} has followed the earlier leaders since this process started. */
@@ -71,6 +72,14 @@ final class ClockQuorum {
     return isAgreed
         ? new TimeBounds(nowMicros, nowMicros)
         : new TimeBounds(findLatestEpochMicros().orElse(0), TimeBounds.UNBOUNDED);
+  }
+
+  /**
+   * Returns whether a majority of the hosts has reached the time with clocks that have been steady
+   * for {@link SteadyClock#CONFIRMATION_MILLIS}. Until then, a gap before it may be a clock error.
+   */
+  boolean isConfirmed() {
+    return isConfirmed;
   }
 
   void recordReading(String nodeId, ClockReading reading) {
@@ -154,9 +163,23 @@ final class ClockQuorum {
         && countSteadyVotes(votes, MIN_STEADY_MILLIS) < majority) {
       return;
     }
-    clock.applyBounds(new TimeBounds(earliestMicros, latestMicros), nowMillis);
+    boolean isSteady = countSteadyVotes(votes, SteadyClock.CONFIRMATION_MILLIS) >= majority;
+    // An unconfirmed step back would stop the time of existing views for as long as it lasts.
+    if (isAgreed
+        && !isSteady
+        && clock.getMicros() - latestMicros > 2 * SteadyClock.TOLERANCE_MICROS
+        && findLatestEpochMicros().isPresent()) {
+      return;
+    }
+    // Without an epoch, the time started from this host's clock, which has only its own vote.
+    boolean isUnverified = !isAgreed && findLatestEpochMicros().isEmpty();
+    clock.applyBounds(
+        new TimeBounds(earliestMicros, isUnverified ? earliestMicros : latestMicros), nowMillis);
     isAgreed |=
         times.length == hostCount || latestMicros - earliestMicros <= SteadyClock.TOLERANCE_MICROS;
+    isConfirmed |=
+        isAgreed && isSteady && clock.getMicros() - earliestMicros <= SteadyClock.TOLERANCE_MICROS;
+
     logDeviations(votes, clock.getMicros() - nowMillis * 1000);
   }
 

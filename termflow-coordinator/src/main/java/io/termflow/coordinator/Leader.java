@@ -89,6 +89,7 @@ final class Leader {
   private final DrainRequests drains;
   private final ViewRegistry views;
   private final StateQueries queries;
+  private final RetentionOffsets retention;
   private final Runnable statusAnnouncer;
   private final MembershipCommands commands;
   private boolean isStopped;
@@ -132,6 +133,7 @@ final class Leader {
             this::handleViewChange);
     chunks = new ChunkRequests(state, views);
     queries = new StateQueries(state, membership, views, group);
+    retention = new RetentionOffsets(state, membership, views, clock);
     commands = new MembershipCommands(loop, state, proposer, membership, log);
     membership.setListener(views);
   }
@@ -181,6 +183,7 @@ final class Leader {
     statusAnnouncer.run();
     if (++tickCount % TICKS_PER_DEADLINE_CHECK == 0) {
       membership.checkDeadlines();
+      retention.checkNodes();
     }
   }
 
@@ -228,7 +231,8 @@ final class Leader {
       case ChangeMembership command ->
           proposer.confirmLeadership().thenCompose(_ -> commands.handleCommand(command));
       case GetHostWorkers(String hostId) -> readState(() -> queries.getHostWorkers(hostId));
-      case GetRetention _ -> readState(() -> queries.getRetention(loop.getWallMicros()));
+      case GetRetention _ ->
+          readState(() -> retention.getRetention(loop.getWallMicros(), clocks.isConfirmed()));
 
       case GetClusterStatus _ ->
           readState(() -> queries.getClusterStatus(config.nodeId(), loop.getWallMicros()));

@@ -4,10 +4,7 @@ import io.termflow.coordinator.membership.Membership;
 import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.ViewInputs;
-import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.coordinator.view.ViewRegistry;
-import io.termflow.protocol.message.CatalogMessage.Retention;
-import io.termflow.protocol.message.CatalogMessage.TableRetention;
 import io.termflow.protocol.message.KafkaMessage.KafkaTables;
 import io.termflow.protocol.message.MembershipMessage.ClusterStatus;
 import io.termflow.protocol.message.MembershipMessage.HostWorkers;
@@ -16,18 +13,10 @@ import io.termflow.protocol.message.MembershipMessage.NodeState;
 import io.termflow.protocol.message.MembershipMessage.NodeStatus;
 import io.termflow.protocol.message.MembershipMessage.ViewStatus;
 import io.termflow.protocol.message.StatusMessage.ClusterProgress;
-import io.termflow.protocol.model.PartitionRange;
-import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.Role;
-import io.termflow.protocol.model.ViewState;
 import io.termflow.protocol.runtime.ConsensusGroup;
-import io.termflow.protocol.timing.CoordinatorTiming;
-import java.util.Arrays;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the responses of the requests that only read. */
@@ -44,51 +33,6 @@ final class StateQueries {
     this.state = state;
     this.membership = membership;
     this.views = views;
-  }
-
-  Retention getRetention(long wallMicros) {
-    Map<Long, TableRetention> tables = new LinkedHashMap<>();
-    for (Relation.Table table : state.getCatalog().listTables()) {
-      long[] offsets = new long[table.partitionCount()];
-      Arrays.fill(offsets, Long.MAX_VALUE);
-      tables.put(table.id(), new TableRetention(table, offsets, offsets.clone()));
-    }
-    for (ViewRecord view : state.getViews()) {
-      boolean isActive =
-          isCommitting(view)
-              && ViewInputs.listUpstreamViews(state, view.viewId()).stream()
-                  .allMatch(this::isCommitting);
-      for (PartitionRange range : listCommittedOffsets(view)) {
-        TableRetention table = tables.get(range.relationId());
-        if (table != null) {
-          int partition = range.partition();
-          table.committedOffsets()[partition] =
-              Math.min(table.committedOffsets()[partition], range.endOffset());
-          if (isActive) {
-            table.activeOffsets()[partition] =
-                Math.min(table.activeOffsets()[partition], range.endOffset());
-          }
-        }
-      }
-    }
-    return new Retention(
-        state.getCatalog().getLastRelationId(), List.copyOf(tables.values()), wallMicros);
-  }
-
-  private List<PartitionRange> listCommittedOffsets(ViewRecord view) {
-    List<PartitionRange> committed =
-        view.committed() == null ? List.of() : view.committed().offsets();
-    return state.getCatalog().listZeroOffsets(view.viewId()).stream()
-        .map(
-            zero ->
-                Objects.requireNonNullElse(
-                    PartitionRange.findRange(committed, zero.relationId(), zero.partition()), zero))
-        .toList();
-  }
-
-  private boolean isCommitting(ViewRecord view) {
-    return view.state() != ViewState.SUSPENDED
-        && views.getIdleMillis(view.viewId()) < CoordinatorTiming.STALLED_VIEW_AGE.getMillis();
   }
 
   HostWorkers getHostWorkers(String hostId) {

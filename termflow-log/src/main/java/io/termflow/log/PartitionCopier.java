@@ -105,7 +105,8 @@ final class PartitionCopier {
                   sourceIndex++;
                   return loop.createDelay(RETRY_MILLIS).thenCompose(_ -> requestBlocks(fromOffset));
                 }
-                diskSpace.reserveBytes(
+                diskSpace.consumeBytes(
+                    DiskSpace.Use.STATEMENT,
                     "with id " + moved.tableId(),
                     EncodedBatches.countBytes(
                         copied.blocks().stream().map(StoredBlock::rows).toList()));

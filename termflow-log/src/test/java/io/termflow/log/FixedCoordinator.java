@@ -22,7 +22,8 @@ record FixedCoordinator(List<Address> logServers, Retention retention)
                 ? new Retention(
                     retention.lastRelationId(),
                     retention.tables(),
-                    System.currentTimeMillis() * 1000)
+                    System.currentTimeMillis() * 1000,
+                    true)
                 : new LogServers(logServers)));
   }
 }

@@ -343,6 +343,9 @@ final class LogLoadBenchmark {
     return new FixedCoordinator(
         SERVERS,
         new Retention(
-            TABLE.id(), List.of(new TableRetention(TABLE, consumedOffsets, consumedOffsets)), 0));
+            TABLE.id(),
+            List.of(new TableRetention(TABLE, consumedOffsets, consumedOffsets)),
+            0,
+            true));
   }
 }

@@ -98,7 +98,7 @@ class LogSocketTest {
   }
 
   private static CoordinatorClient startServer(SystemEnvironment environment) {
-    Retention retention = new Retention(0, List.of(), 0);
+    Retention retention = new Retention(0, List.of(), 0, true);
     Address address =
         LogNode.startServer(
             environment,

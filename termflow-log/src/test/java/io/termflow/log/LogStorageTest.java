@@ -146,6 +146,10 @@ class LogStorageTest {
 
     server.getDisk().setCapacityBytes(server.getDisk().getUsedBytes() + (3 << 19));
     log.cluster.runFor(3_000);
+    assertEquals(6_000, log.getRange(TABLE, 0).startOffset(), "the disk is small, but mostly free");
+
+    server.getDisk().setCapacityBytes(server.getDisk().getUsedBytes() + (17 << 16));
+    log.cluster.runFor(3_000);
     assertEquals(30_000, log.getRange(TABLE, 0).startOffset());
   }
 
@@ -166,7 +170,7 @@ class LogStorageTest {
   @Test
   void deletesADroppedTable() {
     insertStatements(10);
-    log.retention = new Retention(1, List.of(), 0);
+    log.retention = new Retention(1, List.of(), 0, true);
     log.cluster.runFor(2_000);
     log.restartAfterPowerLoss();
     assertEquals(List.of(), listFiles(".segment"));

@@ -50,7 +50,7 @@ final class SimulatedLog implements CoordinatorClient {
   final SimulatedCluster cluster;
   final List<SimulatedMachine> servers = new ArrayList<>();
   final LogClient client;
-  Retention retention = new Retention(0, List.of(), 0);
+  Retention retention = new Retention(0, List.of(), 0, true);
   private final LogLimits limits;
   private @Nullable ConnectionPool probeConnections;
 
@@ -231,7 +231,8 @@ final class SimulatedLog implements CoordinatorClient {
                     LongStream.generate(() -> activeOffset)
                         .limit(table.partitionCount())
                         .toArray())),
-            0);
+            0,
+            true);
   }
 
   @Override
@@ -241,7 +242,7 @@ final class SimulatedLog implements CoordinatorClient {
         (R)
             (request instanceof GetRetention
                 ? new Retention(
-                    retention.lastRelationId(), retention.tables(), cluster.getWallMicros())
+                    retention.lastRelationId(), retention.tables(), cluster.getWallMicros(), true)
                 : new LogServers(servers.getFirst().getConfig().logServers())));
   }
 }

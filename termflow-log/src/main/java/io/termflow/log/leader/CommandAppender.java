@@ -25,12 +25,14 @@ final class CommandAppender {
   private final EventLoop loop;
   private final ConsensusGroup group;
   private final long term;
+  private final RetentionClock retentionClock;
   private List<LogCommand> commands = new ArrayList<>();
   private CompletableFuture<Done> applied = new CompletableFuture<>();
   private int byteCount;
   private int inFlightEntryCount;
 
-  CommandAppender(EventLoop loop, ConsensusGroup group, long term) {
+  CommandAppender(EventLoop loop, ConsensusGroup group, long term, RetentionClock retentionClock) {
+    this.retentionClock = retentionClock;
     this.loop = loop;
     this.group = group;
     this.term = term;
@@ -71,9 +73,12 @@ final class CommandAppender {
     if (commands.isEmpty()) {
       return;
     }
+    long timeMicros = loop.getWallMicros();
+    if (commands.stream().anyMatch(LogCommand.CommitStatement.class::isInstance)) {
+      retentionClock.recordStamp(timeMicros);
+    }
     byte[] entry =
-        DiskFormat.LOG.encodeRecord(
-            LogEntry.class, new LogEntry(loop.getWallMicros(), commands), byteCount);
+        DiskFormat.LOG.encodeRecord(LogEntry.class, new LogEntry(timeMicros, commands), byteCount);
     CompletableFuture<Done> result = applied;
     commands = new ArrayList<>();
     applied = new CompletableFuture<>();

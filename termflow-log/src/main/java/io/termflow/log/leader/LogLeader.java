@@ -62,7 +62,8 @@ public final class LogLeader {
     this.term = term;
     this.state = state;
     this.limits = limits;
-    appender = new CommandAppender(loop, group, term);
+    var retentionClock = new RetentionClock(loop);
+    appender = new CommandAppender(loop, group, term, retentionClock);
     this.replicator = replicator;
     replicator.setLeading(true);
     allocator =
@@ -73,7 +74,7 @@ public final class LogLeader {
         new StatementWriter(
             loop, state, appender, allocator, replicator, diskSpace, pageCache, limits);
     producers = new ProducerSequencer(loop, state, appender);
-    retention = new RetentionPlanner(loop, state, coordinator, diskSpace);
+    retention = new RetentionPlanner(loop, state, coordinator, diskSpace, retentionClock);
 
     loop.schedule(limits.retentionIntervalMillis(), this::applyRetention);
   }

@@ -1,5 +1,7 @@
 package io.termflow.log.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import io.termflow.log.state.LogCommand;
 import io.termflow.log.state.LogState;
 import io.termflow.log.state.Partition;
@@ -31,9 +33,15 @@ final class RetentionPlanner {
   private final LogState state;
   private final CoordinatorClient coordinator;
   private final DiskSpace diskSpace;
+  private final RetentionClock clock;
 
   RetentionPlanner(
-      EventLoop loop, LogState state, CoordinatorClient coordinator, DiskSpace diskSpace) {
+      EventLoop loop,
+      LogState state,
+      CoordinatorClient coordinator,
+      DiskSpace diskSpace,
+      RetentionClock clock) {
+    this.clock = clock;
     this.loop = loop;
     this.state = state;
     this.coordinator = coordinator;
@@ -50,7 +58,11 @@ final class RetentionPlanner {
               Map<Long, TableRetention> tables = new HashMap<>();
               retention.tables().forEach(table -> tables.put(table.table().id(), table));
               boolean isDiskNearlyFull = diskSpace.isNearlyFull();
-              long nowMicros = retention.timeMicros();
+              Map<Long, Long> cutoffsMicros = new HashMap<>();
+              tables.forEach(
+                  (id, table) ->
+                      cutoffsMicros.put(
+                          id, clock.getCutoffMicros(retention, table.table().retentionMillis())));
               boundsBefore.forEach(
                   (partition, bounds) -> {
                     TableRetention table = tables.get(bounds.id().tableId());
@@ -76,7 +88,7 @@ final class RetentionPlanner {
                                 bounds.id().partition() < consumedOffsets.length
                                     ? consumedOffsets[bounds.id().partition()]
                                     : Long.MAX_VALUE,
-                                nowMicros,
+                                requireNonNull(cutoffsMicros.get(bounds.id().tableId())),
                                 commands);
                           } else if (bounds.id().tableId() <= retention.lastRelationId()) {
                             commands.add(new LogCommand.DropTable(bounds.id().tableId()));
@@ -96,16 +108,14 @@ final class RetentionPlanner {
       PartitionBounds bounds,
       Relation.Table table,
       long consumedOffset,
-      long nowMicros,
+      long cutoffMicros,
       Set<LogCommand> commands) {
     long startOffset = bounds.startOffset();
     long floorOffset = Math.min(startOffset, consumedOffset);
     if (!table.primaryKey().isEmpty()) {
       floorOffset = bounds.findBaseStart(consumedOffset);
-    } else if (table.retentionMillis() >= 0 && table.retentionMillis() < nowMicros / 1000) {
-      startOffset =
-          store.findExpiredOffset(
-              startOffset, consumedOffset, nowMicros - table.retentionMillis() * 1000);
+    } else if (cutoffMicros != Long.MIN_VALUE) {
+      startOffset = store.findExpiredOffset(startOffset, consumedOffset, cutoffMicros);
     }
     if (floorOffset > bounds.floorOffset() || startOffset > bounds.startOffset()) {
       commands.add(new LogCommand.TrimPartition(bounds.id(), floorOffset, startOffset));

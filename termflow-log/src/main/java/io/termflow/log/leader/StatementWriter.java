@@ -121,8 +121,10 @@ final class StatementWriter {
           SqlState.CANNOT_CONNECT_NOW,
           "the log disk is " + state.getUnwrittenBytes() + " bytes behind the writes");
     }
-    diskSpace.reserveBytes(
-        statement.getTable().name(), EncodedBatches.countBytes(statement.input()));
+    diskSpace.consumeBytes(
+        DiskSpace.Use.STATEMENT,
+        statement.getTable().name(),
+        2 * EncodedBatches.countBytes(statement.input()));
     CompletableFuture<Submission> submitted;
     if (statement.getTable().primaryKey().isEmpty()) {
       long rowCount =

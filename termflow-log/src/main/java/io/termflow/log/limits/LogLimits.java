@@ -49,6 +49,11 @@ public record LogLimits(
     return cacheBytes + cacheBytes / 2;
   }
 
+  /** Returns {@link #shortDiskBytes}, or less for a disk that would always be short. */
+  public long getShortDiskBytes(long capacityBytes) {
+    return Math.min(shortDiskBytes, reservedDiskBytes + capacityBytes / 8);
+  }
+
   public long getRowFileBytes() {
     return 4 * segmentBytes;
   }

@@ -273,15 +273,18 @@ public sealed interface CatalogMessage extends Message {
    * A table that is absent and whose id is at most {@code lastRelationId} was dropped.
    *
    * @param timeMicros the cluster's time, against which rows expire
+   * @param isTimeConfirmed false while {@code timeMicros} may come from clocks that started ahead
    */
-  record Retention(long lastRelationId, List<TableRetention> tables, long timeMicros)
+  record Retention(
+      long lastRelationId, List<TableRetention> tables, long timeMicros, boolean isTimeConfirmed)
       implements CatalogMessage {}
 
   /**
    * By partition, the lowest offset that the table's views have committed: 0 if one has no commit,
    * and {@code Long.MAX_VALUE} without views.
    *
-   * @param activeOffsets the same, ignoring suspended and stalled views
+   * @param activeOffsets the same, ignoring suspended and stalled views, except those that may be
+   *     waiting for failed machines
    */
   record TableRetention(Relation.Table table, long[] committedOffsets, long[] activeOffsets) {}
 

@@ -5,8 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The machine's wall clock without its brief errors. After a step, it continues on the monotonic
- * clock until the new setting has lasted as long as the old one, or {@link #CONFIRMATION_MILLIS}.
- * Thread-safe.
+ * clock until the new setting has lasted {@link #CONFIRMATION_MILLIS}. A late time can be repaired
+ * and an early one cannot, so a step back only has to last as long as the old setting. Thread-safe.
  */
 public final class SteadyClock {
   /** Clocks that differ by at most this much agree, and a smaller step is followed at once. */
@@ -28,6 +28,9 @@ public final class SteadyClock {
   private Setting accepted;
   private @Nullable Setting candidate;
 
+  /** The setting before a step back that is not confirmed yet. A return to it counts at once. */
+  private @Nullable Setting previous;
+
   public SteadyClock(EventLoop loop) {
     this.loop = loop;
     long nowMillis = loop.getMonotonicMillis();
@@ -37,17 +40,31 @@ public final class SteadyClock {
   public synchronized ClockReading readTime() {
     long nowMillis = loop.getMonotonicMillis();
     long offsetMicros = loop.getWallMicros() - nowMillis * 1000;
+    if (nowMillis - accepted.startMillis() >= CONFIRMATION_MILLIS) {
+      previous = null;
+    }
     if (accepted.agreesWith(offsetMicros)) {
       accepted = new Setting(offsetMicros, accepted.startMillis());
       candidate = null;
+    } else if (previous != null && previous.agreesWith(offsetMicros)) {
+      accepted = new Setting(offsetMicros, nowMillis);
+      previous = null;
+      candidate = null;
     } else if (candidate == null || !candidate.agreesWith(offsetMicros)) {
       candidate = new Setting(offsetMicros, nowMillis);
-    } else if (nowMillis - candidate.startMillis()
-        >= Math.min(CONFIRMATION_MILLIS, candidate.startMillis() - accepted.startMillis())) {
+    } else if (nowMillis - candidate.startMillis() >= getConfirmationMillis(candidate)) {
+      previous = previous == null ? accepted : previous;
       accepted = candidate;
       candidate = null;
     }
+
     return new ClockReading(
         nowMillis * 1000 + accepted.offsetMicros(), nowMillis - accepted.startMillis());
+  }
+
+  private long getConfirmationMillis(Setting next) {
+    return next.offsetMicros() > accepted.offsetMicros()
+        ? CONFIRMATION_MILLIS
+        : Math.min(CONFIRMATION_MILLIS, next.startMillis() - accepted.startMillis());
   }
 }

@@ -112,6 +112,12 @@ public enum CoordinatorTiming implements Timing {
   /** A view that has not committed for this long no longer holds retention back on a full disk. */
   STALLED_VIEW_AGE(30_000),
 
+  /**
+   * A view that has not committed since a machine failed keeps its input for this long after the
+   * last one returned. It exceeds the longest delay before a suspended view is retried.
+   */
+  VIEW_RECOVERY_TIMEOUT(900_000),
+
   // Failover by lack of progress; see journal/failover-by-progress.md
   /** The least age of an open barrier from which its view's workers are probed. */
   LATE_BARRIER(200),

@@ -4,14 +4,18 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.coordinator.CoordinatorNode;
+import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.Value;
 import io.termflow.log.LogNode;
 import io.termflow.log.client.LogClient;
 import io.termflow.log.client.RemoteLogClient;
 import io.termflow.protocol.client.LeaderClient;
 import io.termflow.protocol.message.CatalogMessage.CreateRelation;
+import io.termflow.protocol.message.CatalogMessage.DropRelations;
 import io.termflow.protocol.message.CatalogMessage.Epochs;
 import io.termflow.protocol.message.CatalogMessage.GetEpochs;
 import io.termflow.protocol.message.CatalogMessage.SetDraining;
+import io.termflow.protocol.message.LogMessage.InsertRows;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.Role;
@@ -138,6 +142,61 @@ class ClockFaultTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"1, 1", "1, -1", "3, 1", "3, -1"})
+  void briefStepSoonAfterStartIsIgnored(int hostCount, int sign) {
+    startCluster(8, 1, hostCount);
+    stopClusterForMillis(1000);
+    machines.forEach(this::startNode);
+    assertTimeIsCorrectAfter(10_000);
+    machines.forEach(machine -> machine.setClockOffsetMicros(sign * DAY_MICROS));
+    assertTimeIsCorrectAfter(60_000);
+    machines.forEach(machine -> machine.setClockOffsetMicros(0));
+    assertTimeIsCorrectAfter(20_000);
+    assertEquals(0, countRemovedRows());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 60000", "2, 400000", "3, 400000"})
+  void hostThatStartsAheadRemovesNoRowsWithoutViews(int hostCount, long errorMillis) {
+    startCluster(9, 1, hostCount);
+    stopClusterForMillis(1000);
+    machines.forEach(this::startNode);
+    cluster.await(
+        client.changeCatalog(new DropRelations(List.of(views.getFirst().id()), false)),
+        TIMEOUT_MILLIS);
+    stopClusterForMillis(1000);
+    listMachines(0).forEach(machine -> machine.setClockOffsetMicros(DAY_MICROS));
+    listMachines(0).forEach(this::startNode);
+    cluster.runFor(10_000);
+    machines.forEach(this::startNode);
+    cluster.runFor(errorMillis);
+    machines.forEach(machine -> machine.setClockOffsetMicros(0));
+    cluster.runFor(100_000);
+    assertEquals(0, countRemovedRows());
+    cluster.runFor(RETENTION_MILLIS);
+    assertTrue(countRemovedRows() > 0);
+  }
+
+  @Test
+  void rowsThatWereWrittenWithALateClockStayForTheRetention() {
+    startCluster(10, 1, 1);
+    stopClusterForMillis(3_600_000);
+    machines.forEach(machine -> machine.setClockOffsetMicros(-3_000_000_000L));
+    machines.forEach(this::startNode);
+    cluster.runFor(20_000);
+    long oldRowCount = listRanges().stream().mapToLong(PartitionRange::endOffset).sum();
+    var row = Workload.EVENTS.columns().stream().map(_ -> Value.NULL).toList();
+    var rows = List.of(Batch.fromRows(Workload.EVENTS.getColumnTypes(), List.of(row)));
+    cluster.await(
+        log.write(Workload.EVENTS, new InsertRows(rows, null, "UTC"), null), TIMEOUT_MILLIS);
+    machines.forEach(machine -> machine.setClockOffsetMicros(0));
+    cluster.runFor(RETENTION_MILLIS - 30_000);
+    assertTrue(countRemovedRows() <= oldRowCount);
+    cluster.runFor(60_000);
+    assertEquals(oldRowCount + 1, countRemovedRows());
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6})
   void timeSurvivesRandomRestartsAndSuspensionsWithOneWrongClock(int seed) {
     startCluster(seed, seed % 2 == 0 ? 1 : 3, 3);
@@ -201,10 +260,14 @@ class ClockFaultTest {
   }
 
   private void stopClusterForOneHour() {
+    stopClusterForMillis(3_600_000);
+  }
+
+  private void stopClusterForMillis(long outageMillis) {
     client.stop();
     cluster.runUntil(client::isIdle, TIMEOUT_MILLIS);
     machines.forEach(SimulatedMachine::killProcess);
-    cluster.runFor(3_600_000);
+    cluster.runFor(outageMillis);
   }
 
   private List<SimulatedMachine> listMachines(int hostIndex) {
