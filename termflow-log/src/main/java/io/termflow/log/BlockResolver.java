@@ -1,5 +1,7 @@
 package io.termflow.log;
 
+import static java.util.Objects.requireNonNull;
+
 import io.termflow.core.TermflowException;
 import io.termflow.log.state.LogCommand.CommitStatement;
 import io.termflow.log.state.LogState;
@@ -46,6 +48,7 @@ final class BlockResolver {
   private final Map<BlockAddress, PendingBlock> received = new HashMap<>();
   private CompletableFuture<?> synced = CompletableFuture.completedFuture(Message.DONE);
   private long progressMillis;
+  private long receivedBytes;
   private boolean hasWaited;
 
   /** {@code commit} must be the next command, and its entry arrived at {@code entryMillis}. */
@@ -66,16 +69,20 @@ final class BlockResolver {
             bounds.generation());
   }
 
-  /** Returns the rows once they are synced here, or none if the partition's store has them. */
+  /** Returns the rows once they are synced here, or none if they are only on disk. */
   CompletableFuture<List<EncodedBatch>> findRows() {
     for (BlockAddress address : commit.blocks()) {
       PendingBlock block = sources.pendingBlocks().removeBlock(address);
       if (block != null) {
-        received.put(address, block);
+        // Blocks that arrive after their entry would otherwise collect here without a limit.
+        receivedBytes += address.length();
+        boolean isKept = !hasWaited || receivedBytes <= sources.pendingBlocks().getCapacityBytes();
+        received.put(address, isKept ? block : new PendingBlock(null, block.synced()));
         if (hasWaited) {
           progressMillis = loop.getMonotonicMillis();
         }
-        synced = synced.thenCompose(_ -> block.synced());
+        CompletableFuture<?> blockSynced = block.synced();
+        synced = synced.thenCompose(_ -> blockSynced);
       }
     }
     if (received.size() == commit.blocks().size()) {
@@ -97,24 +104,31 @@ final class BlockResolver {
       return delay.thenCompose(_ -> findRows());
     }
     return synced
-        .thenCompose(
-            _ ->
-                loop.<List<EncodedBatch>>runBlocking(
-                    () ->
-                        store.getEndOffset() >= boundsAfter.endOffset()
-                            ? List.of()
-                            : collectRows()))
+        .thenCompose(_ -> loop.runBlocking(this::recoverBlocks))
         .exceptionallyCompose(this::copyFromPeers);
   }
 
-  /** Blocks unless every block was received. */
+  /** Returns no rows unless all are in memory. */
   private List<EncodedBatch> collectRows() {
     List<EncodedBatch> rows = new ArrayList<>();
     for (BlockAddress address : commit.blocks()) {
-      PendingBlock block = received.get(address);
-      rows.add(block != null ? block.rows() : sources.stores().getRowFiles().recoverBlock(address));
+      EncodedBatch batch = requireNonNull(received.get(address)).rows();
+      if (batch == null) {
+        return List.of();
+      }
+      rows.add(batch);
     }
     return rows;
+  }
+
+  /** Verifies the blocks that were not received, one at a time, and returns no rows. It blocks. */
+  private List<EncodedBatch> recoverBlocks() {
+    if (store.getEndOffset() < boundsAfter.endOffset()) {
+      commit.blocks().stream()
+          .filter(address -> !received.containsKey(address))
+          .forEach(sources.stores().getRowFiles()::recoverBlock);
+    }
+    return List.of();
   }
 
   private CompletableFuture<List<EncodedBatch>> copyFromPeers(Throwable localFailure) {

@@ -130,7 +130,12 @@ final class LogReplica implements ConsensusGroup.StateMachine {
     copier = new PartitionCopier(loop, stores, diskSpace);
     pageCache =
         new PageCache(
-            environment.getDisk(), environment.getMemoryBudget(), limits.keyedTableBytes());
+            environment.getDisk(),
+            environment.getMemoryBudget(),
+            limits.keyedTableBytes(),
+            (tableName, byteCount) ->
+                diskSpace.consumeBytes(
+                    DiskSpace.Use.COMPACTION, DiskSpace.describeTable(tableName), byteCount));
   }
 
   /** Starts recovery. {@code address} is this server's entry in the configured log servers. */
@@ -228,6 +233,10 @@ final class LogReplica implements ConsensusGroup.StateMachine {
   }
 
   CompletableFuture<Message.Done> receiveBlock(EventLoop callerLoop, StoreBlock block) {
+    diskSpace.consumeBytes(
+        DiskSpace.Use.REPLICATION,
+        "log server " + environment.getConfig().nodeId(),
+        block.address().length());
     return callMainLoop(callerLoop, () -> pendingBlocks.receiveBlock(block));
   }
 

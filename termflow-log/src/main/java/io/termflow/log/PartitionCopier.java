@@ -107,7 +107,7 @@ final class PartitionCopier {
                 }
                 diskSpace.consumeBytes(
                     DiskSpace.Use.STATEMENT,
-                    "with id " + moved.tableId(),
+                    "the table with id " + moved.tableId(),
                     EncodedBatches.countBytes(
                         copied.blocks().stream().map(StoredBlock::rows).toList()));
                 return storeBlocks(copied);

@@ -151,8 +151,8 @@ final class LogGroupsTest {
             .await(
                 client.fetch(
                     List.of(
-                        SimulatedLog.createRead(oldTable, 2, -1, -1),
-                        SimulatedLog.createRead(table, 1, -1, -1))))
+                        SimulatedLog.createRead(oldTable, 2, -1, 2),
+                        SimulatedLog.createRead(table, 1, -1, 1))))
             .stream()
             .map(PartitionData::nextOffset)
             .toList());

@@ -13,7 +13,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,8 +28,12 @@ final class BlockAllocator {
 
   private final LogState state;
   private final long fileBytes;
+
+  /** The blocks of a table's base have the negated id, and thereby files of their own. */
   private final Map<Long, BlockAddress> lastAddressesByTable = new HashMap<>();
+
   private final NavigableMap<Long, Integer> uncommittedCountsByFile = new TreeMap<>();
+  private final NavigableSet<Long> discardedFileIds = new TreeSet<>();
   private long nextFileId;
   private boolean hasReleased;
 
@@ -54,6 +61,23 @@ final class BlockAllocator {
     return new StoreBlock(address, rows);
   }
 
+  StoreBlock allocateBaseBlock(long tableId, EncodedBatch rows) {
+    return allocateBlock(-tableId, rows);
+  }
+
+  /** Starts new files, so that the current ones can be deleted without the table's later rows. */
+  void closeFiles(long tableId) {
+    lastAddressesByTable.remove(tableId);
+    lastAddressesByTable.remove(-tableId);
+  }
+
+  /** No entry may refer to {@code address}. Its file is deleted unless another block is in use. */
+  void discardBlock(BlockAddress address) {
+    markCommitted(address);
+    lastAddressesByTable.values().removeIf(last -> last.fileId() == address.fileId());
+    discardedFileIds.add(address.fileId());
+  }
+
   void markCommitted(BlockAddress address) {
     uncommittedCountsByFile.computeIfPresent(
         address.fileId(), (_, count) -> count == 1 ? null : count - 1);
@@ -69,14 +93,19 @@ final class BlockAllocator {
             .filter(this::isUnused)
             .map(RowFile::fileId)
             .toList();
-    if (fileIds.isEmpty() && hasReleased) {
+    Set<Long> closedDiscardedIds = discardedFileIds.headSet(getFirstOpenFileId());
+    if (fileIds.isEmpty() && closedDiscardedIds.isEmpty() && hasReleased) {
       return null;
     }
     hasReleased = true;
+    closedDiscardedIds.clear();
     lastAddressesByTable.values().removeIf(address -> fileIds.contains(address.fileId()));
-    return new LogCommand.ReleaseRowFiles(
-        fileIds,
-        uncommittedCountsByFile.isEmpty() ? nextFileId : uncommittedCountsByFile.firstKey());
+    return new LogCommand.ReleaseRowFiles(fileIds, getFirstOpenFileId());
+  }
+
+  /** No later statement refers to a file below this one, unless an applied one does. */
+  long getFirstOpenFileId() {
+    return uncommittedCountsByFile.isEmpty() ? nextFileId : uncommittedCountsByFile.firstKey();
   }
 
   private boolean isUnused(RowFile file) {

@@ -1,9 +1,14 @@
 package io.termflow.log.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.log.storage.PendingBlocks;
+import io.termflow.protocol.message.LogMessage.BlockAddress;
+import io.termflow.protocol.message.LogMessage.CopyBlocks;
 import io.termflow.protocol.message.LogMessage.StoreBlock;
+import io.termflow.protocol.message.LogMessage.StoredBlock;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Message.Done;
 import io.termflow.protocol.model.Address;
@@ -18,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -28,7 +34,9 @@ import java.util.stream.Stream;
  */
 public final class BlockReplicator {
   private static final long CALL_TIMEOUT_MILLIS = 20_000;
+  private static final long COPY_TIMEOUT_MILLIS = 5_000;
   private static final long RETRY_MILLIS = 25;
+  private static final long REFUSAL_RETRY_MILLIS = 1_000;
 
   /** Virtual networks limit each flow, and a lost packet delays only the blocks of its own. */
   private static final int CONNECTIONS_PER_FOLLOWER = 4;
@@ -82,17 +90,63 @@ public final class BlockReplicator {
 
   /**
    * Completes when this server and a majority each have all {@code blocks}, because only a replica
-   * with the whole statement can apply it. Fails only when this server stops leading.
+   * with the whole statement can apply it. Fails when this server stops leading, or when too many
+   * followers refuse a block.
    */
   CompletableFuture<?> replicateBlocks(List<StoreBlock> blocks) {
-    nextPoolIndex = (nextPoolIndex + 1) % CONNECTIONS_PER_FOLLOWER;
-    Transfer transfer = new Transfer(blocks);
-    transfer.sendToFollowers();
-    if (transfer.acknowledged.isCompletedExceptionally()) {
-      return transfer.acknowledged;
+    Map<BlockAddress, StoreBlock> blocksByAddress = new HashMap<>();
+    blocks.forEach(block -> blocksByAddress.put(block.address(), block));
+    CompletableFuture<?> acknowledged =
+        new Transfer(
+                address ->
+                    CompletableFuture.completedFuture(requireNonNull(blocksByAddress.get(address))))
+            .addBlocks(blocks.stream().map(StoreBlock::address).toList());
+    if (acknowledged.isCompletedExceptionally()) {
+      return acknowledged;
     }
     CompletableFuture<?> synced = storeLocally(blocks);
-    return transfer.acknowledged.thenCompose(_ -> synced);
+    return acknowledged.thenCompose(_ -> synced);
+  }
+
+  /**
+   * Returns a transfer of blocks that {@link #storeOnDisk} has stored, which holds few in memory.
+   */
+  Transfer createDiskTransfer() {
+    return new Transfer(localBlocks::loadBlock);
+  }
+
+  CompletableFuture<?> storeOnDisk(List<StoreBlock> blocks) {
+    return storeLocally(blocks)
+        .thenRun(() -> blocks.forEach(block -> localBlocks.evictBlock(block.address())));
+  }
+
+  /** Forgets a block that no entry will refer to. */
+  void discardBlock(BlockAddress address) {
+    localBlocks.removeBlock(address);
+  }
+
+  /**
+   * Returns the first blocks that a follower has for {@code request}; none if no follower has any.
+   */
+  CompletableFuture<List<StoredBlock>> copyBlocks(CopyBlocks request) {
+    CompletableFuture<List<StoredBlock>> result = CompletableFuture.completedFuture(List.of());
+    for (Address peer : peers) {
+      result =
+          result.thenCompose(
+              blocks ->
+                  !blocks.isEmpty()
+                      ? CompletableFuture.completedFuture(blocks)
+                      : connectionPools
+                          .getFirst()
+                          .getConnection(peer)
+                          .call(request, COPY_TIMEOUT_MILLIS)
+                          .handle(
+                              (copied, failure) ->
+                                  failure == null && copied.floorOffset() <= request.fromOffset()
+                                      ? copied.blocks()
+                                      : List.of()));
+    }
+    return result;
   }
 
   private CompletableFuture<?> storeLocally(List<StoreBlock> blocks) {
@@ -107,37 +161,63 @@ public final class BlockReplicator {
     return CompletableFuture.allOf(sequences);
   }
 
-  /** The blocks of one statement on their way to all followers. */
-  private final class Transfer {
+  /** The blocks of one statement or base on their way to all followers. */
+  final class Transfer {
     private final long leadership = leadershipCount;
+    private final Function<BlockAddress, CompletableFuture<StoreBlock>> loader;
     private final List<FollowerTransfer> followers = new ArrayList<>();
-    private final CompletableFuture<Done> acknowledged = new CompletableFuture<>();
-    private int missingCount = (peers.size() + 1) / 2;
+    private final int requiredCount = (peers.size() + 1) / 2;
+    private CompletableFuture<Done> acknowledged = CompletableFuture.completedFuture(Message.DONE);
 
-    Transfer(List<StoreBlock> blocks) {
-      for (Address peer : peers) {
-        followers.add(new FollowerTransfer(peer, blocks, this::handleCompleteCopy));
-      }
+    private Transfer(Function<BlockAddress, CompletableFuture<StoreBlock>> loader) {
+      this.loader = loader;
+      nextPoolIndex = (nextPoolIndex + 1) % CONNECTIONS_PER_FOLLOWER;
+      peers.forEach(peer -> followers.add(new FollowerTransfer(peer, this)));
     }
 
-    void sendToFollowers() {
+    /** Completes when enough followers for a majority each have all blocks so far. */
+    CompletableFuture<?> addBlocks(List<BlockAddress> addresses) {
+      followers.forEach(follower -> follower.unsentAddresses.addAll(addresses));
+      if (!acknowledged.isDone() || acknowledged.isCompletedExceptionally()) {
+        return acknowledged;
+      }
+      acknowledged = new CompletableFuture<>();
+      sendToFollowers();
+      return acknowledged;
+    }
+
+    void cancelTransfer(TermflowException cause) {
+      // Nothing more is sent, and no later block is acknowledged.
+      CompletableFuture<Done> waiting = acknowledged;
+      acknowledged = CompletableFuture.failedFuture(cause);
+      followers.forEach(follower -> follower.unsentAddresses.clear());
+      waiting.completeExceptionally(cause);
+    }
+
+    private void sendToFollowers() {
       if (!isLeading || leadership != leadershipCount) {
-        acknowledged.completeExceptionally(
+        cancelTransfer(
             new TermflowException(
                 SqlState.CANNOT_CONNECT_NOW,
                 "the log server stopped leading before a majority had the rows"));
-      } else if (missingCount <= 0) {
+        return;
+      }
+      if (hasMajority()) {
         acknowledged.complete(Message.DONE);
       } else {
-        followers.forEach(FollowerTransfer::sendBlocks);
         EventLoop.Timer retry = loop.schedule(RETRY_MILLIS, this::sendToFollowers);
-        var _ = acknowledged.thenRun(retry::cancel);
+        var _ = acknowledged.whenComplete((_, _) -> retry.cancel());
+        followers.forEach(FollowerTransfer::sendBlocks);
       }
     }
 
-    private void handleCompleteCopy() {
-      if (--missingCount == 0) {
-        acknowledged.complete(Message.DONE);
+    private boolean hasMajority() {
+      return followers.stream().filter(FollowerTransfer::isComplete).count() >= requiredCount;
+    }
+
+    private void handleRefusal(TermflowException refusal) {
+      if (followers.stream().filter(follower -> !follower.isRefusing).count() < requiredCount) {
+        cancelTransfer(refusal);
       }
     }
   }
@@ -145,50 +225,65 @@ public final class BlockReplicator {
   /** Continues after a majority has the statement, until a call fails or the window is full. */
   private final class FollowerTransfer {
     private final Address peer;
-    private final Deque<StoreBlock> unsentBlocks;
-    private final Runnable onComplete;
+    private final Transfer transfer;
+    private final Deque<BlockAddress> unsentAddresses = new ArrayDeque<>();
     private int inFlightCount;
     private int poolIndex = nextPoolIndex;
+    private boolean isRefusing;
+    private long nextSendMillis = Long.MIN_VALUE;
 
-    FollowerTransfer(Address peer, List<StoreBlock> blocks, Runnable onComplete) {
+    FollowerTransfer(Address peer, Transfer transfer) {
       this.peer = peer;
-      this.onComplete = onComplete;
-      unsentBlocks = new ArrayDeque<>(blocks);
+      this.transfer = transfer;
+    }
+
+    boolean isComplete() {
+      return inFlightCount == 0 && unsentAddresses.isEmpty();
     }
 
     void sendBlocks() {
       // A call can fail before it returns, so the count is determined first.
-      int count = Math.min(unsentBlocks.size(), CONCURRENT_BLOCKS_PER_STATEMENT - inFlightCount);
-      for (; count > 0 && unacknowledgedBytes.getOrDefault(peer, 0L) < windowBytes; count--) {
-        sendBlock(unsentBlocks.remove());
+      for (int count = CONCURRENT_BLOCKS_PER_STATEMENT - inFlightCount;
+          count > 0
+              && !unsentAddresses.isEmpty()
+              && loop.getMonotonicMillis() >= nextSendMillis
+              && unacknowledgedBytes.getOrDefault(peer, 0L) < windowBytes;
+          count--) {
+        sendBlock(unsentAddresses.remove());
       }
     }
 
-    private void sendBlock(StoreBlock block) {
+    private void sendBlock(BlockAddress address) {
       inFlightCount++;
-      unacknowledgedBytes.merge(peer, (long) block.address().length(), Long::sum);
+      unacknowledgedBytes.merge(peer, (long) address.length(), Long::sum);
       Connection connection =
           connectionPools.get(poolIndex++ % CONNECTIONS_PER_FOLLOWER).getConnection(peer);
       connection.moveSocket(socketLoops.computeIfAbsent(peer, _ -> socketLoopFactory.get()), 0);
       loop.observe(
-          connection
-              .call(block, CALL_TIMEOUT_MILLIS)
+          transfer
+              .loader
+              .apply(address)
+              .thenCompose(block -> connection.call(block, CALL_TIMEOUT_MILLIS))
               .whenComplete(
                   (_, _) -> {
                     inFlightCount--;
-                    unacknowledgedBytes.merge(peer, (long) -block.address().length(), Long::sum);
+                    unacknowledgedBytes.merge(peer, (long) -address.length(), Long::sum);
                   }),
           _ -> {
-            if (inFlightCount == 0 && unsentBlocks.isEmpty()) {
-              onComplete.run();
-            } else {
-              sendBlocks();
+            isRefusing = false;
+            sendBlocks();
+            if (transfer.hasMajority()) {
+              transfer.acknowledged.complete(Message.DONE);
             }
           },
           failure -> {
-            unsentBlocks.addFirst(block);
+            unsentAddresses.addFirst(address);
             if (failure.getSqlState() == SqlState.CONNECTION_FAILURE) {
               connection.close();
+            } else if (!failure.getSqlState().isRetryable()) {
+              isRefusing = true;
+              nextSendMillis = loop.getMonotonicMillis() + REFUSAL_RETRY_MILLIS;
+              transfer.handleRefusal(failure);
             }
           });
     }

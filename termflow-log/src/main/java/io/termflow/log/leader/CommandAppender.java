@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 final class CommandAppender {
   private static final int MAX_ENTRY_BYTES = ConsensusGroup.MAX_ENTRY_BYTES / 2;
   private static final int COMMAND_OVERHEAD_BYTES = 256;
+  private static final int MAX_ESTIMATED_ITEM_COUNT = 1000;
 
   private final EventLoop loop;
   private final ConsensusGroup group;
@@ -38,19 +39,21 @@ final class CommandAppender {
     this.term = term;
   }
 
-  /** Completes when {@code command} is applied here. After a failure it may still be applied. */
+  /**
+   * Completes when {@code command} is applied here. After a failure it may still be applied. Throws
+   * 54000, and submits nothing, if it does not fit in an entry.
+   */
   CompletableFuture<Done> submitCommand(LogCommand command) {
-    int commandBytes =
-        COMMAND_OVERHEAD_BYTES
-            + switch (command) {
-              case LogCommand.ReleaseRowFiles release -> 10 * release.fileIds().size();
-              case LogCommand.CommitStatement commit ->
-                  commit.lastPiece().length
-                      + 32 * commit.blocks().size()
-                      + 3 * commit.producer().name().length();
-              case LogCommand.MergeWrites _ -> RecordCodec.encode(LogCommand.class, command).length;
-              default -> 0;
-            };
+    int commandBytes = COMMAND_OVERHEAD_BYTES + estimateBytes(command);
+    if (commandBytes > ConsensusGroup.MAX_ENTRY_BYTES) {
+      throw new TermflowException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the write needs a log entry of "
+              + commandBytes
+              + " bytes, and the limit is "
+              + ConsensusGroup.MAX_ENTRY_BYTES);
+    }
+
     if (byteCount + commandBytes > MAX_ENTRY_BYTES) {
       appendEntry();
     }
@@ -60,6 +63,16 @@ final class CommandAppender {
     commands.add(command);
     byteCount += commandBytes;
     return applied;
+  }
+
+  private static int estimateBytes(LogCommand command) {
+    if (command instanceof LogCommand.CommitStatement commit
+        && commit.blocks().size() + commit.outcomes().size() <= MAX_ESTIMATED_ITEM_COUNT) {
+      return commit.lastPiece().length
+          + 32 * (commit.blocks().size() + commit.outcomes().size())
+          + 3 * commit.producer().name().length();
+    }
+    return RecordCodec.encode(LogCommand.class, command).length;
   }
 
   /** Much of an entry's cost is fixed, and the next one would wait for the same sync anyway. */

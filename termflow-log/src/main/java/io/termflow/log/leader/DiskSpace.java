@@ -55,6 +55,11 @@ public final class DiskSpace {
     loop.schedule(MEASURE_INTERVAL_MILLIS, this::handleTimer);
   }
 
+  /** Returns the {@code target} for the rows of a table. */
+  public static String describeTable(String tableName) {
+    return "table \"" + tableName + "\"";
+  }
+
   /** Returns whether statements are refused, or soon will be. */
   public synchronized boolean isNearlyFull() {
     return getFreeBytes() < shortBytes || loop.getMonotonicMillis() < refusalExpiryMillis;
@@ -67,15 +72,15 @@ public final class DiskSpace {
   /**
    * Fails with 53100 unless {@code byteCount} fits. {@link #releaseBytes} must follow the write.
    */
-  synchronized void reserveBytes(Use use, String tableName, long byteCount) {
+  synchronized void reserveBytes(Use use, String target, long byteCount) {
     nextMeasureMillis = Long.MIN_VALUE;
     if (!hasSpace(use, byteCount)) {
       refusalExpiryMillis = loop.getMonotonicMillis() + 2 * limits.retentionIntervalMillis();
       throw new TermflowException(
           SqlState.DISK_FULL,
-          "cannot write to table \""
-              + tableName
-              + "\": the log disk is nearly full, with "
+          "cannot write to "
+              + target
+              + ": the log disk is nearly full, with "
               + Math.max(0, getFreeBytes())
               + " bytes free and "
               + limits.reservedDiskBytes()
@@ -91,8 +96,8 @@ public final class DiskSpace {
   }
 
   /** Accounts for bytes that are written at once, or fails with 53100. */
-  public synchronized void consumeBytes(Use use, String tableName, long byteCount) {
-    reserveBytes(use, tableName, byteCount);
+  public synchronized void consumeBytes(Use use, String target, long byteCount) {
+    reserveBytes(use, target, byteCount);
     releaseBytes(byteCount);
   }
 

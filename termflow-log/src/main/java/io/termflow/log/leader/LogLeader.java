@@ -42,6 +42,7 @@ public final class LogLeader {
   private final CommandAppender appender;
   private final BlockReplicator replicator;
   private final CompletableFuture<BlockAllocator> allocator;
+  private final Compactor compactor;
   private final StatementWriter writer;
   private final ProducerSequencer producers;
   private final RetentionPlanner retention;
@@ -70,11 +71,20 @@ public final class LogLeader {
         appender
             .submitCommand(new LogCommand.DiscardPieces())
             .thenApply(_ -> new BlockAllocator(state, limits.getRowFileBytes()));
+    compactor = new Compactor(loop, appender, allocator, replicator, diskSpace, limits);
     writer =
         new StatementWriter(
-            loop, state, appender, allocator, replicator, diskSpace, pageCache, limits);
+            loop, state, appender, allocator, replicator, diskSpace, pageCache, limits, compactor);
+    var idleTables = new IdleTableCheck(loop, state, writer, compactor, diskSpace, limits);
     producers = new ProducerSequencer(loop, state, appender);
-    retention = new RetentionPlanner(loop, state, coordinator, diskSpace, retentionClock);
+    retention =
+        new RetentionPlanner(
+            loop,
+            state,
+            coordinator,
+            diskSpace,
+            retentionClock,
+            tables -> idleTables.checkTables(tables, () -> isStopped));
 
     loop.schedule(limits.retentionIntervalMillis(), this::applyRetention);
   }
@@ -113,7 +123,8 @@ public final class LogLeader {
   }
 
   public CompletableFuture<LogProgress> getRecoveryTarget() {
-    return producers.awaitStatements().thenCompose(_ -> getProgress());
+    return CompletableFuture.allOf(compactor.abortCompactions(), producers.awaitStatements())
+        .thenCompose(_ -> getProgress());
   }
 
   public CompletableFuture<LogOffsets> getOffsets(GetLogOffsets request) {

@@ -2,6 +2,7 @@ package io.termflow.log.leader;
 
 import static java.util.Objects.requireNonNull;
 
+import io.termflow.core.TermflowException;
 import io.termflow.log.state.LogCommand;
 import io.termflow.log.state.LogState;
 import io.termflow.log.state.Partition;
@@ -19,6 +20,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides which rows to remove, in two steps. One round moves a partition's start, where new
@@ -27,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
  * always counted.
  */
 final class RetentionPlanner {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RetentionPlanner.class);
   private static final long COORDINATOR_TIMEOUT_MILLIS = 5_000;
 
   private final EventLoop loop;
@@ -34,13 +39,16 @@ final class RetentionPlanner {
   private final CoordinatorClient coordinator;
   private final DiskSpace diskSpace;
   private final RetentionClock clock;
+  private final Consumer<List<Relation.Table>> tableListener;
 
   RetentionPlanner(
       EventLoop loop,
       LogState state,
       CoordinatorClient coordinator,
       DiskSpace diskSpace,
-      RetentionClock clock) {
+      RetentionClock clock,
+      Consumer<List<Relation.Table>> tableListener) {
+    this.tableListener = tableListener;
     this.clock = clock;
     this.loop = loop;
     this.state = state;
@@ -57,6 +65,7 @@ final class RetentionPlanner {
             retention -> {
               Map<Long, TableRetention> tables = new HashMap<>();
               retention.tables().forEach(table -> tables.put(table.table().id(), table));
+              tableListener.accept(retention.tables().stream().map(TableRetention::table).toList());
               boolean isDiskNearlyFull = diskSpace.isNearlyFull();
               Map<Long, Long> cutoffsMicros = new HashMap<>();
               tables.forEach(
@@ -115,7 +124,11 @@ final class RetentionPlanner {
     if (!table.primaryKey().isEmpty()) {
       floorOffset = bounds.findBaseStart(consumedOffset);
     } else if (cutoffMicros != Long.MIN_VALUE) {
-      startOffset = store.findExpiredOffset(startOffset, consumedOffset, cutoffMicros);
+      try {
+        startOffset = store.findExpiredOffset(startOffset, consumedOffset, cutoffMicros);
+      } catch (TermflowException failure) {
+        LOGGER.warn("Retention failed for {}: {}", bounds.id(), failure.getMessage());
+      }
     }
     if (floorOffset > bounds.floorOffset() || startOffset > bounds.startOffset()) {
       commands.add(new LogCommand.TrimPartition(bounds.id(), floorOffset, startOffset));

@@ -10,6 +10,7 @@ import io.termflow.log.state.LogCommand;
 import io.termflow.log.state.LogState;
 import io.termflow.log.state.PartitionBounds;
 import io.termflow.log.state.ProducerTable;
+import io.termflow.log.storage.SegmentStore;
 import io.termflow.log.table.KeyedTable;
 import io.termflow.log.table.PageCache;
 import io.termflow.protocol.message.LogMessage.BlockAddress;
@@ -22,7 +23,6 @@ import io.termflow.protocol.message.LogMessage.TruncateRows;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.message.LogMessage.WriteResult;
 import io.termflow.protocol.message.LogMessage.WriteStatement;
-import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Message.Done;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.runtime.EventLoop;
@@ -30,7 +30,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -43,11 +44,8 @@ final class StatementWriter {
   private static final long PRELOAD_STEP_MILLIS = 1_000;
   private static final long MAX_UNWRITTEN_BYTES = 128 << 20;
 
-  /** A table with a primary key. Its next statement starts once the previous one is submitted. */
-  private static final class TableQueue {
-    CompletableFuture<?> lastSubmitted = CompletableFuture.completedFuture(Message.DONE);
-    @Nullable KeyedTable table;
-  }
+  /** An error can quote a value of any size. */
+  private static final int MAX_REFUSAL_LENGTH = 4096;
 
   /** Separates the submission of a statement's last command from its application. */
   private record Submission(CompletableFuture<Done> applied, @Nullable ReturnedRows returned) {
@@ -65,6 +63,7 @@ final class StatementWriter {
   private final PageCache pageCache;
   private final LogLimits limits;
 
+  private final Compactor compactor;
   private final Map<Long, TableQueue> tableQueues = new HashMap<>();
 
   StatementWriter(
@@ -75,7 +74,9 @@ final class StatementWriter {
       BlockReplicator replicator,
       DiskSpace diskSpace,
       PageCache pageCache,
-      LogLimits limits) {
+      LogLimits limits,
+      Compactor compactor) {
+    this.compactor = compactor;
     this.loop = loop;
     this.state = state;
     this.appender = appender;
@@ -87,29 +88,50 @@ final class StatementWriter {
   }
 
   CompletableFuture<WriteResult> writeStatement(Statement statement) {
+    var reservedBytes = new AtomicLong();
+    LongConsumer diskReservation =
+        payloadBytes -> {
+          // The rows of a small statement are in its entry and in a segment.
+          long byteCount =
+              payloadBytes <= limits.maxInlineBytes() ? 2 * payloadBytes : payloadBytes;
+          diskSpace.reserveBytes(
+              DiskSpace.Use.STATEMENT,
+              DiskSpace.describeTable(statement.getTable().name()),
+              byteCount);
+          reservedBytes.addAndGet(byteCount);
+        };
     return CompletableFuture.completedFuture(statement)
-        .thenCompose(this::startStatement)
+        .thenCompose(_ -> startStatement(statement, diskReservation))
+        .whenComplete((_, _) -> diskSpace.releaseBytes(reservedBytes.get()))
         .exceptionallyCompose(failure -> recordRefusal(statement, TermflowException.from(failure)));
   }
 
   void removeTable(long tableId) {
     TableQueue queue = tableQueues.remove(tableId);
     if (queue != null) {
-      var _ =
-          queue.lastSubmitted.thenRun(
-              () -> {
-                if (queue.table != null) {
-                  var _ = loop.runBlocking(Executors.callable(queue.table::close, Message.DONE));
-                }
-              });
+      queue.removeTable();
+      compactor.removeTable(queue);
     }
+  }
+
+  TableQueue obtainQueue(long tableId) {
+    return tableQueues.computeIfAbsent(
+        tableId,
+        _ ->
+            new TableQueue(
+                loop,
+                state,
+                appender,
+                replicator,
+                table -> new KeyedTable(table, pageCache, limits)));
   }
 
   void removeTables() {
     List.copyOf(tableQueues.keySet()).forEach(this::removeTable);
   }
 
-  private CompletableFuture<WriteResult> startStatement(Statement statement) {
+  private CompletableFuture<WriteResult> startStatement(
+      Statement statement, LongConsumer diskReservation) {
     WriteResult original = findResult(statement);
     // The rows that a dry run returns are not stored, so its repeat runs again.
     if (original != null && !statement.request().mutation().isDryRun()) {
@@ -121,19 +143,17 @@ final class StatementWriter {
           SqlState.CANNOT_CONNECT_NOW,
           "the log disk is " + state.getUnwrittenBytes() + " bytes behind the writes");
     }
-    diskSpace.consumeBytes(
-        DiskSpace.Use.STATEMENT,
-        statement.getTable().name(),
-        2 * EncodedBatches.countBytes(statement.input()));
+
     CompletableFuture<Submission> submitted;
     if (statement.getTable().primaryKey().isEmpty()) {
       long rowCount =
           statement.request().mutation() instanceof RecordWriteId id
               ? id.rowCount()
               : statement.rowCount();
-      submitted = submitRows(statement, new KeyedTable.Outcome(statement.input(), rowCount, -1));
+      diskReservation.accept(EncodedBatches.countBytes(statement.input()));
+      submitted = submitRows(statement, new KeyedTable.Outcome(statement.input(), rowCount));
     } else {
-      submitted = enqueueKeyedStatement(statement);
+      submitted = enqueueKeyedStatement(statement, diskReservation);
     }
     return submitted
         .thenCompose(Submission::applied)
@@ -224,8 +244,11 @@ final class StatementWriter {
         || (last != null && last.sequence() >= request.writeId().sequence())) {
       return CompletableFuture.failedFuture(failure);
     }
+    String message = String.valueOf(failure.getMessage());
     ProducerTable.Refusal refusal =
-        new ProducerTable.Refusal(failure.getSqlState(), String.valueOf(failure.getMessage()));
+        new ProducerTable.Refusal(
+            failure.getSqlState(),
+            message.substring(0, Math.min(message.length(), MAX_REFUSAL_LENGTH)));
     return appender
         .submitCommand(
             new LogCommand.RefuseWrite(
@@ -241,94 +264,82 @@ final class StatementWriter {
 
   /** Indexes the rows of a partition that is moving here. Completes with false after a second. */
   CompletableFuture<Boolean> preloadTable(Relation.Table definition, PartitionBounds copied) {
-    TableQueue queue = tableQueues.computeIfAbsent(definition.id(), _ -> new TableQueue());
+    TableQueue queue = obtainQueue(definition.id());
     CompletableFuture<Boolean> result = new CompletableFuture<>();
-    // After a failure, the first statement loads the table again.
-    queue.lastSubmitted =
+    var _ =
         queue
-            .lastSubmitted
-            .thenCompose(
-                _ ->
-                    loop.runBlocking(
-                        () -> {
-                          if (state.canAdopt(copied)) {
-                            queue.table = reuseOrReplace(queue.table, definition, copied);
-                            queue.table.preloadRows(state, copied);
-                          }
-                          return true;
-                        }))
+            .enqueueOperation(() -> queue.preloadTable(definition, copied))
             .handle((_, _) -> result.complete(true));
     loop.schedule(PRELOAD_STEP_MILLIS, () -> result.complete(false));
     return result;
   }
 
-  private KeyedTable reuseOrReplace(
-      @Nullable KeyedTable table, Relation.Table definition, PartitionBounds bounds) {
-    if (table != null) {
-      if (table.canContinueLoading(definition, bounds)) {
-        return table;
-      }
-      table.close();
-    }
-    return new KeyedTable(definition, pageCache, limits);
+  private CompletableFuture<Submission> enqueueKeyedStatement(
+      Statement statement, LongConsumer diskReservation) {
+    TableQueue queue = obtainQueue(statement.getTable().id());
+    return queue.enqueueOperation(
+        () ->
+            executeKeyedStatement(queue, statement, diskReservation, true)
+                .handle(
+                    (outcome, failure) ->
+                        failure == null
+                            ? submitChanges(queue, statement, outcome)
+                            : submitFailure(failure))
+                .thenCompose(submission -> submission));
   }
 
-  private CompletableFuture<Submission> enqueueKeyedStatement(Statement statement) {
-    TableQueue queue =
-        tableQueues.computeIfAbsent(statement.getTable().id(), _ -> new TableQueue());
-    CompletableFuture<Submission> submitted =
-        queue
-            .lastSubmitted
-            .thenComposeAsync(_ -> executeKeyedStatement(queue, statement), loop)
-            .handle(
-                (outcome, failure) ->
-                    failure == null
-                        ? submitRows(statement, outcome)
-                            .thenApply(
-                                submission ->
-                                    new Submission(submission.applied(), outcome.returned()))
-                        : submitFailure(failure))
-            .thenCompose(submission -> submission);
-    queue.lastSubmitted = submitted.handle((_, _) -> Message.DONE);
-    return submitted;
-  }
-
+  /** A damaged page closes the table, so the statement can succeed after another load. */
   private CompletableFuture<KeyedTable.Outcome> executeKeyedStatement(
-      TableQueue queue, Statement statement) {
-    KeyedTable table = queue.table;
-    if (table == null || !table.isLoaded() || table.needsReload(statement.getTable())) {
-      // The table is loaded from the log, so the statements before this one must be applied.
-      return appender
-          .submitCommand(new LogCommand.NoOperation())
-          .thenCompose(
-              _ ->
-                  loop.runBlocking(
-                      () -> {
-                        KeyedTable loading =
-                            reuseOrReplace(
-                                table,
-                                statement.getTable(),
-                                state.getBounds(statement.getPartition()));
-                        loading.finishLoading(state);
-                        return loading;
-                      }))
-          .thenCompose(
-              loaded -> {
-                queue.table = loaded;
-                return executeKeyedStatement(queue, statement);
-              });
-    }
+      TableQueue queue, Statement statement, LongConsumer diskReservation, boolean canRepeat) {
     Mutation mutation = statement.request().mutation();
-    Supplier<KeyedTable.Outcome> execution =
-        () -> table.executeStatement(mutation, statement.input(), statement.memory());
-    KeyedTable.Outcome outcome = table.runIfQuick(mutation, statement.rowCount(), execution);
-    return outcome != null
-        ? CompletableFuture.completedFuture(outcome)
-        : loop.runBlocking(execution::get);
+    return queue
+        .loadTable(statement.getTable())
+        .thenCompose(
+            table -> {
+              Supplier<KeyedTable.Outcome> execution =
+                  () ->
+                      table.executeStatement(
+                          mutation, statement.input(), statement.memory(), diskReservation);
+              KeyedTable.Outcome outcome =
+                  table.runIfQuick(mutation, statement.rowCount(), execution);
+              return outcome != null
+                  ? CompletableFuture.completedFuture(outcome)
+                  : loop.runBlocking(execution::get);
+            })
+        .exceptionallyCompose(
+            failure ->
+                canRepeat && SegmentStore.isDamage(TermflowException.from(failure))
+                    ? executeKeyedStatement(queue, statement, diskReservation, false)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  /** The index already has the changes, so it is discarded if they do not reach the appender. */
+  private CompletableFuture<Submission> submitChanges(
+      TableQueue queue, Statement statement, KeyedTable.Outcome outcome) {
+    return compactor
+        .compactWithStatement(
+            queue,
+            outcome.rows(),
+            (blocks, baseRowCount) ->
+                submitCommit(statement, outcome, new byte[0], blocks, baseRowCount).applied())
+        .thenCompose(
+            applied ->
+                applied.isPresent()
+                    ? CompletableFuture.completedFuture(new Submission(applied.get()))
+                    : submitRows(statement, outcome))
+        .thenApply(submission -> new Submission(submission.applied(), outcome.returned()))
+        .exceptionallyCompose(
+            failure ->
+                queue.discardTable().thenCompose(_ -> CompletableFuture.failedFuture(failure)));
   }
 
   /** An error can depend on uncommitted rows, so it is reported only once those are committed. */
   private CompletableFuture<Submission> submitFailure(Throwable failure) {
+    if (TermflowException.from(failure).getSqlState() == SqlState.DISK_FULL) {
+      // An entry for each refusal would use up the reserve.
+      return CompletableFuture.completedFuture(
+          new Submission(CompletableFuture.failedFuture(failure)));
+    }
     return CompletableFuture.completedFuture(
         new Submission(
             appender
@@ -342,7 +353,7 @@ final class StatementWriter {
     if (EncodedBatches.countBytes(outcome.rows()) <= limits.maxInlineBytes()) {
       return CompletableFuture.completedFuture(
           submitCommit(
-              statement, outcome, EncodedBatches.encodePayload(outcome.rows()), List.of()));
+              statement, outcome, EncodedBatches.encodePayload(outcome.rows()), List.of(), -1));
     }
     return allocator.thenCompose(
         files -> {
@@ -356,16 +367,27 @@ final class StatementWriter {
               .thenApply(
                   _ -> {
                     Submission submission =
-                        submitCommit(statement, outcome, new byte[0], addresses);
+                        submitCommit(statement, outcome, new byte[0], addresses, -1);
                     var _ =
                         submission.applied().thenRun(() -> addresses.forEach(files::markCommitted));
                     return submission;
+                  })
+              .whenComplete(
+                  (_, failure) -> {
+                    if (failure != null) {
+                      addresses.forEach(files::discardBlock);
+                      addresses.forEach(replicator::discardBlock);
+                    }
                   });
         });
   }
 
   private Submission submitCommit(
-      Statement statement, KeyedTable.Outcome outcome, byte[] payload, List<BlockAddress> blocks) {
+      Statement statement,
+      KeyedTable.Outcome outcome,
+      byte[] payload,
+      List<BlockAddress> blocks,
+      long baseRowCount) {
     WriteStatement request = statement.request();
     long sequence =
         request.mutation() instanceof TruncateRows && outcome.tagRowCount() > 0
@@ -379,7 +401,7 @@ final class StatementWriter {
                 statement.getProducer(),
                 sequence,
                 outcome.tagRowCount(),
-                outcome.baseRowCount(),
+                baseRowCount,
                 payload,
                 blocks,
                 request.isGeneratedId() ? List.of() : request.mutation().listOutcomes())));

@@ -26,6 +26,9 @@ public record LogLimits(
     long reservedDiskBytes,
     long shortDiskBytes,
     long retentionIntervalMillis) {
+  /** No statement makes a row grow beyond this, because a row is never split between messages. */
+  public static final long MAX_ROW_BYTES = 64 << 20;
+
   /** Returns the limits for a server with a heap of {@code memoryBytes}. */
   public static LogLimits createDefault(long memoryBytes) {
     return createDefault(memoryBytes, 64 << 10);
@@ -52,6 +55,16 @@ public record LogLimits(
   /** Returns {@link #shortDiskBytes}, or less for a disk that would always be short. */
   public long getShortDiskBytes(long capacityBytes) {
     return Math.min(shortDiskBytes, reservedDiskBytes + capacityBytes / 8);
+  }
+
+  /** Returns the least size of the outdated rows for which a table is compacted. */
+  public long getMinCompactionBytes() {
+    return 2 * segmentBytes;
+  }
+
+  /** Returns how much of a table a compaction copies between two statements. */
+  public long getCompactionStepBytes() {
+    return Math.min(keyedTableBytes / 8, 4 << 20);
   }
 
   public long getRowFileBytes() {

@@ -2,10 +2,12 @@ package io.termflow.log.state;
 
 import io.termflow.log.block.Block;
 import io.termflow.log.client.EncodedBatches;
+import io.termflow.log.storage.SegmentStore;
 import io.termflow.log.storage.SegmentStores;
 import io.termflow.protocol.message.LogMessage.BlockAddress;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Writes sealed blocks to their segments, and then evicts the oldest ones from memory. */
@@ -31,6 +33,14 @@ final class BlockCache {
   /** Returns the encoded size of the blocks that wait for the disk. */
   long getUnwrittenBytes() {
     return unwrittenBytes;
+  }
+
+  /** Stores a statement whose blocks are not in memory. */
+  void addReferences(
+      SegmentStore store, long startOffset, List<BlockAddress> addresses, long timeMicros) {
+    store.addReferences(startOffset, addresses, timeMicros);
+    long endOffset = startOffset + addresses.stream().mapToLong(BlockAddress::rowCount).sum();
+    var _ = stores.submitChange(() -> store.appendReferences(endOffset));
   }
 
   void addBlock(Partition partition, Block block, @Nullable BlockAddress address) {

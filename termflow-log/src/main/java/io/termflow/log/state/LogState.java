@@ -79,6 +79,11 @@ public final class LogState {
     return rowFiles;
   }
 
+  /** Returns the size of a row file on this server, which blocks. */
+  public long getRowFileBytes(long fileId) {
+    return stores.getRowFiles().getFileBytes(fileId);
+  }
+
   /** May be called from any thread. */
   public PartitionSeals getSeals() {
     return seals;

@@ -1,5 +1,7 @@
 package io.termflow.log.state;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
@@ -52,7 +54,7 @@ public final class Partition {
 
   /**
    * Appends a statement whose last {@code baseRowCount} rows are a base; -1 if it has none. With
-   * {@code addresses}, empty {@code batches} mean that the store already has the rows.
+   * {@code addresses}, empty {@code batches} mean that the store or the row files have the rows.
    */
   synchronized long appendStatement(
       List<EncodedBatch> batches,
@@ -61,10 +63,9 @@ public final class Partition {
       long timeMicros) {
     long offset = bounds.endOffset();
     if (batches.size() < addresses.size()) {
-      // The blocks in memory must be consecutive up to the end.
-      blocks.clear();
-      openBlocks.clear();
-      openBytes = 0;
+      sealTail();
+      cache.addReferences(store, offset, addresses, timeMicros);
+
       offset += addresses.stream().mapToLong(BlockAddress::rowCount).sum();
     }
     for (int index = 0; index < batches.size(); index++) {
@@ -143,15 +144,18 @@ public final class Partition {
         break;
       }
     }
-    Long firstKey = blocks.floorKey(start);
     List<Block> cached = new ArrayList<>();
-    if (firstKey != null && start < stop) {
-      for (Block block : blocks.subMap(firstKey, stop).values()) {
-        cached.add(block);
-        if (cached.size() == MAX_PLANNED_BLOCK_COUNT) {
-          break;
-        }
+    long offset = start;
+    for (Block block : blocks.tailMap(requireNonNullElse(blocks.floorKey(start), start)).values()) {
+      // A statement that was applied by reference leaves a gap.
+      if (offset >= stop
+          || block.getStartOffset() > offset
+          || block.getEndOffset() <= offset
+          || cached.size() == MAX_PLANNED_BLOCK_COUNT) {
+        break;
       }
+      cached.add(block);
+      offset = block.getEndOffset();
     }
     return new ReadPlan(
         start,
@@ -159,7 +163,7 @@ public final class Partition {
         resumeOffset,
         bounds.endOffset(),
         cached,
-        firstKey == null && start < stop ? store : null);
+        cached.isEmpty() && start < stop ? store : null);
   }
 
   static void checkRange(PartitionId id, long fromOffset, long toOffset, long endOffset) {

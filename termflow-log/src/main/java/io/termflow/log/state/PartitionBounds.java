@@ -20,10 +20,10 @@ public record PartitionBounds(
     List<Base> bases,
     @Added int generation) {
   /**
-   * A copy of the whole content of a table with a primary key, which ends a statement. A reader may
-   * start at {@code startOffset}. One that comes from below stops at the offset before it, which
-   * holds no change, and continues at {@code endOffset}; an offset thus tells which kind of reader
-   * it belongs to.
+   * A copy of the whole content of a table with a primary key, as rows whose weights sum to it. A
+   * reader may start at {@code startOffset}. One that comes from below stops at the offset before
+   * it, which holds no change, and continues at {@code endOffset}; an offset thus tells which kind
+   * of reader it belongs to.
    */
   public record Base(long startOffset, long endOffset) {}
 

@@ -21,7 +21,11 @@ import org.jspecify.annotations.Nullable;
  * their entries. Blocks that arrive during one sync share the next. It runs on the main loop.
  */
 public final class PendingBlocks {
-  public record PendingBlock(EncodedBatch rows, CompletableFuture<Done> synced) {}
+  /** Bounds the addresses that a follower remembers of blocks that may never be committed. */
+  private static final int MAX_EVICTED_COUNT = 1 << 16;
+
+  /** {@code rows} is null if the block is only on disk. */
+  public record PendingBlock(@Nullable EncodedBatch rows, CompletableFuture<Done> synced) {}
 
   private final NodeEnvironment environment;
   private final EventLoop loop;
@@ -30,6 +34,7 @@ public final class PendingBlocks {
   private final DiskQueue queue;
   private final Reservation memory;
   private final LinkedHashMap<BlockAddress, PendingBlock> blocks = new LinkedHashMap<>();
+  private final LinkedHashMap<BlockAddress, PendingBlock> evictedBlocks = new LinkedHashMap<>();
   private List<StoreBlock> nextGroup = new ArrayList<>();
   private CompletableFuture<Done> nextSync = new CompletableFuture<>();
   private @Nullable BlockAddress lastReceived;
@@ -67,7 +72,10 @@ public final class PendingBlocks {
     lastReceivedMillis = loop.getMonotonicMillis();
     CompletableFuture<Done> synced = storeBlock(block);
     while (heldBytes > capacityBytes) {
-      removeBlock(blocks.firstEntry().getKey());
+      evictBlock(blocks.firstEntry().getKey());
+    }
+    while (evictedBlocks.size() > MAX_EVICTED_COUNT) {
+      evictedBlocks.pollFirstEntry();
     }
     memory.setReservedBytes(heldBytes);
     return synced;
@@ -100,13 +108,31 @@ public final class PendingBlocks {
     return synced;
   }
 
+  /** Releases the memory of a block, and remembers that it is stored. */
+  public void evictBlock(BlockAddress address) {
+    PendingBlock block = removeBlock(address);
+    if (block != null) {
+      evictedBlocks.put(address, new PendingBlock(null, block.synced()));
+    }
+  }
+
+  /** Reads a block that is synced. */
+  public CompletableFuture<StoreBlock> loadBlock(BlockAddress address) {
+    return loop.runBlocking(() -> new StoreBlock(address, files.readBlock(address)));
+  }
+
+  public long getCapacityBytes() {
+    return capacityBytes;
+  }
+
   public @Nullable PendingBlock removeBlock(BlockAddress address) {
+    PendingBlock evicted = evictedBlocks.remove(address);
     PendingBlock block = blocks.remove(address);
     if (block != null) {
       heldBytes -= address.length();
       memory.setReservedBytes(isLeading ? 0 : heldBytes);
     }
-    return block;
+    return block == null ? evicted : block;
   }
 
   private void writeGroup() {

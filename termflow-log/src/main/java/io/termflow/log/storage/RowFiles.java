@@ -71,6 +71,16 @@ public final class RowFiles {
     return readBlock(address, true);
   }
 
+  /** Returns 0 if this server lacks the file. */
+  public long getFileBytes(long fileId) {
+    if (!disk.exists(files.getPath(fileId))) {
+      return 0;
+    }
+    try (Disk.File file = disk.openFile(files.getPath(fileId))) {
+      return file.getSize();
+    }
+  }
+
   public void deleteFiles(LongPredicate isUnused) {
     for (long fileId : files.listNumbers()) {
       if (isUnused.test(fileId)) {

@@ -14,8 +14,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +34,14 @@ public final class SegmentStore {
 
   private static final int MAX_CACHED_INDEX_COUNT = 8;
 
+  /** A committed block that is synced in a row file, and waits for its frame in a segment. */
+  private record Reference(
+      long startOffset, BlockAddress address, boolean isStatementEnd, long timeMicros) {
+    long getEndOffset() {
+      return startOffset + address.rowCount();
+    }
+  }
+
   private final Disk disk;
   private final PartitionId id;
   private final long segmentBytes;
@@ -39,6 +49,7 @@ public final class SegmentStore {
   private final String floorPath;
   private final RowFiles rowFiles;
   private final Map<Long, SegmentIndex> closedIndexes = new LinkedHashMap<>(16, 0.75f, true);
+  private final NavigableMap<Long, Reference> pendingReferences = new ConcurrentSkipListMap<>();
   private NavigableSet<Long> segmentStarts = new TreeSet<>();
   private @Nullable SegmentIndex active;
   private long floorOffset;
@@ -126,7 +137,79 @@ public final class SegmentStore {
     if (block.getEndOffset() <= endOffset) {
       return;
     }
-    if (block.startOffset() > endOffset) {
+    if (address != null && block.startOffset() >= endOffset) {
+      appendReference(
+          new Reference(block.startOffset(), address, block.isStatementEnd(), block.timeMicros()));
+      return;
+    }
+    EncodedBatch rows =
+        block.startOffset() >= endOffset
+            ? block.rows()
+            : EncodedBatches.encodeBatch(
+                EncodedBatches.decodeBatch(block.rows())
+                    .slice((int) (endOffset - block.startOffset()), block.rows().rowCount()));
+    ByteWriter output = new ByteWriter(RowFiles.getFrameBytes(rows));
+    appendFrame(
+        Frame.writeFrame(
+            output,
+            Math.max(endOffset, block.startOffset()),
+            rows.rowCount(),
+            block.isStatementEnd() ? Frame.STATEMENT_END : 0,
+            block.timeMicros(),
+            writer -> RecordCodec.write(writer, EncodedBatch.class, rows)),
+        output);
+  }
+
+  /**
+   * Makes a statement whose blocks are synced in the row files readable, and does not block. {@link
+   * #appendReferences} must follow.
+   */
+  public void addReferences(long startOffset, List<BlockAddress> addresses, long timeMicros) {
+    long offset = startOffset;
+    for (int index = 0; index < addresses.size(); index++) {
+      var reference =
+          new Reference(offset, addresses.get(index), index == addresses.size() - 1, timeMicros);
+      pendingReferences.put(offset, reference);
+      offset = reference.getEndOffset();
+    }
+  }
+
+  /** Appends those of the added references that start below {@code endOffset}. */
+  public void appendReferences(long endOffset) {
+    for (Reference reference : pendingReferences.headMap(endOffset).values()) {
+      if (reference.startOffset() >= getEndOffset()) {
+        appendReference(reference);
+      } else if (reference.getEndOffset() > getEndOffset()) {
+        appendBlock(readPending(reference));
+      }
+      pendingReferences.remove(reference.startOffset());
+    }
+  }
+
+  private StoredBlock readPending(Reference reference) {
+    return new StoredBlock(
+        reference.startOffset(),
+        readReference(reference.startOffset(), reference.address()),
+        reference.isStatementEnd(),
+        reference.timeMicros());
+  }
+
+  private void appendReference(Reference reference) {
+    ByteWriter output = new ByteWriter(64);
+    appendFrame(
+        Frame.writeFrame(
+            output,
+            reference.startOffset(),
+            reference.address().rowCount(),
+            (reference.isStatementEnd() ? Frame.STATEMENT_END : 0) | Frame.REFERENCE,
+            reference.timeMicros(),
+            writer -> RecordCodec.write(writer, BlockAddress.class, reference.address())),
+        output);
+  }
+
+  private void appendFrame(Frame frame, ByteWriter output) {
+    long endOffset = getEndOffset();
+    if (frame.first() > endOffset) {
       throw Frame.createCorruption(
           files.directory(),
           "the rows of "
@@ -134,32 +217,9 @@ public final class SegmentStore {
               + " from offset "
               + endOffset
               + " to "
-              + block.startOffset()
+              + frame.first()
               + " are missing");
     }
-    EncodedBatch rows =
-        block.startOffset() == endOffset
-            ? block.rows()
-            : EncodedBatches.encodeBatch(
-                EncodedBatches.decodeBatch(block.rows())
-                    .slice((int) (endOffset - block.startOffset()), block.rows().rowCount()));
-    BlockAddress reference = block.startOffset() == endOffset ? address : null;
-    ByteWriter output = new ByteWriter(reference == null ? RowFiles.getFrameBytes(rows) : 64);
-    Frame frame =
-        Frame.writeFrame(
-            output,
-            endOffset,
-            rows.rowCount(),
-            (block.isStatementEnd() ? Frame.STATEMENT_END : 0)
-                | (reference == null ? 0 : Frame.REFERENCE),
-            block.timeMicros(),
-            writer -> {
-              if (reference == null) {
-                RecordCodec.write(writer, EncodedBatch.class, rows);
-              } else {
-                RecordCodec.write(writer, BlockAddress.class, reference);
-              }
-            });
     SegmentIndex segment = getActive();
     if (segment == null || segment.getWeightBytes() >= segmentBytes) {
       syncFiles();
@@ -204,6 +264,13 @@ public final class SegmentStore {
    * the segment, at {@code toOffset} or after about {@code maxBytes}.
    */
   public List<StoredBlock> readBlocks(long fromOffset, long toOffset, long maxBytes) {
+    // A reference is removed after its append, so it is looked up before the end.
+    Map.Entry<Long, Reference> pending = pendingReferences.floorEntry(fromOffset);
+    if (pending != null
+        && fromOffset < pending.getValue().getEndOffset()
+        && fromOffset >= getEndOffset()) {
+      return List.of(readPending(pending.getValue()));
+    }
     String path;
     Disk.File file;
     long startPosition;
@@ -237,7 +304,7 @@ public final class SegmentStore {
       ByteReader payload = frame.openPayload(bytes, position);
       EncodedBatch rows =
           frame.isReference()
-              ? readReference(frame, RecordCodec.read(payload, BlockAddress.class))
+              ? readReference(frame.first(), RecordCodec.read(payload, BlockAddress.class))
               : RecordCodec.read(payload, EncodedBatch.class);
       byteCount += EncodedBatches.countBytes(rows);
       blocks.add(new StoredBlock(frame.first(), rows, frame.isStatementEnd(), frame.timeMicros()));
@@ -249,13 +316,24 @@ public final class SegmentStore {
   /**
    * Returns the highest end of a statement, at most {@code maxOffset}, up to which all rows from
    * {@code fromOffset} were written before {@code cutoffMicros}; {@code fromOffset} if there is
-   * none.
+   * none. The rows of a damaged segment expire with the first intact row after them.
    */
   public long findExpiredOffset(long fromOffset, long maxOffset, long cutoffMicros) {
     long expiredOffset = fromOffset;
     for (long offset = fromOffset; offset < Math.min(maxOffset, getEndOffset()); ) {
       synchronized (this) {
-        for (SegmentIndex.Location location : findSegment(offset).getLocationsFrom(offset)) {
+        List<SegmentIndex.Location> locations;
+        try {
+          locations = findSegment(offset).getLocationsFrom(offset);
+        } catch (TermflowException failure) {
+          Long nextStart = segmentStarts.higher(offset);
+          if (!isDamage(failure) || nextStart == null) {
+            throw failure;
+          }
+          offset = nextStart;
+          continue;
+        }
+        for (SegmentIndex.Location location : locations) {
           offset = location.frame().getEnd();
           if (offset > maxOffset || location.frame().timeMicros() >= cutoffMicros) {
             return expiredOffset;
@@ -265,6 +343,12 @@ public final class SegmentStore {
       }
     }
     return expiredOffset;
+  }
+
+  /** Returns whether {@code failure} concerns this server's file, so that another copy can help. */
+  public static boolean isDamage(TermflowException failure) {
+    return failure.getSqlState() == SqlState.DATA_CORRUPTED
+        || failure.getSqlState() == SqlState.IO_ERROR;
   }
 
   /** Returns the error for a read of an offset below {@code floorOffset}. */
@@ -294,12 +378,12 @@ public final class SegmentStore {
   }
 
   /** Retention can delete the row file after the reference was read. */
-  private EncodedBatch readReference(Frame frame, BlockAddress address) {
+  private EncodedBatch readReference(long startOffset, BlockAddress address) {
     try {
       return rowFiles.readBlock(address);
     } catch (TermflowException failure) {
-      throw frame.first() < getFloorOffset()
-          ? createRemovedError(id, frame.first(), getFloorOffset())
+      throw startOffset < getFloorOffset()
+          ? createRemovedError(id, startOffset, getFloorOffset())
           : failure;
     }
   }

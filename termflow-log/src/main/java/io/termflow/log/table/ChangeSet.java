@@ -12,6 +12,7 @@ import io.termflow.dataflow.expression.ExpressionCompiler;
 import io.termflow.dataflow.expression.SlicedProjection;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.value.ValueFormat;
+import io.termflow.log.limits.LogLimits;
 import io.termflow.log.limits.StatementMemory;
 import io.termflow.protocol.message.LogMessage.ConflictAction;
 import io.termflow.protocol.message.LogMessage.MergeRows;
@@ -61,11 +62,11 @@ final class ChangeSet {
     added = rows.createKeySet();
   }
 
-  Collection<Value[]> getRemoved() {
+  NavigableSet<Value[]> getRemoved() {
     return removed;
   }
 
-  Collection<Value[]> getAdded() {
+  NavigableSet<Value[]> getAdded() {
     return added;
   }
 
@@ -108,6 +109,7 @@ final class ChangeSet {
                   reserveRow(
                       KeyedRows.copyRow(
                           computeSlice(new SlicedProjection(newValues, input, 0)).columns(), 0)));
+              checkGrowth(existing, affectedRows.getLast());
               addRow(affectedRows.getLast());
               affectedRowCount++;
             }
@@ -125,6 +127,9 @@ final class ChangeSet {
           added.remove(row);
           if (current != null) {
             merge.keptColumns().forEach(column -> row[column] = current[column]);
+            if (!merge.keptColumns().isEmpty()) {
+              checkGrowth(current, row);
+            }
           }
           if (current == null && !merge.keptColumns().isEmpty()) {
             skippedRowIndexes.add(affectedRowCount);
@@ -164,10 +169,11 @@ final class ChangeSet {
             removed.add(reserveRow(batchRows.get(selected[index])));
           }
           var slices = new SlicedProjection(evaluators, batch.gather(selected, count), 0);
-          while (!evaluators.isEmpty() && slices.hasRows()) {
+          for (int position = 0; !evaluators.isEmpty() && slices.hasRows(); ) {
             Batch slice = computeSlice(slices);
             for (int index = 0; index < slice.rowCount(); index++) {
               replacements.add(reserveRow(KeyedRows.copyRow(slice.columns(), index)));
+              checkGrowth(batchRows.get(selected[position++]), replacements.getLast());
             }
           }
         });
@@ -177,7 +183,7 @@ final class ChangeSet {
   }
 
   void removeFirstRows(long minBytes) {
-    rows.listFirstRows(minBytes).forEach(row -> removed.add(reserveRow(row)));
+    rows.listRowsAfter(null, minBytes).forEach(row -> removed.add(reserveRow(row)));
     affectedRowCount = removed.size();
   }
 
@@ -272,6 +278,23 @@ final class ChangeSet {
               + "_pkey\": key "
               + formatKey(row)
               + " already exists");
+    }
+  }
+
+  /** A frontend bounds an inserted row, but only the log knows the size of an updated one. */
+  private void checkGrowth(Value[] oldRow, Value[] newRow) {
+    long rowBytes = KeyedRows.estimateBytes(newRow);
+    if (rowBytes > LogLimits.MAX_ROW_BYTES && rowBytes > KeyedRows.estimateBytes(oldRow)) {
+      throw new TermflowException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the row with key "
+              + formatKey(newRow)
+              + " of table \""
+              + table.name()
+              + "\" would have "
+              + rowBytes
+              + " bytes, and the limit is "
+              + LogLimits.MAX_ROW_BYTES);
     }
   }
 

@@ -14,6 +14,7 @@ import io.termflow.protocol.model.Relation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -100,18 +101,28 @@ final class KeyedRows {
     pagesByLowestKey.values().forEach(page -> loadRows(page).forEach(consumer));
   }
 
-  /** Returns the rows of the first pages that together have at least {@code minBytes}. */
-  List<Value[]> listFirstRows(long minBytes) {
-    List<Value[]> rows = new ArrayList<>(loadRows(firstPage));
-    long byteCount = firstPage.byteCount;
-    for (Page page : pagesByLowestKey.values()) {
-      if (byteCount >= minBytes) {
-        break;
+  /**
+   * Returns the rows above the key of {@code probe}, or from the first one if that is null. They
+   * have less than {@code minBytes} only if no row follows.
+   */
+  List<Value[]> listRowsAfter(Value @Nullable [] probe, long minBytes) {
+    List<Value[]> rows = new ArrayList<>();
+    long byteCount = 0;
+    Iterator<Page> laterPages =
+        (probe == null ? pagesByLowestKey : pagesByLowestKey.tailMap(probe, false))
+            .values()
+            .iterator();
+    for (Page page = probe == null ? firstPage : findPage(probe); ; page = laterPages.next()) {
+      for (Value[] row : loadRows(page)) {
+        if (probe == null || compareKeys(row, probe) > 0) {
+          rows.add(row);
+          byteCount += estimateBytes(row);
+        }
       }
-      rows.addAll(loadRows(page));
-      byteCount += page.byteCount;
+      if (byteCount >= minBytes || !laterPages.hasNext()) {
+        return rows;
+      }
     }
-    return rows;
   }
 
   /** Returns the row that has the key of {@code probe}, whose other columns are ignored. */

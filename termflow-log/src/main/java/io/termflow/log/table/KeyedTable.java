@@ -12,6 +12,7 @@ import io.termflow.log.state.LogState;
 import io.termflow.log.state.PartitionBounds;
 import io.termflow.log.state.ReadPlan;
 import io.termflow.log.storage.PartitionId;
+import io.termflow.log.storage.SegmentStore;
 import io.termflow.protocol.message.LogMessage.CheckedMutation;
 import io.termflow.protocol.message.LogMessage.DeleteRows;
 import io.termflow.protocol.message.LogMessage.EncodedBatch;
@@ -24,44 +25,59 @@ import io.termflow.protocol.message.LogMessage.MutationStep;
 import io.termflow.protocol.message.LogMessage.RecordWriteId;
 import io.termflow.protocol.message.LogMessage.ReturnRows;
 import io.termflow.protocol.message.LogMessage.ReturnedRows;
+import io.termflow.protocol.message.LogMessage.StoredBlock;
 import io.termflow.protocol.message.LogMessage.TruncateRows;
 import io.termflow.protocol.message.LogMessage.UpdateRows;
 import io.termflow.protocol.model.Relation;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Executes statements on a table with a primary key, on one thread at a time. Only the leader has
  * one: it is built from the log, and runs ahead of it by the statements that are not committed yet.
  */
 public final class KeyedTable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(KeyedTable.class);
+
   private static final int MAX_QUICK_ROW_COUNT = 256;
   private static final long LOAD_STEP_BYTES = 8 << 20;
   private static final long TRUNCATE_STEP_BYTES = 4 << 20;
 
-  /** The rows to log. See {@link LogCommand.CommitStatement} for the counts. */
+  /** The rows to log, and the number for the command tag. */
   public record Outcome(
-      List<EncodedBatch> rows,
-      long tagRowCount,
-      long baseRowCount,
-      @Nullable ReturnedRows returned) {
-    public Outcome(List<EncodedBatch> rows, long tagRowCount, long baseRowCount) {
-      this(rows, tagRowCount, baseRowCount, null);
+      List<EncodedBatch> rows, long tagRowCount, @Nullable ReturnedRows returned) {
+    public Outcome(List<EncodedBatch> rows, long tagRowCount) {
+      this(rows, tagRowCount, null);
+    }
+  }
+
+  /** This server cannot read the log at {@code offset}. The load can continue with another copy. */
+  public static final class UnreadableLogException extends TermflowException {
+    private static final long serialVersionUID = 1;
+
+    private final long offset;
+
+    UnreadableLogException(long offset, TermflowException cause) {
+      super(cause.getSqlState(), cause.getMessage(), cause);
+      this.offset = offset;
+    }
+
+    public long getOffset() {
+      return offset;
     }
   }
 
   private final KeyedRows rows;
   private final Relation.Table table;
-  private final LogLimits limits;
-  private long changeCountSinceBase;
+
+  private final LogUsage usage;
+  private volatile @Nullable BaseCopy base;
   private long loadedOffset = -1;
   private boolean isLoaded;
   private volatile boolean isClosed;
@@ -69,7 +85,7 @@ public final class KeyedTable {
   /** Creates a table that needs {@link #finishLoading} before its first statement. */
   public KeyedTable(Relation.Table table, PageCache cache, LogLimits limits) {
     this.table = table;
-    this.limits = limits;
+    usage = new LogUsage(limits);
     rows = new KeyedRows(table, cache);
   }
 
@@ -77,15 +93,26 @@ public final class KeyedTable {
     return isLoaded;
   }
 
-  /** Reads the rows that were copied from another group since the last call, which blocks. */
-  public void preloadRows(LogState state, PartitionBounds copied) {
-    changeRows(() -> loadRows(copied, offset -> state.planCopyRead(copied, offset)));
+  public boolean isClosed() {
+    return isClosed;
   }
 
-  /** Reads the remaining rows from the log, which blocks. No statement may be in progress. */
-  public void finishLoading(LogState state) {
+  public Relation.Table getDefinition() {
+    return table;
+  }
+
+  /** Reads the rows that were copied from another group since the last call, which blocks. */
+  public void preloadRows(LogState state, PartitionBounds copied) {
+    loadRows(copied, offset -> state.planCopyRead(copied, offset), List.of());
+  }
+
+  /**
+   * Reads the remaining rows from the log, which blocks. No statement may be in progress. {@code
+   * peerBlocks} replace the local copy at the offset of an {@link UnreadableLogException}.
+   */
+  public void finishLoading(LogState state, List<StoredBlock> peerBlocks) {
     PartitionId id = new PartitionId(table.id(), 0);
-    changeRows(() -> loadRows(state.getBounds(id), offset -> state.planRead(id, offset, -1)));
+    loadRows(state.getBounds(id), offset -> state.planRead(id, offset, -1), peerBlocks);
     isLoaded = true;
   }
 
@@ -105,6 +132,7 @@ public final class KeyedTable {
     rows.lock.lock();
     try {
       isClosed = true;
+      abortBase();
       rows.discardRows();
     } finally {
       rows.lock.unlock();
@@ -124,29 +152,57 @@ public final class KeyedTable {
     }
   }
 
-  private void loadRows(PartitionBounds bounds, LongFunction<ReadPlan> planner) {
-    changeCountSinceBase =
-        bounds.endOffset() - (bounds.bases().isEmpty() ? 0 : bounds.bases().getLast().endOffset());
-    long offset = loadedOffset < 0 ? bounds.startOffset() : loadedOffset;
-    while (offset < bounds.endOffset()) {
-      ReadPlan plan = planner.apply(offset);
-      for (Block block : plan.loadBlocks(LOAD_STEP_BYTES)) {
-        long endOffset = Math.min(block.getEndOffset(), plan.stopOffset());
-        Batch batch = AddedColumns.decodeRows(block.getStored().rows(), table);
-        for (int row = (int) (offset - block.getStartOffset());
-            row < endOffset - block.getStartOffset();
-            row++) {
-          if (batch.getWeight(row) < 0) {
-            rows.removeRow(KeyedRows.copyRow(batch.columns(), row));
-          } else {
-            rows.addRow(KeyedRows.copyRow(batch.columns(), row));
-          }
-        }
-        offset = endOffset;
+  private void loadRows(
+      PartitionBounds bounds, LongFunction<ReadPlan> planner, List<StoredBlock> peerBlocks) {
+    loadedOffset = loadedOffset < 0 ? bounds.startOffset() : loadedOffset;
+    while (loadedOffset < bounds.endOffset()) {
+      ReadPlan plan = planner.apply(loadedOffset);
+      for (Block block : readBlocks(plan, peerBlocks)) {
+        changeRows(() -> loadBlock(block, Math.min(block.getEndOffset(), plan.stopOffset())));
       }
-      offset = offset == plan.stopOffset() ? plan.resumeOffset() : offset;
+      loadedOffset = plan.getRange().getNextOffset(loadedOffset);
     }
-    loadedOffset = offset;
+    usage.setChangeCount(
+        bounds.endOffset() - (bounds.bases().isEmpty() ? 0 : bounds.bases().getLast().endOffset()));
+  }
+
+  private static List<Block> readBlocks(ReadPlan plan, List<StoredBlock> peerBlocks) {
+    List<Block> blocks =
+        peerBlocks.stream()
+            .filter(block -> block.getEndOffset() > plan.startOffset())
+            .filter(block -> block.startOffset() < plan.stopOffset())
+            .map(Block::new)
+            .toList();
+    if (!blocks.isEmpty() && blocks.getFirst().getStartOffset() <= plan.startOffset()) {
+      return blocks;
+    }
+    try {
+      return plan.loadBlocks(LOAD_STEP_BYTES);
+    } catch (TermflowException failure) {
+      throw SegmentStore.isDamage(failure)
+          ? new UnreadableLogException(plan.startOffset(), failure)
+          : failure;
+    }
+  }
+
+  private void loadBlock(Block block, long endOffset) {
+    Batch batch = AddedColumns.decodeRows(block.getStored().rows(), table);
+    long firstOffset = loadedOffset;
+    for (; loadedOffset < endOffset; loadedOffset++) {
+      int index = (int) (loadedOffset - block.getStartOffset());
+      Value[] row = KeyedRows.copyRow(batch.columns(), index);
+      if (batch.getWeight(index) < 0) {
+        rows.removeRow(row);
+        usage.recordRemoval(row);
+      } else {
+        rows.addRow(row);
+        usage.recordAddition(row);
+      }
+    }
+    usage.recordEncodedBytes(
+        EncodedBatches.countBytes(block.getStored().rows())
+            * (endOffset - firstOffset)
+            / batch.rowCount());
   }
 
   /**
@@ -159,7 +215,7 @@ public final class KeyedTable {
       return null;
     }
     try {
-      return rows.isResident() && !isCompactionDue() ? execution.get() : null;
+      return rows.isResident() ? execution.get() : null;
     } finally {
       rows.lock.unlock();
     }
@@ -181,61 +237,97 @@ public final class KeyedTable {
   }
 
   /**
-   * Applies a statement whose inserted rows are {@code input}. If it fails, nothing has changed.
+   * Applies a statement whose inserted rows are {@code input}, once {@code diskReservation} has
+   * accepted the size of the rows to log. If it fails, nothing has changed or the table is closed.
    */
   public Outcome executeStatement(
-      Mutation mutation, List<EncodedBatch> input, StatementMemory memory) {
+      Mutation mutation,
+      List<EncodedBatch> input,
+      StatementMemory memory,
+      LongConsumer diskReservation) {
     rows.lock.lock();
     try {
       return applyChanges(
           mutation,
           computeChanges(mutation, new InputRows(input, table), Long.MAX_VALUE, memory),
-          memory);
+          memory,
+          diskReservation);
+    } catch (TermflowException failure) {
+      if (SegmentStore.isDamage(failure)) {
+        close();
+      }
+      throw failure;
     } finally {
       rows.lock.unlock();
     }
   }
 
-  private Outcome applyChanges(Mutation mutation, ChangeSet changes, StatementMemory memory) {
+  /** Must not be called during a statement. */
+  public boolean isCompactionDue(boolean isDiskNearlyFull) {
+    return isLoaded && !isClosed && usage.isCompactionDue(rows.getRowCount(), isDiskNearlyFull);
+  }
+
+  public boolean hasOversizedDeadRow() {
+    return usage.hasOversizedDeadRow();
+  }
+
+  public long estimateBaseBytes() {
+    return usage.estimateBaseBytes();
+  }
+
+  /** Starts a copy that follows the later statements until it is complete or aborted. */
+  public BaseCopy startBase(long stepBytes) {
+    BaseCopy copy = new BaseCopy(rows, stepBytes);
+    base = copy;
+    return copy;
+  }
+
+  /** Records that the complete base is in the log. */
+  public void finishBase() {
+    base = null;
+    usage.recordBase();
+  }
+
+  /** May be called from any thread. */
+  public void abortBase() {
+    BaseCopy copy = base;
+    base = null;
+    if (copy != null) {
+      copy.abortCopy();
+    }
+  }
+
+  private Outcome applyChanges(
+      Mutation mutation, ChangeSet changes, StatementMemory memory, LongConsumer diskReservation) {
     if (mutation instanceof CheckedMutation(_, long expectedRowCount)) {
       if (expectedRowCount == CheckedMutation.DRY_RUN) {
-        return new Outcome(List.of(), changes.getAffectedRowCount(), -1, changes.getReturnedRows());
+        diskReservation.accept(0);
+        return new Outcome(List.of(), changes.getAffectedRowCount(), changes.getReturnedRows());
       }
       changes.checkRowCount(expectedRowCount);
     }
-    List<Batch> batches = new ArrayList<>();
-    appendBatches(changes.getRemoved()::forEach, -1, batches, memory);
-    appendBatches(changes.getAdded()::forEach, 1, batches, memory);
-    boolean isCompactionDue = !batches.isEmpty() && isCompactionDue();
-    changeRows(changes::applyChanges);
-    changeCountSinceBase += (long) changes.getRemoved().size() + changes.getAdded().size();
-    boolean isCompacting = isCompactionDue && tryAppendBase(batches, memory);
+    List<Batch> removed = createBatches(changes.getRemoved(), -1, memory);
+    List<Batch> added = createBatches(changes.getAdded(), 1, memory);
+    List<EncodedBatch> encoded =
+        EncodedBatches.encodeRows(Stream.concat(removed.stream(), added.stream()).toList());
+    diskReservation.accept(EncodedBatches.countBytes(encoded));
+    changeRows(
+        () -> {
+          changes.applyChanges();
+          changes.getRemoved().forEach(usage::recordRemoval);
+          changes.getAdded().forEach(usage::recordAddition);
+          usage.recordEncodedBytes(EncodedBatches.countBytes(encoded));
+          BaseCopy copy = base;
+          if (copy != null) {
+            copy.recordChanges(changes.getRemoved(), removed);
+            copy.recordChanges(changes.getAdded(), added);
+          }
+        });
     return new Outcome(
-        EncodedBatches.encodeRows(batches),
+        encoded,
         mutation instanceof RecordWriteId(long rowCount, _)
             ? rowCount
-            : changes.getAffectedRowCount(),
-        isCompacting ? rows.getRowCount() : -1);
-  }
-
-  /** The table has already changed, so a failure only postpones the compaction. */
-  private boolean tryAppendBase(List<Batch> batches, StatementMemory memory) {
-    changeCountSinceBase = 0;
-    // Any row can fill the offset before the base, because no reader receives it.
-    List<Batch> base = new ArrayList<>(List.of(batches.getLast().slice(0, 1)));
-    try {
-      appendBatches(rows::forEachRow, 1, base, memory);
-    } catch (TermflowException failure) {
-      LOGGER.warn("Table {} is not compacted: {}", table.name(), failure.getMessage());
-      return false;
-    }
-    batches.addAll(base);
-    return true;
-  }
-
-  private boolean isCompactionDue() {
-    return changeCountSinceBase
-        >= Math.max(limits.minCompactionRowCount(), 2L * rows.getRowCount());
+            : changes.getAffectedRowCount());
   }
 
   private ChangeSet computeChanges(
@@ -302,14 +394,12 @@ public final class KeyedTable {
     return total;
   }
 
-  private void appendBatches(
-      Consumer<Consumer<Value[]>> source,
-      long weight,
-      List<Batch> batches,
-      StatementMemory memory) {
+  private List<Batch> createBatches(
+      Collection<Value[]> source, long weight, StatementMemory memory) {
+    List<Batch> batches = new ArrayList<>();
     RowBatcher.forEachBatch(
         table,
-        source,
+        source::forEach,
         (batch, _) -> {
           memory.reserveRows(batch.estimateBytes());
           long[] weights = null;
@@ -319,5 +409,6 @@ public final class KeyedTable {
           }
           batches.add(new Batch(batch.rowCount(), batch.columns(), weights));
         });
+    return batches;
   }
 }

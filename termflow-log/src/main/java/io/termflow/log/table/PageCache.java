@@ -6,6 +6,7 @@ import io.termflow.protocol.runtime.Disk;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ObjLongConsumer;
 
 /** The memory that the rows of all tables with a primary key share. It is thread-safe. */
 public final class PageCache {
@@ -14,11 +15,17 @@ public final class PageCache {
   private final Disk disk;
   private final Reservation reservation;
   private final long capacityBytes;
+  private final ObjLongConsumer<String> diskReservation;
   private final List<KeyedRows> tables = new CopyOnWriteArrayList<>();
   private final AtomicLong fileCount = new AtomicLong();
 
-  /** Deletes the page files of an earlier process, which blocks. */
-  public PageCache(Disk disk, Budget budget, long capacityBytes) {
+  /**
+   * Deletes the page files of an earlier process, which blocks. {@code diskReservation} receives a
+   * table's name and the growth of its file, and can refuse it.
+   */
+  public PageCache(
+      Disk disk, Budget budget, long capacityBytes, ObjLongConsumer<String> diskReservation) {
+    this.diskReservation = diskReservation;
     this.disk = disk;
     this.capacityBytes = capacityBytes;
     reservation = budget.createReservation("keyed_tables");
@@ -27,7 +34,10 @@ public final class PageCache {
 
   PageFile addTable(KeyedRows table) {
     tables.add(table);
-    return new PageFile(disk, DIRECTORY + "/" + fileCount.incrementAndGet());
+    return new PageFile(
+        disk,
+        DIRECTORY + "/" + fileCount.incrementAndGet(),
+        byteCount -> diskReservation.accept(table.getTable().name(), byteCount));
   }
 
   void removeTable(KeyedRows table) {

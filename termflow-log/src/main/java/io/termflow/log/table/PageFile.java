@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,11 +21,13 @@ final class PageFile {
 
   private final Disk disk;
   private final String path;
+  private final LongConsumer diskReservation;
   private final Map<Long, Deque<Long>> freePositionsBySize = new HashMap<>();
   private Disk.@Nullable File file;
   private long endPosition;
 
-  PageFile(Disk disk, String path) {
+  PageFile(Disk disk, String path, LongConsumer diskReservation) {
+    this.diskReservation = diskReservation;
     this.disk = disk;
     this.path = path;
   }
@@ -32,6 +35,7 @@ final class PageFile {
   Slot writePage(ByteWriter page) {
     Deque<Long> freePositions = getFreePositions(page.getLength());
     if (freePositions.isEmpty()) {
+      diskReservation.accept(getSlotSize(page.getLength()));
       freePositions.push(endPosition);
       endPosition += getSlotSize(page.getLength());
     }
