@@ -66,6 +66,7 @@ final class TestBroker implements AutoCloseable {
         log.dirs=data
         log.segment.delete.delay.ms=0
         log.cleaner.dedupe.buffer.size=2097152
+        log.cleaner.backoff.ms=200
         auto.create.topics.enable=false
         broker.heartbeat.interval.ms=500
         broker.session.timeout.ms=4000

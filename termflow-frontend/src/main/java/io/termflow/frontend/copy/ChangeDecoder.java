@@ -4,11 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.TermflowException;
 import io.termflow.dataflow.value.Json;
+import io.termflow.dataflow.value.JsonText;
 import io.termflow.dataflow.value.Utf8;
 import io.termflow.protocol.message.LogMessage.MergeRows;
 import io.termflow.protocol.message.LogMessage.Mutation;
+import io.termflow.protocol.message.LogMessage.TruncateRows;
+import io.termflow.protocol.model.KafkaPosition.ChangePosition;
 import io.termflow.protocol.model.Relation;
 import java.nio.ByteBuffer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +23,8 @@ public final class ChangeDecoder {
   private final @Nullable DebeziumDecoder debezium;
   private final RecordDecoder rows;
   private final @Nullable UnaryOperator<byte[]> jsonConverter;
+  private boolean hasTextKeys;
+  private @Nullable ChangePosition changePosition;
 
   /** {@code jsonConverter} is for the keys and values of a binary format. */
   public ChangeDecoder(
@@ -29,52 +35,106 @@ public final class ChangeDecoder {
     debezium = requireNonNull(table.kafka()).isDebezium() ? new DebeziumDecoder(table, rows) : null;
   }
 
+  /** Returns whether the latest key that could be JSON was the text of its row's key column. */
+  public boolean hasTextKeys() {
+    return hasTextKeys;
+  }
+
+  /** Sets {@link #hasTextKeys} to what the partition's earlier records have shown. */
+  public void setTextKeys(boolean areText) {
+    hasTextKeys = areText;
+  }
+
+  /** Returns where the latest record is in its source database; null unless it is an event. */
+  public @Nullable ChangePosition getChangePosition() {
+    return changePosition;
+  }
+
   /**
    * Returns the {@link MergeRows} of the added row, a truncation, or null if the record has no
-   * effect. Fails with a {@link TermflowException} if the record is malformed.
+   * effect, as with a row event that {@code isTruncated}. Fails with a {@link TermflowException} if
+   * the record is malformed.
    */
-  public @Nullable Mutation appendRecord(@Nullable ByteBuffer key, @Nullable ByteBuffer value) {
+  public @Nullable Mutation appendRecord(
+      @Nullable ByteBuffer key, @Nullable ByteBuffer value, Predicate<ChangePosition> isTruncated) {
+    changePosition = null;
     if (value == null) {
       return table.primaryKey().isEmpty() ? null : appendTombstone(key);
     }
+    Mutation change = MergeRows.STORE;
     if (debezium != null) {
-      return debezium.appendEvent(readText(value));
+      DebeziumDecoder.Event event = DebeziumDecoder.parseEvent(readText(value));
+      changePosition = event.getPosition();
+      if (event.isTruncate()) {
+        return new TruncateRows();
+      } else if (isTruncated.test(changePosition)) {
+        return null;
+      }
+      change = debezium.appendEvent(event);
+    } else {
+      ByteBuffer text =
+          jsonConverter == null && value.hasArray() ? value : ByteBuffer.wrap(readText(value));
+      rows.appendRecord(
+          text.array(), text.arrayOffset() + text.position(), text.arrayOffset() + text.limit());
     }
-    ByteBuffer text =
-        jsonConverter == null && value.hasArray() ? value : ByteBuffer.wrap(readText(value));
-    rows.appendRecord(
-        text.array(), text.arrayOffset() + text.position(), text.arrayOffset() + text.limit());
-    return MergeRows.STORE;
+    if (key != null && table.primaryKey().size() == 1 && canBeJson(key)) {
+      hasTextKeys = key.equals(rows.getLatestField(table.primaryKey().getFirst()));
+    }
+    return change;
   }
 
-  /** Compaction can leave only the tombstone of a Debezium delete event, so that counts too. */
+  /**
+   * A key such as "a" is both JSON and text, with different meanings. A row that it can delete came
+   * from a record with the same key, and that record has shown which one the producer uses.
+   * Compaction can leave only the tombstone of a Debezium delete event, so that counts too.
+   */
   private MergeRows appendTombstone(@Nullable ByteBuffer key) {
     if (key == null) {
       throw RowSplitter.createFormatError("the tombstone has no key");
     }
-    byte[] text = readText(key);
-    if (text.length == 0 || text[0] != '{') {
-      Utf8.validate(text, 0, text.length);
-      String scalar = Utf8.decode(text, 0, text.length);
+    // Confluent's framing starts with a zero byte, which no text contains.
+    boolean isAvro = jsonConverter != null && key.hasRemaining() && key.get(key.position()) == 0;
+    byte[] bytes = isAvro ? readText(key) : copyBytes(key);
+    Utf8.validate(bytes, 0, bytes.length);
+    String text = Utf8.decode(bytes, 0, bytes.length);
+    boolean isJson = isAvro || (!hasTextKeys && canBeJson(key) && isValidJson(text));
+    if (isJson && JsonText.getTypeName(text).equals("object")) {
+      rows.appendKey(debezium == null ? bytes : debezium.convertKey(bytes));
+    } else {
       String name = table.columns().get(table.primaryKey().getFirst()).name();
-      text =
-          Utf8.encode(
-              "{"
-                  + quoteString(name)
-                  + ":"
-                  + (scalar.startsWith("\"") ? scalar : quoteString(scalar))
-                  + "}");
-    } else if (debezium != null) {
-      text = debezium.convertKey(text);
+      rows.appendKey(
+          Utf8.encode("{" + quoteString(name) + ":" + (isJson ? text : quoteString(text)) + "}"));
     }
-    rows.appendKey(text);
     return MergeRows.DELETE;
   }
 
+  /** Returns false if {@code key} is no JSON object or string. Other JSON equals its text. */
+  private static boolean canBeJson(ByteBuffer key) {
+    for (int index = key.position(); index < key.limit(); index++) {
+      if (!Character.isWhitespace(key.get(index))) {
+        return key.get(index) == '{' || key.get(index) == '"';
+      }
+    }
+    return false;
+  }
+
+  private static boolean isValidJson(String text) {
+    try {
+      JsonText.checkSyntax(text);
+      return true;
+    } catch (TermflowException _) {
+      return false;
+    }
+  }
+
   private byte[] readText(ByteBuffer buffer) {
+    return jsonConverter == null ? copyBytes(buffer) : jsonConverter.apply(copyBytes(buffer));
+  }
+
+  private static byte[] copyBytes(ByteBuffer buffer) {
     byte[] bytes = new byte[buffer.remaining()];
     buffer.get(buffer.position(), bytes);
-    return jsonConverter == null ? bytes : jsonConverter.apply(bytes);
+    return bytes;
   }
 
   private static String quoteString(String text) {

@@ -1,25 +1,24 @@
 package io.termflow.frontend.copy;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
-import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.DecimalNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import io.termflow.core.TermflowException;
 import io.termflow.core.type.TypeKind;
-import io.termflow.dataflow.value.JsonText;
 import io.termflow.dataflow.value.Utf8;
 import io.termflow.protocol.message.LogMessage.MergeRows;
-import io.termflow.protocol.message.LogMessage.Mutation;
-import io.termflow.protocol.message.LogMessage.TruncateRows;
+import io.termflow.protocol.model.KafkaPosition.ChangePosition;
 import io.termflow.protocol.model.Relation;
+import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.DateTimeException;
@@ -32,6 +31,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads Debezium's change events, and converts their encodings of values to SQL's text formats. */
@@ -46,17 +47,14 @@ final class DebeziumDecoder {
           formatBytes(Utf8.encode(UNAVAILABLE)),
           UUID.nameUUIDFromBytes(Utf8.encode(UNAVAILABLE)).toString());
 
-  private static final ObjectMapper JSON =
-      JsonMapper.builder()
-          .enable(
-              DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS,
-              DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-          .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
-          .build();
+  private static final ObjectMapper JSON = new ObjectMapper();
 
   /** The placeholder in an array of integers. */
   private static final JsonNode UNAVAILABLE_INTEGERS =
       JSON.valueToTree(UNAVAILABLE.chars().toArray());
+
+  private static final Pattern BINLOG_NUMBER = Pattern.compile("\\.(\\d{1,8})$");
+  private static final int BINLOG_OFFSET_BITS = 36;
 
   private final Relation.Table table;
   private final RecordDecoder rows;
@@ -66,22 +64,46 @@ final class DebeziumDecoder {
     this.rows = rows;
   }
 
-  Mutation appendEvent(byte[] text) {
-    JsonNode record = parseRecord(text);
-    JsonNode event = getPayload(record);
-    String operation = getMember(event, "op").asText();
-    if (operation.equals("t")) {
-      return new TruncateRows();
+  /** A change event; {@code schema} is missing unless the record is JSON with its schema. */
+  record Event(String operation, JsonNode payload, JsonNode schema) {
+    boolean isTruncate() {
+      return operation.equals("t");
     }
-    if (!Set.of("c", "r", "u", "d").contains(operation)) {
+
+    /** Reads the log positions of the connectors for PostgreSQL, Oracle, MySQL and MariaDB. */
+    ChangePosition getPosition() {
+      JsonNode source = payload.path("source");
+      long logOffset = source.path(source.hasNonNull("lsn") ? "lsn" : "scn").asLong(-1);
+      Matcher binlog = BINLOG_NUMBER.matcher(source.path("file").asText());
+      if (binlog.find() && source.hasNonNull("pos")) {
+        logOffset =
+            (Long.parseLong(binlog.group(1)) << BINLOG_OFFSET_BITS) + source.path("pos").asLong();
+      }
+      return logOffset < 0
+          ? ChangePosition.UNKNOWN
+          : new ChangePosition(logOffset, source.path("ts_ms").asLong());
+    }
+  }
+
+  static Event parseEvent(byte[] text) {
+    JsonNode record = parseRecord(text);
+    JsonNode payload = getPayload(record);
+    String operation = getMember(payload, "op").asText();
+    if (!Set.of("c", "r", "u", "d", "t").contains(operation)) {
       throw TermflowException.createUnsupported("a Debezium operation other than c, r, u, d and t");
     }
+    return new Event(operation, payload, record.path("schema"));
+  }
+
+  /** Adds the row of an event that is no truncate. */
+  MergeRows appendEvent(Event event) {
+    String operation = event.operation();
     String member = operation.equals("d") ? "before" : "after";
     List<Integer> unavailable = new ArrayList<>();
     byte[] row =
         convertRow(
-            getMember(event, member),
-            mapFields(record.path("schema")).getOrDefault(member, MissingNode.getInstance()),
+            getMember(event.payload(), member),
+            mapFields(event.schema()).getOrDefault(member, MissingNode.getInstance()),
             unavailable);
     if (operation.equals("d")) {
       rows.appendKey(row);
@@ -167,9 +189,8 @@ final class DebeziumDecoder {
       }
       return TextNode.valueOf(formatBytes(decodeBytes(value)));
     }
-    if ((kind == TypeKind.JSON || kind == TypeKind.JSONB) && value.isTextual()) {
-      JsonText.checkSyntax(value.asText());
-      return JSON.getNodeFactory().rawValueNode(new RawValue(value.asText()));
+    if (value.isTextual() && (kind == TypeKind.TIMESTAMPTZ || kind == TypeKind.TIMESTAMP)) {
+      return TextNode.valueOf(TemporalNumbers.convertIsoYear(value.asText()));
     }
     return value;
   }
@@ -235,12 +256,50 @@ final class DebeziumDecoder {
 
   private static JsonNode parseRecord(byte[] text) {
     Utf8.validate(text, 0, text.length);
-    try {
-      return JSON.readTree(Utf8.decode(text, 0, text.length));
-    } catch (JsonProcessingException failure) {
-      throw RowSplitter.createFormatError("invalid JSON: " + failure.getOriginalMessage());
-    } catch (NumberFormatException failure) {
-      throw RowSplitter.createFormatError("invalid JSON number: " + failure.getMessage());
+    try (JsonParser parser = JSON.createParser(Utf8.decode(text, 0, text.length))) {
+      JsonNode record = parser.nextToken() == null ? MissingNode.getInstance() : readNode(parser);
+      if (parser.nextToken() != null) {
+        throw RowSplitter.createFormatError("invalid JSON: more data follows the event");
+      }
+      return record;
+    } catch (IOException failure) {
+      throw RowSplitter.createFormatError(
+          "invalid JSON: "
+              + (failure instanceof JsonProcessingException syntax
+                  ? syntax.getOriginalMessage()
+                  : failure.toString()));
+    }
+  }
+
+  /** Keeps the text of each fraction, because a double rounds it and a BigDecimal has no -0. */
+  private static JsonNode readNode(JsonParser parser) throws IOException {
+    switch (parser.currentToken()) {
+      case START_OBJECT -> {
+        ObjectNode object = JSON.createObjectNode();
+        while (parser.nextValue() != JsonToken.END_OBJECT) {
+          object.set(parser.currentName(), readNode(parser));
+        }
+        return object;
+      }
+      case START_ARRAY -> {
+        ArrayNode array = JSON.createArrayNode();
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+          array.add(readNode(parser));
+        }
+        return array;
+      }
+      case VALUE_NUMBER_FLOAT -> {
+        return JSON.getNodeFactory().rawValueNode(new RawValue(parser.getText()));
+      }
+      case VALUE_STRING -> {
+        return TextNode.valueOf(parser.getText());
+      }
+      case VALUE_NULL -> {
+        return NullNode.getInstance();
+      }
+      default -> {
+        return JSON.readTree(parser);
+      }
     }
   }
 }

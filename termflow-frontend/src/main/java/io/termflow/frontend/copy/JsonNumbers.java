@@ -49,9 +49,10 @@ final class JsonNumbers {
               SqlState.DATETIME_FIELD_OVERFLOW,
               "timestamp " + text + " is out of range; check the option timestamp_unit");
         }
-        yield Instant.EPOCH
-            .plus(micros.setScale(0, RoundingMode.HALF_EVEN).longValue(), ChronoUnit.MICROS)
-            .toString();
+        yield TemporalNumbers.convertIsoYear(
+            Instant.EPOCH
+                .plus(micros.setScale(0, RoundingMode.HALF_EVEN).longValue(), ChronoUnit.MICROS)
+                .toString());
       }
       default -> number.stripTrailingZeros().toPlainString();
     };

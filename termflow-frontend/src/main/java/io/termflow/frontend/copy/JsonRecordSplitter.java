@@ -42,14 +42,15 @@ final class JsonRecordSplitter extends RecordSplitter {
   private final boolean canScan;
   private final ByteWriter decoded = new ByteWriter(256);
 
-  JsonRecordSplitter(List<Relation.ColumnDefinition> columns) {
+  /** With {@code hasQuotedDocuments}, a string for a json or jsonb column contains its document. */
+  JsonRecordSplitter(List<Relation.ColumnDefinition> columns, boolean hasQuotedDocuments) {
     super(new int[columns.size()], new int[columns.size()]);
     quotedNames = new byte[columns.size()][];
     isDocument = new boolean[columns.size()];
     for (int column = 0; column < columns.size(); column++) {
       columnsByName.put(columns.get(column).name(), column);
       quotedNames[column] = Utf8.encode('"' + columns.get(column).name() + '"');
-      isDocument[column] = isDocumentType(columns.get(column).type());
+      isDocument[column] = !hasQuotedDocuments && isDocumentType(columns.get(column).type());
     }
     canScan =
         Arrays.stream(quotedNames)

@@ -11,12 +11,14 @@ import io.termflow.dataflow.value.Utf8;
 import io.termflow.dataflow.value.ValueFormat;
 import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.Relation;
+import java.nio.ByteBuffer;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decodes messages, one row each, into batches. A malformed message leaves the other rows intact.
@@ -44,7 +46,7 @@ public final class RecordDecoder {
     List<Relation.ColumnDefinition> columns = table.columns();
     splitter =
         source.format() != KafkaSource.Format.CSV
-            ? new JsonRecordSplitter(columns)
+            ? new JsonRecordSplitter(columns, source.isDebezium())
             : CsvRecordSplitter.create((byte) source.delimiter(), columns.size());
     valueFormats = new ValueFormat[columns.size()];
     types = table.getColumnTypes().toArray(DataType[]::new);
@@ -75,6 +77,14 @@ public final class RecordDecoder {
    */
   public void appendRecord(byte[] data, int start, int end) {
     appendFields(data, start, end, List.of());
+  }
+
+  /** Returns the text of {@code column} in the latest record, or null. */
+  @Nullable ByteBuffer getLatestField(int column) {
+    int start = splitter.fieldStarts[column];
+    return start == RowSplitter.NULL_FIELD
+        ? null
+        : ByteBuffer.wrap(splitter.fieldData, start, splitter.fieldEnds[column] - start);
   }
 
   /** Adds a row that has only the primary key of {@code record}. */
@@ -149,7 +159,7 @@ public final class RecordDecoder {
     StringJoiner literal = new StringJoiner(",", "{", "}");
     for (JsonText.Child child : JsonText.listChildren(json)) {
       String text = JsonText.unquoteValue(child.text());
-      if (text != null && JsonRecordSplitter.isDocumentType(elementType)) {
+      if (text != null && !source.isDebezium() && JsonRecordSplitter.isDocumentType(elementType)) {
         text = child.text();
       } else if (JsonText.getTypeName(child.text()).equals("number")
           && (JsonNumbers.isInteger(elementType) || JsonNumbers.isTemporal(elementType))) {

@@ -77,15 +77,15 @@ final class KafkaReader {
     return status;
   }
 
-  /** Called on the reader's thread. {@code problem} concerns a partition that cannot continue. */
-  void reportProgress(List<PartitionStatus> partitions, @Nullable String problem) {
+  /** Called on the reader's thread. */
+  void reportProgress(List<PartitionStatus> partitions) {
     if (isRecovering && !hasAdvanced(partitions)) {
       updateStatus(status.lastError(), partitions);
       return;
     }
     isRecovering = false;
     backoffNanos = MIN_BACKOFF_NANOS;
-    updateStatus(problem, partitions);
+    updateStatus(null, partitions);
   }
 
   private boolean hasAdvanced(List<PartitionStatus> partitions) {

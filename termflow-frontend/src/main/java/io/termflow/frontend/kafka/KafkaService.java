@@ -31,6 +31,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -72,18 +73,22 @@ public final class KafkaService implements Connection.Handler {
             });
   }
 
-  /** Adds the offsets of its start. Fails unless this frontend can reach the topic. */
+  /**
+   * Adds the topic's id and the offsets of its start. Fails unless this frontend can reach the
+   * topic.
+   */
   public static KafkaSource resolveSource(ClusterGateway cluster, KafkaSource source) {
     KafkaSource.Start start = source.start();
     KafkaConnection connection =
         new KafkaConnection(
             source, getConnectionDirectory(cluster.getConfig()), cluster.getMemoryBudget());
     try (Admin admin = connection.createAdmin()) {
-      int partitionCount = connection.describeTopic(admin).join().partitions().size();
-      return start == null
-          ? source
-          : source.withStartOffsets(
-              StartOffsets.listOffsets(admin, source.topic(), partitionCount, start));
+      TopicDescription topic = connection.describeTopic(admin).join();
+      return source.withResolvedStart(
+          topic.topicId().toString(),
+          start == null
+              ? List.of()
+              : StartOffsets.listOffsets(admin, source.topic(), topic.partitions().size(), start));
     } catch (RuntimeException failure) {
       throw new TermflowException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,

@@ -4,6 +4,7 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Value;
+import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.cluster.ClusterGateway;
 import io.termflow.protocol.message.LogMessage.CheckedMutation;
 import io.termflow.protocol.message.LogMessage.Continuation;
@@ -12,10 +13,13 @@ import io.termflow.protocol.message.LogMessage.MergeRows;
 import io.termflow.protocol.message.LogMessage.Mutation;
 import io.termflow.protocol.message.LogMessage.MutationSequence;
 import io.termflow.protocol.message.LogMessage.MutationStep;
+import io.termflow.protocol.message.LogMessage.ProducerPosition;
 import io.termflow.protocol.message.LogMessage.TruncateRows;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.message.LogMessage.WriteResult;
 import io.termflow.protocol.message.Message;
+import io.termflow.protocol.model.KafkaPosition;
+import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.Relation;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -25,16 +29,17 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stores the records of one Kafka partition exactly once. The position is the sequence of a log
- * producer, so it commits atomically with the rows, and each write names the position that it
+ * Stores the records of one Kafka partition exactly once. The position is part of the write id of a
+ * log producer, so it commits atomically with the rows, and each write names the one that it
  * continues: of two readers at one position, the log accepts one. After a failure this writer is
  * discarded, and the next starts from the stored position.
  *
- * <p>Malformed records and gaps have producers of their own, and are stored before the position
- * passes them.
+ * <p>Malformed records and gaps are stored before the position passes them. They have producers of
+ * their own, whose sequence is an offset, and new ones once a broker has reused offsets.
  */
 final class PartitionWriter {
   /** Limits the writes of a slow partition; a full batch does not wait. */
@@ -46,9 +51,21 @@ final class PartitionWriter {
   static final String ROW_PRODUCER_PREFIX = "kafka-rows/";
   private static final String GAP_PRODUCER_PREFIX = "kafka-gaps/";
 
+  private static final String ERROR_PRODUCER_PREFIX = "kafka-errors/";
+
+  final int partition;
+
+  /** Changes together with the added rows. */
+  final ReadPosition position;
+
+  /** The offset at which the table started. */
+  final long startOffset;
+
+  /** The timestamp of the latest record that this session has read, or 0. */
+  long latestRecordMillis;
+
   private final ClusterGateway cluster;
   private final Relation.Table table;
-  private final int partition;
   private final int groupCount;
   private final String streamName;
   private final AtomicLong errorCount;
@@ -67,15 +84,14 @@ final class PartitionWriter {
   private long bufferedBytes;
   private long writtenBytes;
 
-  // storedOffset <= submittedOffset <= readOffset
   private volatile long storedOffset;
-  private long submittedOffset;
-  private long readOffset;
+  private long submittedSequence;
+  private @Nullable KafkaPosition submittedPosition;
   private long submittedErrorOffset;
   private long reportedGapOffset;
 
   /**
-   * {@code sequences} are those of the table's producers. A topic that is created again has a new
+   * {@code producers} are those of {@link #listProducers}. A topic that is created again has a new
    * {@code topicId}.
    */
   PartitionWriter(
@@ -83,7 +99,7 @@ final class PartitionWriter {
       Relation.Table table,
       String topicId,
       int partition,
-      Map<String, Long> sequences,
+      Map<String, ProducerPosition> producers,
       AtomicLong errorCount) {
     this.cluster = cluster;
     this.table = table;
@@ -91,18 +107,40 @@ final class PartitionWriter {
     this.errorCount = errorCount;
     groupCount = cluster.getLogGroupCount(table);
     streamName = topicId + "/" + partition;
-    readOffset = sequences.getOrDefault(ROW_PRODUCER_PREFIX + streamName, 0L);
-    submittedOffset = readOffset;
-    storedOffset = readOffset;
-    List<Long> startOffsets = Objects.requireNonNull(table.kafka()).startOffsets();
-    // The start offsets are those of the first topic with this name.
-    if (readOffset == 0
-        && partition < startOffsets.size()
-        && TopicIdentity.listStoredIds(sequences.keySet()).stream().allMatch(topicId::equals)) {
-      readOffset = startOffsets.get(partition);
-    }
-    submittedErrorOffset = sequences.getOrDefault("kafka-errors/" + streamName, 0L);
-    reportedGapOffset = sequences.getOrDefault(GAP_PRODUCER_PREFIX + streamName, 0L);
+    KafkaSource source = Objects.requireNonNull(table.kafka());
+    startOffset =
+        partition < source.startOffsets().size()
+                && TopicIdentity.isOriginalTopic(source, topicId, producers.keySet())
+            ? source.startOffsets().get(partition)
+            : 0;
+    ProducerPosition stored = producers.get(ROW_PRODUCER_PREFIX + streamName);
+    position = new ReadPosition(stored, startOffset);
+    storedOffset = position.offset;
+    submittedSequence = getSequence(stored);
+    submittedPosition = stored == null ? null : stored.kafkaPosition();
+    submittedErrorOffset = getSequence(producers.get(formatProducer(ERROR_PRODUCER_PREFIX)));
+    reportedGapOffset = getSequence(producers.get(formatProducer(GAP_PRODUCER_PREFIX)));
+  }
+
+  /** Returns the latest write of each producer of the rows and errors of {@code table}, by name. */
+  static Map<String, ProducerPosition> listProducers(ClusterGateway cluster, Relation.Table table) {
+    return cluster
+        .getPositions(
+            List.of(KafkaError.createLogTable(table, cluster.getLogGroupCount(table))),
+            new Cancellation())
+        .producers()
+        .stream()
+        .collect(Collectors.toMap(ProducerPosition::producer, producer -> producer));
+  }
+
+  private static long getSequence(@Nullable ProducerPosition producer) {
+    return producer == null ? 0 : producer.sequence();
+  }
+
+  private String formatProducer(String prefix) {
+    return prefix
+        + streamName
+        + (position.truncationCount == 0 ? "" : "/" + position.truncationCount);
   }
 
   long getStoredOffset() {
@@ -110,7 +148,7 @@ final class PartitionWriter {
   }
 
   long getReadOffset() {
-    return readOffset;
+    return position.offset;
   }
 
   long getUnstoredBytes() {
@@ -118,7 +156,7 @@ final class PartitionWriter {
   }
 
   boolean hasUnsubmittedRecords() {
-    return readOffset > submittedOffset;
+    return !position.createSnapshot().equals(submittedPosition);
   }
 
   void addError(KafkaError error) {
@@ -151,19 +189,21 @@ final class PartitionWriter {
     if (!table.primaryKey().isEmpty()) {
       bufferedBytes += KEYED_VALUE_BYTES * rows.rowCount() * (rows.columns().size() + 2);
     }
-    readOffset = nextOffset;
+    position.offset = nextOffset;
   }
 
-  /** Deletes all rows for the next record. The position passes it only once the table is empty. */
+  /**
+   * Deletes all rows for the next record. The position passes it only once the table is empty. The
+   * earlier records must be stored.
+   */
   void truncateTable() {
-    storeRecords();
-    readOffset++;
+    position.offset++;
+    WriteId writeId = createRowWriteId();
     WriteResult result;
     do {
-      result = cluster.startWrite(table, new TruncateRows(), createRowWriteId()).join();
+      result = cluster.startWrite(table, new TruncateRows(), writeId).join();
     } while (result.rowCount() > 0);
-    submittedOffset = readOffset;
-    storedOffset = readOffset;
+    storedOffset = position.offset;
   }
 
   /**
@@ -190,20 +230,30 @@ final class PartitionWriter {
     storeRecords();
     long nextOffset = Objects.requireNonNull(gap.endOffset());
     if (nextOffset > reportedGapOffset) {
-      writeErrors(List.of(gap), GAP_PRODUCER_PREFIX + streamName, reportedGapOffset, nextOffset)
+      writeErrors(List.of(gap), formatProducer(GAP_PRODUCER_PREFIX), reportedGapOffset, nextOffset)
           .join();
       errorCount.incrementAndGet();
       reportedGapOffset = nextOffset;
     }
-    readOffset = nextOffset;
+    position.offset = nextOffset;
     storeRecords();
   }
 
-  /** Stores the report of a truncation, once per position. */
+  /**
+   * Stores the report of a truncation, once per position, and then the position {@code
+   * truncation.firstOffset()}, from which the broker uses its offsets again.
+   */
   void storeTruncation(KafkaError truncation) {
     storeRecords();
-    writeErrors(List.of(truncation), "kafka-truncation/" + streamName + "/" + readOffset, 0, 1)
+    writeErrors(
+            List.of(truncation), formatProducer("kafka-truncation/") + "/" + position.offset, 0, 1)
         .join();
+    errorCount.incrementAndGet();
+    position.rewindTo(Objects.requireNonNull(truncation.firstOffset()));
+    position.truncationCount++;
+    submittedErrorOffset = 0;
+    reportedGapOffset = 0;
+    storeRecords();
   }
 
   /** Stores reports about the whole topic as the only write of {@code producer}. */
@@ -251,11 +301,12 @@ final class PartitionWriter {
         + 256;
   }
 
+  /** Returns the id of the write that stores the current position. */
   private WriteId createRowWriteId() {
-    return new WriteId(
-        ROW_PRODUCER_PREFIX + streamName,
-        readOffset,
-        new Continuation(submittedOffset, partition % table.partitionCount()));
+    submittedPosition = position.createSnapshot();
+    var continuation =
+        new Continuation(submittedSequence, partition % table.partitionCount(), submittedPosition);
+    return new WriteId(ROW_PRODUCER_PREFIX + streamName, ++submittedSequence, continuation);
   }
 
   /** Only this partition changes its keys, so a dry run finds the rows that the write will skip. */
@@ -269,18 +320,14 @@ final class PartitionWriter {
     // stop.
     if (!skipped.isEmpty()
         && cluster.getSequences(table).getOrDefault(ROW_PRODUCER_PREFIX + streamName, 0L)
-            != submittedOffset) {
+            != submittedSequence) {
       throw new TermflowException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "another reader has continued partition "
-              + partition
-              + " from offset "
-              + submittedOffset);
+          "another reader has continued partition " + partition + " from offset " + storedOffset);
     }
     skipped.forEach(
         index ->
             errors.add(Objects.requireNonNull(missingRowErrors.get(index.getFirst().getLong()))));
-    errors.sort(Comparator.comparing(error -> Objects.requireNonNull(error.endOffset())));
   }
 
   private void submitRecords() {
@@ -294,22 +341,26 @@ final class PartitionWriter {
     if (!missingRowErrors.isEmpty()) {
       addMissingRowErrors(mutation);
     }
+    errors.sort(Comparator.comparing(error -> Objects.requireNonNull(error.endOffset())));
     errors.removeIf(error -> Objects.requireNonNull(error.endOffset()) <= submittedErrorOffset);
     CompletableFuture<?> errorsStored = CompletableFuture.completedFuture(Message.DONE);
-    if (!errors.isEmpty()) {
-      long errorOffset = Objects.requireNonNull(errors.getLast().endOffset());
+    if (!errors.isEmpty() && position.offset > submittedErrorOffset) {
+      // The report of a gap can end after a truncate event, beyond the records that were decoded.
+      long errorOffset =
+          Math.min(position.offset, Objects.requireNonNull(errors.getLast().endOffset()));
       errorsStored =
-          writeErrors(errors, "kafka-errors/" + streamName, submittedErrorOffset, errorOffset)
+          writeErrors(
+                  errors, formatProducer(ERROR_PRODUCER_PREFIX), submittedErrorOffset, errorOffset)
               .thenAccept(result -> errorCount.addAndGet(result.rowCount()));
       submittedErrorOffset = errorOffset;
     }
     WriteId writeId = createRowWriteId();
+    long offset = position.offset;
     write =
         errorsStored
             .thenCompose(_ -> cluster.startWrite(table, mutation, writeId))
-            .thenRun(() -> storedOffset = writeId.sequence());
+            .thenRun(() -> storedOffset = offset);
     writeNanos = System.nanoTime();
-    submittedOffset = readOffset;
     writtenBytes = bufferedBytes;
     bufferedBytes = 0;
     steps.clear();

@@ -11,25 +11,30 @@ import io.termflow.protocol.message.KafkaMessage.GetKafkaTables;
 import io.termflow.protocol.message.KafkaMessage.PartitionStatus;
 import io.termflow.protocol.message.LogMessage.MergeRows;
 import io.termflow.protocol.message.LogMessage.Mutation;
+import io.termflow.protocol.message.LogMessage.ProducerPosition;
 import io.termflow.protocol.message.LogMessage.TruncateRows;
+import io.termflow.protocol.model.KafkaPosition.ChangePosition;
 import io.termflow.protocol.model.KafkaSource;
 import io.termflow.protocol.model.Relation;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -53,7 +58,7 @@ final class ReaderSession {
   private static final String MISSING_ROW_MESSAGE =
       "the update omits unchanged large values, and the table lacks its row; set REPLICA IDENTITY FULL on the source table";
   private static final String UNORDERED_TRUNCATE_MESSAGE =
-      "the truncate event is not applied, because it has no order with the records of the topic's other partitions; use a topic with one partition";
+      "the truncate event is not applied, because its member \"source\" has no log position that orders it with the records of the topic's other partitions";
 
   private final ClusterGateway cluster;
   private final Relation.Table table;
@@ -66,11 +71,12 @@ final class ReaderSession {
   private final ChangeDecoder changeDecoder;
   private final AtomicLong errorCount;
   private final Map<TopicPartition, PartitionWriter> writers = new LinkedHashMap<>();
-  private final Map<TopicPartition, String> truncations = new HashMap<>();
+  private final CompactionCheck compactionCheck;
+  private boolean isTableTruncated;
   private String topicId = "";
   private Relation.Table latestTable;
   private long catalogVersion;
-  private int topicPartitionCount;
+
   private @Nullable CompletableFuture<TopicDescription> metadataRequest;
   private long metadataNanos = System.nanoTime();
   private long statusNanos = System.nanoTime() - STATUS_INTERVAL_NANOS;
@@ -92,17 +98,18 @@ final class ReaderSession {
     this.consumer = consumer;
     this.errorCount = errorCount;
     source = Objects.requireNonNull(table.kafka());
+    compactionCheck = new CompactionCheck(admin, table);
     decoder = new RecordDecoder(table, source);
     changeDecoder = new ChangeDecoder(table, decoder, connection.createJsonConverter());
   }
 
-  /** Runs until {@code reader} stops or the table is altered, or throws. */
+  /** Runs until {@code reader} stops or the table is altered or truncated, or throws. */
   void copyRecords(KafkaReader reader) {
     applyMetadata(connection.describeTopic(admin).join());
     while (!reader.isStopped()) {
       refreshMetadata();
       pollRecords();
-      if (!latestTable.equals(table)) {
+      if (isTableTruncated || !latestTable.equals(table)) {
         reader.setTable(latestTable);
         writers.values().forEach(PartitionWriter::storeRecords);
         return;
@@ -116,8 +123,7 @@ final class ReaderSession {
       }
       if (System.nanoTime() - statusNanos >= STATUS_INTERVAL_NANOS) {
         statusNanos = System.nanoTime();
-        reader.reportProgress(
-            describePartitions(), truncations.values().stream().findFirst().orElse(null));
+        reader.reportProgress(describePartitions());
       }
     }
   }
@@ -141,21 +147,20 @@ final class ReaderSession {
           "the topic id changed from " + topicId + " to " + topic.topicId());
     }
     topicId = topic.topicId().toString();
-    topicPartitionCount = topic.partitions().size();
-    consumer.resume(consumer.paused());
+
     List<TopicPartition> added =
         topic.partitions().stream()
-            .filter(info -> info.partition() % source.readerCount() == readerIndex)
+            .filter(info -> getReaderIndex(info.partition()) == readerIndex)
             .map(info -> new TopicPartition(source.topic(), info.partition()))
             .filter(partition -> !writers.containsKey(partition))
             .toList();
     if (added.isEmpty()) {
       return;
     }
-    Map<String, Long> sequences = cluster.getSequences(table);
-    String storedId = TopicIdentity.chooseStoredId(topicId, sequences.keySet());
+    Map<String, ProducerPosition> producers = PartitionWriter.listProducers(cluster, table);
+    String storedId = TopicIdentity.chooseStoredId(topicId, producers.keySet());
     if (storedId.equals(topicId)) {
-      reportReplacedTopic(sequences.keySet());
+      reportReplacedTopic(producers.keySet());
     } else if (storedId.equals(TopicIdentity.UNKNOWN)) {
       PartitionWriter.storeTopicErrors(
           cluster, table, List.of(), TopicIdentity.ALIAS_PRODUCER_PREFIX + topicId);
@@ -165,15 +170,55 @@ final class ReaderSession {
             writers.put(
                 partition,
                 new PartitionWriter(
-                    cluster, table, storedId, partition.partition(), sequences, errorCount)));
+                    cluster, table, storedId, partition.partition(), producers, errorCount)));
     consumer.assign(writers.keySet());
-    added.forEach(partition -> consumer.seek(partition, getWriter(partition).getReadOffset()));
+    DebeziumTruncate.rewindPartitions(writers.values(), this::findFirstOffset);
+    seekPartitions(added);
+  }
+
+  /** See {@link DebeziumTruncate} for why one reader has all partitions of such a table. */
+  private int getReaderIndex(int partition) {
+    return source.isDebezium() ? 0 : partition % source.readerCount();
+  }
+
+  private long findFirstOffset(PartitionWriter writer) {
+    var partition = new TopicPartition(source.topic(), writer.partition);
+    return Math.max(
+        writer.startOffset,
+        Objects.requireNonNull(
+            consumer.beginningOffsets(List.of(partition), OFFSET_TIMEOUT).get(partition)));
+  }
+
+  /**
+   * With its leader epoch, the consumer checks that the broker still has everything below a
+   * position. One without an epoch gets the current one. A partition without a leader must not
+   * delay the others, so it keeps what it has.
+   */
+  private void seekPartitions(Collection<TopicPartition> partitions) {
+    Map<TopicPartition, ListOffsetsResultInfo> ends = StartOffsets.findEnds(admin, partitions);
+    for (TopicPartition partition : partitions) {
+      ReadPosition position = getWriter(partition).position;
+      ListOffsetsResultInfo end = ends.get(partition);
+      int currentEpoch =
+          end == null ? ReadPosition.NO_EPOCH : end.leaderEpoch().orElse(ReadPosition.NO_EPOCH);
+      // The consumer ignores a leader whose epoch is lower, as that of a restored broker can be.
+      if (end != null
+          && (position.leaderEpoch == ReadPosition.NO_EPOCH
+              || position.leaderEpoch > currentEpoch)) {
+        position.recordEpoch(
+            position.offset <= end.offset() ? currentEpoch : ReadPosition.NO_EPOCH,
+            position.offset);
+      }
+      consumer.seek(
+          partition,
+          new OffsetAndMetadata(
+              position.offset, Optional.of(position.leaderEpoch).filter(epoch -> epoch >= 0), ""));
+    }
   }
 
   private void reportReplacedTopic(Set<String> producers) {
     String report = "kafka-topic/" + topicId;
-    if (!producers.contains(report)
-        && !TopicIdentity.listStoredIds(producers).stream().allMatch(topicId::equals)) {
+    if (!producers.contains(report) && !TopicIdentity.isOriginalTopic(source, topicId, producers)) {
       KafkaError error =
           new KafkaError(
               KafkaError.Kind.TOPIC_REPLACED,
@@ -222,8 +267,9 @@ final class ReaderSession {
         .nextOffsets()
         .forEach(
             (partition, next) -> {
-              decodeRecords(partition, records.records(partition), next.offset());
-              truncations.remove(partition);
+              if (!isTableTruncated) {
+                decodeRecords(partition, records.records(partition), next);
+              }
             });
   }
 
@@ -243,30 +289,60 @@ final class ReaderSession {
   private void decodeRecords(
       TopicPartition partition,
       List<ConsumerRecord<ByteBuffer, ByteBuffer>> records,
-      long nextOffset) {
+      OffsetAndMetadata next) {
     PartitionWriter writer = getWriter(partition);
+    ReadPosition position = writer.position;
+    long nowMicros = cluster.getWallMicros();
+    compactionCheck.checkRecords(writer, records, next.offset(), nowMicros);
     decoder.beginBatch(records.size());
+    changeDecoder.setTextKeys(position.hasTextKeys);
+    Predicate<ChangePosition> isTruncated = position::isTruncated;
     for (ConsumerRecord<ByteBuffer, ByteBuffer> record : records) {
+      position.recordEpoch(record.leaderEpoch().orElse(ReadPosition.NO_EPOCH), record.offset());
       Mutation change;
       try {
-        change = changeDecoder.appendRecord(record.key(), record.value());
+        change = changeDecoder.appendRecord(record.key(), record.value(), isTruncated);
       } catch (TermflowException failure) {
         writer.addError(createMalformed(record, failure.getMessage()));
         continue;
       }
+      position.hasTextKeys = changeDecoder.hasTextKeys();
+      ChangePosition changePosition = changeDecoder.getChangePosition();
       if (change instanceof MergeRows merge && !table.primaryKey().isEmpty()) {
         writer.addChange(
             merge,
             merge.keptColumns().isEmpty() ? null : createMalformed(record, MISSING_ROW_MESSAGE));
-      } else if (change instanceof TruncateRows && topicPartitionCount > 1) {
-        writer.addError(createMalformed(record, UNORDERED_TRUNCATE_MESSAGE));
-      } else if (change instanceof TruncateRows) {
-        writer.addRows(decoder.finishBatch(), record.offset());
-        writer.truncateTable();
-        decoder.beginBatch(records.size());
+        if (changePosition != null) {
+          position.recordChange(changePosition);
+        }
+      } else if (change instanceof TruncateRows
+          && applyTruncate(writer, record, Objects.requireNonNull(changePosition))) {
+        return;
       }
     }
-    writer.addRows(decoder.finishBatch(), nextOffset);
+    writer.addRows(decoder.finishBatch(), next.offset());
+    position.recordEpoch(
+        next.leaderEpoch().orElse(ReadPosition.NO_EPOCH),
+        records.isEmpty() ? next.offset() : records.getLast().offset() + 1);
+    if (position.caughtUpMillis == 0 || consumer.currentLag(partition).orElse(1) <= 0) {
+      position.caughtUpMillis = nowMicros / 1000;
+    }
+  }
+
+  /** Returns whether the rows were deleted, which ends the session. */
+  private boolean applyTruncate(
+      PartitionWriter writer,
+      ConsumerRecord<ByteBuffer, ByteBuffer> record,
+      ChangePosition truncate) {
+    applyMetadata(connection.describeTopic(admin).join());
+    if (writers.size() > 1 && truncate.equals(ChangePosition.UNKNOWN)) {
+      writer.addError(createMalformed(record, UNORDERED_TRUNCATE_MESSAGE));
+    } else if (!DebeziumTruncate.isApplied(truncate, writers.values())) {
+      writer.addRows(decoder.finishBatch(), record.offset());
+      DebeziumTruncate.applyEvent(truncate, writer, writers.values());
+      isTableTruncated = true;
+    }
+    return isTableTruncated;
   }
 
   private KafkaError createMalformed(
@@ -309,30 +385,24 @@ final class ReaderSession {
                 : null;
         long firstOffset =
             divergence != null
-                ? divergence.offset()
+                ? writer.position.findFirstLostOffset(
+                    divergence.leaderEpoch().orElse(ReadPosition.NO_EPOCH), divergence.offset())
                 : Math.min(offset, Objects.requireNonNull(endOffsets.get(partition)));
-        String message =
-            "the broker lost records of partition "
-                + partition.partition()
-                + " that the table has read; new records below offset "
-                + offset
-                + " are not read";
-        if (truncations.put(partition, message) == null) {
-          writer.storeTruncation(
-              new KafkaError(
-                  KafkaError.Kind.TRUNCATED,
-                  partition.partition(),
-                  firstOffset,
-                  offset,
-                  message,
-                  null,
-                  cluster.getWallMicros()));
-          errorCount.incrementAndGet();
-        }
-        consumer.pause(List.of(partition));
+        writer.storeTruncation(
+            new KafkaError(
+                KafkaError.Kind.TRUNCATED,
+                partition.partition(),
+                firstOffset,
+                offset,
+                "the broker lost records of partition "
+                    + partition.partition()
+                    + " that the table has read; reading continues at offset "
+                    + firstOffset,
+                null,
+                cluster.getWallMicros()));
       }
-      consumer.seek(partition, writer.getReadOffset());
     }
+    seekPartitions(failure.partitions());
   }
 
   private List<PartitionStatus> describePartitions() {

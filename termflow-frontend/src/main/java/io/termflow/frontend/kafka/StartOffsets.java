@@ -2,13 +2,19 @@ package io.termflow.frontend.kafka;
 
 import io.termflow.protocol.model.KafkaSource;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
@@ -41,21 +47,41 @@ final class StartOffsets {
     return offsets;
   }
 
+  /** Returns the end and the leader epoch of those {@code partitions} whose leader answers. */
+  static Map<TopicPartition, ListOffsetsResultInfo> findEnds(
+      Admin admin, Collection<TopicPartition> partitions) {
+    ListOffsetsResult result =
+        requestOffsets(admin, partitions, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED);
+    Map<TopicPartition, ListOffsetsResultInfo> ends = new HashMap<>();
+    for (TopicPartition partition : partitions) {
+      getResult(result, partition)
+          .handle(
+              (end, failure) ->
+                  failure == null ? Optional.of(end) : Optional.<ListOffsetsResultInfo>empty())
+          .join()
+          .ifPresent(end -> ends.put(partition, end));
+    }
+    return ends;
+  }
+
   private static List<Long> fetchOffsets(
       Admin admin, List<TopicPartition> partitions, OffsetSpec spec) {
     ListOffsetsResult result =
-        admin.listOffsets(
-            partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> spec)),
-            new ListOffsetsOptions(IsolationLevel.READ_COMMITTED).timeoutMs(TIMEOUT_MILLIS));
+        requestOffsets(admin, partitions, spec, IsolationLevel.READ_COMMITTED);
     return partitions.stream()
-        .map(
-            partition ->
-                result
-                    .partitionResult(partition)
-                    .toCompletionStage()
-                    .toCompletableFuture()
-                    .join()
-                    .offset())
+        .map(partition -> getResult(result, partition).join().offset())
         .toList();
+  }
+
+  private static ListOffsetsResult requestOffsets(
+      Admin admin, Collection<TopicPartition> partitions, OffsetSpec spec, IsolationLevel level) {
+    return admin.listOffsets(
+        partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> spec)),
+        new ListOffsetsOptions(level).timeoutMs(TIMEOUT_MILLIS));
+  }
+
+  private static CompletableFuture<ListOffsetsResultInfo> getResult(
+      ListOffsetsResult result, TopicPartition partition) {
+    return result.partitionResult(partition).toCompletionStage().toCompletableFuture();
   }
 }

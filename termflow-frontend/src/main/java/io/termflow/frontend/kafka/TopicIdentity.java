@@ -2,6 +2,8 @@ package io.termflow.frontend.kafka;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.protocol.model.KafkaSource;
+import io.termflow.protocol.model.Relation;
 import java.util.List;
 import java.util.Set;
 import org.apache.kafka.common.Uuid;
@@ -10,7 +12,7 @@ import org.apache.kafka.common.Uuid;
  * Chooses the topic id under which a table's positions are stored. A broker before Kafka 2.8
  * reports {@link #UNKNOWN}; the first real id after its upgrade is the same topic.
  */
-final class TopicIdentity {
+public final class TopicIdentity {
   static final String UNKNOWN = Uuid.ZERO_UUID.toString();
 
   /** The producer with this prefix names the real id of the positions under {@link #UNKNOWN}. */
@@ -26,6 +28,28 @@ final class TopicIdentity {
         .map(producer -> producer.substring(prefix.length(), producer.lastIndexOf('/')))
         .distinct()
         .toList();
+  }
+
+  /** Returns whether the table was created on the topic whose positions have {@code storedId}. */
+  static boolean isOriginalTopic(KafkaSource source, String storedId, Set<String> producers) {
+    String originalId = source.topicId();
+    return originalId == null || originalId.equals(UNKNOWN) || storedId.equals(UNKNOWN)
+        ? listStoredIds(producers).stream().allMatch(storedId::equals)
+        : originalId.equals(storedId);
+  }
+
+  /**
+   * Returns {@code table} with the id of its original topic, if an earlier release stored that only
+   * in the names of {@code producers}. After several topics, the start offsets apply to none.
+   */
+  public static Relation.Table addTopicId(Relation.Table table, Set<String> producers) {
+    KafkaSource source = table.kafka();
+    List<String> storedIds = source == null ? List.of() : listStoredIds(producers);
+    return source == null || source.topicId() != null || storedIds.isEmpty()
+        ? table
+        : table.withKafka(
+            source.withResolvedStart(
+                storedIds.getLast(), storedIds.size() == 1 ? source.startOffsets() : List.of()));
   }
 
   static String chooseStoredId(String reportedId, Set<String> producers) {

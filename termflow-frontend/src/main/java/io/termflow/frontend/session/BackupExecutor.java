@@ -12,6 +12,7 @@ import io.termflow.frontend.backup.BackupRecord;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.cluster.ClusterGateway;
 import io.termflow.frontend.kafka.KafkaError;
+import io.termflow.frontend.kafka.TopicIdentity;
 import io.termflow.frontend.query.BatchSource;
 import io.termflow.frontend.query.QueryRunner;
 import io.termflow.frontend.query.TableSource;
@@ -30,6 +31,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
@@ -80,7 +82,9 @@ final class BackupExecutor {
     removedRows.checkAffectedViews();
 
     client.beginCopyOut(true, 0);
-    tables.forEach(table -> sendRecord(new BackupRecord.SavedTable(table)));
+    for (Relation.Table table : tables) {
+      sendRecord(new BackupRecord.SavedTable(isSkipped(table) ? addTopicId(table) : table));
+    }
     long rowCount = 0;
     // Tables with a primary key go first, because a compaction can remove their pinned offsets.
     for (Relation.Table table :
@@ -223,6 +227,15 @@ final class BackupExecutor {
 
   private boolean isSkipped(Relation.Table table) {
     return skipsKafkaRows && table.kafka() != null;
+  }
+
+  private Relation.Table addTopicId(Relation.Table table) {
+    return TopicIdentity.addTopicId(
+        table,
+        snapshot.producers().stream()
+            .filter(position -> position.tableId() == table.id())
+            .map(position -> position.producer())
+            .collect(Collectors.toSet()));
   }
 
   private Relation.Table getTable(long tableId) {

@@ -199,7 +199,10 @@ final class RestoreExecutor {
             new WriteId(
                 saved.producer(),
                 saved.sequence(),
-                new Continuation(0, KafkaService.getProducerPartition(table, saved.producer()))));
+                new Continuation(
+                    0,
+                    KafkaService.getProducerPartition(table, saved.producer()),
+                    saved.kafkaPosition())));
   }
 
   private void addRows(long tableId, Batch batch) {

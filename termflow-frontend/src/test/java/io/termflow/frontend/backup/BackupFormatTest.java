@@ -54,8 +54,7 @@ final class BackupFormatTest {
             false,
             null,
             List.of(),
-            0,
-            null);
+            0, null, null);
     var frames = new ByteArrayOutputStream();
     for (BackupRecord record :
         List.of(
@@ -70,7 +69,7 @@ final class BackupFormatTest {
             new BackupRecord.SavedKafkaErrors(
                 1, Batch.fromRows(List.of(DataType.TEXT), List.of(List.of(Value.of("GAP"))))),
             new BackupRecord.SavedProducers(
-                List.of(new ProducerPosition(1, "loader", 7, 2, List.of()))),
+                List.of(new ProducerPosition(1, "loader", 7, 2, List.of(), null))),
             new BackupRecord.SavedView(
                 "notes",
                 columns,

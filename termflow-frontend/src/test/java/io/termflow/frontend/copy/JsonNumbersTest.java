@@ -17,6 +17,7 @@ final class JsonNumbersTest {
     return JsonNumbers.convertNumber(
         DataType.TIMESTAMPTZ,
         "20270102",
-        new KafkaSource(null, null, null, null, 0, 0, null, false, null, null, unitNanos, null));
+        new KafkaSource(
+            null, null, null, null, 0, 0, null, false, null, null, unitNanos, null, null));
   }
 }

@@ -67,7 +67,7 @@ final class RecordDecoderTest {
       byte[] data = Utf8.encode(text);
       assertThrows(
           TermflowException.class,
-          () -> new JsonRecordSplitter(COLUMNS).splitRecord(data, 0, data.length),
+          () -> new JsonRecordSplitter(COLUMNS, false).splitRecord(data, 0, data.length),
           text);
     }
   }
@@ -119,7 +119,7 @@ final class RecordDecoderTest {
   @Test
   void scanAgreesWithJacksonOnMutatedRecords() {
     var random = new Random(1);
-    var splitter = new JsonRecordSplitter(COLUMNS);
+    var splitter = new JsonRecordSplitter(COLUMNS, false);
     String alphabet = "{}[]\":,\\ \t\n0123456789-+.eEntrufalsid";
     int scannedCount = 0;
     for (int iteration = 0; iteration < 200_000; iteration++) {
@@ -177,6 +177,7 @@ final class RecordDecoderTest {
             null,
             List.of(),
             1_000_000,
+            null,
             null);
     var decoder =
         new RecordDecoder(

@@ -15,6 +15,7 @@ import io.termflow.protocol.message.LogMessage.LogPositions;
 import io.termflow.protocol.message.LogMessage.Mutation;
 import io.termflow.protocol.message.LogMessage.PartitionData;
 import io.termflow.protocol.message.LogMessage.PartitionRead;
+import io.termflow.protocol.message.LogMessage.ProducerPosition;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.message.LogMessage.WriteResult;
 import io.termflow.protocol.model.Address;
@@ -56,6 +57,7 @@ final class PartitionWriterTest {
               null,
               List.of(),
               0,
+              null,
               null));
 
   @Test
@@ -88,7 +90,12 @@ final class PartitionWriterTest {
       log.isRowGroupAvailable = true;
       var second =
           new PartitionWriter(
-              cluster, TABLE, "topic", 0, cluster.getSequences(TABLE), new AtomicLong());
+              cluster,
+              TABLE,
+              "topic",
+              0,
+              PartitionWriter.listProducers(cluster, TABLE),
+              new AtomicLong());
       assertEquals(1, second.getReadOffset());
       second.storeGap(gap);
       second.addRows(row, 6);
@@ -102,6 +109,7 @@ final class PartitionWriterTest {
   private static final class SeparateGroupsLog implements LogClient {
     final Map<Integer, Integer> rowCountsByPartition = new HashMap<>();
     volatile boolean isRowGroupAvailable = true;
+    private final Map<String, ProducerPosition> producers = new HashMap<>();
     private final List<Map<String, Long>> sequencesByPartition =
         List.of(new HashMap<>(), new HashMap<>());
 
@@ -115,6 +123,15 @@ final class PartitionWriterTest {
         return CompletableFuture.failedFuture(new IllegalStateException("refused " + writeId));
       }
       sequences.put(writeId.producer(), writeId.sequence());
+      producers.put(
+          writeId.producer(),
+          new ProducerPosition(
+              table.id(),
+              writeId.producer(),
+              writeId.sequence(),
+              0,
+              List.of(),
+              writeId.getPosition()));
       int rowCount = ((InsertRows) mutation).rows().stream().mapToInt(Batch::rowCount).sum();
       return CompletableFuture.completedFuture(
           new WriteResult(
@@ -143,8 +160,9 @@ final class PartitionWriterTest {
     }
 
     @Override
-    public CompletableFuture<LogPositions> getPositions(List<Relation.Table> tables) {
-      throw new UnsupportedOperationException();
+    public synchronized CompletableFuture<LogPositions> getPositions(List<Relation.Table> tables) {
+      return CompletableFuture.completedFuture(
+          new LogPositions(List.of(), List.copyOf(producers.values()), 0));
     }
   }
 }

@@ -108,7 +108,8 @@ final class ProducerSequencer {
                     handover.result(),
                     null,
                     handover.outcomes(),
-                    handover.owner())))
+                    handover.owner(),
+                    null)))
         .thenApply(
             done -> {
               if (!isKnown(producer, handover) && !state.isDropped(partition.tableId())) {

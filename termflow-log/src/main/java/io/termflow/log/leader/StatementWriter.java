@@ -24,11 +24,13 @@ import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.message.LogMessage.WriteResult;
 import io.termflow.protocol.message.LogMessage.WriteStatement;
 import io.termflow.protocol.message.Message.Done;
+import io.termflow.protocol.model.KafkaPosition;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.runtime.EventLoop;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
@@ -207,6 +209,9 @@ final class StatementWriter {
     if (refusal != null) {
       throw new TermflowException(refusal.sqlState(), refusal.message());
     }
+    if (!Objects.equals(last.kafkaPosition(), writeId.getPosition())) {
+      checkContinuation(statement);
+    }
     return last.result();
   }
 
@@ -258,6 +263,7 @@ final class StatementWriter {
                     null,
                     refusal,
                     List.of(),
+                    null,
                     null)))
         .thenCompose(_ -> CompletableFuture.failedFuture(failure));
   }
@@ -389,10 +395,13 @@ final class StatementWriter {
       List<BlockAddress> blocks,
       long baseRowCount) {
     WriteStatement request = statement.request();
-    long sequence =
-        request.mutation() instanceof TruncateRows && outcome.tagRowCount() > 0
-            ? requireNonNull(request.writeId().continuation()).previousSequence()
-            : request.writeId().sequence();
+    long sequence = request.writeId().sequence();
+    KafkaPosition position = request.writeId().getPosition();
+    if (request.mutation() instanceof TruncateRows && outcome.tagRowCount() > 0) {
+      ProducerTable.LastWrite last = state.getProducers().getLastWrite(statement.getProducer());
+      sequence = last == null ? 0 : last.sequence();
+      position = last == null ? null : last.kafkaPosition();
+    }
     return new Submission(
         appender.submitCommand(
             new LogCommand.CommitStatement(
@@ -404,6 +413,7 @@ final class StatementWriter {
                 baseRowCount,
                 payload,
                 blocks,
-                request.isGeneratedId() ? List.of() : request.mutation().listOutcomes())));
+                request.isGeneratedId() ? List.of() : request.mutation().listOutcomes(),
+                position)));
   }
 }

@@ -5,7 +5,9 @@ import io.termflow.core.schema.StoredName;
 import io.termflow.log.storage.PartitionId;
 import io.termflow.protocol.message.LogMessage.BlockAddress;
 import io.termflow.protocol.message.LogMessage.StatementOutcome;
+import io.termflow.protocol.model.KafkaPosition;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A change of the replicated state. The leader has validated it, so applying it cannot fail. */
 public sealed interface LogCommand {
@@ -48,7 +50,8 @@ public sealed interface LogCommand {
       long baseRowCount,
       byte[] lastPiece,
       @Added List<BlockAddress> blocks,
-      @Added List<StatementOutcome> outcomes)
+      @Added List<StatementOutcome> outcomes,
+      @Added @Nullable KafkaPosition kafkaPosition)
       implements LogCommand {
     public long countBlockRows() {
       return blocks.stream().mapToLong(BlockAddress::rowCount).sum();

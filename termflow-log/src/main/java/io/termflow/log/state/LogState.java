@@ -285,7 +285,8 @@ public final class LogState {
               new WriteResult(commit.partition().partition(), endOffset, commit.tagRowCount()),
               null,
               commit.outcomes(),
-              producers.getOwner(commit.producer())));
+              producers.getOwner(commit.producer()),
+              commit.kafkaPosition()));
     }
   }
 

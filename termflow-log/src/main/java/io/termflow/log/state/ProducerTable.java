@@ -9,6 +9,7 @@ import io.termflow.protocol.message.LogMessage.ProducerOwner;
 import io.termflow.protocol.message.LogMessage.ProducerPosition;
 import io.termflow.protocol.message.LogMessage.StatementOutcome;
 import io.termflow.protocol.message.LogMessage.WriteResult;
+import io.termflow.protocol.model.KafkaPosition;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -33,13 +34,14 @@ public final class ProducerTable {
       @Nullable WriteResult result,
       @Nullable Refusal refusal,
       @Added List<StatementOutcome> outcomes,
-      @Added @Nullable ProducerOwner owner) {
+      @Added @Nullable ProducerOwner owner,
+      @Added @Nullable KafkaPosition kafkaPosition) {
     public long getMoveCount() {
       return owner == null ? 0 : owner.moveCount();
     }
 
     public LastWrite withOwner(ProducerOwner newOwner) {
-      return new LastWrite(producer, sequence, result, refusal, outcomes, newOwner);
+      return new LastWrite(producer, sequence, result, refusal, outcomes, newOwner, kafkaPosition);
     }
 
     public @Nullable ProducerHandover toHandover() {
@@ -78,7 +80,8 @@ public final class ProducerTable {
                     write.producer().name(),
                     write.sequence(),
                     Objects.requireNonNull(write.result()).rowCount(),
-                    write.outcomes()))
+                    write.outcomes(),
+                    write.kafkaPosition()))
         .toList();
   }
 

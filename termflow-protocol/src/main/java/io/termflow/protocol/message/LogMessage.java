@@ -10,6 +10,7 @@ import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.protocol.message.Message.Done;
 import io.termflow.protocol.model.Address;
+import io.termflow.protocol.model.KafkaPosition;
 import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import java.util.List;
@@ -25,13 +26,22 @@ public sealed interface LogMessage extends Message {
     public WriteId(String producer, long sequence) {
       this(producer, sequence, null);
     }
+
+    public @Nullable KafkaPosition getPosition() {
+      return continuation == null ? null : continuation.position();
+    }
   }
 
   /**
    * Directs a write to {@code partition}, and refuses it unless the producer's latest sequence is
-   * {@code previousSequence}, which is 0 before its first write.
+   * {@code previousSequence}, which is 0 before its first write. The log stores {@code position}
+   * with the write, and a write with the same sequence is a repeat only if it has the same one.
    */
-  record Continuation(long previousSequence, int partition) {}
+  record Continuation(long previousSequence, int partition, @Nullable KafkaPosition position) {
+    public Continuation(long previousSequence, int partition) {
+      this(previousSequence, partition, null);
+    }
+  }
 
   /** To the leader; linearizable. */
   record GetSequences(long tableId) implements LogMessage, Request<Sequences> {}
@@ -57,7 +67,8 @@ public sealed interface LogMessage extends Message {
       String producer,
       long sequence,
       long rowCount,
-      @Added List<StatementOutcome> outcomes) {
+      @Added List<StatementOutcome> outcomes,
+      @Added @Nullable KafkaPosition kafkaPosition) {
     /** Returns what one statement reported. A write without outcomes is a single statement. */
     public StatementOutcome getOutcome(int index) {
       return index < outcomes.size()

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param startOffsets by Kafka partition, where reading starts; 0 for the partitions after these
  * @param timestampUnitNanos the unit of a number in a timestamp column; with 0, in a table that the
  *     first release stored, its digits are a date
+ * @param topicId of the topic that had the name at CREATE TABLE, to which {@code startOffsets}
+ *     apply; null in a table of an earlier release
  */
 public record KafkaSource(
     String topic,
@@ -29,8 +31,9 @@ public record KafkaSource(
     @Added @Nullable String schemaRegistryUrl,
     @Added List<Long> startOffsets,
     @Added long timestampUnitNanos,
-    @Added @Nullable Start start) {
-  public KafkaSource withStartOffsets(List<Long> offsets) {
+    @Added @Nullable Start start,
+    @Added @Nullable String topicId) {
+  public KafkaSource withResolvedStart(String newTopicId, List<Long> offsets) {
     return new KafkaSource(
         topic,
         bootstrapServers,
@@ -43,7 +46,8 @@ public record KafkaSource(
         schemaRegistryUrl,
         offsets,
         timestampUnitNanos,
-        start);
+        start,
+        newTopicId);
   }
 
   /** Where CREATE TABLE starts each partition: at {@code offset}, or else at {@code timeMillis}. */

@@ -103,7 +103,8 @@ final class KafkaOptions {
         List.of(),
         (unit == null ? TimeUnit.MILLISECONDS : TimeUnit.valueOf(unit.toUpperCase(Locale.ROOT)))
             .toNanos(1),
-        takeStart(options, zone));
+        takeStart(options, zone),
+        null);
   }
 
   /** Returns null for the start of the topic. */

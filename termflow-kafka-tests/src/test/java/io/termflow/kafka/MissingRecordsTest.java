@@ -1,0 +1,189 @@
+package io.termflow.kafka;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import io.termflow.cli.cluster.ClusterLayout;
+import io.termflow.cli.cluster.ClusterSize;
+import io.termflow.cli.cluster.LocalCluster;
+import io.termflow.cli.cluster.NodeProcess.Signal;
+import io.termflow.cli.cluster.Ports;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Records that a broker loses or compacts, and rows that a truncate event deletes. */
+@Timeout(value = 5, unit = TimeUnit.MINUTES)
+final class MissingRecordsTest {
+  private static final String FRONTEND = "frontend-0";
+
+  @TempDir static Path directory;
+  private static TestBroker broker;
+  private static LocalCluster cluster;
+  private static SqlRunner sql;
+
+  @BeforeAll
+  static void startServers() throws Exception {
+    broker = new TestBroker(directory.resolve("broker"));
+    cluster =
+        LocalCluster.start(
+            directory.resolve("cluster"),
+            ClusterLayout.create(new ClusterSize(1, 1, 1, 1, 1), Ports.findFreeRange(1), false));
+    sql = new SqlRunner(cluster.getLayout().sqlPort());
+  }
+
+  @AfterAll
+  static void stopServers() throws InterruptedException {
+    if (cluster != null) {
+      cluster.killAll();
+    }
+    if (broker != null) {
+      broker.close();
+    }
+  }
+
+  @Test
+  void recordsAndErrorsAtReusedOffsetsCountAfterEachTruncation() throws Exception {
+    broker.createTopic("reused", 1);
+    createTable("reused", "id integer", "");
+    sendRecord("reused", 0, null, "{\"id\":1}");
+    Path segment = broker.getPartitionDirectory("reused", 0).resolve("0".repeat(20) + ".log");
+    long syncedBytes = Files.size(segment);
+    for (int id = 2; id <= 4; id++) {
+      sendRecord("reused", 0, null, "malformed " + id);
+      sendRecord("reused", 0, null, "{\"id\":" + id + "}");
+      if (id > 2) {
+        cluster.startNode(FRONTEND);
+      }
+      sql.waitForResult("SELECT count(*), max(id) FROM reused", id + "|" + id);
+      if (id < 4) {
+        cluster.signalNode(FRONTEND, Signal.KILL);
+        broker.kill();
+        try (FileChannel file = FileChannel.open(segment, StandardOpenOption.WRITE)) {
+          file.truncate(syncedBytes);
+        }
+        broker.start();
+      }
+    }
+    assertEquals(
+        "MALFORMED|1|2\nTRUNCATED|1|3\nMALFORMED|1|2\nTRUNCATED|1|3\nMALFORMED|1|2",
+        sql.execute(selectErrors("reused")));
+  }
+
+  @Test
+  void compactedRecordsAndTombstonesAreReported() throws Exception {
+    Map<String, String> settings =
+        Map.of(
+            "cleanup.policy", "compact",
+            "segment.ms", "1",
+            "min.cleanable.dirty.ratio", "0",
+            "delete.retention.ms", "1");
+    broker
+        .getAdmin()
+        .createTopics(List.of(new NewTopic("compacted", 1, (short) 1).configs(settings)))
+        .all()
+        .get();
+    createTable("compacted", "id integer PRIMARY KEY", "");
+    sql.execute("ALTER TABLE compacted RENAME TO keyed");
+    createTable("compacted", "id integer", "");
+    sendRecord("compacted", 0, "1", "{\"id\":1}");
+    sql.waitForResult("TABLE keyed UNION ALL TABLE compacted", "1\n1");
+
+    cluster.signalNode(FRONTEND, Signal.KILL);
+    sendRecord("compacted", 0, "1", "{\"id\":1}");
+    sendRecord("compacted", 0, "1", null);
+    int nextId = 2;
+    do {
+      sendRecord("compacted", 0, String.valueOf(nextId), "{\"id\":" + nextId++ + "}");
+      Thread.sleep(300);
+    } while (readFirstOffset("compacted") < 3);
+    cluster.startNode(FRONTEND);
+    sql.waitForResult(selectErrors("compacted"), "GAP|1|3");
+    sql.waitForResult(selectErrors("keyed"), "GAP|1|3");
+    sql.execute("DROP TABLE compacted, keyed");
+  }
+
+  @Test
+  void truncateDeletesExactlyTheEarlierChangesOfAllPartitions() throws Exception {
+    broker.createTopic("changes", 3);
+    createTable("changes", "id integer PRIMARY KEY", ", envelope = 'debezium'");
+    String ids = "SELECT string_agg(id::text, ',' ORDER BY id) FROM changes";
+    // Each id is its event's position in the source. Partition 1 is ahead, and 2 is behind.
+    sendInsert(0, 1);
+    sendInsert(1, 2);
+    sendInsert(1, 11);
+    sql.waitForResult(ids, "1,2,11");
+    sendRecord("changes", 0, null, "{\"op\":\"t\",\"source\":{\"lsn\":10}}");
+    sendInsert(0, 12);
+    sql.waitForResult(ids, "11,12");
+
+    cluster.signalNode(FRONTEND, Signal.KILL);
+    cluster.startNode(FRONTEND);
+    sendInsert(2, 3);
+    sendRecord("changes", 2, null, "{\"op\":\"t\",\"source\":{\"lsn\":10}}");
+    sendInsert(2, 13);
+    sql.waitForResult(ids, "11,12,13");
+
+    sendInsert(0, 21);
+    sql.waitForResult(ids, "11,12,13,21");
+    sendRecord("changes", 1, null, "{\"op\":\"t\",\"source\":{\"lsn\":20}}");
+    sendInsert(1, 22);
+    sql.waitForResult(ids, "21,22");
+    assertEquals("", sql.execute(selectErrors("changes")));
+  }
+
+  private static void sendInsert(int partition, int id) throws Exception {
+    sendRecord(
+        "changes",
+        partition,
+        null,
+        "{\"op\":\"c\",\"after\":{\"id\":%1$d},\"source\":{\"lsn\":%1$d}}".formatted(id));
+  }
+
+  private static long readFirstOffset(String topic) {
+    try (var consumer =
+        new KafkaConsumer<>(
+            Map.<String, Object>of("bootstrap.servers", broker.getAddress()),
+            new StringDeserializer(),
+            new StringDeserializer())) {
+      consumer.assign(List.of(new TopicPartition(topic, 0)));
+      consumer.seekToBeginning(consumer.assignment());
+      var records = consumer.poll(Duration.ofSeconds(10));
+      return records.isEmpty() ? -1 : records.iterator().next().offset();
+    }
+  }
+
+  private static String selectErrors(String table) {
+    return "SELECT kind, first_offset, end_offset FROM termflow.kafka_errors WHERE table_name = '"
+        + table
+        + "' ORDER BY detected_at";
+  }
+
+  private static void createTable(String name, String columns, String options) throws SQLException {
+    sql.execute(
+        "CREATE TABLE %1$s (%2$s) WITH (connector = 'kafka', topic = '%1$s', format = 'json', bootstrap_servers = '%3$s'%4$s)"
+            .formatted(name, columns, broker.getAddress(), options));
+  }
+
+  private static void sendRecord(String topic, int partition, String key, String value)
+      throws Exception {
+    try (var producer = broker.createProducer(Map.of())) {
+      producer.send(new ProducerRecord<>(topic, partition, key, value)).get();
+    }
+  }
+}

@@ -1,0 +1,58 @@
+package io.termflow.protocol.model;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far a table has read one Kafka partition. The log stores it atomically with the rows.
+ *
+ * @param offset of the next record
+ * @param leaderEpoch a leader epoch whose log contained everything below {@code offset}, or -1
+ * @param epochStartOffset the records that were read from this offset on have {@code leaderEpoch}
+ * @param truncationCount how often the broker has lost records that were read
+ * @param caughtUpMillis when the reader first read a record or was last at the partition's end, or
+ *     0
+ * @param hasTextKeys whether record keys that are valid JSON are the text of the key column
+ * @param latestChange no Debezium event that was read is after it; null before the first
+ * @param truncate the latest Debezium truncate of a topic with several partitions
+ * @param isTruncatePending whether {@code truncate} can still delete later rows of this partition
+ */
+public record KafkaPosition(
+    long offset,
+    int leaderEpoch,
+    long epochStartOffset,
+    int truncationCount,
+    long caughtUpMillis,
+    boolean hasTextKeys,
+    @Nullable ChangePosition latestChange,
+    @Nullable ChangePosition truncate,
+    boolean isTruncatePending) {
+
+  /**
+   * Where a change is in the log of its source database.
+   *
+   * @param timeMillis of its commit, or 0 if unknown
+   */
+  public record ChangePosition(long logOffset, long timeMillis) {
+    /** Counts as after every other position. */
+    public static final ChangePosition UNKNOWN = new ChangePosition(Long.MAX_VALUE, 0);
+
+    private static final long MAX_CLOCK_ERROR_MILLIS = 60_000;
+
+    /** Distant times decide, because the offsets restart if the source database is replaced. */
+    public boolean isAfter(ChangePosition other) {
+      return timeMillis != 0
+              && other.timeMillis != 0
+              && Math.abs(timeMillis - other.timeMillis) > MAX_CLOCK_ERROR_MILLIS
+          ? timeMillis > other.timeMillis
+          : logOffset > other.logOffset;
+    }
+
+    /** Returns a position that is after whatever this one or {@code other} is after. */
+    public ChangePosition getUpperBound(ChangePosition other) {
+      return equals(UNKNOWN) || other.equals(UNKNOWN)
+          ? UNKNOWN
+          : new ChangePosition(
+              Math.max(logOffset, other.logOffset), Math.max(timeMillis, other.timeMillis));
+    }
+  }
+}
