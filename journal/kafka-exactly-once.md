@@ -49,5 +49,4 @@ messages are replaced, and the client's own logging is off.
 
 - A topic that is deleted, created again and filled beyond the old position between two metadata
   requests, 2 s apart, could have records stored under both ids.
-- The position has no leader epoch, so a restarted reader misses a truncation if the partition has
-  already grown past the position again.
+- The position had no leader epoch; see [loss-16-kafka-truncation.md](loss-16-kafka-truncation.md).

@@ -1,0 +1,44 @@
+# LOSS-16: records were skipped after a broker lost its tail
+
+Found by an independent tester of the clients.
+
+## How it showed
+
+A broker lost 50 unsynced records that the table had read, and then acknowledged 80 new ones. The table got 30 of
+them. If the partition had grown past the position before the reader returned, nothing was reported.
+
+## Cause
+
+The position was only an offset, stored as a producer's sequence. An offset cannot show that the records below it
+have changed, and a sequence cannot decrease.
+
+## Fix
+
+The log stores a `KafkaPosition` with each write, and the sequence only counts the writes. The position has the leader
+epoch, so the consumer validates it with the broker, which names the offset at which the logs diverge. The reader
+reports `TRUNCATED` and continues there. Error reports are deduplicated by offset, so they get new producers after each
+truncation. Two readers can now send the same sequence with different positions, so the log compares those before it
+treats a write as a repeat.
+
+A position of an earlier release is its sequence. It gets the leader's current epoch at the first start, which is valid
+because the position is then within that leader's log.
+
+## Rejected
+
+- The epoch in the high bits of the sequence: 63 bits do not hold a realistic epoch and offset together.
+- The epoch in a producer of its own: a stale reader can store a later epoch, and then lose the race for the position.
+  The stored pair would hide the truncation.
+
+## Limits
+
+A truncation before a position's first epoch is stored is found only while the partition is shorter than the position.
+So is one of a broker whose epochs were restored to lower numbers. Neither was reproduced.
+
+## Cost
+
+`LOG`, `BACKUP` and `COORDINATOR_STATE` have added components. A session starts with one more request to the brokers.
+
+## Tests
+
+`reproductions/clients/kafka_truncation_*.py`, and
+`MissingRecordsTest.recordsAndErrorsAtReusedOffsetsCountAfterEachTruncation`.

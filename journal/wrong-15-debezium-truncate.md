@@ -1,0 +1,26 @@
+# WRONG-15: a Debezium truncate kept its rows, or was visible in part
+
+Found by an independent tester of the clients.
+
+## Several partitions
+
+The event was reported as `MALFORMED`, and the table kept every row, because Kafka does not order it with the other
+partitions. The events' positions in the source database do: a truncate locks its table, so every other change of that
+table is entirely before or after it. `DebeziumTruncate` has the steps.
+
+Rows do not store their position, so a partition whose later changes were deleted with the rest is read again from its
+start. That costs a scan of the partition for such a truncate. All partitions of a Debezium table now have one reader,
+because a second one's writes would keep failing the first one's conditional writes; its rate was not measured.
+
+Log positions restart when the source database is replaced, and a stored truncate would then skip all new events. Commit
+times that differ by over a minute therefore take precedence.
+
+Tests: `reproductions/clients/debezium_truncate_keeps_rows.py`, and
+`MissingRecordsTest.truncateDeletesExactlyTheEarlierChangesOfAllPartitions`.
+
+## Visible in part: open
+
+`TruncateRows` deletes 4 MiB per statement, because a statement's rows must fit in the log server's memory. One statement
+for all rows would stop the reader for good on a large table. It needs a statement whose rows are streamed to the log.
+
+Test: `reproductions/clients/debezium_truncate_is_partial.py`.
