@@ -43,6 +43,7 @@ final class DebeziumDecoder {
   private static final Set<String> UNAVAILABLE_TEXTS =
       Set.of(
           UNAVAILABLE,
+          "{\"" + UNAVAILABLE + "\":\"" + UNAVAILABLE + "\"}",
           Base64.getEncoder().encodeToString(Utf8.encode(UNAVAILABLE)),
           formatBytes(Utf8.encode(UNAVAILABLE)),
           UUID.nameUUIDFromBytes(Utf8.encode(UNAVAILABLE)).toString());
@@ -104,6 +105,7 @@ final class DebeziumDecoder {
         convertRow(
             getMember(event.payload(), member),
             mapFields(event.schema()).getOrDefault(member, MissingNode.getInstance()),
+            operation.equals("d"),
             unavailable);
     if (operation.equals("d")) {
       rows.appendKey(row);
@@ -125,11 +127,15 @@ final class DebeziumDecoder {
 
   byte[] convertKey(byte[] text) {
     JsonNode record = parseRecord(text);
-    return convertRow(getPayload(record), record.path("schema"), new ArrayList<>());
+    return convertRow(getPayload(record), record.path("schema"), true, new ArrayList<>());
   }
 
-  /** Adds the columns whose value is a placeholder to {@code unavailable}. */
-  private byte[] convertRow(JsonNode row, JsonNode schema, List<Integer> unavailable) {
+  /**
+   * Adds the columns whose value is a placeholder to {@code unavailable}. {@code isKeyOnly} omits
+   * the other columns, which a delete event fills with arbitrary values.
+   */
+  private byte[] convertRow(
+      JsonNode row, JsonNode schema, boolean isKeyOnly, List<Integer> unavailable) {
     Map<String, JsonNode> fields = mapFields(schema);
     ObjectNode converted = JSON.createObjectNode();
     for (Map.Entry<String, JsonNode> member : row.properties()) {
@@ -138,9 +144,12 @@ final class DebeziumDecoder {
           table.findPosition(name) >= 0
               ? table.findPosition(name)
               : table.findPosition(name.toLowerCase(Locale.ROOT));
-      if (column >= 0 && isUnavailable(member.getValue())) {
+      if (column < 0 || (isKeyOnly && !table.primaryKey().contains(column))) {
+        continue;
+      }
+      if (isUnavailable(member.getValue())) {
         unavailable.add(column);
-      } else if (column >= 0) {
+      } else {
         try {
           converted.set(
               name,
@@ -234,7 +243,7 @@ final class DebeziumDecoder {
     JsonNode scalar = value.isArray() && value.size() == 1 ? value.path(0) : value;
     return scalar.isTextual()
         ? UNAVAILABLE_TEXTS.contains(scalar.asText())
-        : value.equals(UNAVAILABLE_INTEGERS);
+        : value.equals(UNAVAILABLE_INTEGERS) || (scalar.size() == 1 && scalar.has(UNAVAILABLE));
   }
 
   private static Map<String, JsonNode> mapFields(JsonNode structSchema) {

@@ -7,6 +7,7 @@ import io.termflow.core.batch.VectorBuilder;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.value.ArrayText;
 import io.termflow.dataflow.value.JsonText;
+import io.termflow.dataflow.value.Limits;
 import io.termflow.dataflow.value.Utf8;
 import io.termflow.dataflow.value.ValueFormat;
 import io.termflow.protocol.model.KafkaSource;
@@ -103,6 +104,14 @@ public final class RecordDecoder {
   void appendFields(byte[] data, int start, int end, List<Integer> omittedColumns) {
     boolean isPartial = !omittedColumns.isEmpty();
     splitter.splitRecord(data, start, end);
+    if (end - start > Limits.MAX_VALUE_LENGTH) {
+      Limits.checkValueLength(
+          IntStream.range(0, builders.length)
+              .filter(column -> splitter.fieldStarts[column] != RowSplitter.NULL_FIELD)
+              .mapToLong(column -> splitter.fieldEnds[column] - splitter.fieldStarts[column])
+              .max()
+              .orElse(0));
+    }
 
     int column = 0;
     try {

@@ -36,7 +36,7 @@ final class KafkaConnection {
    * The consumer's objects for this many records stay in the processor's cache until they are
    * parsed.
    */
-  private static final int POLL_RECORD_COUNT = 512;
+  static final int POLL_RECORD_COUNT = 512;
 
   private static final Pattern SECRET_KEY =
       Pattern.compile(".*(password|secret|jaas|user\\.info|keystore\\.key).*");
@@ -113,8 +113,14 @@ final class KafkaConnection {
     return Admin.create(settings);
   }
 
-  KafkaConsumer<ByteBuffer, ByteBuffer> createConsumer() {
-    return new KafkaConsumer<>(settings, metadataObserver, pollLimiter);
+  /** {@code maxRecordCount} lowers the records per poll, unless it is null. */
+  KafkaConsumer<ByteBuffer, ByteBuffer> createConsumer(@Nullable Integer maxRecordCount) {
+    Properties consumerSettings = new Properties();
+    consumerSettings.putAll(settings);
+    if (maxRecordCount != null) {
+      consumerSettings.put("max.poll.records", maxRecordCount.toString());
+    }
+    return new KafkaConsumer<>(consumerSettings, metadataObserver, pollLimiter);
   }
 
   /** See {@link PollLimiter#beginPoll}. */

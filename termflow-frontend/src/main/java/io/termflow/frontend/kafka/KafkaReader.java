@@ -1,5 +1,7 @@
 package io.termflow.frontend.kafka;
 
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
 import io.termflow.frontend.cluster.ClusterGateway;
 import io.termflow.protocol.message.KafkaMessage.PartitionStatus;
 import io.termflow.protocol.message.KafkaMessage.ReaderState;
@@ -29,6 +31,8 @@ final class KafkaReader {
   private static final long MIN_BACKOFF_NANOS = 100_000_000;
   private static final long MAX_BACKOFF_NANOS = 5_000_000_000L;
 
+  private static final int WRITE_SIZE_FACTOR = 8;
+
   private final ClusterGateway cluster;
   private volatile Relation.Table table;
   private final int readerIndex;
@@ -40,6 +44,12 @@ final class KafkaReader {
 
   /** Whether the last session failed, and no later one has stored a record or caught up. */
   private boolean isRecovering;
+
+  /**
+   * The most records per write, after one was too large for the log, or null. A small change can
+   * replace a large row, so a write's own size does not predict that.
+   */
+  private @Nullable Integer maxWriteRecordCount;
 
   KafkaReader(
       ClusterGateway cluster, Relation.Table table, int readerIndex, Path connectionDirectory) {
@@ -114,7 +124,18 @@ final class KafkaReader {
                 connectionDirectory,
                 cluster.getMemoryBudget());
         runSession(connection);
+        maxWriteRecordCount =
+            maxWriteRecordCount == null || maxWriteRecordCount >= KafkaConnection.POLL_RECORD_COUNT
+                ? null
+                : maxWriteRecordCount * WRITE_SIZE_FACTOR;
       } catch (RuntimeException | LinkageError | OutOfMemoryError failure) {
+        SqlState sqlState = TermflowException.from(failure).getSqlState();
+        if (sqlState == SqlState.OUT_OF_MEMORY || sqlState == SqlState.PROGRAM_LIMIT_EXCEEDED) {
+          maxWriteRecordCount =
+              maxWriteRecordCount == null
+                  ? KafkaConnection.POLL_RECORD_COUNT
+                  : Math.max(1, maxWriteRecordCount / WRITE_SIZE_FACTOR);
+        }
         isRecovering = true;
         updateStatus(
             connection == null ? failure.getMessage() : connection.describeFailure(failure),
@@ -128,10 +149,11 @@ final class KafkaReader {
   private void runSession(KafkaConnection connection) {
     Admin admin = connection.createAdmin();
     try {
-      KafkaConsumer<ByteBuffer, ByteBuffer> consumer = connection.createConsumer();
+      KafkaConsumer<ByteBuffer, ByteBuffer> consumer =
+          connection.createConsumer(maxWriteRecordCount);
       try {
         new ReaderSession(cluster, table, readerIndex, connection, admin, consumer, errorCount)
-            .copyRecords(this);
+            .copyRecords(this, maxWriteRecordCount != null);
       } finally {
         consumer.close(CloseOptions.timeout(Duration.ZERO));
       }

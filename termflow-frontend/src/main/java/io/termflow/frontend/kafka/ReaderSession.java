@@ -51,6 +51,7 @@ import org.jspecify.annotations.Nullable;
 final class ReaderSession {
   private static final long METADATA_INTERVAL_NANOS = 2_000_000_000L;
   private static final long STATUS_INTERVAL_NANOS = 250_000_000;
+  private static final long SMALL_WRITES_NANOS = 10_000_000_000L;
   private static final long MAX_UNSTORED_BYTES = 32 << 20;
   private static final Duration BUSY_POLL_TIMEOUT = Duration.ofMillis(5);
   private static final Duration IDLE_POLL_TIMEOUT = Duration.ofMillis(250);
@@ -103,10 +104,15 @@ final class ReaderSession {
     changeDecoder = new ChangeDecoder(table, decoder, connection.createJsonConverter());
   }
 
-  /** Runs until {@code reader} stops or the table is altered or truncated, or throws. */
-  void copyRecords(KafkaReader reader) {
+  /**
+   * Runs until {@code reader} stops or the table is altered or truncated, or throws. With {@code
+   * storesEachPoll}, it also ends after a while, so that the reader can try larger writes.
+   */
+  void copyRecords(KafkaReader reader, boolean storesEachPoll) {
     applyMetadata(connection.describeTopic(admin).join());
-    while (!reader.isStopped()) {
+    long startNanos = System.nanoTime();
+    while (!reader.isStopped()
+        && !(storesEachPoll && System.nanoTime() - startNanos > SMALL_WRITES_NANOS)) {
       refreshMetadata();
       pollRecords();
       if (isTableTruncated || !latestTable.equals(table)) {
@@ -114,7 +120,9 @@ final class ReaderSession {
         writers.values().forEach(PartitionWriter::storeRecords);
         return;
       }
-      writers.values().forEach(PartitionWriter::submitIfDue);
+      writers
+          .values()
+          .forEach(storesEachPoll ? PartitionWriter::storeRecords : PartitionWriter::submitIfDue);
       while (countUnstoredBytes() > MAX_UNSTORED_BYTES) {
         Collections.max(
                 writers.values(), Comparator.comparingLong(PartitionWriter::getUnstoredBytes))

@@ -54,7 +54,9 @@ final class BackupFormatTest {
             false,
             null,
             List.of(),
-            0, null, null);
+            0,
+            null,
+            null);
     var frames = new ByteArrayOutputStream();
     for (BackupRecord record :
         List.of(
