@@ -1,5 +1,6 @@
 package io.termflow.testkit;
 
+import io.termflow.core.codec.DiskFormat;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -206,7 +207,7 @@ final class BackupTest {
       assertEquals(
           "42501",
           assertThrows(
-                  SQLException.class, () -> copies.copyOut("CALL termflow.backup(3, true, true)"))
+                  SQLException.class, () -> copies.copyOut("CALL termflow.backup(" + DiskFormat.BACKUP.getVersion() + ", true, true)"))
               .getSQLState());
     }
   }
@@ -253,7 +254,7 @@ final class BackupTest {
               .getConnection()
               .unwrap(PGConnection.class)
               .getCopyAPI()
-              .copyOut("CALL termflow.backup(3, false, false)");
+              .copyOut("CALL termflow.backup(" + DiskFormat.BACKUP.getVersion() + ", false, false)");
       removeAllEvents();
       // Removed rows stay readable until a later round of retention.
       source.execute("INSERT INTO events VALUES ('later')");
@@ -290,7 +291,7 @@ final class BackupTest {
             .getConnection()
             .unwrap(PGConnection.class)
             .getCopyAPI()
-            .copyIn("CALL termflow.restore(3)");
+            .copyIn("CALL termflow.restore(" + DiskFormat.BACKUP.getVersion() + ")");
     copy.writeToCopy(data, 0, data.length - 1);
     assertEquals("XX001", assertThrows(SQLException.class, copy::endCopy).getSQLState());
 
