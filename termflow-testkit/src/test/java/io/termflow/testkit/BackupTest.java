@@ -1,6 +1,5 @@
 package io.termflow.testkit;
 
-import io.termflow.core.codec.DiskFormat;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -13,6 +12,7 @@ import io.termflow.cli.cluster.ClusterSize;
 import io.termflow.cli.cluster.LocalCluster;
 import io.termflow.cli.cluster.Ports;
 import io.termflow.cli.cluster.Waiting;
+import io.termflow.core.codec.DiskFormat;
 import io.termflow.protocol.model.Address;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -207,7 +207,12 @@ final class BackupTest {
       assertEquals(
           "42501",
           assertThrows(
-                  SQLException.class, () -> copies.copyOut("CALL termflow.backup(" + DiskFormat.BACKUP.getVersion() + ", true, true)"))
+                  SQLException.class,
+                  () ->
+                      copies.copyOut(
+                          "CALL termflow.backup("
+                              + DiskFormat.BACKUP.getVersion()
+                              + ", true, true)"))
               .getSQLState());
     }
   }
@@ -254,7 +259,8 @@ final class BackupTest {
               .getConnection()
               .unwrap(PGConnection.class)
               .getCopyAPI()
-              .copyOut("CALL termflow.backup(" + DiskFormat.BACKUP.getVersion() + ", false, false)");
+              .copyOut(
+                  "CALL termflow.backup(" + DiskFormat.BACKUP.getVersion() + ", false, false)");
       removeAllEvents();
       // Removed rows stay readable until a later round of retention.
       source.execute("INSERT INTO events VALUES ('later')");
