@@ -132,7 +132,8 @@ final class Compactor {
                         baseRowCount,
                         new byte[0],
                         blocks,
-                        List.of())))
+                        List.of(),
+                        null)))
         .handle(
             (_, failure) -> {
               if (failure != null) {
