@@ -69,6 +69,7 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
   private final Candidacy candidacy;
   private final Runnable resignationListener;
   private final Runnable reportListener;
+  private final Runnable progressListener;
   private final PeerListener listener;
   private final GroupLayout layout;
   private final MemberTracker members;
@@ -86,8 +87,10 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
       VoteGuard guard,
       Candidacy candidacy,
       Runnable resignationListener,
-      Runnable reportListener)
+      Runnable reportListener,
+      Runnable progressListener)
       throws IOException {
+    this.progressListener = progressListener;
     this.candidacy = candidacy;
     this.reportListener = reportListener;
     this.resignationListener = resignationListener;
@@ -229,7 +232,7 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
         checkLeader(request.getLeaderTerm());
         AppendEntriesReplyProto reply = server.appendEntries(request);
         marker.recordEntries(LogPosition.getSyncedPosition(member));
-        yield reply.toByteArray();
+        yield addMatchIndex(member, request, reply).toByteArray();
       }
       case INSTALL_SNAPSHOT -> {
         InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(frame.body());
@@ -240,6 +243,25 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
       }
       case HANDSHAKE, RESPONSE, ERROR -> throw new IOException("unexpected frame " + frame.kind());
     };
+  }
+
+  /**
+   * Ratis learns a match index only from new entries. In an idle group, a follower whose earlier
+   * reply was lost would therefore never count as caught up.
+   */
+  private static AppendEntriesReplyProto addMatchIndex(
+      RaftServer.Division member,
+      AppendEntriesRequestProto request,
+      AppendEntriesReplyProto reply) {
+    return request.getEntriesCount() > 0
+        ? reply
+        : reply.toBuilder()
+            .setMatchIndex(
+                request.hasPreviousLog()
+                    ? Math.min(
+                        request.getPreviousLog().getIndex(), member.getRaftLog().getFlushIndex())
+                    : RaftLog.INVALID_LOG_INDEX)
+            .build();
   }
 
   private MemberStatus answerProbe(RaftServer.Division member, ByteBuffer request) {
@@ -367,6 +389,10 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
       // The follower lost entries. Only this call lowers the match index, below which Ratis would
       // resend nothing while the group is idle.
       follower.setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
+    } else if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS
+        && request.getLeaderTerm() == requireNonNull(division).getInfo().getCurrentTerm()
+        && follower.updateMatchIndex(reply.getMatchIndex())) {
+      progressListener.run();
     }
     return reply;
   }

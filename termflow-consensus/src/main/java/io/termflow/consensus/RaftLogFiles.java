@@ -12,9 +12,11 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
+import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,13 +26,18 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Ratis fills its open segment with zeros before it writes entries there, each as a varint
  * length, the entry and the CRC-32C of both. An entry that a kill or power loss interrupted
- * therefore has a sector that is still zero. Other damage is corruption.
+ * therefore has a sector that is still zero. Other damage is corruption. Acknowledged entries that
+ * became zeros look the same, so {@link VoteGuard} does not rely on this check.
  */
 final class RaftLogFiles {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftLogFiles.class);
   private static final String OPEN_SEGMENT_PREFIX = "log_inprogress_";
   private static final int SEGMENT_HEADER_BYTES = 8;
   private static final int SECTOR_BYTES = 512;
+  private static final int MAX_LENGTH_BYTES = 5;
+
+  /** The term, the index and the body. */
+  private static final int MAX_FIELD_COUNT = 3;
 
   private final Path directory;
   private List<Path> syncedFiles = List.of();
@@ -100,7 +107,7 @@ final class RaftLogFiles {
       position = (int) findEntryEnd(bytes, position);
     }
     if (!isZero(bytes, position, bytes.length)) {
-      if (!isTornEntry(bytes, position)) {
+      if (!isTornEntry(bytes, position) || hasDamagedLength(bytes, position)) {
         throw new TermflowException(
             SqlState.DATA_CORRUPTED,
             "Raft log file "
@@ -109,7 +116,7 @@ final class RaftLogFiles {
                 + position
                 + "; if the group has other members, start this node with an empty directory");
       }
-      LOGGER.info("removing an unacknowledged write from byte {} of {}", position, file);
+      LOGGER.info("removing an incomplete entry from byte {} of {}", position, file);
     }
     try (Disk.File segment =
         new FileSystemDisk(directory).openFile(file.getFileName().toString())) {
@@ -152,6 +159,40 @@ final class RaftLogFiles {
       }
     }
     return end > bytes.length;
+  }
+
+  /**
+   * Returns whether the entry is complete, but its length points into the zeros after it. An
+   * entry's fields delimit themselves, so the true length is at the end of one of them.
+   */
+  private static boolean hasDamagedLength(byte[] bytes, int start) throws IOException {
+    for (int lengthBytes = 1;
+        lengthBytes <= MAX_LENGTH_BYTES && start + lengthBytes < bytes.length;
+        lengthBytes++) {
+      int entryStart = start + lengthBytes;
+      CodedInputStream fields =
+          CodedInputStream.newInstance(bytes, entryStart, bytes.length - entryStart);
+      for (int count = 0; count < MAX_FIELD_COUNT && trySkipField(fields); count++) {
+        int length = fields.getTotalBytesRead();
+        if (CodedOutputStream.computeUInt32SizeNoTag(length) == lengthBytes
+            && entryStart + length + Integer.BYTES <= bytes.length) {
+          byte[] repaired = Arrays.copyOfRange(bytes, start, entryStart + length + Integer.BYTES);
+          CodedOutputStream.newInstance(repaired).writeUInt32NoTag(length);
+          if (isIntactEntry(repaired, 0)) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+
+  private static boolean trySkipField(CodedInputStream fields) {
+    try {
+      return !fields.isAtEnd() && fields.skipField(fields.readTag());
+    } catch (IOException malformedField) {
+      return false;
+    }
   }
 
   private static boolean isZero(byte[] bytes, int start, int end) {

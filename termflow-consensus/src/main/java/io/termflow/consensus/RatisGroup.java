@@ -6,6 +6,7 @@ import io.termflow.core.Checks;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.protocol.model.Address;
+import io.termflow.protocol.model.EntryPosition;
 import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.ConsensusGroup.StateMachine;
@@ -39,12 +40,15 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener, Pe
   private static final Logger LOGGER = LoggerFactory.getLogger(RatisGroup.class);
 
   private static final long MARKER_RENEWAL_MILLIS = 1000;
+  private static final long WAIT_WARNING_INTERVAL_MILLIS = 30_000;
 
   /**
    * Log followers serve reads, so they are sent the commit index unless another entry carries it
    * this soon.
    */
   private static final long COMMIT_NOTICE_DELAY_MILLIS = 8;
+
+  private record AwaitedEntry(long index, CompletableFuture<Boolean> result) {}
 
   private final NodeEnvironment environment;
   private final EventLoop loop;
@@ -68,6 +72,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener, Pe
   private volatile boolean isClosed;
   private volatile long openingMillis;
   private volatile boolean hasWaitingReads;
+  private volatile @Nullable AwaitedEntry awaitedEntry;
 
   /** Unlike {@link VoteGuard#isRecovered}, true only once the storage marker is written. */
   private volatile boolean hasRecovered;
@@ -112,6 +117,8 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener, Pe
             layout.selfIndex(),
             members::getLatestMembers,
             marker.verifyStorage(),
+            target::getWitnessedPosition,
+            environment.getConfig().role() == Role.LOG,
             loop::getMonotonicMillis);
     this.failureHandler = failureHandler;
     var candidacy = new Candidacy(loop::getMonotonicMillis);
@@ -124,7 +131,8 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener, Pe
             guard,
             candidacy,
             this::unparkMonitors,
-            this::handleReport);
+            this::handleReport,
+            this::handleFollowerProgress);
     monitors = new PeerMonitors(this, loop, layout, members, guard, candidacy, transport);
     transport.setSeeding(seed != null);
     stateMachine =
@@ -196,8 +204,14 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener, Pe
   @Override
   public void renewMarker(RaftServer.Division member) {
     LogPosition markedPosition = null;
+    long nextWarningMillis = Long.MIN_VALUE;
     try {
       while (!isClosed) {
+        // The peers' monitors check this sooner, but the last peer may have been removed.
+        checkRecovery();
+        if (loop.getMonotonicMillis() >= nextWarningMillis && warnIfWaiting(member)) {
+          nextWarningMillis = loop.getMonotonicMillis() + WAIT_WARNING_INTERVAL_MILLIS;
+        }
         LogPosition position = LogPosition.getSyncedPosition(member);
         if (hasRecovered && !position.equals(markedPosition)) {
           members.storeMembers(members.getLoggedMembers());
@@ -209,6 +223,17 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener, Pe
     } catch (IOException | InterruptedException | RuntimeException failure) {
       handleFailure(failure);
     }
+  }
+
+  private boolean warnIfWaiting(RaftServer.Division member) {
+    String reason =
+        member.getInfo().isLeader() || !guard.isWaiting()
+            ? null
+            : guard.describeWait(transport.describeMember(member).lastEntry());
+    if (reason != null) {
+      LOGGER.warn("node {} waits for its Raft group: {}", environment.getConfig().nodeId(), reason);
+    }
+    return reason != null;
   }
 
   synchronized void close() {
@@ -377,6 +402,36 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener, Pe
       hasWaitingReads = true;
     }
     return result;
+  }
+
+  @Override
+  public EntryPosition getAppliedPosition() {
+    LogPosition applied = stateMachine.getAppliedEntry();
+    return new EntryPosition(applied.term(), applied.index());
+  }
+
+  @Override
+  public CompletableFuture<?> awaitAllMembers(EntryPosition position) {
+    var awaited = new AwaitedEntry(position.index(), new CompletableFuture<>());
+    awaitedEntry = awaited;
+    if (isOnAllMembers(awaited.index())) {
+      awaited.result().complete(true);
+    }
+    return awaited.result();
+  }
+
+  private void handleFollowerProgress() {
+    AwaitedEntry awaited = awaitedEntry;
+    if (awaited != null && !awaited.result().isDone() && isOnAllMembers(awaited.index())) {
+      loop.execute(() -> awaited.result().complete(true));
+    }
+  }
+
+  /** A leader commits only entries that it has synced itself. */
+  private boolean isOnAllMembers(long index) {
+    return isLeading(stateMachine.getAppliedEntry().term())
+        && members.getLoggedMembers().getAddresses().keySet().stream()
+            .allMatch(peer -> peer == layout.selfIndex() || transport.getMatchIndex(peer) >= index);
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.termflow.consensus;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.protocol.model.Address;
+import io.termflow.protocol.model.EntryPosition;
 import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeEnvironment;
@@ -92,6 +93,16 @@ final class RestartingGroup implements ConsensusGroup {
   @Override
   public CompletableFuture<?> setMembership(long term, Address address, boolean isMember) {
     return member.setMembership(term, address, isMember);
+  }
+
+  @Override
+  public EntryPosition getAppliedPosition() {
+    return member.getAppliedPosition();
+  }
+
+  @Override
+  public CompletableFuture<?> awaitAllMembers(EntryPosition position) {
+    return member.awaitAllMembers(position);
   }
 
   @Override

@@ -1,10 +1,12 @@
 package io.termflow.consensus;
 
+import io.termflow.protocol.model.EntryPosition;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Restricts a member's part in Raft beyond what Ratis checks. Thread-safe.
@@ -13,9 +15,13 @@ import java.util.function.Supplier;
  * lost entries, its term and its vote. It first asks its peers for their terms and last entries,
  * whose maxima bound what it can have lost. It then follows only leaders of at least that term, and
  * votes only in later terms, for candidates (itself included) whose log reaches that entry. It has
- * recovered once it has applied that entry. A member whose storage shows no sign of replacement
- * also stops waiting after {@link #RECOVERY_TIMEOUT_MILLIS} without a leader, so that a majority of
- * intact members is enough to resume.
+ * recovered once it has applied that entry.
+ *
+ * <p>Witnesses: a missing peer may have the only other copy of an entry that this member has lost,
+ * and no local check can exclude that. Nodes outside the group know the latest such entry. Once
+ * they have answered, a member whose storage shows no sign of replacement stops waiting for its
+ * peers after {@link #RECOVERY_TIMEOUT_MILLIS} without a leader. Until it has applied the witnessed
+ * entry, it votes only for logs that reach it.
  *
  * <p>Leases: after granting a lease to a leader, the member refuses all votes for a while, or until
  * it learns of that leader's {@link Resignation}.
@@ -32,11 +38,14 @@ final class VoteGuard {
   private final int selfIndex;
   private final Supplier<MemberSet> latestMembers;
   private final boolean isStorageIntact;
+  private final Supplier<@Nullable EntryPosition> witnessedPosition;
+  private final boolean isWitnessRequired;
   private final LongSupplier clock;
   private final Map<Integer, MemberStatus> peerStatuses = new HashMap<>();
   private final long initialVoteDelayEndMillis;
   private boolean hasBounds;
   private boolean isRecovered;
+  private boolean hasWitnessedEntry;
   private long minTerm;
   private LogPosition minEntry = LogPosition.EMPTY;
   private long lastLeaderContactMillis;
@@ -48,11 +57,18 @@ final class VoteGuard {
   private long ignoringEndMillis;
   private volatile Resignation resignation = Resignation.NONE;
 
+  /**
+   * With {@code isWitnessRequired}, the statuses of all peers do not replace the witnesses' answer.
+   */
   VoteGuard(
       int selfIndex,
       Supplier<MemberSet> latestMembers,
       boolean isStorageIntact,
+      Supplier<@Nullable EntryPosition> witnessedPosition,
+      boolean isWitnessRequired,
       LongSupplier clock) {
+    this.witnessedPosition = witnessedPosition;
+    this.isWitnessRequired = isWitnessRequired;
     this.selfIndex = selfIndex;
     this.latestMembers = latestMembers;
     this.isStorageIntact = isStorageIntact;
@@ -98,21 +114,23 @@ final class VoteGuard {
     }
   }
 
-  /** A majority without this member intersects every quorum that included it. */
+  /** Half of the members, without this one, intersect every quorum that included it. */
   private boolean coversQuorums(Set<Integer> indexes) {
     long recoveredCount =
         indexes.stream()
             .map(peerStatuses::get)
             .filter(status -> status != null && status.isRecovered())
             .count();
-    return recoveredCount > indexes.size() / 2
+    return 2 * recoveredCount >= indexes.size()
         || indexes.stream()
             .allMatch(index -> index == selfIndex || peerStatuses.containsKey(index));
   }
 
   /** Returns true once, when the member has recovered. */
   synchronized boolean finishRecovery(LogPosition appliedEntry) {
+    LogPosition witnessed = findWitnessedEntry();
     if (isRecovered) {
+      hasWitnessedEntry |= witnessed == null || appliedEntry.isAtLeast(witnessed);
       return false;
     }
     boolean hasCaughtUp =
@@ -122,16 +140,55 @@ final class VoteGuard {
     isRecovered =
         hasCaughtUp
             || (isStorageIntact
+                && witnessed != null
                 && clock.getAsLong() - lastLeaderContactMillis >= RECOVERY_TIMEOUT_MILLIS);
     return isRecovered;
+  }
+
+  /** Returns null until the witnesses have answered, and no entry once this member has it. */
+  private @Nullable LogPosition findWitnessedEntry() {
+    EntryPosition position = hasWitnessedEntry ? EntryPosition.NONE : witnessedPosition.get();
+    return position == null ? null : new LogPosition(position.term(), position.index());
+  }
+
+  private boolean reachesWitnessedEntry(LogPosition lastEntry) {
+    LogPosition witnessed = findWitnessedEntry();
+    return witnessed == null ? isRecovered || !isWitnessRequired : lastEntry.isAtLeast(witnessed);
+  }
+
+  /** Returns whether the member has started, and has since been without a leader for long. */
+  synchronized boolean isWaiting() {
+    return !hasWitnessedEntry
+        && clock.getAsLong() - lastLeaderContactMillis >= 2 * RECOVERY_TIMEOUT_MILLIS;
+  }
+
+  /** Returns why a member without a leader cannot elect one with its own log, or null. */
+  synchronized @Nullable String describeWait(LogPosition lastEntry) {
+    LogPosition witnessed = findWitnessedEntry();
+    if (witnessed != null && !lastEntry.isAtLeast(witnessed)) {
+      return "its log ends at index "
+          + lastEntry.index()
+          + ", but its group has committed index "
+          + witnessed.index()
+          + "; start a member with its current data directory"
+          + (isWitnessRequired ? ", or drop the tables that the group stores" : "");
+    } else if (isRecovered) {
+      return null;
+    } else if (witnessed == null && (isStorageIntact || hasBounds)) {
+      return "no other node has confirmed that its data directory is current; start "
+          + (isWitnessRequired ? "the coordinators" : "a log server, or the other members");
+    }
+    return "its data directory is empty or was restored; start the other members, with an empty directory if theirs is lost";
   }
 
   /**
    * Returns whether entries or a snapshot from the leader of {@code leaderTerm} may be accepted.
    */
   synchronized boolean admitLeader(long leaderTerm) {
+    LogPosition witnessed = findWitnessedEntry();
     if (needsPeerStatus()
         || leaderTerm < minTerm
+        || (witnessed != null && leaderTerm < witnessed.term())
         || leaderTerm <= resignation.term()
         || (leaderTerm <= ignoredTerm && clock.getAsLong() < ignoringEndMillis)) {
       return false;
@@ -145,6 +202,7 @@ final class VoteGuard {
   synchronized boolean admitVote(long term, LogPosition candidateLastEntry, boolean isPreVote) {
     if (needsPeerStatus()
         || clock.getAsLong() < voteDelayEndMillis
+        || !reachesWitnessedEntry(candidateLastEntry)
         || (!isRecovered && !candidateLastEntry.isAtLeast(minEntry))) {
       return false;
     } else if (isPreVote) {

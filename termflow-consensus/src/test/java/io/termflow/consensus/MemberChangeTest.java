@@ -172,6 +172,27 @@ class MemberChangeTest {
     group.appendValues(5, 4);
   }
 
+  @Test
+  void memberThatMissedAChangeVotesForTheAddedMember() throws Exception {
+    List<Address> founders = addresses.subList(0, 3);
+    for (int index = 0; index < 3; index++) {
+      group.startMember(index, founders);
+    }
+    group.appendValues(5, 4);
+    group.waitUntilConverged();
+    group.stopMember(2);
+    addMember(3);
+    setMembership(0, false);
+    group.stopMember(0);
+    group.appendValues(5, 4);
+    group.stopMember(1);
+
+    // Member 2 knows only the founders, and its log is too short for it to be elected.
+    group.startMember(2, founders);
+    group.appendValues(5, 4);
+    group.waitUntilConverged();
+  }
+
   private void growSingleMember() throws Exception {
     group.startMember(0, addresses.subList(0, 1));
     group.appendValues(200, 8 << 10);

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,6 +43,34 @@ class TornWriteTest {
       group.appendValues(1, 4);
       group.waitUntilConverged();
       assertEquals(List.of(0, 1, 2), group.getReplica(0).values);
+    }
+  }
+
+  @Test
+  void damageToAnyBitOfALengthIsReportedAndNotRemoved() throws Exception {
+    try (TestGroup group = new TestGroup(directory, 1)) {
+      group.startAll();
+      group.appendValues(2, 4);
+      group.appendValues(2, 300);
+      group.appendValues(1, 4);
+      group.stopAll();
+      Path segment = group.findOpenSegment(0);
+      byte[] intact = Files.readAllBytes(segment);
+      for (int start = 8; start < intact.length; ) {
+        CodedInputStream input = CodedInputStream.newInstance(intact, start, intact.length - start);
+        int length = input.readRawVarint32();
+        for (int bit = 0; bit < 8 * input.getTotalBytesRead(); bit++) {
+          byte[] damaged = Arrays.copyOf(intact, 64 << 10);
+          damaged[start + bit / 8] ^= (byte) (1 << bit % 8);
+          Files.write(segment, damaged);
+          assertThrows(
+              TermflowException.class,
+              new RaftLogFiles(segment.getParent().getParent())::recoverLog,
+              "bit " + bit + " of the length at byte " + start);
+          assertArrayEquals(damaged, Files.readAllBytes(segment));
+        }
+        start += input.getTotalBytesRead() + length + Integer.BYTES;
+      }
     }
   }
 

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.protocol.model.Address;
+import io.termflow.protocol.model.EntryPosition;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -12,10 +13,17 @@ class VoteGuardTest {
   private static final LogPosition OLDER_ENTRY = new LogPosition(3, 95);
 
   private long nowMillis;
+  private EntryPosition witnessedPosition = EntryPosition.NONE;
 
   private VoteGuard createGuard(int memberCount, boolean isStorageIntact) {
     VoteGuard guard =
-        new VoteGuard(0, () -> createMembers(memberCount), isStorageIntact, () -> nowMillis);
+        new VoteGuard(
+            0,
+            () -> createMembers(memberCount),
+            isStorageIntact,
+            () -> witnessedPosition,
+            true,
+            () -> nowMillis);
     nowMillis += VoteGuard.VOTE_DELAY_MILLIS;
     return guard;
   }
@@ -48,6 +56,41 @@ class VoteGuardTest {
     nowMillis += VoteGuard.RECOVERY_TIMEOUT_MILLIS;
     assertTrue(intact.finishRecovery(LogPosition.EMPTY));
     assertFalse(replaced.finishRecovery(LogPosition.EMPTY));
+  }
+
+  @Test
+  void intactStorageWaitsForTheWitnessesAndRespectsTheirEntry() {
+    witnessedPosition = null;
+    VoteGuard guard = createGuard(3, true);
+    nowMillis += VoteGuard.RECOVERY_TIMEOUT_MILLIS;
+    assertFalse(guard.finishRecovery(LogPosition.EMPTY));
+
+    witnessedPosition = new EntryPosition(LATEST_ENTRY.term(), LATEST_ENTRY.index());
+    assertTrue(guard.finishRecovery(LogPosition.EMPTY));
+    assertFalse(guard.finishRecovery(OLDER_ENTRY));
+    assertFalse(guard.admitLeader(OLDER_ENTRY.term()));
+    assertFalse(guard.admitVote(6, OLDER_ENTRY, false));
+    assertTrue(guard.admitVote(6, LATEST_ENTRY, false));
+  }
+
+  @Test
+  void allPeersDoNotOverrideTheWitnesses() {
+    witnessedPosition = null;
+    VoteGuard guard = createGuard(3, false);
+    reportPeers(guard);
+    assertFalse(guard.admitVote(6, LATEST_ENTRY, false));
+    witnessedPosition = new EntryPosition(4, 91);
+    assertFalse(guard.admitVote(6, LATEST_ENTRY, false));
+    assertTrue(guard.admitVote(6, new LogPosition(4, 91), false));
+  }
+
+  @Test
+  void oneOfFourNeedsTwoRecoveredPeers() {
+    VoteGuard guard = createGuard(4, false);
+    guard.addPeerStatus(1, new MemberStatus(5, LATEST_ENTRY, true, false, false, true, null));
+    assertTrue(guard.needsPeerStatus());
+    reportPeers(guard);
+    assertFalse(guard.needsPeerStatus());
   }
 
   @Test

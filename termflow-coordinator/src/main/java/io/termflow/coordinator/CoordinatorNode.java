@@ -15,6 +15,7 @@ import io.termflow.protocol.message.MembershipMessage.LeaderStatus;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Request;
 import io.termflow.protocol.model.Address;
+import io.termflow.protocol.model.EntryPosition;
 import io.termflow.protocol.runtime.ClusterClock;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.ConsensusGroup;
@@ -70,6 +71,12 @@ public final class CoordinatorNode {
   private volatile @Nullable ConsensusGroup group;
   private @Nullable Leader leader;
   private @Nullable LeaderStatus announcedStatus;
+
+  /** The latest entry that a node has reported in its search for the leader. */
+  private volatile EntryPosition observedEntry = EntryPosition.NONE;
+
+  /** Only log servers store every acknowledged position, so other reports are not sufficient. */
+  private volatile boolean hasLogServerReport;
 
   private CoordinatorNode(NodeEnvironment environment) {
     this.environment = environment;
@@ -198,6 +205,11 @@ public final class CoordinatorNode {
     }
 
     @Override
+    public @Nullable EntryPosition getWitnessedPosition() {
+      return hasLogServerReport ? observedEntry : null;
+    }
+
+    @Override
     public void handleLeadership(long term) {
       handleStepDown();
       Leader started =
@@ -230,7 +242,11 @@ public final class CoordinatorNode {
     @Override
     public CompletableFuture<? extends Message> handleRequest(
         Connection connection, Request<?> request) {
-      if (request instanceof GetLeader) {
+      if (request instanceof GetLeader probe) {
+        observedEntry = observedEntry.selectLater(probe.observedEntry());
+        if (probe.isFromLogServer()) {
+          hasLogServerReport = true;
+        }
         subscribers.add(connection);
         return CompletableFuture.completedFuture(describeStatus());
       } else if (leader == null) {

@@ -43,6 +43,7 @@ import io.termflow.protocol.message.MembershipMessage.GetHostWorkers;
 import io.termflow.protocol.message.MembershipMessage.GetLogServers;
 import io.termflow.protocol.message.MembershipMessage.Heartbeat;
 import io.termflow.protocol.message.MembershipMessage.LogEntrySynced;
+import io.termflow.protocol.message.MembershipMessage.RecordLogPosition;
 import io.termflow.protocol.message.MembershipMessage.Register;
 import io.termflow.protocol.message.MembershipMessage.Registered;
 import io.termflow.protocol.message.Message;
@@ -117,7 +118,7 @@ final class Leader {
     waiters = new OffsetWaiters(loop, state);
     changes = new ChangeRequests(loop, state, proposer);
     drains = new DrainRequests(loop, state, proposer, membership);
-    storageCheck = new StorageCheck(environment, state, proposer, membership, clock);
+    storageCheck = new StorageCheck(environment, state, proposer, membership, clock, term);
     views =
         new ViewRegistry(
             new LeaderContext(
@@ -220,6 +221,7 @@ final class Leader {
               () ->
                   new CatalogSnapshot(
                       catalog.getVersion(), catalog.listRelations(), catalog.listRoles()));
+      case RecordLogPosition position -> storageCheck.recordLogPosition(position);
       case AdmitLogServer admission -> storageCheck.admitLogServer(admission);
       case GetViewPlan(long viewId) -> readState(() -> new ViewPlan(catalog.getPlan(viewId)));
       case GetLogServers _ ->
@@ -295,7 +297,7 @@ final class Leader {
           if (outcome.isApplied()) {
             views.handleCatalogChange(request.change(), changed.relationId());
           }
-          response.complete(changed);
+          var _ = storageCheck.savePosition().thenRun(() -> response.complete(changed));
         });
     return response;
   }

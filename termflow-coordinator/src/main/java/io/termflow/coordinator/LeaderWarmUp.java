@@ -116,6 +116,7 @@ final class LeaderWarmUp {
                     tasks,
                     List.of(),
                     false,
+                    false,
                     CoordinatorPosition.NONE,
                     clock.getLocalClock().readTime()),
                 DURATION_MILLIS)
@@ -182,7 +183,7 @@ final class LeaderWarmUp {
       loop.execute(
           () -> {
             LogEntry entry = LogEntry.decodeEntry(bytes);
-            long index = state.getLeaders().getPosition().index() + 1;
+            long index = state.getLeaders().getLastIndex() + 1;
             entry
                 .changes()
                 .forEach(

@@ -4,29 +4,38 @@ import io.termflow.coordinator.membership.ActiveClock;
 import io.termflow.coordinator.membership.Membership;
 import io.termflow.coordinator.state.Change;
 import io.termflow.coordinator.state.ClusterState;
+import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.Proposer;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.protocol.message.MembershipMessage.AdmitLogServer;
 import io.termflow.protocol.message.MembershipMessage.CoordinatorPosition;
+import io.termflow.protocol.message.MembershipMessage.RecordLogPosition;
 import io.termflow.protocol.message.MembershipMessage.Register;
+import io.termflow.protocol.message.MembershipMessage.SaveCoordinatorPosition;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Message.Done;
 import io.termflow.protocol.message.Request;
 import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.NodeEnvironment;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Refuses a single coordinator or log server whose directory is empty or an older copy. Neither has
- * a peer to catch up from, and continuing would reuse offsets, terms and ids. Each is compared with
- * what the other nodes have seen of it.
+ * Keeps the coordinators and the log servers informed of each other's progress, which is the
+ * evidence against a directory that is empty or an older copy. A single server with such a
+ * directory is refused: it has no peer to catch up from, and continuing would reuse offsets, terms
+ * and ids.
  */
 final class StorageCheck {
   /** How long a restarted coordinator serves nothing while no log server has confirmed its log. */
   private static final long WITNESS_TIMEOUT_MILLIS = 5000;
 
+  private static final long SAVE_TIMEOUT_MILLIS = 2000;
+
   private final NodeEnvironment environment;
+  private final long term;
   private final ClusterState state;
   private final Proposer proposer;
   private final Membership membership;
@@ -42,7 +51,9 @@ final class StorageCheck {
       ClusterState state,
       Proposer proposer,
       Membership membership,
-      ActiveClock clock) {
+      ActiveClock clock,
+      long term) {
+    this.term = term;
     this.membership = membership;
     this.environment = environment;
     this.state = state;
@@ -56,6 +67,7 @@ final class StorageCheck {
   }
 
   void start() {
+    state.getLeaders().startTerm();
     if (isSingle()) {
       proposer.proposeChange(
           new Change.StartLeadership(environment.getSeedSource().nextLong() | 1), _ -> {});
@@ -91,11 +103,48 @@ final class StorageCheck {
 
   /** Tells the log servers of a newly applied entry, before any of its effects is visible. */
   void announcePosition() {
-    if (state.getLeaders().getPosition().index() > announcedIndex && isSingle()) {
-      CoordinatorPosition position = state.getLeaders().getPosition();
+    CoordinatorPosition position = state.getLeaders().getPosition(term);
+    if (position.index() > announcedIndex) {
       announcedIndex = position.index();
       membership.sendToLogServers(position);
     }
+  }
+
+  /**
+   * Completes when a majority of the responsive log servers has synced the current position, or all
+   * have answered or timed out. It never fails, because the entry is committed.
+   */
+  CompletableFuture<?> savePosition() {
+    var request = new SaveCoordinatorPosition(state.getLeaders().getPosition(term));
+    List<CompletableFuture<Done>> saves =
+        membership.listLogConnections().stream()
+            .map(connection -> connection.call(request, SAVE_TIMEOUT_MILLIS))
+            .toList();
+    CompletableFuture<Done> result = new CompletableFuture<>();
+    AtomicInteger missingCount = new AtomicInteger(saves.size() / 2 + 1);
+    for (CompletableFuture<Done> save : saves) {
+      var _ =
+          save.thenRun(
+              () -> {
+                if (missingCount.decrementAndGet() == 0) {
+                  result.complete(Message.DONE);
+                }
+              });
+    }
+    var _ =
+        CompletableFuture.allOf(saves.toArray(CompletableFuture<?>[]::new))
+            .whenComplete((_, _) -> result.complete(Message.DONE));
+    return result;
+  }
+
+  CompletableFuture<Done> recordLogPosition(RecordLogPosition request) {
+    NodeRecord node = state.getNodes().findNode(request.nodeId());
+    Integer group =
+        node == null ? null : state.getNodes().getLogLayout().findGroup(node.info().address());
+    return (group == null
+            ? proposer.confirmLeadership()
+            : proposer.commitChange(new Change.RecordGroupPosition(group, request.position())))
+        .thenApply(_ -> Message.DONE);
   }
 
   void handleEntrySynced(long entryCount) {

@@ -1,16 +1,17 @@
 package io.termflow.log;
 
+import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.protocol.client.CoordinatorClient;
 import io.termflow.protocol.client.NodeSession;
 import io.termflow.protocol.message.MembershipMessage.AdmitLogServer;
 import io.termflow.protocol.message.MembershipMessage.LogEntrySynced;
+import io.termflow.protocol.message.MembershipMessage.RecordLogPosition;
 import io.termflow.protocol.message.Message.Done;
+import io.termflow.protocol.model.EntryPosition;
 import java.util.concurrent.CompletableFuture;
 
-/**
- * Keeps the coordinator informed of a single server's entries, so that it can refuse an older copy.
- */
+/** Keeps the coordinator informed of this server's entries, so that an older copy is detected. */
 final class CoordinatorWitness implements LogReplica.Witness {
   private static final long ADMISSION_TIMEOUT_MILLIS = 10_000;
 
@@ -37,6 +38,21 @@ final class CoordinatorWitness implements LogReplica.Witness {
                 TermflowException.from(failure).getSqlState().isRetryable()
                     ? requestAdmission(entryCount)
                     : CompletableFuture.failedFuture(failure));
+  }
+
+  /** The entry is applied, so a failure must not tell the client that its write was not. */
+  @Override
+  public CompletableFuture<Done> recordPosition(EntryPosition position) {
+    return coordinator
+        .call(new RecordLogPosition(nodeId, position), ADMISSION_TIMEOUT_MILLIS)
+        .exceptionally(
+            failure -> {
+              throw new TermflowException(
+                  SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                  "neither every member of the log group nor the coordinator has confirmed entry "
+                      + position.index(),
+                  failure);
+            });
   }
 
   /** The server has no entries to report before its admission, which follows the registration. */

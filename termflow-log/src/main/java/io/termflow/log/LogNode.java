@@ -16,6 +16,7 @@ import io.termflow.protocol.client.CoordinatorClient;
 import io.termflow.protocol.client.LeaderClient;
 import io.termflow.protocol.client.NodeIdentity;
 import io.termflow.protocol.client.NodeSession;
+import io.termflow.protocol.message.MembershipMessage.LogAssignment;
 import io.termflow.protocol.message.MembershipMessage.LogStatus;
 import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.LogGroups;
@@ -53,7 +54,13 @@ public final class LogNode {
         new CoordinatorWitness(environment.getConfig().nodeId(), coordinator);
     ClusterClock clock = new ClusterClock(loop);
     LogReplica replica =
-        new LogReplica(environment, clock.createLoop(), coordinator, limits, witness);
+        new LogReplica(
+            environment,
+            clock.createLoop(),
+            coordinator,
+            limits,
+            witness,
+            new GroupAssignment(true));
     NodeSession.start(
         environment,
         loop,
@@ -68,6 +75,11 @@ public final class LogNode {
           @Override
           public boolean isRecovering() {
             return replica.isRecovering();
+          }
+
+          @Override
+          public void handleLogAssignment(LogAssignment assignment) {
+            replica.getAssignment().updateAssignment(assignment);
           }
 
           @Override
@@ -88,7 +100,13 @@ public final class LogNode {
       LogLimits limits) {
     checkServerCount(environment);
     LogReplica replica =
-        new LogReplica(environment, loop, coordinator, limits, LogReplica.Witness.NONE);
+        new LogReplica(
+            environment,
+            loop,
+            coordinator,
+            limits,
+            LogReplica.Witness.NONE,
+            new GroupAssignment(false));
     return serveReplica(environment, loop, consensus, replica, limits);
   }
 

@@ -32,6 +32,7 @@ import io.termflow.protocol.message.ReconfigurationMessage.GroupMembers;
 import io.termflow.protocol.message.ReconfigurationMessage.PartitionCopied;
 import io.termflow.protocol.message.ReconfigurationMessage.SetMembership;
 import io.termflow.protocol.model.Address;
+import io.termflow.protocol.model.EntryPosition;
 import io.termflow.protocol.model.LogGroups;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.ConnectionPool;
@@ -60,7 +61,7 @@ final class LogReplica implements ConsensusGroup.StateMachine {
   /** A leader's network also carries every write to the followers, and fetches delay those. */
   private static final long LEADER_READ_PENALTY_MILLIS = 8;
 
-  /** What remembers how many entries a single server has had. Called on the main loop. */
+  /** What remembers how far this server's log has come. Called on the main loop. */
   interface Witness {
     Witness NONE = new Witness() {};
 
@@ -71,11 +72,17 @@ final class LogReplica implements ConsensusGroup.StateMachine {
 
     /** Precedes the acknowledgement of the entry's writes, and does not wait. */
     default void reportEntry(long entryCount) {}
+
+    /** Makes durable that this server's replicated group has committed {@code position}. */
+    default CompletableFuture<?> recordPosition(EntryPosition position) {
+      return CompletableFuture.completedFuture(Message.DONE);
+    }
   }
 
   private final NodeEnvironment environment;
 
   private final Witness witness;
+  private final GroupAssignment assignment;
   private final EventLoop loop;
   private final CoordinatorClient coordinator;
   private final LogLimits limits;
@@ -98,6 +105,7 @@ final class LogReplica implements ConsensusGroup.StateMachine {
   private LogState.StoreRecovery recovery = this::verifyStore;
   private volatile @Nullable ConsensusGroup group;
   private @Nullable LogLeader leader;
+  private @Nullable AcknowledgementGate gate;
   private volatile long leaderTerm;
   private volatile long entryCount;
 
@@ -106,7 +114,9 @@ final class LogReplica implements ConsensusGroup.StateMachine {
       EventLoop loop,
       CoordinatorClient coordinator,
       LogLimits limits,
-      Witness witness) {
+      Witness witness,
+      GroupAssignment assignment) {
+    this.assignment = assignment;
     LogGroups.checkServerCount(environment.getConfig().logServers().size());
     this.witness = witness;
     this.environment = environment;
@@ -155,6 +165,7 @@ final class LogReplica implements ConsensusGroup.StateMachine {
     ownAddress = address;
     recovery = new PeerRecovery(loop, stores, this::updatePeers);
     group = consensus.joinGroup(environment, loop, members, this);
+    gate = new AcknowledgementGate(loop, group, witness::recordPosition);
     ConnectionPool connections = new ConnectionPool(loop, Connection.Handler.NONE);
     lease.startRenewing(
         () ->
@@ -196,7 +207,18 @@ final class LogReplica implements ConsensusGroup.StateMachine {
   /** May be called from any thread. */
   LogStatus getStatus() {
     long term = leaderTerm;
-    return term == 0 ? LogStatus.NONE : new LogStatus(term, entryCount);
+    return term == 0
+        ? LogStatus.NONE
+        : new LogStatus(term, entryCount, requireNonNull(group).getAppliedPosition());
+  }
+
+  GroupAssignment getAssignment() {
+    return assignment;
+  }
+
+  @Override
+  public @Nullable EntryPosition getWitnessedPosition() {
+    return assignment.getRecordedPosition();
   }
 
   /**
@@ -230,6 +252,21 @@ final class LogReplica implements ConsensusGroup.StateMachine {
   <T> CompletableFuture<T> callLeader(
       EventLoop callerLoop, Function<LogLeader, CompletableFuture<T>> action) {
     return callMainLoop(callerLoop, () -> action.apply(getLeader()));
+  }
+
+  /** Like {@link #callLeader}, for an {@code action} whose response acknowledges an entry. */
+  <T> CompletableFuture<T> commitAtLeader(
+      EventLoop callerLoop, Function<LogLeader, CompletableFuture<T>> action) {
+    return callLeader(
+        callerLoop,
+        current ->
+            action
+                .apply(current)
+                .thenCompose(
+                    result ->
+                        gate == null
+                            ? CompletableFuture.completedFuture(result)
+                            : gate.awaitAppliedEntries().thenApply(_ -> result)));
   }
 
   CompletableFuture<Message.Done> receiveBlock(EventLoop callerLoop, StoreBlock block) {

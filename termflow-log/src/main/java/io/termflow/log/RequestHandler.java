@@ -10,6 +10,7 @@ import io.termflow.log.state.ReadPlan;
 import io.termflow.log.storage.SegmentStore;
 import io.termflow.protocol.message.LogMessage.CopiedBlocks;
 import io.termflow.protocol.message.LogMessage.CopyBlocks;
+import io.termflow.protocol.message.LogMessage.ExpectGroup;
 import io.termflow.protocol.message.LogMessage.FetchPartitions;
 import io.termflow.protocol.message.LogMessage.FetchedPartitions;
 import io.termflow.protocol.message.LogMessage.GetLogOffsets;
@@ -40,7 +41,9 @@ import io.termflow.protocol.message.StatusMessage.GetDiskUsage;
 import io.termflow.protocol.model.Address;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.EventLoop;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Handles the connections of one loop: fetches right here, and writes on the main loop. */
@@ -55,6 +58,7 @@ final class RequestHandler implements Connection.Handler {
   private final FetchService fetches;
   private final UploadBuffer uploads;
   private final FetchScheduler scheduler;
+  private final Map<Connection, Integer> expectedGroups = new HashMap<>();
 
   RequestHandler(EventLoop loop, LogReplica replica, FetchService fetches, UploadBuffer uploads) {
     this.loop = loop;
@@ -65,8 +69,19 @@ final class RequestHandler implements Connection.Handler {
   }
 
   @Override
+  public void handleMessage(Connection connection, Message message) {
+    if (message instanceof ExpectGroup(int group)) {
+      expectedGroups.put(connection, group);
+    }
+  }
+
+  @Override
   public CompletableFuture<? extends Message> handleRequest(
       Connection connection, Request<?> request) {
+    Integer expectedGroup = expectedGroups.get(connection);
+    if (expectedGroup != null) {
+      replica.getAssignment().checkGroup(expectedGroup);
+    }
     return switch (request) {
       case FetchPartitions fetch ->
           scheduler
@@ -82,7 +97,7 @@ final class RequestHandler implements Connection.Handler {
                         fetched.partitions(), replica.getReadPenaltyMillis());
                   });
       case WriteStatement write -> writeStatement(connection, write);
-      case MoveProducer move -> replica.callLeader(loop, leader -> leader.moveProducer(move));
+      case MoveProducer move -> replica.commitAtLeader(loop, leader -> leader.moveProducer(move));
       case TransferLeadership(Address successor) ->
           replica.callLeader(loop, leader -> leader.transferLeadership(successor));
       case UploadPiece piece -> {
@@ -105,11 +120,11 @@ final class RequestHandler implements Connection.Handler {
           replica.callLeader(loop, leader -> leader.getHandover().preloadIndex(preload));
       case CopyPartition copy -> replica.copyPartition(loop, copy);
       case ExpectPartition(PartitionGeneration moved) ->
-          replica.callLeader(loop, leader -> leader.getHandover().expectPartition(moved));
+          replica.commitAtLeader(loop, leader -> leader.getHandover().expectPartition(moved));
       case SealPartition(PartitionGeneration moved) ->
-          replica.callLeader(loop, leader -> leader.getHandover().sealPartition(moved));
+          replica.commitAtLeader(loop, leader -> leader.getHandover().sealPartition(moved));
       case AdoptPartition(byte[] handover) ->
-          replica.callLeader(loop, leader -> leader.getHandover().adoptPartition(handover));
+          replica.commitAtLeader(loop, leader -> leader.getHandover().adoptPartition(handover));
       case ReleasePartition(PartitionGeneration moved) ->
           replica.callLeader(loop, leader -> leader.getHandover().releasePartition(moved));
       case StoreBlock block -> replica.receiveBlock(loop, block);
@@ -127,6 +142,7 @@ final class RequestHandler implements Connection.Handler {
   @Override
   public void handleClose(Connection connection) {
     uploads.discardUploads(connection);
+    expectedGroups.remove(connection);
   }
 
   private CompletableFuture<FetchedPartitions> fetchPartitions(
@@ -164,6 +180,6 @@ final class RequestHandler implements Connection.Handler {
 
   private CompletableFuture<WriteResponse> submitStatement(Statement statement) {
 
-    return replica.callLeader(loop, leader -> leader.writeStatement(statement));
+    return replica.commitAtLeader(loop, leader -> leader.writeStatement(statement));
   }
 }

@@ -102,6 +102,7 @@ final class HeartbeatSender {
           suspicion.cancel();
           if (result.hasSession()) {
             witness.recordPosition(result.position());
+            listener.handleLogAssignment(result.log());
             clock.applyBounds(result.time(), nowMillis);
           } else {
             mainLoop.execute(current.onSessionLost());

@@ -2,6 +2,7 @@ package io.termflow.protocol.client;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.protocol.message.MembershipMessage.GetLeader;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Request;
 import io.termflow.protocol.model.Address;
@@ -34,7 +35,9 @@ public final class LeaderClient implements CoordinatorClient {
 
   public LeaderClient(EventLoop loop, CoordinatorList coordinators) {
     this.loop = loop;
-    this.finder = new LeaderFinder(loop, coordinators, Connection.Handler.NONE, this::useLeader);
+    this.finder =
+        new LeaderFinder(
+            loop, coordinators, Connection.Handler.NONE, GetLeader::new, this::useLeader);
   }
 
   @Override

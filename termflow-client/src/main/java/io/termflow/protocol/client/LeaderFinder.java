@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,7 @@ final class LeaderFinder {
   private final Map<Address, Link> links = new HashMap<>();
   private final Connection.Handler handler;
   private final Consumer<Leader> listener;
+  private final Supplier<GetLeader> probeFactory;
   private long highestTerm;
   private boolean isSearching;
   private boolean isProbeScheduled;
@@ -40,7 +42,9 @@ final class LeaderFinder {
       EventLoop loop,
       CoordinatorList coordinators,
       Connection.Handler handler,
+      Supplier<GetLeader> probeFactory,
       Consumer<Leader> listener) {
+    this.probeFactory = probeFactory;
     this.loop = loop;
     this.handler = handler;
     this.listener = listener;
@@ -108,7 +112,7 @@ final class LeaderFinder {
           connection != null && connection.isOpen() ? connection : loop.connect(address, this);
       connection = target;
       loop.observe(
-          target.call(new GetLeader(), PROBE_TIMEOUT_MILLIS),
+          target.call(probeFactory.get(), PROBE_TIMEOUT_MILLIS),
           status -> {
             isProbing = false;
             handleStatus(address, target, status);

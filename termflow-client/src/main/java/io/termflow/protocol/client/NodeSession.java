@@ -5,15 +5,19 @@ import static java.util.Objects.requireNonNull;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.protocol.message.MembershipMessage.CoordinatorPosition;
+import io.termflow.protocol.message.MembershipMessage.GetLeader;
 import io.termflow.protocol.message.MembershipMessage.InspectProcess;
+import io.termflow.protocol.message.MembershipMessage.LogAssignment;
 import io.termflow.protocol.message.MembershipMessage.LogStatus;
 import io.termflow.protocol.message.MembershipMessage.NodeInfo;
 import io.termflow.protocol.message.MembershipMessage.ProcessReport;
 import io.termflow.protocol.message.MembershipMessage.Register;
+import io.termflow.protocol.message.MembershipMessage.SaveCoordinatorPosition;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Request;
 import io.termflow.protocol.message.TaskMessage.RunningTask;
 import io.termflow.protocol.model.Address;
+import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.ClusterClock;
 import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.EventLoop;
@@ -47,6 +51,9 @@ public final class NodeSession {
     default boolean isRecovering() {
       return false;
     }
+
+    /** Follows each registration and heartbeat, and may be called on the heartbeat thread. */
+    default void handleLogAssignment(LogAssignment assignment) {}
 
     /** If the incarnation changed, the node was declared dead in between. */
     default void handleRegistered(NodeSession session) {}
@@ -88,10 +95,14 @@ public final class NodeSession {
     this.loop = loop;
     this.nodeInfo = nodeInfo;
     this.listener = listener;
+    witness = new PositionWitness(environment, loop);
     finder =
         new LeaderFinder(
-            loop, environment.getCoordinators(), new SessionHandler(), this::registerWithLeader);
-    witness = new PositionWitness(environment, loop);
+            loop,
+            environment.getCoordinators(),
+            new SessionHandler(),
+            this::createProbe,
+            this::registerWithLeader);
     heartbeats =
         new HeartbeatSender(
             environment.createEventLoop("heartbeat"),
@@ -139,6 +150,10 @@ public final class NodeSession {
     return incarnation;
   }
 
+  private GetLeader createProbe() {
+    return new GetLeader(witness.getPosition().toEntryPosition(), nodeInfo.role() == Role.LOG);
+  }
+
   private void warnIfUnregistered() {
     if (!isRegistered) {
       LOGGER.warn(
@@ -169,6 +184,7 @@ public final class NodeSession {
             listener.getRunningTasks(),
             environment.getConfig().logServers(),
             environment.getConfig().isJoining(),
+            listener.isRecovering(),
             witness.getPosition(),
             clock.getLocalClock().readTime());
     loop.schedule(SUSPICION_MILLIS, this::searchIfUnregistered);
@@ -179,6 +195,7 @@ public final class NodeSession {
             isRegistered = true;
             target.disableStallDetection();
             incarnation = registered.incarnation();
+            listener.handleLogAssignment(registered.log());
             heartbeats.startSending(
                 leader.address(), incarnation, finder::startSearch, target::close);
             listener.handleRegistered(this);
@@ -214,6 +231,9 @@ public final class NodeSession {
       if (source != connection) {
         throw new TermflowException(
             SqlState.CANNOT_CONNECT_NOW, "node " + nodeInfo.nodeId() + " has another session");
+      }
+      if (request instanceof SaveCoordinatorPosition(CoordinatorPosition position)) {
+        return witness.awaitSave(position);
       }
       if (request instanceof InspectProcess(String nodeId, long pid)) {
         return loop.runBlocking(() -> new ProcessReport(environment.inspectProcess(nodeId, pid)));

@@ -2,17 +2,21 @@ package io.termflow.protocol.client;
 
 import io.termflow.core.codec.DiskFormat;
 import io.termflow.protocol.message.MembershipMessage.CoordinatorPosition;
+import io.termflow.protocol.message.Message;
+import io.termflow.protocol.message.Message.Done;
 import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.Disk;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.protocol.runtime.NodeEnvironment;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 
 /**
- * The latest position of a single coordinator that this node has seen, which lets that coordinator
- * detect the loss of its own entries. For a restart of all nodes, a node with data saves the first
- * position of each leadership, and a log server also the latest one every few seconds.
+ * The latest position of the coordinators that this node has seen, which lets a coordinator detect
+ * the loss of its own entries. For a restart of all nodes, a node with data saves the first
+ * position of each leadership, and a log server also that of each catalog change, and the latest
+ * one every few seconds.
  */
 final class PositionWitness {
   private static final String PATH = "coordinator-position";
@@ -24,7 +28,9 @@ final class PositionWitness {
   private final AtomicReference<CoordinatorPosition> position =
       new AtomicReference<>(CoordinatorPosition.NONE);
   private volatile CoordinatorPosition savedPosition = CoordinatorPosition.NONE;
-  private boolean isSaving;
+  private CompletableFuture<Done> lastSave = CompletableFuture.completedFuture(Message.DONE);
+
+  private long nextRetryMillis = Long.MIN_VALUE;
 
   /** Blocks on the disk. */
   PositionWitness(NodeEnvironment environment, EventLoop loop) {
@@ -40,7 +46,7 @@ final class PositionWitness {
               config.dataDirectory().resolve(PATH).toString());
       position.set(savedPosition);
     }
-    if (config.role() == Role.LOG && config.coordinators().size() == 1) {
+    if (config.role() == Role.LOG) {
       loop.execute(() -> loop.scheduleRepeating(SAVE_INTERVAL_MILLIS, this::savePosition));
     }
   }
@@ -54,31 +60,43 @@ final class PositionWitness {
   void recordPosition(CoordinatorPosition observed) {
     CoordinatorPosition latest =
         position.updateAndGet(known -> observed.index() > known.index() ? observed : known);
-    if (isDurable && latest.leadershipId() != savedPosition.leadershipId()) {
+    if (isDurable
+        && (latest.leadershipId() != savedPosition.leadershipId()
+            || latest.term() != savedPosition.term())) {
       loop.execute(this::savePosition);
     }
   }
 
+  /** Completes when {@code observed}, or a later position, is synced. */
+  CompletableFuture<Done> awaitSave(CoordinatorPosition observed) {
+    recordPosition(observed);
+    lastSave =
+        lastSave
+            .exceptionally(_ -> Message.DONE)
+            .thenCompose(_ -> loop.runBlocking(this::writePosition));
+    return lastSave;
+  }
+
   /** A save that fails, as on a full disk, leaves the older position, which is still true. */
   private void savePosition() {
-    CoordinatorPosition latest = position.get();
-    if (isSaving || latest.equals(savedPosition)) {
-      return;
+    if (lastSave.isDone()
+        && !position.get().equals(savedPosition)
+        && loop.getMonotonicMillis() >= nextRetryMillis) {
+      loop.observe(
+          awaitSave(position.get()),
+          _ -> {},
+          _ -> nextRetryMillis = loop.getMonotonicMillis() + SAVE_INTERVAL_MILLIS);
     }
-    isSaving = true;
-    loop.observe(
-        loop.runBlocking(
-            () -> {
-              disk.replaceFile(
-                  PATH,
-                  DiskFormat.COORDINATOR_POSITION.encodeRecord(
-                      CoordinatorPosition.class, latest, 32));
-              return latest;
-            }),
-        saved -> {
-          savedPosition = saved;
-          isSaving = false;
-        },
-        _ -> loop.schedule(SAVE_INTERVAL_MILLIS, () -> isSaving = false));
+  }
+
+  private Done writePosition() {
+    CoordinatorPosition latest = position.get();
+    if (!latest.equals(savedPosition)) {
+      disk.replaceFile(
+          PATH,
+          DiskFormat.COORDINATOR_POSITION.encodeRecord(CoordinatorPosition.class, latest, 32));
+      savedPosition = latest;
+    }
+    return Message.DONE;
   }
 }

@@ -3,8 +3,11 @@ package io.termflow.coordinator.membership;
 import io.termflow.coordinator.state.Change;
 import io.termflow.coordinator.state.ClusterState;
 import io.termflow.coordinator.state.Proposer;
+import io.termflow.protocol.message.MembershipMessage.LogAssignment;
 import io.termflow.protocol.message.MembershipMessage.LogStatus;
+import io.termflow.protocol.message.MembershipMessage.NodeInfo;
 import io.termflow.protocol.model.Address;
+import io.termflow.protocol.model.Role;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -37,6 +40,18 @@ final class LogStatusTracker {
         && status.entryCount() > state.getNodes().getLogEntryCount()) {
       proposer.proposeChange(new Change.RecordLogProgress(status.entryCount()), false, _ -> {});
     }
+    Integer group = findLogGroup(nodeId);
+    if (group != null
+        && state.getNodes().getLogLayout().isNewPosition(group, status.appliedPosition())) {
+      proposer.proposeChange(
+          new Change.RecordGroupPosition(group, status.appliedPosition()), false, _ -> {});
+    }
+  }
+
+  LogAssignment describeAssignment(NodeInfo node) {
+    return node.role() == Role.LOG
+        ? state.getNodes().getLogLayout().describeAssignment(node.address())
+        : LogAssignment.NONE;
   }
 
   /**

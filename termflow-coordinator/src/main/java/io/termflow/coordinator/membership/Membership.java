@@ -14,6 +14,7 @@ import io.termflow.protocol.message.MembershipMessage.CoordinatorPosition;
 import io.termflow.protocol.message.MembershipMessage.Heartbeat;
 import io.termflow.protocol.message.MembershipMessage.HeartbeatResult;
 import io.termflow.protocol.message.MembershipMessage.InspectProcess;
+import io.termflow.protocol.message.MembershipMessage.LogAssignment;
 import io.termflow.protocol.message.MembershipMessage.NodeInfo;
 import io.termflow.protocol.message.MembershipMessage.Register;
 import io.termflow.protocol.message.MembershipMessage.Registered;
@@ -170,6 +171,14 @@ public final class Membership {
     logSessions.forEach(session -> session.connection().send(message));
   }
 
+  /** Returns the sessions of the log servers that are not late. */
+  public List<Connection> listLogConnections() {
+    return logSessions.stream()
+        .filter(session -> !isLate(session.member().nodeId()))
+        .map(Session::connection)
+        .toList();
+  }
+
   public CompletableFuture<Registered> registerNode(Connection connection, Register request) {
     NodeInfo info = request.node();
     if (!isLate(info.nodeId())
@@ -209,15 +218,26 @@ public final class Membership {
   private void recordRegistration(
       Connection connection, Register request, CompletableFuture<Registered> response) {
     NodeInfo info = request.node();
-    proposer.proposeChange(
-        new Change.RegisterNode(info, request.logServers(), request.isJoining()),
-        outcome -> {
-          if (outcome.error() != null) {
-            LOGGER.warn("refused node {}: {}", info.nodeId(), outcome.error().getMessage());
-            response.completeExceptionally(outcome.error());
-          } else {
-            openSession(connection, request, true, response);
-          }
+    RegistrationCheck check = new RegistrationCheck(state, request);
+    loop.observe(
+        proposer
+            .confirmLeadership()
+            .thenRun(() -> check.checkRegistration(proposer.getCoordinators()))
+            .thenCompose(
+                _ ->
+                    proposer.commitChange(
+                        new Change.RegisterNode(info, request.logServers(), request.isJoining())))
+            .thenCompose(
+                isRegistered -> {
+                  Change conversion = check.planConversion();
+                  return conversion == null
+                      ? CompletableFuture.completedFuture(isRegistered)
+                      : proposer.commitChange(conversion);
+                }),
+        _ -> openSession(connection, request, true, response),
+        failure -> {
+          LOGGER.warn("refused node {}: {}", info.nodeId(), failure.getMessage());
+          response.completeExceptionally(failure);
         });
   }
 
@@ -237,14 +257,13 @@ public final class Membership {
     sessionsByConnection.put(connection, session);
     detector.addNode(node.info(), isNewProcess, clock.getMillis());
     gracePeriod.stopAwaiting(node);
-    response.complete(new Registered(leaderTerm, node.incarnation()));
+    response.complete(
+        new Registered(
+            leaderTerm, node.incarnation(), logStatuses.describeAssignment(node.info())));
     if (node.info().role() == Role.LOG) {
       logSessions.add(session);
     }
-    if (isNewIncarnation && !node.isWorker() && node.info().role() != Role.FRONTEND) {
-      // Its first heartbeat follows the response at once, and reports the actual state.
-      recoveringNodeIds.add(node.getNodeId());
-    }
+    setRecovering(node.getNodeId(), request.isRecovering());
     if (node.isWorker()) {
       Optional.ofNullable(awaitedRegistrations.remove(node.getNodeId()))
           .ifPresent(ping -> ping.complete(true));
@@ -270,18 +289,27 @@ public final class Membership {
       heartbeatConnections.put(heartbeat.nodeId(), connection);
       detector.setHeapSize(heartbeat.nodeId(), heartbeat.heapBytes());
       logStatuses.recordLogStatus(heartbeat.nodeId(), heartbeat.log());
-      if (heartbeat.isRecovering()) {
-        recoveringNodeIds.add(heartbeat.nodeId());
-      } else {
-        recoveringNodeIds.remove(heartbeat.nodeId());
-      }
+      setRecovering(heartbeat.nodeId(), heartbeat.isRecovering());
     }
     // Without a log server to confirm it, this may be an empty or older replacement of the real
     // coordinator, which a node that remembered its position would stop.
     return new HeartbeatResult(
         hasSession,
-        logSessions.isEmpty() ? CoordinatorPosition.NONE : state.getLeaders().getPosition(),
-        time);
+        logSessions.isEmpty()
+            ? CoordinatorPosition.NONE
+            : state.getLeaders().getPosition(leaderTerm),
+        time,
+        hasSession
+            ? logStatuses.describeAssignment(state.getNodes().getNode(heartbeat.nodeId()).info())
+            : LogAssignment.NONE);
+  }
+
+  private void setRecovering(String nodeId, boolean isRecovering) {
+    if (isRecovering) {
+      recoveringNodeIds.add(nodeId);
+    } else {
+      recoveringNodeIds.remove(nodeId);
+    }
   }
 
   /**

@@ -10,6 +10,7 @@ import io.termflow.protocol.message.TaskMessage.TaskId;
 import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.InputBinding;
+import io.termflow.protocol.model.EntryPosition;
 import io.termflow.protocol.model.PartitionRange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -163,6 +164,10 @@ public sealed interface Change {
   @StoredName("SetLogMembers")
   record SetLogMembers(int group, List<Address> expected, List<Address> servers)
       implements LogChange {}
+
+  /** The replicated {@code group} has committed the entry at {@code position}. */
+  @StoredName("RecordGroupPosition")
+  record RecordGroupPosition(int group, EntryPosition position) implements LogChange {}
 
   /** Precedes the seal of the source. */
   @StoredName("StartPartitionMove")

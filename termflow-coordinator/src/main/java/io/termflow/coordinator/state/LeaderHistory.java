@@ -20,17 +20,32 @@ public final class LeaderHistory {
   private long lastIndex;
   private long truncatedIndex;
 
-  /**
-   * Returns {@link CoordinatorPosition#NONE} in a replicated group, which records no leadership.
-   */
-  public CoordinatorPosition getPosition() {
-    return leadershipId == 0
-        ? CoordinatorPosition.NONE
-        : new CoordinatorPosition(leadershipId, lastIndex);
+  /** Not replicated. */
+  private long inheritedIndex;
+
+  /** Returns the last entry of the leader's {@code term}, or {@link CoordinatorPosition#NONE}. */
+  public CoordinatorPosition getPosition(long term) {
+    return lastIndex > inheritedIndex
+        ? new CoordinatorPosition(leadershipId, lastIndex, term)
+        : CoordinatorPosition.NONE;
+  }
+
+  public long getLastIndex() {
+    return lastIndex;
+  }
+
+  /** Call it when this node begins to lead, and has applied the entries of the earlier terms. */
+  public void startTerm() {
+    inheritedIndex = lastIndex;
+  }
+
+  private CoordinatorPosition getPosition() {
+    return new CoordinatorPosition(leadershipId, lastIndex, 0);
   }
 
   public boolean containsPosition(CoordinatorPosition position) {
-    return position.index() <= truncatedIndex
+    return position.leadershipId() == 0
+        || position.index() <= truncatedIndex
         || Stream.concat(endPositions.stream(), Stream.of(getPosition()))
             .anyMatch(
                 end ->

@@ -2,9 +2,12 @@ package io.termflow.coordinator.state;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.core.schema.Added;
+import io.termflow.protocol.message.MembershipMessage.LogAssignment;
 import io.termflow.protocol.message.MembershipMessage.LogServers;
 import io.termflow.protocol.message.MembershipMessage.TableGroups;
 import io.termflow.protocol.model.Address;
+import io.termflow.protocol.model.EntryPosition;
 import io.termflow.protocol.model.LogGroups;
 import io.termflow.protocol.model.Relation;
 import java.util.ArrayList;
@@ -41,7 +44,8 @@ public final class LogLayout {
       List<List<Address>> groups,
       List<Integer> drainingGroups,
       Map<Long, TableLayout> tables,
-      List<PartitionMove> moves) {}
+      List<PartitionMove> moves,
+      @Added Map<Integer, EntryPosition> positions) {}
 
   /** By group id. A removed group has no servers. */
   private final List<List<Address>> groups = new ArrayList<>();
@@ -49,12 +53,16 @@ public final class LogLayout {
   private final Set<Integer> drainingGroups = new TreeSet<>();
   private final Map<Long, TableLayout> tables = new TreeMap<>();
   private final List<PartitionMove> moves = new ArrayList<>();
+
+  /** By group id: an entry that every later leader of the group must have. */
+  private final Map<Integer, EntryPosition> positions = new TreeMap<>();
+
   private long version;
   private boolean isManaged;
   private boolean isBalancing;
 
   /** Returns whether a command has changed the groups, so that --log-servers no longer does. */
-  boolean isManaged() {
+  public boolean isManaged() {
     return isManaged;
   }
 
@@ -136,6 +144,34 @@ public final class LogLayout {
         .count();
   }
 
+  /** A group that stores nothing may start again from empty directories. */
+  private boolean storesPartitions(int group) {
+    return moves.stream().anyMatch(move -> move.target() == group)
+        || tables.values().stream()
+            .flatMap(table -> table.partitions().stream())
+            .anyMatch(assignment -> assignment.group() == group);
+  }
+
+  /**
+   * Returns whether {@code position} differs from the record of {@code group}, and would replace
+   * it.
+   */
+  public boolean isNewPosition(int group, EntryPosition position) {
+    EntryPosition recorded = positions.getOrDefault(group, EntryPosition.NONE);
+    return position.isAfter(recorded) || (!position.equals(recorded) && !storesPartitions(group));
+  }
+
+  public LogAssignment describeAssignment(Address server) {
+    Integer group = findGroup(server);
+    return group == null
+        ? LogAssignment.NONE
+        : new LogAssignment(
+            group,
+            storesPartitions(group)
+                ? positions.getOrDefault(group, EntryPosition.NONE)
+                : EntryPosition.NONE);
+  }
+
   public LogServers describeLog(RelationCatalog catalog) {
     Map<Long, TableGroups> tableGroups = new TreeMap<>();
     tables.forEach(
@@ -162,6 +198,7 @@ public final class LogLayout {
     List<Relation.Table> current = catalog.listTables();
     tables.keySet().retainAll(current.stream().map(Relation.Table::id).collect(Collectors.toSet()));
     moves.removeIf(move -> !tables.containsKey(move.tableId()));
+    positions.keySet().removeIf(group -> !storesPartitions(group));
     if (!groups.isEmpty()) {
       List<Integer> groupIds = listActiveGroups();
       current.forEach(table -> assignPartitions(table, groupIds));
@@ -190,6 +227,8 @@ public final class LogLayout {
           case Change.AddLogGroup addition -> addGroup(addition.servers());
           case Change.DrainLogGroup drain -> drainGroup(drain.group());
           case Change.SetLogMembers update -> setMembers(update);
+          case Change.RecordGroupPosition(int group, EntryPosition position) ->
+              recordPosition(group, position);
           case Change.StartPartitionMove(PartitionMove move) -> canStart(move) && moves.add(move);
           case Change.SwitchPartitionGroup(PartitionMove move) -> switchGroup(move);
           case Change.FinishPartitionMove(PartitionMove move) -> moves.remove(move);
@@ -204,6 +243,14 @@ public final class LogLayout {
 
   public long getVersion() {
     return version;
+  }
+
+  private boolean recordPosition(int group, EntryPosition position) {
+    boolean isNew = isNewPosition(group, position);
+    if (isNew) {
+      positions.put(group, position);
+    }
+    return isNew;
   }
 
   /** For an existing group, this cancels its removal. */
@@ -269,7 +316,14 @@ public final class LogLayout {
 
   Image createImage() {
     return new Image(
-        version, isManaged, isBalancing, groups, List.copyOf(drainingGroups), tables, moves);
+        version,
+        isManaged,
+        isBalancing,
+        groups,
+        List.copyOf(drainingGroups),
+        tables,
+        moves,
+        positions);
   }
 
   void loadImage(Image image) {
@@ -280,5 +334,6 @@ public final class LogLayout {
     drainingGroups.addAll(image.drainingGroups());
     tables.putAll(image.tables());
     moves.addAll(image.moves());
+    positions.putAll(image.positions());
   }
 }

@@ -11,7 +11,7 @@ import io.termflow.core.TermflowException;
 public enum DiskFormat {
   CLUSTER_LAYOUT(2, 3),
   NODE_IDENTITY(1, 1),
-  COORDINATOR_POSITION(2, 2),
+  COORDINATOR_POSITION(2, 3),
   RAFT_STORAGE(1, 1),
   RAFT_MEMBERS(1, 1),
   RAFT_SNAPSHOT(1, 1),

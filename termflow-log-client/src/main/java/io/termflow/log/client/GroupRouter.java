@@ -203,6 +203,8 @@ final class GroupRouter {
   private ServerDirectory getDirectory(int group) {
     return directories.computeIfAbsent(
         group,
-        _ -> new ServerDirectory(loop, this::refreshLayout, server -> interceptor.isLocal(server)));
+        _ ->
+            new ServerDirectory(
+                loop, group, this::refreshLayout, server -> interceptor.isLocal(server)));
   }
 }

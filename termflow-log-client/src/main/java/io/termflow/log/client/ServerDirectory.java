@@ -2,6 +2,7 @@ package io.termflow.log.client;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.protocol.message.LogMessage.ExpectGroup;
 import io.termflow.protocol.message.LogMessage.FetchPartitions;
 import io.termflow.protocol.message.LogMessage.GetLogProgress;
 import io.termflow.protocol.message.Message.Ping;
@@ -67,12 +68,15 @@ final class ServerDirectory {
 
   /** A successful {@code serverLookup} has called {@link #setAddresses}. */
   ServerDirectory(
-      EventLoop loop, Supplier<CompletableFuture<?>> serverLookup, Predicate<Address> isLocal) {
+      EventLoop loop,
+      int group,
+      Supplier<CompletableFuture<?>> serverLookup,
+      Predicate<Address> isLocal) {
     this.isLocal = isLocal;
     this.loop = loop;
     this.serverLookup = serverLookup;
-    readConnections = new ConnectionPool(loop, Connection.Handler.NONE);
-    leaderConnections = new ConnectionPool(loop, Connection.Handler.NONE);
+    readConnections = new ConnectionPool(loop, Connection.Handler.NONE, new ExpectGroup(group));
+    leaderConnections = new ConnectionPool(loop, Connection.Handler.NONE, new ExpectGroup(group));
     replicaIndex = loop.getRandom().nextInt(1 << 16);
     direction = loop.getRandom().nextBoolean() ? 1 : -1;
   }

@@ -43,6 +43,12 @@ public sealed interface LogMessage extends Message {
     }
   }
 
+  /**
+   * One-way, as the first message of a connection. The server refuses all of its requests unless it
+   * is a member of {@code group}, because its address may have belonged to another group.
+   */
+  record ExpectGroup(int group) implements LogMessage {}
+
   /** To the leader; linearizable. */
   record GetSequences(long tableId) implements LogMessage, Request<Sequences> {}
 

@@ -1,8 +1,10 @@
 package io.termflow.protocol.message;
 
+import io.termflow.core.schema.Added;
 import io.termflow.protocol.message.Message.Done;
 import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.ClockReading;
+import io.termflow.protocol.model.EntryPosition;
 import io.termflow.protocol.model.LogGroups;
 import io.termflow.protocol.model.ProcessState;
 import io.termflow.protocol.model.Role;
@@ -25,8 +27,15 @@ public sealed interface MembershipMessage extends Message {
   /**
    * If the coordinator becomes the leader later, or the coordinators change, it sends a {@link
    * LeaderStatus} on the same connection.
+   *
+   * @param observedEntry the latest entry of the coordinators that the sender has seen
    */
-  record GetLeader() implements MembershipMessage, Request<LeaderStatus> {}
+  record GetLeader(EntryPosition observedEntry, boolean isFromLogServer)
+      implements MembershipMessage, Request<LeaderStatus> {
+    public GetLeader() {
+      this(EntryPosition.NONE, false);
+    }
+  }
 
   record LeaderStatus(boolean isLeader, long leaderTerm, List<Address> coordinators)
       implements MembershipMessage {}
@@ -55,6 +64,7 @@ public sealed interface MembershipMessage extends Message {
    *
    * @param incarnation 0 at the first registration of a process
    * @param logServers from a log server: the addresses of all log servers
+   * @param isRecovering as in {@link Heartbeat}
    * @param observedPosition the latest one that the node has received with a heartbeat
    */
   record Register(
@@ -63,12 +73,23 @@ public sealed interface MembershipMessage extends Message {
       List<TaskMessage.RunningTask> tasks,
       List<Address> logServers,
       boolean isJoining,
+      boolean isRecovering,
       CoordinatorPosition observedPosition,
       ClockReading clock)
       implements MembershipMessage, Request<Registered> {}
 
   /** The leader sends nothing on a session before this response. */
-  record Registered(long leaderTerm, long incarnation) implements MembershipMessage {}
+  record Registered(long leaderTerm, long incarnation, LogAssignment log)
+      implements MembershipMessage {}
+
+  /**
+   * A log server's entry in the coordinator's layout, or {@link #NONE}.
+   *
+   * @param recordedPosition the latest entry that the group is known to have committed
+   */
+  record LogAssignment(int group, EntryPosition recordedPosition) {
+    public static final LogAssignment NONE = new LogAssignment(-1, EntryPosition.NONE);
+  }
 
   /**
    * Sent every 200 ms, by a worker every second, on a second connection, from a thread that does
@@ -89,7 +110,8 @@ public sealed interface MembershipMessage extends Message {
       implements MembershipMessage, Request<HeartbeatResult> {}
 
   /** If {@code hasSession} is false, the node must register again. */
-  record HeartbeatResult(boolean hasSession, CoordinatorPosition position, TimeBounds time)
+  record HeartbeatResult(
+      boolean hasSession, CoordinatorPosition position, TimeBounds time, LogAssignment log)
       implements MembershipMessage {}
 
   /** From the leader, on a session: asks for the state of a silent node on the same machine. */
@@ -105,17 +127,36 @@ public sealed interface MembershipMessage extends Message {
   record SilentPeers(List<String> nodeIds) implements MembershipMessage {}
 
   /**
-   * An applied entry of a single coordinator's log; {@code leadershipId} is random. The coordinator
-   * sends each one to the log servers before it acts on the entry.
+   * An applied entry of the coordinators' log. The leader sends each one to the log servers before
+   * it acts on the entry.
+   *
+   * @param leadershipId random; 0 if the group has never led with a single member
+   * @param term the entry's Raft term; 0 if it is unknown
    */
-  record CoordinatorPosition(long leadershipId, long index) implements MembershipMessage {
-    public static final CoordinatorPosition NONE = new CoordinatorPosition(0, 0);
+  record CoordinatorPosition(long leadershipId, long index, @Added long term)
+      implements MembershipMessage {
+    public static final CoordinatorPosition NONE = new CoordinatorPosition(0, 0, 0);
+
+    public EntryPosition toEntryPosition() {
+      return term == 0 ? EntryPosition.NONE : new EntryPosition(term, index);
+    }
   }
 
-  /** The term that a log server leads and the number of its applied entries, or {@link #NONE}. */
-  record LogStatus(long leaderTerm, long entryCount) {
-    public static final LogStatus NONE = new LogStatus(0, 0);
+  /** From the leader, on a log server's session. It is answered once {@code position} is synced. */
+  record SaveCoordinatorPosition(CoordinatorPosition position)
+      implements MembershipMessage, Request<Done> {}
+
+  /**
+   * The term that a log server leads, and the number and last of its applied entries, or {@link
+   * #NONE}.
+   */
+  record LogStatus(long leaderTerm, long entryCount, EntryPosition appliedPosition) {
+    public static final LogStatus NONE = new LogStatus(0, 0, EntryPosition.NONE);
   }
+
+  /** From a member of a log group. It is answered once {@code position} is committed. */
+  record RecordLogPosition(String nodeId, EntryPosition position)
+      implements MembershipMessage, Request<Done> {}
 
   /**
    * Sent by a single log server before it serves. Fails with {@code DATA_CORRUPTED} if the server

@@ -2,8 +2,10 @@ package io.termflow.protocol.runtime;
 
 import io.termflow.core.TermflowException;
 import io.termflow.protocol.model.Address;
+import io.termflow.protocol.model.EntryPosition;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** This node's membership of a replicated log of entries, used on one event loop. */
 public interface ConsensusGroup {
@@ -33,6 +35,14 @@ public interface ConsensusGroup {
     void handleLeadership(long term);
 
     void handleStepDown();
+
+    /**
+     * Returns the latest committed entry that nodes outside the group know of, or null until they
+     * have answered. A restarted member votes for no log that lacks it. Called on any thread.
+     */
+    default @Nullable EntryPosition getWitnessedPosition() {
+      return EntryPosition.NONE;
+    }
   }
 
   /** Starts this node's member of a group. */
@@ -81,6 +91,19 @@ public interface ConsensusGroup {
    * entries that its group had when it started, or its disk is full. May be called from any thread.
    */
   boolean isRecovering();
+
+  /** Returns the last entry that was applied here. May be called from any thread. */
+  default EntryPosition getAppliedPosition() {
+    return EntryPosition.NONE;
+  }
+
+  /**
+   * Completes when every member has synced {@code position}. It never does if this member stops
+   * leading first, or after the next call.
+   */
+  default CompletableFuture<?> awaitAllMembers(EntryPosition position) {
+    return CompletableFuture.completedFuture(true);
+  }
 
   /**
    * Returns the members as far as this one knows, with any that is being added or removed; none

@@ -34,7 +34,7 @@ public abstract class FramedConnection implements Connection {
   public static final String STALL_REASON = "the peer's machine acknowledges no data";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(FramedConnection.class);
-  private static final int PROTOCOL_VERSION = 2;
+  private static final int PROTOCOL_VERSION = 3;
   private static final int HELLO = 0;
   private static final int MESSAGE = 1;
   private static final int REQUEST = 2;

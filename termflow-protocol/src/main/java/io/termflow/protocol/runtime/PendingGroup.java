@@ -1,6 +1,7 @@
 package io.termflow.protocol.runtime;
 
 import io.termflow.protocol.model.Address;
+import io.termflow.protocol.model.EntryPosition;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +44,17 @@ public final class PendingGroup implements ConsensusGroup {
   public List<Address> getMembers() {
     ConsensusGroup started = member;
     return started == null ? List.of() : started.getMembers();
+  }
+
+  @Override
+  public EntryPosition getAppliedPosition() {
+    ConsensusGroup started = member;
+    return started == null ? EntryPosition.NONE : started.getAppliedPosition();
+  }
+
+  @Override
+  public CompletableFuture<?> awaitAllMembers(EntryPosition position) {
+    return Objects.requireNonNull(member).awaitAllMembers(position);
   }
 
   @Override

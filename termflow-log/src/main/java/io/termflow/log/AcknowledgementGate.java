@@ -1,0 +1,83 @@
+package io.termflow.log;
+
+import io.termflow.protocol.message.Message;
+import io.termflow.protocol.model.EntryPosition;
+import io.termflow.protocol.runtime.ConsensusGroup;
+import io.termflow.protocol.runtime.EventLoop;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Delays an acknowledgement until every member has synced its entry, or the coordinator has
+ * committed the entry's position. A member whose disk later loses the entry then cannot form a
+ * majority with one that never had it. Confined to the main loop.
+ */
+final class AcknowledgementGate {
+  /** How long the slowest member is awaited before the coordinator is asked too. */
+  private static final long MEMBER_TIMEOUT_MILLIS = 10;
+
+  private final EventLoop loop;
+  private final ConsensusGroup group;
+  private final Function<EntryPosition, CompletableFuture<?>> positionRecorder;
+  private EntryPosition releasedPosition = EntryPosition.NONE;
+  private EntryPosition roundPosition = EntryPosition.NONE;
+  private CompletableFuture<?> round = CompletableFuture.completedFuture(Message.DONE);
+  private @Nullable CompletableFuture<?> nextRound;
+  private boolean isMemberLagging;
+
+  AcknowledgementGate(
+      EventLoop loop,
+      ConsensusGroup group,
+      Function<EntryPosition, CompletableFuture<?>> positionRecorder) {
+    this.loop = loop;
+    this.group = group;
+    this.positionRecorder = positionRecorder;
+  }
+
+  /** Completes when the entries that were applied before the call may be acknowledged. */
+  CompletableFuture<?> awaitAppliedEntries() {
+    EntryPosition applied = group.getAppliedPosition();
+    if (!applied.isAfter(releasedPosition)) {
+      return CompletableFuture.completedFuture(Message.DONE);
+    } else if (round.isDone()) {
+      return startRound();
+    } else if (!applied.isAfter(roundPosition)) {
+      return round;
+    } else if (nextRound == null) {
+      nextRound =
+          round
+              .handle((_, _) -> Message.DONE)
+              .thenCompose(
+                  _ -> {
+                    nextRound = null;
+                    return awaitAppliedEntries();
+                  });
+    }
+    return nextRound;
+  }
+
+  private CompletableFuture<?> startRound() {
+    EntryPosition position = group.getAppliedPosition();
+    CompletableFuture<Boolean> isOnAllMembers = new CompletableFuture<>();
+    EventLoop.Timer timer =
+        loop.schedule(
+            isMemberLagging ? 0 : MEMBER_TIMEOUT_MILLIS,
+            () ->
+                loop.observe(
+                    positionRecorder.apply(position),
+                    _ -> isOnAllMembers.complete(false),
+                    isOnAllMembers::completeExceptionally));
+    roundPosition = position;
+    round =
+        isOnAllMembers.thenAccept(
+            hasAllMembers -> {
+              timer.cancel();
+              isMemberLagging = !hasAllMembers;
+              releasedPosition = position;
+            });
+    CompletableFuture<?> started = round;
+    var _ = group.awaitAllMembers(position).thenRun(() -> isOnAllMembers.complete(true));
+    return started;
+  }
+}
