@@ -42,7 +42,6 @@ import io.termflow.protocol.message.MembershipMessage.GetClusterStatus;
 import io.termflow.protocol.message.MembershipMessage.GetHostWorkers;
 import io.termflow.protocol.message.MembershipMessage.GetLogServers;
 import io.termflow.protocol.message.MembershipMessage.Heartbeat;
-import io.termflow.protocol.message.MembershipMessage.LogEntrySynced;
 import io.termflow.protocol.message.MembershipMessage.RecordLogPosition;
 import io.termflow.protocol.message.MembershipMessage.Register;
 import io.termflow.protocol.message.MembershipMessage.Registered;
@@ -193,13 +192,11 @@ final class Leader {
     if (sender != null && message instanceof TaskMessage taskMessage) {
       membership.recordContact(sender);
       views.handleTaskMessage(sender, taskMessage);
-    } else if (sender != null && message instanceof LogEntrySynced(long entryCount)) {
-      storageCheck.handleEntrySynced(entryCount);
     }
   }
 
   void handleClose(Connection connection) {
-    storageCheck.recordLogProgress();
+
     membership.handleClose(connection);
   }
 

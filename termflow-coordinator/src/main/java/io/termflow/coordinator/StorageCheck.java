@@ -43,9 +43,6 @@ final class StorageCheck {
   private boolean isAwaitingWitness;
   private long announcedIndex;
 
-  /** Heartbeats make the log's count durable, and this covers the entries since the last one. */
-  private long reportedEntryCount;
-
   StorageCheck(
       NodeEnvironment environment,
       ClusterState state,
@@ -139,28 +136,15 @@ final class StorageCheck {
 
   CompletableFuture<Done> recordLogPosition(RecordLogPosition request) {
     NodeRecord node = state.getNodes().findNode(request.nodeId());
-    Integer group =
-        node == null ? null : state.getNodes().getLogLayout().findGroup(node.info().address());
-    return (group == null
-            ? proposer.confirmLeadership()
-            : proposer.commitChange(new Change.RecordGroupPosition(group, request.position())))
+    Change change =
+        node == null
+            ? null
+            : state.getNodes().planRecord(node.info().address(), request.position());
+    return (change == null ? proposer.confirmLeadership() : proposer.commitChange(change))
         .thenApply(_ -> Message.DONE);
   }
 
-  void handleEntrySynced(long entryCount) {
-    reportedEntryCount = entryCount;
-  }
-
-  /** Makes the latest report durable, because the log server may have stopped. */
-  void recordLogProgress() {
-    if (reportedEntryCount > state.getNodes().getLogEntryCount()) {
-      proposer.proposeChange(new Change.RecordLogProgress(reportedEntryCount), _ -> {});
-    }
-    reportedEntryCount = 0;
-  }
-
   CompletableFuture<Done> admitLogServer(AdmitLogServer request) {
-    recordLogProgress();
     return proposer
         .commitChange(new Change.AdmitLog(request.nodeId(), request.entryCount()))
         .thenApply(_ -> Message.DONE);

@@ -19,6 +19,7 @@ final class AcknowledgementGate {
 
   private final EventLoop loop;
   private final ConsensusGroup group;
+  private final Function<EntryPosition, CompletableFuture<?>> memberWaiter;
   private final Function<EntryPosition, CompletableFuture<?>> positionRecorder;
   private EntryPosition releasedPosition = EntryPosition.NONE;
   private EntryPosition roundPosition = EntryPosition.NONE;
@@ -26,12 +27,15 @@ final class AcknowledgementGate {
   private @Nullable CompletableFuture<?> nextRound;
   private boolean isMemberLagging;
 
+  /** For a single server, {@code memberWaiter} never completes. */
   AcknowledgementGate(
       EventLoop loop,
       ConsensusGroup group,
+      Function<EntryPosition, CompletableFuture<?>> memberWaiter,
       Function<EntryPosition, CompletableFuture<?>> positionRecorder) {
     this.loop = loop;
     this.group = group;
+    this.memberWaiter = memberWaiter;
     this.positionRecorder = positionRecorder;
   }
 
@@ -77,7 +81,7 @@ final class AcknowledgementGate {
               releasedPosition = position;
             });
     CompletableFuture<?> started = round;
-    var _ = group.awaitAllMembers(position).thenRun(() -> isOnAllMembers.complete(true));
+    var _ = memberWaiter.apply(position).thenRun(() -> isOnAllMembers.complete(true));
     return started;
   }
 }

@@ -3,10 +3,9 @@ package io.termflow.log;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.protocol.client.CoordinatorClient;
-import io.termflow.protocol.client.NodeSession;
 import io.termflow.protocol.message.MembershipMessage.AdmitLogServer;
-import io.termflow.protocol.message.MembershipMessage.LogEntrySynced;
 import io.termflow.protocol.message.MembershipMessage.RecordLogPosition;
+import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Message.Done;
 import io.termflow.protocol.model.EntryPosition;
 import java.util.concurrent.CompletableFuture;
@@ -15,22 +14,27 @@ import java.util.concurrent.CompletableFuture;
 final class CoordinatorWitness implements LogReplica.Witness {
   private static final long ADMISSION_TIMEOUT_MILLIS = 10_000;
 
+  private static final long SINGLE_RECORD_TIMEOUT_MILLIS = 1000;
+
   private final String nodeId;
   private final CoordinatorClient coordinator;
-  private final CompletableFuture<NodeSession> session = new CompletableFuture<>();
+  private final CompletableFuture<Done> registration = new CompletableFuture<>();
+  private CompletableFuture<Boolean> lastRecord = CompletableFuture.completedFuture(true);
 
   CoordinatorWitness(String nodeId, CoordinatorClient coordinator) {
     this.nodeId = nodeId;
     this.coordinator = coordinator;
   }
 
-  void handleRegistered(NodeSession registered) {
-    session.complete(registered);
+  /** A new session shows that the coordinator answers again. */
+  void handleRegistered() {
+    registration.complete(Message.DONE);
+    lastRecord = CompletableFuture.completedFuture(true);
   }
 
   @Override
   public CompletableFuture<Done> requestAdmission(long entryCount) {
-    return session
+    return registration
         .thenCompose(
             _ -> coordinator.call(new AdmitLogServer(nodeId, entryCount), ADMISSION_TIMEOUT_MILLIS))
         .exceptionallyCompose(
@@ -55,9 +59,17 @@ final class CoordinatorWitness implements LogReplica.Witness {
             });
   }
 
-  /** The server has no entries to report before its admission, which follows the registration. */
+  /** After a timeout, writes do not wait until the coordinator has answered again. */
   @Override
-  public void reportEntry(long entryCount) {
-    session.join().send(new LogEntrySynced(entryCount));
+  public CompletableFuture<?> tryRecordPosition(EntryPosition position) {
+    if (!lastRecord.isDone()) {
+      return CompletableFuture.completedFuture(Message.DONE);
+    }
+    boolean wasRecorded = lastRecord.join();
+    lastRecord =
+        coordinator
+            .call(new RecordLogPosition(nodeId, position), SINGLE_RECORD_TIMEOUT_MILLIS)
+            .handle((_, failure) -> failure == null);
+    return wasRecorded ? lastRecord : CompletableFuture.completedFuture(Message.DONE);
   }
 }

@@ -30,6 +30,7 @@ import java.util.List;
 /** Starts a log server: one loop that orders the writes, and several that serve connections. */
 public final class LogNode {
   private static final int MAX_REQUEST_LOOP_COUNT = 6;
+  private static final long MARKER_INTERVAL_MILLIS = 1000;
 
   private LogNode() {}
 
@@ -61,6 +62,7 @@ public final class LogNode {
             limits,
             witness,
             new GroupAssignment(true));
+    loop.execute(() -> loop.scheduleRepeating(MARKER_INTERVAL_MILLIS, replica::appendMarkerEntry));
     NodeSession.start(
         environment,
         loop,
@@ -84,7 +86,7 @@ public final class LogNode {
 
           @Override
           public void handleRegistered(NodeSession session) {
-            witness.handleRegistered(session);
+            witness.handleRegistered();
           }
         });
   }

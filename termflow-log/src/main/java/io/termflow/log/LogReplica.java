@@ -70,8 +70,10 @@ final class LogReplica implements ConsensusGroup.StateMachine {
       return CompletableFuture.completedFuture(Message.DONE);
     }
 
-    /** Precedes the acknowledgement of the entry's writes, and does not wait. */
-    default void reportEntry(long entryCount) {}
+    /** Makes a single server's {@code position} durable, or completes after a timeout. */
+    default CompletableFuture<?> tryRecordPosition(EntryPosition position) {
+      return CompletableFuture.completedFuture(Message.DONE);
+    }
 
     /** Makes durable that this server's replicated group has committed {@code position}. */
     default CompletableFuture<?> recordPosition(EntryPosition position) {
@@ -106,8 +108,9 @@ final class LogReplica implements ConsensusGroup.StateMachine {
   private volatile @Nullable ConsensusGroup group;
   private @Nullable LogLeader leader;
   private @Nullable AcknowledgementGate gate;
+  private volatile @Nullable StoreRepair repair;
+  private CompletableFuture<?> markerEntry = CompletableFuture.completedFuture(Message.DONE);
   private volatile long leaderTerm;
-  private volatile long entryCount;
 
   LogReplica(
       NodeEnvironment environment,
@@ -155,6 +158,9 @@ final class LogReplica implements ConsensusGroup.StateMachine {
         LogGroups.getMembers(servers, LogGroups.getServerGroup(servers, address));
     if (members.size() <= 1 && !environment.getConfig().isJoining()) {
       group = new LocalJournal(environment, loop, this, limits.snapshotIntervalBytes());
+      gate =
+          new AcknowledgementGate(
+              loop, group, _ -> new CompletableFuture<>(), witness::tryRecordPosition);
       return;
     }
     if (LocalJournal.hasJournal(getDisk())) {
@@ -165,7 +171,9 @@ final class LogReplica implements ConsensusGroup.StateMachine {
     ownAddress = address;
     recovery = new PeerRecovery(loop, stores, this::updatePeers);
     group = consensus.joinGroup(environment, loop, members, this);
-    gate = new AcknowledgementGate(loop, group, witness::recordPosition);
+    gate = new AcknowledgementGate(loop, group, group::awaitAllMembers, witness::recordPosition);
+    repair = new StoreRepair(loop, state, stores, this::updatePeers);
+    repair.startWhen(lease::wasGranted);
     ConnectionPool connections = new ConnectionPool(loop, Connection.Handler.NONE);
     lease.startRenewing(
         () ->
@@ -192,6 +200,16 @@ final class LogReplica implements ConsensusGroup.StateMachine {
         _ -> stores.submitChange(() -> LocalJournal.deleteJournal(getDisk())));
   }
 
+  /**
+   * Makes every earlier copy of a single server's directory an older one, also for the writes that
+   * it acknowledges later while the coordinator is down.
+   */
+  void appendMarkerEntry() {
+    if (isSingle && leader != null && markerEntry.isDone()) {
+      markerEntry = leader.appendBarrier();
+    }
+  }
+
   Disk getDisk() {
     return environment.getDisk();
   }
@@ -209,7 +227,7 @@ final class LogReplica implements ConsensusGroup.StateMachine {
     long term = leaderTerm;
     return term == 0
         ? LogStatus.NONE
-        : new LogStatus(term, entryCount, requireNonNull(group).getAppliedPosition());
+        : new LogStatus(term, requireNonNull(group).getAppliedPosition());
   }
 
   GroupAssignment getAssignment() {
@@ -223,11 +241,16 @@ final class LogReplica implements ConsensusGroup.StateMachine {
 
   /**
    * Returns true until the member has recovered and has also applied the entries that were
-   * committed meanwhile, which its first read lease shows. May be called from any thread.
+   * committed meanwhile, which its first read lease shows, and while it lacks older rows. May be
+   * called from any thread.
    */
   boolean isRecovering() {
     ConsensusGroup member = group;
-    return member == null || member.isRecovering() || !lease.wasGranted();
+    StoreRepair started = repair;
+    return member == null
+        || member.isRecovering()
+        || !lease.wasGranted()
+        || (started != null && started.isIncomplete());
   }
 
   /** May be called from any thread. */
@@ -263,10 +286,7 @@ final class LogReplica implements ConsensusGroup.StateMachine {
             action
                 .apply(current)
                 .thenCompose(
-                    result ->
-                        gate == null
-                            ? CompletableFuture.completedFuture(result)
-                            : gate.awaitAppliedEntries().thenApply(_ -> result)));
+                    result -> requireNonNull(gate).awaitAppliedEntries().thenApply(_ -> result)));
   }
 
   CompletableFuture<Message.Done> receiveBlock(EventLoop callerLoop, StoreBlock block) {
@@ -375,11 +395,7 @@ final class LogReplica implements ConsensusGroup.StateMachine {
   private void finishEntry(long entryBytes) {
     backlogBytes -= entryBytes;
     state.finishEntry();
-    entryCount = state.getEntryCount();
     lease.handleEntryApplied();
-    if (isSingle && leader != null) {
-      witness.reportEntry(entryCount);
-    }
   }
 
   @Override

@@ -274,6 +274,12 @@ class LogStorageTest {
   }
 
   @Test
+  void reportsCorruptionOfAJournalEntryDirectlyAfterItsAcknowledgement() {
+    log.insertRows(TABLE, 0, 5);
+    assertStopsAfterCorrupting(listFiles(".wal").getLast(), 50);
+  }
+
+  @Test
   void reportsCorruptionOfTheLastSyncedSegment() {
     log.insertRows(TABLE, 0, 100);
     // Writes to another table cause snapshots, after which the journal no longer has these rows.

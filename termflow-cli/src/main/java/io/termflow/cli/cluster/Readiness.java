@@ -30,9 +30,11 @@ public final class Readiness {
   /** pgJDBC reports a missing password as 08004. */
   private static final Set<String> LOGIN_REFUSALS = Set.of("28P01", "28000", "08004");
 
-  /** A worker can stay quarantined or draining across a restart. */
+  /**
+   * A worker can stay quarantined across a restart, and a drained or removed node stays draining.
+   */
   private static final String READY_NODES_QUERY =
-      "SELECT node_id, pid FROM termflow.nodes WHERE state = 'ALIVE' OR (role = 'worker' AND state <> 'DEAD')";
+      "SELECT node_id, pid FROM termflow.nodes WHERE state IN ('ALIVE', 'DRAINING') OR (role = 'worker' AND state <> 'DEAD')";
 
   private final LocalCluster cluster;
   private final Map<String, NodeProcess> processes;

@@ -36,15 +36,9 @@ final class LogStatusTracker {
       return;
     }
     logTerms.put(nodeId, status.leaderTerm());
-    if (state.getNodes().getLogLayout().isSingleServer(getAddress(nodeId))
-        && status.entryCount() > state.getNodes().getLogEntryCount()) {
-      proposer.proposeChange(new Change.RecordLogProgress(status.entryCount()), false, _ -> {});
-    }
-    Integer group = findLogGroup(nodeId);
-    if (group != null
-        && state.getNodes().getLogLayout().isNewPosition(group, status.appliedPosition())) {
-      proposer.proposeChange(
-          new Change.RecordGroupPosition(group, status.appliedPosition()), false, _ -> {});
+    Change change = state.getNodes().planRecord(getAddress(nodeId), status.appliedPosition());
+    if (change != null) {
+      proposer.proposeChange(change, false, _ -> {});
     }
   }
 

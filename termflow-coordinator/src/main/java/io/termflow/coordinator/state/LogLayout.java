@@ -156,7 +156,7 @@ public final class LogLayout {
    * Returns whether {@code position} differs from the record of {@code group}, and would replace
    * it.
    */
-  public boolean isNewPosition(int group, EntryPosition position) {
+  boolean isNewPosition(int group, EntryPosition position) {
     EntryPosition recorded = positions.getOrDefault(group, EntryPosition.NONE);
     return position.isAfter(recorded) || (!position.equals(recorded) && !storesPartitions(group));
   }

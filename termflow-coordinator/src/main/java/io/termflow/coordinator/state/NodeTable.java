@@ -9,6 +9,7 @@ import io.termflow.protocol.message.MembershipMessage.NodeInfo;
 import io.termflow.protocol.model.Address;
 import io.termflow.protocol.model.Checkpoint;
 import io.termflow.protocol.model.CommittedEpoch;
+import io.termflow.protocol.model.EntryPosition;
 import io.termflow.protocol.model.LogGroups;
 import io.termflow.protocol.model.Relation;
 import io.termflow.protocol.model.Role;
@@ -87,9 +88,20 @@ public final class NodeTable {
     return logLayout;
   }
 
-  /** Returns how many entries a single log server is known to have synced. */
-  public long getLogEntryCount() {
-    return logEntryCount;
+  /**
+   * Returns the change that records that the log of {@code server} has reached {@code position}, or
+   * null if none is needed. A single server's index is its entry count.
+   */
+  public @Nullable Change planRecord(Address server, EntryPosition position) {
+    if (logLayout.isSingleServer(server)) {
+      return position.index() > logEntryCount
+          ? new Change.RecordLogProgress(position.index())
+          : null;
+    }
+    Integer group = logLayout.findGroup(server);
+    return group != null && logLayout.isNewPosition(group, position)
+        ? new Change.RecordGroupPosition(group, position)
+        : null;
   }
 
   /** Adds the epoch's owners and holders that are alive to {@code endpoints}, by node id. */

@@ -17,7 +17,8 @@ import org.slf4j.LoggerFactory;
 /**
  * The write-ahead files of a single log server. A frame holds a group of entries, and is written
  * only after the previous frame is synced. Only the last frame can therefore be torn, and a damaged
- * frame that has a successor is corruption. Calls block, and must not overlap.
+ * frame that has a successor is corruption. Before a frame is acknowledged, it gets an empty
+ * successor, which the next frame overwrites. Calls block, and must not overlap.
  */
 final class JournalFiles {
   static final String DIRECTORY = "journal";
@@ -70,16 +71,27 @@ final class JournalFiles {
   /** Writes and syncs one frame. One without entries marks the previous frame as complete. */
   void appendEntries(List<byte[]> entries) {
     Disk.File file = requireNonNull(activeFile);
-    buffer.truncate(0);
-    Frame.writeFrame(
-        buffer, nextIndex, entries.size(), 0, 0, output -> entries.forEach(output::writeBytes));
-    file.write(activeSize, buffer.getBuffer(), 0, buffer.getLength());
+    long endPosition = writeFrame(activeSize, nextIndex, entries);
     DiskQueue.syncFile(file, activePath, activeSize);
-    activeSize += buffer.getLength();
+    if (!entries.isEmpty()) {
+      writeFrame(endPosition, nextIndex + entries.size(), List.of());
+    }
+    activeSize = endPosition;
     nextIndex += entries.size();
   }
 
+  /** Returns the position after the frame. */
+  private long writeFrame(long position, long firstIndex, List<byte[]> entries) {
+    buffer.truncate(0);
+    Frame.writeFrame(
+        buffer, firstIndex, entries.size(), 0, 0, output -> entries.forEach(output::writeBytes));
+    requireNonNull(activeFile).write(position, buffer.getBuffer(), 0, buffer.getLength());
+    return position + buffer.getLength();
+  }
+
   void startNextFile() {
+    // Only the last file may end with a torn frame.
+    DiskQueue.syncFile(requireNonNull(activeFile), activePath, activeSize);
     openFile(nextIndex, 0);
   }
 
@@ -119,7 +131,7 @@ final class JournalFiles {
               path, "checksum mismatch at byte " + position + ", before later entries");
         }
         LOGGER.info(
-            "Removing {} bytes of an unacknowledged write from {}", bytes.length - position, path);
+            "Removing {} bytes of an incomplete frame from {}", bytes.length - position, path);
         break;
       }
       ByteReader payload = frame.openPayload(bytes, position);

@@ -2,6 +2,7 @@ package io.termflow.log.storage;
 
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Message.Done;
+import io.termflow.protocol.model.EntryPosition;
 import io.termflow.protocol.runtime.ConsensusGroup;
 import io.termflow.protocol.runtime.Disk;
 import io.termflow.protocol.runtime.EventLoop;
@@ -33,7 +34,7 @@ public final class LocalJournal implements ConsensusGroup {
   private final DiskQueue snapshotQueue;
   private final Deque<PendingEntry> pending = new ArrayDeque<>();
   private EventLoop.@Nullable Timer idleTimer;
-  private long appliedIndex;
+  private volatile long appliedIndex;
   private long bytesSinceSnapshot;
   private boolean isWriting;
   private boolean isSnapshotRunning;
@@ -76,6 +77,11 @@ public final class LocalJournal implements ConsensusGroup {
   }
 
   @Override
+  public EntryPosition getAppliedPosition() {
+    return new EntryPosition(TERM, appliedIndex);
+  }
+
+  @Override
   public boolean isRecovering() {
     return false;
   }
@@ -101,7 +107,9 @@ public final class LocalJournal implements ConsensusGroup {
 
   private void applyEntry(byte[] entry) {
     bytesSinceSnapshot += entry.length + Frame.HEADER_BYTES;
-    stateMachine.applyEntry(++appliedIndex, entry);
+    long index = appliedIndex + 1;
+    appliedIndex = index;
+    stateMachine.applyEntry(index, entry);
   }
 
   private void writeGroup() {
@@ -134,7 +142,7 @@ public final class LocalJournal implements ConsensusGroup {
               if (!pending.isEmpty()) {
                 writeGroup();
               } else if (!group.isEmpty()) {
-                // An empty frame lets recovery tell damage to these entries from a torn write.
+                // Syncs the empty frame that lets recovery tell damage from a torn write.
                 idleTimer = loop.schedule(IDLE_MARK_DELAY_MILLIS, this::writeGroup);
               }
             }));

@@ -49,13 +49,28 @@ public final class RowFiles {
         + MAX_LENGTH_FIELD_BYTES * (rows.columns().size() + 4);
   }
 
-  /** Writes {@code blocks} durably, with one sync per file. Calls must not overlap. */
-  void writeBlocks(List<StoreBlock> blocks) {
+  /** Writes {@code blocks} durably, with one sync per file. */
+  synchronized void writeBlocks(List<StoreBlock> blocks) {
     Map<Long, List<StoreBlock>> blocksByFile = new TreeMap<>();
     for (StoreBlock block : blocks) {
       blocksByFile.computeIfAbsent(block.address().fileId(), _ -> new ArrayList<>()).add(block);
     }
     blocksByFile.forEach(this::writeFile);
+  }
+
+  /** Returns whether the block was written here, without a check of its payload. */
+  boolean hasBlock(BlockAddress address) {
+    String path = files.getPath(address.fileId());
+    if (!disk.exists(path)) {
+      return false;
+    }
+    try (Disk.File file = disk.openFile(path)) {
+      Frame frame =
+          file.getSize() < address.position() + address.length()
+              ? null
+              : Frame.parseHeader(file.read(address.position(), Frame.HEADER_BYTES), 0, path);
+      return frame != null && frame.first() == address.position();
+    }
   }
 
   /** Fails with {@code DATA_CORRUPTED} unless this server has the intact block. */

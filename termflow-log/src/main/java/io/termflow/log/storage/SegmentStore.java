@@ -366,6 +366,32 @@ public final class SegmentStore {
                 + floorOffset);
   }
 
+  /** Returns the object that finds and restores the missing rows below this store's end. */
+  public SegmentRepair createRepair() {
+    return new SegmentRepair(this, files, rowFiles);
+  }
+
+  synchronized NavigableSet<Long> listSegmentStarts() {
+    openFiles(0);
+    return new TreeSet<>(segmentStarts);
+  }
+
+  /** Returns null if the file is missing, or retention has deleted it. */
+  synchronized Disk.@Nullable File tryOpenSegment(long start) {
+    return disk.exists(files.getPath(start)) ? disk.openFile(files.getPath(start)) : null;
+  }
+
+  /** Stores {@code frames} as the closed segment at {@code start}, unless that is the last one. */
+  void insertSegment(long start, byte[] frames) {
+    if (listSegmentStarts().higher(start) != null) {
+      disk.replaceFile(files.getPath(start), frames);
+      synchronized (this) {
+        segmentStarts.add(start);
+        closedIndexes.remove(start);
+      }
+    }
+  }
+
   private synchronized @Nullable SegmentIndex getActive() {
     return active;
   }

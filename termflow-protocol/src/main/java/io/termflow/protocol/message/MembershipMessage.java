@@ -146,15 +146,15 @@ public sealed interface MembershipMessage extends Message {
   record SaveCoordinatorPosition(CoordinatorPosition position)
       implements MembershipMessage, Request<Done> {}
 
-  /**
-   * The term that a log server leads, and the number and last of its applied entries, or {@link
-   * #NONE}.
-   */
-  record LogStatus(long leaderTerm, long entryCount, EntryPosition appliedPosition) {
-    public static final LogStatus NONE = new LogStatus(0, 0, EntryPosition.NONE);
+  /** The term that a log server leads, and its last applied entry, or {@link #NONE}. */
+  record LogStatus(long leaderTerm, EntryPosition appliedPosition) {
+    public static final LogStatus NONE = new LogStatus(0, EntryPosition.NONE);
   }
 
-  /** From a member of a log group. It is answered once {@code position} is committed. */
+  /**
+   * From a log server, before it acknowledges a write. It is answered once {@code position} is
+   * committed.
+   */
   record RecordLogPosition(String nodeId, EntryPosition position)
       implements MembershipMessage, Request<Done> {}
 
@@ -164,9 +164,6 @@ public sealed interface MembershipMessage extends Message {
    */
   record AdmitLogServer(String nodeId, long entryCount)
       implements MembershipMessage, Request<Done> {}
-
-  /** One-way, from a single log server as soon as it has synced an entry. */
-  record LogEntrySynced(long entryCount) implements MembershipMessage {}
 
   record GetLogServers() implements MembershipMessage, Request<LogServers> {}
 

@@ -97,6 +97,25 @@ final class OlderDiskTest {
     assertCopyIsRefused(machine, copy, expectedError);
   }
 
+  @ParameterizedTest
+  @CsvSource({"log-0, has lost acknowledged writes", "coordinator-0, has lost committed changes"})
+  void copyThatLacksOnlyTheLastChangeIsRefusedAfterAPowerLoss(String name, String expectedError) {
+    startCluster(1);
+    writeAndCreateView();
+    SimulatedMachine machine = cluster.getMachine(name);
+    SimulatedDisk copy = machine.getDisk().copyDisk();
+    Runnable copiedLog = cluster.copyCoordinatorLog();
+    if (machine.getConfig().role() == Role.LOG) {
+      writeEvents();
+      machines.forEach(SimulatedMachine::losePower);
+    } else {
+      cluster.await(client.changeCatalog(new SetRetention(1, 1000)), TIMEOUT_MILLIS);
+      machines.forEach(SimulatedMachine::losePower);
+      copiedLog.run();
+    }
+    assertCopyIsRefused(machine, copy, expectedError);
+  }
+
   @Test
   void logCopyFromBeforeTheLastStartIsRefusedAfterAnImmediatePowerLoss() {
     startCluster(1);
