@@ -2,6 +2,7 @@ package io.termflow.consensus;
 
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.statemachine.SnapshotInfo;
 import org.jspecify.annotations.Nullable;
 
 /** The term and index of a log entry, ordered as Raft orders the last entries of two logs. */
@@ -20,6 +21,15 @@ record LogPosition(long term, long index) {
 
   LogPosition selectLater(LogPosition other) {
     return isAtLeast(other) ? this : other;
+  }
+
+  /** Returns the last entry in the log or the snapshot of {@code member}. */
+  static LogPosition getLastEntry(RaftServer.Division member) {
+    LogPosition lastEntry = fromTermIndex(member.getRaftLog().getLastEntryTermIndex());
+    SnapshotInfo snapshot = member.getStateMachine().getLatestSnapshot();
+    return snapshot == null
+        ? lastEntry
+        : lastEntry.selectLater(fromTermIndex(snapshot.getTermIndex()));
   }
 
   /** Returns the current term of {@code member} with the last index that it has synced. */

@@ -41,8 +41,6 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.LogProtoUtils;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorageImpl;
-import org.apache.ratis.statemachine.SnapshotInfo;
-import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 
 /** Carries Ratis's calls and the probes between members, subject to the {@link VoteGuard}. */
@@ -77,7 +75,6 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
   private final Map<Integer, LogAppender> appenders = new ConcurrentHashMap<>();
   private final Set<Integer> appendingPeers = ConcurrentHashMap.newKeySet();
   private volatile RaftServer.@Nullable Division division;
-  private volatile boolean isSeeding;
 
   PeerTransport(
       GroupLayout layout,
@@ -132,11 +129,6 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
       members.getLoggedMembers().getAddresses().forEach(this::addPeer);
     }
     return requireNonNull(clients.get(peerIndex));
-  }
-
-  /** Set while this member starts the group from a {@link GroupSeed}. */
-  void setSeeding(boolean newIsSeeding) {
-    isSeeding = newIsSeeding;
   }
 
   Parameters createParameters() {
@@ -218,14 +210,7 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
           throw new IOException(
               "no vote in term " + request.getCandidateTerm() + ": the member is the leader");
         }
-        checkVote(request);
-        RequestVoteReplyProto reply =
-            member.getInfo().getLifeCycleState() == LifeCycle.State.STARTING
-                    && members.getLoggedMembers().hasMember(layout.selfIndex())
-                ? TransitionalVote.requestVote(member, request)
-                : server.requestVote(request);
-        syncVote(request);
-        yield reply.toByteArray();
+        yield decideVote(member, request).toByteArray();
       }
       case APPEND_ENTRIES -> {
         AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(frame.body());
@@ -243,6 +228,17 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
       }
       case HANDSHAKE, RESPONSE, ERROR -> throw new IOException("unexpected frame " + frame.kind());
     };
+  }
+
+  private synchronized RequestVoteReplyProto decideVote(
+      RaftServer.Division member, RequestVoteRequestProto request) throws IOException {
+    checkVote(request);
+    RequestVoteReplyProto reply =
+        TransitionalVote.isNeeded(member, request)
+            ? TransitionalVote.requestVote(member, guard, request)
+            : member.getRaftServer().requestVote(request);
+    syncVote(request);
+    return reply;
   }
 
   /**
@@ -291,14 +287,9 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
 
   MemberStatus describeMember(RaftServer.Division member) {
     long term = member.getInfo().getCurrentTerm();
-    LogPosition lastEntry = LogPosition.fromTermIndex(member.getRaftLog().getLastEntryTermIndex());
-    SnapshotInfo snapshot = member.getStateMachine().getLatestSnapshot();
-    if (snapshot != null) {
-      lastEntry = lastEntry.selectLater(LogPosition.fromTermIndex(snapshot.getTermIndex()));
-    }
     return new MemberStatus(
         term,
-        lastEntry,
+        LogPosition.getLastEntry(member),
         guard.isRecovered(),
         false,
         isLeaderSilent(member.getInfo()),
@@ -365,8 +356,8 @@ final class PeerTransport implements RaftServerRpc, ServerFactory {
     RequestVoteReplyProto reply =
         RequestVoteReplyProto.parseFrom(
             sendRequest(request.getServerRequest(), FrameKind.REQUEST_VOTE, request.toByteArray()));
-    // Ratis ignores the vote of a member that reports an empty log, as all new members do.
-    return isSeeding ? reply.toBuilder().clearLastEntry().build() : reply;
+    // Ratis ignores the vote of a member that reports an empty log. Its VoteGuard makes it safe.
+    return reply.toBuilder().clearLastEntry().build();
   }
 
   @Override

@@ -134,7 +134,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener, Pe
             this::handleReport,
             this::handleFollowerProgress);
     monitors = new PeerMonitors(this, loop, layout, members, guard, candidacy, transport);
-    transport.setSeeding(seed != null);
+
     stateMachine =
         new RatisStateMachine(loop, target, this, logFiles, snapshotIntervalBytes, appliedEntry);
   }
@@ -175,6 +175,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener, Pe
     server.start();
     openingMillis = loop.getMonotonicMillis() - startMillis;
     members.setDivision(member);
+    guard.refuseVotes(member.getInfo().getCurrentTerm());
     guard.startRecovery();
     hasRecovered = guard.isRecovered();
     transport.startServing(member);
@@ -229,7 +230,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener, Pe
     String reason =
         member.getInfo().isLeader() || !guard.isWaiting()
             ? null
-            : guard.describeWait(transport.describeMember(member).lastEntry());
+            : guard.describeWait(LogPosition.getLastEntry(member));
     if (reason != null) {
       LOGGER.warn("node {} waits for its Raft group: {}", environment.getConfig().nodeId(), reason);
     }
@@ -556,7 +557,7 @@ final class RatisGroup implements ConsensusGroup, RatisStateMachine.Listener, Pe
   public void handleLeaderReady(long term) {
     if (seed != null) {
       seed = null;
-      transport.setSeeding(false);
+
       loop.observe(
           loop.runBlocking(
               Executors.callable(() -> GroupSeed.deleteSeed(environment.getDisk()), true)),

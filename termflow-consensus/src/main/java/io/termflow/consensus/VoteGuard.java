@@ -51,6 +51,7 @@ final class VoteGuard {
   private long lastLeaderContactMillis;
   private long voteDelayEndMillis;
   private long highestVoteTerm;
+  private long refusedVoteTerm;
   private long highestLeaderTerm;
   private long leaseTerm;
   private long ignoredTerm;
@@ -207,11 +208,18 @@ final class VoteGuard {
       return false;
     } else if (isPreVote) {
       return true;
-    } else if (term <= minTerm) {
+    } else if (term <= Math.max(minTerm, refusedVoteTerm)) {
       return false;
     }
     highestVoteTerm = Math.max(highestVoteTerm, term);
     return true;
+  }
+
+  /**
+   * Refuses further votes up to {@code term}, in which Ratis may not know of this member's vote.
+   */
+  synchronized void refuseVotes(long term) {
+    refusedVoteTerm = Math.max(refusedVoteTerm, term);
   }
 
   /** {@code currentTerm} is this member's Raft term. */

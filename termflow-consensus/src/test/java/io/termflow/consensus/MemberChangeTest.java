@@ -193,6 +193,24 @@ class MemberChangeTest {
     group.waitUntilConverged();
   }
 
+  @Test
+  void addedMemberThatLostItsDiskCompletesTheMajority() throws Exception {
+    List<Address> founders = addresses.subList(0, 3);
+    for (int index = 0; index < 3; index++) {
+      group.startMember(index, founders);
+    }
+    group.appendValues(5, 4);
+    group.waitUntilConverged();
+    group.stopMember(2);
+    addMember(3);
+    group.stopMember(3);
+    TestGroup.waitUntil(() -> group.findLeader() == null);
+    Files.move(group.getDirectory(3), directory.resolve("lost"));
+    group.startMember(3, List.of());
+    group.appendValues(5, 4);
+    group.waitUntilConverged();
+  }
+
   private void growSingleMember() throws Exception {
     group.startMember(0, addresses.subList(0, 1));
     group.appendValues(200, 8 << 10);
