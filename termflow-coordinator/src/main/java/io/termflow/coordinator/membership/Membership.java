@@ -219,10 +219,11 @@ public final class Membership {
       Connection connection, Register request, CompletableFuture<Registered> response) {
     NodeInfo info = request.node();
     RegistrationCheck check = new RegistrationCheck(state, request);
+    Runnable validation = () -> check.checkRegistration(proposer.getCoordinators());
     loop.observe(
-        proposer
-            .confirmLeadership()
-            .thenRun(() -> check.checkRegistration(proposer.getCoordinators()))
+        CompletableFuture.completedFuture(true)
+            .thenRun(validation)
+            .exceptionallyCompose(_ -> proposer.confirmLeadership().thenRun(validation))
             .thenCompose(
                 _ ->
                     proposer.commitChange(

@@ -39,7 +39,9 @@ final class RegistrationCheck {
         LogGroups.getMembers(servers, LogGroups.getServerGroup(servers, node.address()));
   }
 
-  /** Call it after the leadership was confirmed. */
+  /**
+   * A refusal is valid only once the leadership is confirmed, because the state may be outdated.
+   */
   void checkRegistration(List<Address> coordinators) {
     long observedIndex = request.observedPosition().toEntryPosition().index();
     if (observedIndex > state.getLeaders().getLastIndex()) {
@@ -108,9 +110,7 @@ final class RegistrationCheck {
         listedMembers.stream().map(layout::findGroup).filter(Objects::nonNull).toList()) {
       List<Address> members = layout.getMembers(group);
       boolean isConversion = members.size() == 1 && !request.isJoining();
-      boolean isReplacement =
-          members.contains(node.address()) && countShared(members, listedMembers) > 1;
-      if (!isConversion && !isReplacement) {
+      if (!isConversion && !members.contains(node.address())) {
         throw createRefusal(
             "has a new data directory and lists the log servers "
                 + listedMembers
