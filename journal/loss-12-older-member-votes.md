@@ -1,0 +1,32 @@
+# LOSS-12: a member with an older directory voted without its entries
+
+An independent tester of the log reproduced it in three ways: files overwritten in place, `rsync -r`, and
+one start on an unmounted volume.
+
+**Symptom.** The leader was down, one member had missed some writes, and the third had lost them in a
+restore. The last two elected a leader after 5 s, and the writes were gone for good.
+
+**Cause.** A member trusted its directory if the birth times of its files showed no copy. No local check
+can tell an older directory from a crash at that time.
+
+**Fix.** Nodes outside the group keep its latest entry, and `VoteGuard` votes for no log that lacks it.
+
+- A log group acknowledges a write once every member has synced it, or the coordinators have committed its
+  position (`AcknowledgementGate`). One older disk can then not hide it, whatever else fails with it.
+- The coordinators send each entry's position to the log servers, which sync it before a catalog change is
+  acknowledged. Every node reports its position when it looks for the leader.
+
+Waiting for all members after every restart would need no such record, but a majority could then not
+resume while one machine stays down. The birth times remain as a second check.
+
+**Remaining.** The coordinators do not wait for the log servers before an epoch's commit, or if none
+answers. [The documentation](../docs/coordinator.md#restarted-members) has the four failures that this needs.
+
+**Cost.** A write waits for the slowest member, for at most 10 ms, and while one lags or is down for a commit
+of the coordinators; with both down it fails with `40003`. A catalog change waits for a sync on the log
+servers. A restarted log group needs the coordinators before it elects, and a restarted majority of the
+coordinators needs a log server. The formats are `COORDINATOR_STATE` 5 and `COORDINATOR_POSITION` 3.
+
+**Tests.** `VoteGuardTest`, and in `reproductions/log/`: `restored_member_loses_writes.py`,
+`remounted_directory_loses_writes.py`, `rsync_restore_loses_last_write.py`,
+`restore_after_power_loss_loses_write.py` and `restored_coordinator_loses_table.py`.
