@@ -4,8 +4,17 @@
 query: SELECT [*|*|k, v|k, n|n, t|v] FROM ({operator}) a
 query: SELECT [*|*|k, v|k, n|n, t|v] FROM ({operator}) a
 query: SELECT [*|*|k, v|k, n|n, t|v] FROM ({operator}) a
+query: SELECT [*|*|k, v|k, n|n, t|v] FROM ({operator}) a
+query: SELECT [*|*|k, v|k, n|n, t|v] FROM ({operator}) a
+query: SELECT [*|*|k, v|k, n|n, t|v] FROM ({operator}) a
 -- Both systems must evaluate these expressions on exactly the rows of the input.
 query: SELECT [k, {failing} FROM {fenced}|* FROM {fenced} WHERE {failing} > 2|k, [sum|max|count]({failing}) FROM {fenced} GROUP BY k|k, 12 / (count(*) - 2), max(t) FROM {fenced} GROUP BY k|DISTINCT {failing} FROM {fenced}|k, sum({failing}) OVER (PARTITION BY k) FROM {fenced}|{failing} FROM {fenced} ORDER BY 1 LIMIT 2]
+-- A failing row must be absent from every copy that a rule makes of its input, and must displace no other row.
+query: SELECT /* may fail */ [k, [count(*)|count(DISTINCT a.v)|string_agg(a.k::text, '' ORDER BY a.k)], [count(DISTINCT {failing})|percentile_disc(0.5) WITHIN GROUP (ORDER BY {failing})|sum({failing}), count(DISTINCT a.t)|sum({failing}), count(*) FILTER (WHERE {a_window})] FROM {input} a GROUP BY k|k, {failing1}, count(*) FROM {input} a GROUP BY [ROLLUP (k, {failing1})|CUBE (k, {failing1})]|k, n, [sum|max]({failing}) OVER (PARTITION BY k), count(*) OVER ([|PARTITION BY k|PARTITION BY n]) FROM {input} a|k, [first_value|last_value]({failing}) OVER (PARTITION BY k {total_order}), lag(n, 1, {failing}) OVER (PARTITION BY k {total_order}) FROM {input} a]
+query: SELECT /* may fail */ [k, n FROM (SELECT k, n, [max|min|count](t) AS m FROM {stream} a GROUP BY k, n) a ORDER BY m {direction}, {failing}, k, n LIMIT [1|3]|DISTINCT ON (a.k, a.t) a.k, a.t, b.t FROM {input} b JOIN {input} a ON a.k = b.k AND b.t <= a.t ORDER BY a.k, a.t, b.t DESC, 12 / (b.n - 2)|a.k, a.t, b.s FROM {stream1} a JOIN (SELECT k, max(t) AS m, sum({failing}) AS s FROM {stream1} a GROUP BY k) b ON a.k = b.k AND a.t = b.m|b.n, a.q FROM {table} b {join_kind} (SELECT k, {failing} AS q FROM {stream} a) a ON a.k = b.k [|ORDER BY 2, 1 LIMIT 2]|b.n, sum(a.q), count(*) FROM {table} b {join_kind} (SELECT k, {failing} AS q FROM {stream} a) a ON a.k = b.k GROUP BY 1]
+-- Each result is the same for every choice among ties, if all copies of the input choose alike.
+query: SELECT [sum(CASE WHEN g = 1 THEN n ELSE -n END) = 0 IS NOT FALSE FROM (SELECT grouping(a.v) AS g, sum(a.n) AS n FROM {tied} a GROUP BY ROLLUP (a.v)) a|max(a.n) IS NOT DISTINCT FROM percentile_disc(1) WITHIN GROUP (ORDER BY a.n), count(DISTINCT a.v) <= count(a.v) FROM {tied} a|max(s) IS NOT DISTINCT FROM sum(n), max(c) IS NULL OR max(c) = count(v) FROM (SELECT n, v, sum(n) OVER () AS s, count(v) OVER () AS c FROM {tied} a) a|count(*) FROM {tied} a WHERE a.n IS DISTINCT FROM (SELECT max(a.n + x - x) FROM generate_series(1, 2) x)]
+tied: (SELECT [DISTINCT ON (k) * FROM {input} a [|ORDER BY k]|* FROM {input} a [|ORDER BY k] LIMIT 3|* FROM (SELECT *, row_number() OVER (PARTITION BY k) AS r FROM {input} a) a WHERE r <= 2])
 fenced: (SELECT * FROM {input} a OFFSET 0) a
 failing: [12 / (a.n + a.k - 5)|12 / (a.n - 7)|(a.n * 5000)::smallint|(CASE WHEN a.n = 7 THEN 'x' ELSE '3' END)::integer]
 

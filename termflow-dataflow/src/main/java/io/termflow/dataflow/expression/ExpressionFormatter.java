@@ -61,6 +61,7 @@ final class ExpressionFormatter {
     return switch (name) {
       case Expressions.AND, Expressions.OR ->
           "(" + String.join(" " + name.toUpperCase(Locale.ROOT) + " ", operands) + ")";
+      case Expressions.ADD_SATURATING -> "(" + String.join(" + ", operands) + ")";
       case Expressions.NOT -> "(NOT " + operands.getFirst() + ")";
       case Expressions.CAST -> operands.getFirst() + "::" + call.type();
       case Expressions.IS_NULL -> "(" + operands.getFirst() + " IS NULL)";

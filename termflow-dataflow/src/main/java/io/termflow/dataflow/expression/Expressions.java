@@ -109,6 +109,9 @@ public final class Expressions {
   /** Returns an array with [key, value] for each member of a json object. */
   public static final String JSON_MEMBERS = "json_to_members";
 
+  /** Adds to a date or timestamp like {@code +}, but a result out of range is infinite. */
+  public static final String ADD_SATURATING = "add_saturating";
+
   /** The exact product of an interval and a bigint. */
   public static final String SUM_OF_COPIES = "sum_of_copies";
 

@@ -9,6 +9,7 @@ import static io.termflow.core.type.TypeKind.TIMESTAMP;
 import static io.termflow.core.type.TypeKind.TIMESTAMPTZ;
 import static io.termflow.dataflow.value.DateTimes.MICROS_PER_DAY;
 
+import io.termflow.core.TermflowException;
 import io.termflow.core.batch.BytesDictionary;
 import io.termflow.core.batch.BytesVector;
 import io.termflow.core.batch.LongVector;
@@ -107,6 +108,21 @@ final class TimeOperators {
               .computeVector(Infinities::subtractOrMark);
         }
       }
+      case Expressions.ADD_SATURATING -> {
+        functions
+            .define(DATE, DATE, INTEGER)
+            .markCheap()
+            .markInfallible()
+            .computeLong(TimeOperators::addDaysSaturating);
+        TIMESTAMP_KINDS.forEach(
+            kind ->
+                functions
+                    .define(kind, kind, INTERVAL)
+                    .markCheap()
+                    .markInfallible()
+                    .computeVector(
+                        arguments -> shiftTimestamps(arguments, 1, /* saturates= */ true)));
+      }
       case Expressions.SUM_OF_COPIES ->
           functions
               .define(INTERVAL, INTERVAL, TypeKind.BIGINT)
@@ -182,7 +198,7 @@ final class TimeOperators {
           .define(kind, kind, INTERVAL)
           .markCheap()
           .markInfallibleIf(TimeOperators::isNearNow)
-          .computeVector(arguments -> shiftTimestamps(arguments, sign));
+          .computeVector(arguments -> shiftTimestamps(arguments, sign, /* saturates= */ false));
     }
   }
 
@@ -203,7 +219,7 @@ final class TimeOperators {
     return false;
   }
 
-  private static Vector shiftTimestamps(Arguments arguments, long sign) {
+  private static Vector shiftTimestamps(Arguments arguments, long sign, boolean saturates) {
     ZoneId zone = getCalendarZone(arguments, 0);
     Interval constant = arguments.isConstant(1) ? arguments.getInterval(1) : null;
     if (constant != null
@@ -222,6 +238,9 @@ final class TimeOperators {
         return new LongVector(result, null);
       }
     }
+    if (saturates) {
+      return RowKernels.computeLongs(arguments, TimeOperators::addIntervalSaturating);
+    }
     return RowKernels.computeLongs(
         arguments,
         row ->
@@ -229,6 +248,24 @@ final class TimeOperators {
                 row.getLong(0),
                 sign > 0 ? row.getInterval(1) : IntervalMath.negate(row.getInterval(1)),
                 zone));
+  }
+
+  private static long addDaysSaturating(Arguments row) {
+    long day = row.getLong(0) + (Infinities.isInfinite(row, 0) ? 0 : row.getLong(1));
+    return day >= DateTimes.MIN_DAY && day <= DateTimes.MAX_DAY
+        ? day
+        : Long.signum(day) * DateTimes.INFINITE_DAY;
+  }
+
+  /** The fields of the interval have one sign. */
+  private static long addIntervalSaturating(Arguments row) {
+    Interval shift = row.getInterval(1);
+    try {
+      return DateTimes.addInterval(row.getLong(0), shift, getCalendarZone(row, 0));
+    } catch (TermflowException _) {
+      boolean isNegative = shift.months() < 0 || shift.days() < 0 || shift.micros() < 0;
+      return isNegative ? -DateTimes.INFINITE_MICROS : DateTimes.INFINITE_MICROS;
+    }
   }
 
   private static Vector createIntervals(long[] differences) {

@@ -8,6 +8,7 @@ import io.termflow.core.batch.Batch;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.operator.FailureSite;
 import io.termflow.dataflow.operator.OperatorContext;
+import io.termflow.dataflow.plan.JoinKind;
 import io.termflow.dataflow.plan.PlanNode;
 import io.termflow.dataflow.state.StateTable;
 import io.termflow.dataflow.state.TableSpec;
@@ -16,13 +17,15 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Computes and emits the weights of a join's pairs, and limits their sum, so that no later operator
  * overflows when it adds weights. Only pairs with a large weight are stored and counted. Copies
  * that exceed the limit are withheld, and their pair is a failing row until they fit or are
- * retracted. Emitted copies are never withdrawn, so an append-only output stays append-only.
+ * retracted. Emitted copies are withdrawn only after an increase of the parallelism has lowered the
+ * limit.
  */
 public final class MultiplicityLimiter {
   private static final int MAX_SMALL_WEIGHT_BITS = 32;
@@ -32,6 +35,7 @@ public final class MultiplicityLimiter {
   private final OperatorContext context;
   private final FailureSite failures;
   private final long maxRowCount;
+  private final boolean isAppendOnly;
 
   /** Follows the pair's columns, and precedes the low and the high word of the withheld weight. */
   private final int emittedColumn;
@@ -47,6 +51,11 @@ public final class MultiplicityLimiter {
     this.context = context;
     failures = context.failures().createSite(join);
     maxRowCount = context.failures().getMaxJoinRowCount();
+    isAppendOnly =
+        join instanceof PlanNode.Join hashJoin
+            && hashJoin.kind() == JoinKind.INNER
+            && Stream.of(hashJoin.left(), hashJoin.right())
+                .allMatch(input -> input.isAppendOnly() && input.expiry() == null);
     List<DataType> types = new ArrayList<>(join.getOutputTypes());
     emittedColumn = types.size();
     types.addAll(Collections.nCopies(3, TableSpec.WORD));
@@ -78,7 +87,11 @@ public final class MultiplicityLimiter {
     for (LargeChange change : largeChanges) {
       int position = change.position();
       weights[position] =
-          updatePair(pairs.slice(position, position + 1), change.oldWeight(), change.newWeight());
+          updatePair(
+              pairs.slice(position, position + 1),
+              change.oldWeight(),
+              change.newWeight(),
+              /* keepsEmittedCopies= */ true);
     }
     largeChanges.clear();
     int[] positions =
@@ -88,19 +101,43 @@ public final class MultiplicityLimiter {
 
   /** Emits the withheld copies that fit now. Must follow the last pair of each epoch. */
   public void emitWithheldPairs() {
+    withdrawExcessPairs();
     if (!hasTotalDecreased) {
       return;
     }
     for (int[] row = {-1}; getTable().scanRows(row[0] + 1, row) > 0; ) {
       if (readWithheldWeight(row[0]).signum() > 0) {
         Batch pair = getTable().gatherRows(emittedColumn, row, 1, null);
-        long weight = updatePair(pair, BigInteger.ZERO, BigInteger.ZERO);
+        long weight =
+            updatePair(pair, BigInteger.ZERO, BigInteger.ZERO, /* keepsEmittedCopies= */ true);
         if (weight != 0) {
           context.emitBatch(new Batch(1, pair.columns(), new long[] {weight}));
         }
       }
     }
     hasTotalDecreased = false;
+  }
+
+  /** Retracts and withholds restored pairs until the rest fits this task's share of the limit. */
+  private void withdrawExcessPairs() {
+    computeTotal();
+    if (emittedTotal > maxRowCount && isAppendOnly) {
+      throw createOverflow();
+    }
+    for (int[] row = {-1};
+        emittedTotal > maxRowCount && getTable().scanRows(row[0] + 1, row) > 0; ) {
+      Batch pair = getTable().gatherRows(emittedColumn, row, 1, null);
+      long weight =
+          updatePair(pair, BigInteger.ZERO, BigInteger.ZERO, /* keepsEmittedCopies= */ false);
+      if (weight != 0) {
+        context.emitBatch(new Batch(1, pair.columns(), new long[] {weight}));
+      }
+    }
+  }
+
+  private static TermflowException createOverflow() {
+    return new TermflowException(
+        SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "row count of a join is out of range");
   }
 
   private void addLargeChange(int position, long oldWeight, long newWeight, BigInteger factor) {
@@ -112,7 +149,8 @@ public final class MultiplicityLimiter {
   }
 
   /** Changes the weight of the single row of {@code pair}, and returns the weight to emit. */
-  private long updatePair(Batch pair, BigInteger oldWeight, BigInteger newWeight) {
+  private long updatePair(
+      Batch pair, BigInteger oldWeight, BigInteger newWeight, boolean keepsEmittedCopies) {
     computeTotal();
     int[] rows = new int[1];
     getTable().findOrInsertRows(pair, rows);
@@ -127,8 +165,8 @@ public final class MultiplicityLimiter {
     long otherTotal = emittedTotal - oldEmitted;
     boolean fits =
         weight.add(BigInteger.valueOf(otherTotal)).compareTo(BigInteger.valueOf(maxRowCount)) <= 0;
-    BigInteger emitted =
-        fits ? weight : weight.min(BigInteger.valueOf(Math.max(0, oldEmitted - smallChange)));
+    long keptCount = keepsEmittedCopies ? Math.max(0, oldEmitted - smallChange) : 0;
+    BigInteger emitted = fits ? weight : weight.min(BigInteger.valueOf(keptCount));
     BigInteger withheld = weight.subtract(emitted);
 
     emittedTotal = otherTotal + emitted.longValue();
@@ -141,12 +179,7 @@ public final class MultiplicityLimiter {
       getTable().deleteRows(rows, 1);
     }
     if (withheld.signum() != oldWithheld.signum()) {
-      failures.addRow(
-          pair,
-          0,
-          withheld.signum() - oldWithheld.signum(),
-          new TermflowException(
-              SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "row count of a join is out of range"));
+      failures.addRow(pair, 0, withheld.signum() - oldWithheld.signum(), createOverflow());
     }
     return emitted.longValue() - oldEmitted + smallChange;
   }

@@ -19,12 +19,15 @@ import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Joins each row with the values that a set-returning function yields for it. It has no state. */
+/**
+ * Joins each row with the values that a set-returning function yields for it. It stores no rows.
+ */
 public final class TableFunctionOperator implements Operator {
   private final OperatorContext context;
   private final PlanNode.TableFunction function;
   private final ZoneId zone;
   private final FailureSite failures;
+  private final RowCountLimit limit;
   private final int[] inputRows = new int[Batch.TARGET_ROW_COUNT];
   private @Nullable Batch input;
   private int row;
@@ -40,6 +43,12 @@ public final class TableFunctionOperator implements Operator {
     this.function = function;
     failures = context.failures().createSite(function.input());
     zone = ZoneId.of(context.timeZone());
+    limit = new RowCountLimit(context);
+  }
+
+  @Override
+  public void finishInputs() {
+    limit.checkTotal();
   }
 
   @Override
@@ -88,7 +97,9 @@ public final class TableFunctionOperator implements Operator {
     List<Vector> columns = new ArrayList<>(repeated.columns());
     columns.add(values.build());
     columns.add(new LongVector(positions, null));
-    context.emitBatch(new Batch(count, columns, repeated.weights()));
+    Batch output = new Batch(count, columns, repeated.weights());
+    limit.addRows(output);
+    context.emitBatch(output);
     input = row < batch.rowCount() ? batch : null;
   }
 

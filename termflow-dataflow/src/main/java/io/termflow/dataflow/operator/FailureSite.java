@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Records the failures on the output rows of one plan node. An operator treats a failing row as
@@ -28,20 +27,23 @@ public final class FailureSite {
   private final FailureTable table;
   private final int nodeIndex;
   private final List<DataType> types;
-  private final @Nullable Expression expiry;
+
+  /** The first of these that does not fail is the expiry of a row. */
+  private final List<Expression> expiries;
+
   private final ZoneId zone;
-  private @Nullable CompiledExpression compiledExpiry;
+  private final List<CompiledExpression> compiledExpiries = new ArrayList<>();
 
   FailureSite(
       FailureTable table,
       int nodeIndex,
       List<DataType> types,
-      @Nullable Expression expiry,
+      List<Expression> expiries,
       ZoneId zone) {
     this.table = table;
     this.nodeIndex = nodeIndex;
     this.types = types;
-    this.expiry = expiry;
+    this.expiries = expiries;
     this.zone = zone;
   }
 
@@ -107,20 +109,19 @@ public final class FailureSite {
 
   /** A row whose expiry cannot be computed never expires. */
   private long computeExpiry(Batch batch, int row) {
-    if (expiry == null) {
-      return Long.MAX_VALUE;
+    if (compiledExpiries.isEmpty()) {
+      expiries.forEach(expiry -> compiledExpiries.add(ExpressionCompiler.compile(expiry, zone)));
     }
-    if (compiledExpiry == null) {
-      compiledExpiry = ExpressionCompiler.compile(expiry, zone);
+    for (CompiledExpression compiledExpiry : compiledExpiries) {
+      try {
+        Value value =
+            compiledExpiry.evaluate(batch.slice(row, row + 1), table.getTimeMicros()).getValue(0);
+        return value.isNull() ? Long.MIN_VALUE : value.getLong();
+      } catch (TermflowException failure) {
+        FailureSearch.requireDataError(failure);
+      }
     }
-    try {
-      Value value =
-          compiledExpiry.evaluate(batch.slice(row, row + 1), table.getTimeMicros()).getValue(0);
-      return value.isNull() ? Long.MIN_VALUE : value.getLong();
-    } catch (TermflowException failure) {
-      FailureSearch.requireDataError(failure);
-      return Long.MAX_VALUE;
-    }
+    return Long.MAX_VALUE;
   }
 
   private String formatValue(Value value, DataType type) {

@@ -10,6 +10,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the {@link FailureSite} of each node of a plan. */
@@ -74,16 +76,21 @@ public final class FailureSites {
         table,
         requireNonNull(nodeIndexes.get(node)),
         node.getOutputTypes(),
-        expiries.get(node),
+        Stream.of(expiries.get(node), findFilterExpiry(node)).filter(Objects::nonNull).toList(),
         zone);
   }
 
+  /** Returns the expiry of a filter that discards expired rows, and null for any other node. */
+  private static @Nullable Expression findFilterExpiry(PlanNode node) {
+    return node instanceof PlanNode.Filter filter
+            && Expressions.isCall(filter.predicate(), Expressions.GREATER)
+            && Expressions.getArguments(filter.predicate()).getLast() instanceof Expression.Now
+        ? Expressions.getArguments(filter.predicate()).getFirst()
+        : null;
+  }
+
   private void deriveInputExpiries(PlanNode node) {
-    if (node instanceof PlanNode.Filter filter
-        && Expressions.isCall(filter.predicate(), Expressions.GREATER)
-        && Expressions.getArguments(filter.predicate()).getLast() instanceof Expression.Now) {
-      setExpiry(node, Expressions.getArguments(filter.predicate()).getFirst());
-    }
+    setExpiry(node, findFilterExpiry(node));
     switch (node) {
       case PlanNode.TemporalFilter filter -> setExpiry(filter.input(), filter.expiry());
       case PlanNode.Aggregate aggregate -> setExpiry(aggregate.input(), aggregate.expiry());
@@ -130,7 +137,7 @@ public final class FailureSites {
   /** Creates the site for failures on the groups of {@code node}, which retracts them itself. */
   public FailureSite createGroupSite(PlanNode node) {
     return new FailureSite(
-        table, requireNonNull(nodeIndexes.get(node)), node.getOutputTypes(), null, zone);
+        table, requireNonNull(nodeIndexes.get(node)), node.getOutputTypes(), List.of(), zone);
   }
 
   /** Creates the site for failures on a left row followed by a right one. */
@@ -139,7 +146,7 @@ public final class FailureSites {
         table,
         requireNonNull(nodeIndexes.get(join)),
         join.getInputs().stream().flatMap(input -> input.getOutputTypes().stream()).toList(),
-        null,
+        List.of(),
         zone);
   }
 

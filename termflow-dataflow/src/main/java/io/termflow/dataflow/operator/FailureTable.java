@@ -48,6 +48,7 @@ public final class FailureTable implements Operator {
   private final StateStore state;
   private final int[] addedRow = new int[1];
   private final List<Runnable> deferredCreations = new ArrayList<>();
+  private final List<Runnable> lastCreations = new ArrayList<>();
   private @Nullable StateTable table;
 
   /** Has a row once a row of the result table has failed; it is part of the result's chunks. */
@@ -81,11 +82,17 @@ public final class FailureTable implements Operator {
                 .setWeightColumn(WEIGHT_COLUMN)
                 .setPartitionColumns(List.of()));
     deferredCreations.forEach(Runnable::run);
+    lastCreations.forEach(Runnable::run);
   }
 
   /** Passes a new table to {@code consumer} at the end of {@link #createTables}. */
   public void deferTableCreation(TableSpec spec, Consumer<StateTable> consumer) {
     deferredCreations.add(() -> consumer.accept(state.createTable(spec)));
+  }
+
+  /** Like {@link #deferTableCreation}, for a table that the checkpoints of 6d0b823e lack. */
+  public void appendTableCreation(TableSpec spec, Consumer<StateTable> consumer) {
+    lastCreations.add(() -> consumer.accept(state.createTable(spec)));
   }
 
   /** Until this call, the error of a failing row is thrown. */

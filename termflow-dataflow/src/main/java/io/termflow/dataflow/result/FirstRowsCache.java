@@ -37,7 +37,8 @@ final class FirstRowsCache {
   /** Returns row ids that include the answer of {@code scan} at {@code version}, or null. */
   int @Nullable [] findCandidateRows(ScanSpec scan, long version) {
     Entry entry = scan.filter() == null ? entries.get(new Key(scan.order(), scan.limit())) : null;
-    if (entry == null || entry.version > version) {
+    // An update can make a row start or stop failing.
+    if (entry == null || entry.version > version || result.canRowsFail().getAsBoolean()) {
       return null;
     }
     UndoLog undoLog = result.table().getUndoLog();
@@ -61,7 +62,8 @@ final class FirstRowsCache {
     if (scan.filter() == null
         && rows.length == scan.limit()
         && rows.length <= MAX_LIMIT
-        && isDecidedByKey(scan.order())) {
+        && isDecidedByKey(scan.order())
+        && !result.canRowsFail().getAsBoolean()) {
       entries.putLast(new Key(scan.order(), scan.limit()), new Entry(version, rows));
       if (entries.size() > MAX_ENTRY_COUNT) {
         entries.pollFirstEntry();

@@ -124,6 +124,9 @@ public final class NearestJoinOperator implements Operator {
   @Override
   public void finishInputs() {
     isFinishing = true;
+    if (!hasPendingWork()) {
+      limiter.emitWithheldPairs();
+    }
   }
 
   @Override

@@ -143,7 +143,7 @@ class JoinOperatorTest {
       Random random = new Random(1);
       StateStore state = new StateStore(0, 1);
       PlanNode.Join node = new PlanNode.Join(kind, input, input, List.of(false), null);
-      JoinOperator join = new JoinOperator(createContext(state, node), node);
+      JoinOperator join = createOperator(state, node);
       List<List<List<Value>>> sides = List.of(new ArrayList<>(), new ArrayList<>());
       for (long second = 1; second <= 25; second++) {
         long timeMicros = second * 1_000_000;
@@ -271,7 +271,14 @@ class JoinOperatorTest {
     PlanNode.Join node =
         new PlanNode.Join(
             kind, input, input, List.of(areNullsEqual), hasResidual ? residual : null);
-    return new JoinOperator(createContext(new StateStore(0, 1), node), node);
+    return createOperator(new StateStore(0, 1), node);
+  }
+
+  private JoinOperator createOperator(StateStore state, PlanNode.Join node) {
+    OperatorContext context = createContext(state, node);
+    JoinOperator join = new JoinOperator(context, node);
+    context.failures().getTable().createTables();
+    return join;
   }
 
   private OperatorContext createContext(StateStore state, PlanNode root) {

@@ -281,7 +281,7 @@ final class BindContext {
     }
     // PostgreSQL materializes this query, which makes it an optimization fence like OFFSET 0.
     return new LogicalPlan.Sort(
-        isShared ? Planner.breakTies(plan, allocator) : plan,
+        isShared ? Planner.breakTies(plan, allocator, avoidedDefects) : plan,
         List.of(),
         Expressions.createBigint(0),
         null,

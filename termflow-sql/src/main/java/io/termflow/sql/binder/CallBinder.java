@@ -44,6 +44,7 @@ final class CallBinder {
           Expressions.VARIANCE_OF_SUMS,
           Expressions.SHORTEST_DECIMAL,
           Expressions.SUM_OF_COPIES,
+          Expressions.ADD_SATURATING,
           Expressions.CHECK_SINGLE_ROW);
 
   private static final Set<String> SYSTEM_SCHEMAS =
@@ -116,7 +117,7 @@ final class CallBinder {
 
   private Expression bindPlainCall(String name, FunctionCall call) {
     if (name.equals("grouping")) {
-      Grouping grouping = clause.getGrouping("grouping operations");
+      Grouping grouping = findOwner(call).getGrouping("grouping operations");
       return grouping.addGroupingCall(grouping.createInputBinder().bindAll(call.arguments()));
     }
     if (SetFunction.isSetFunction(name)) {
@@ -151,9 +152,7 @@ final class CallBinder {
 
   /** An aggregate belongs to the innermost query whose columns it names, or else to its own. */
   private Expression bindAggregate(FunctionCall call) {
-    Clause owner = clause.getEnvironment().outer() == null ? clause : findOwner(call);
-
-    Grouping grouping = owner.getGrouping("aggregate functions");
+    Grouping grouping = findOwner(call).getGrouping("aggregate functions");
     ExpressionBinder input = grouping.createInputBinder();
     String name = call.name().getName();
     CallModifiers modifiers = call.modifiers();
@@ -242,6 +241,9 @@ final class CallBinder {
 
   /** Binds the arguments in a clause that is then discarded, to see whose columns they name. */
   private Clause findOwner(FunctionCall call) {
+    if (clause.getEnvironment().outer() == null) {
+      return clause;
+    }
     Clause probe = clause.createProbe();
     ExpressionBinder input = new ExpressionBinder(probe);
     bindAggregateArguments(call, input);

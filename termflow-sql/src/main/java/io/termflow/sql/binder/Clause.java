@@ -48,6 +48,17 @@ final class Clause {
   /** The subqueries whose steps follow a window step, so that no window function can read them. */
   private final Set<ExpressionNode> lateSubqueries = new HashSet<>();
 
+  /**
+   * The subqueries that are evaluated before grouping, so that expressions on them match group
+   * keys.
+   */
+  private final Set<ExpressionNode> inputSubqueries = new HashSet<>();
+
+  /** By the result of an input subquery, how to bind it again for a use outside a group key. */
+  private final Map<Expression, Supplier<Subquery>> rebinders = new HashMap<>();
+
+  private final Map<Expression, Expression> reboundValues = new HashMap<>();
+  private boolean isRebinding;
   private int firstWindowIndex = -1;
   private final BitSet correlatedColumns = new BitSet();
   private @Nullable Grouping grouping;
@@ -78,6 +89,7 @@ final class Clause {
   void allowAggregates(Grouping blockGrouping) {
     grouping = blockGrouping;
     subqueries.putAll(blockGrouping.getInputClause().subqueries);
+    inputSubqueries.addAll(subqueries.keySet());
   }
 
   void allowSelectListFunctions(WindowBinder windowBinder) {
@@ -183,8 +195,45 @@ final class Clause {
       if (firstWindowIndex >= 0 && !isInWindowCall()) {
         lateSubqueries.add(node);
       }
+    } else if (inputSubqueries.contains(node)) {
+      rebinders.putIfAbsent(subquery.value(), binder);
     }
     return subquery;
+  }
+
+  /** Makes the input subqueries that {@code grouped} still reads subqueries of this clause. */
+  Expression rebindSubqueries(Expression grouped) {
+    return rebinders.isEmpty()
+        ? grouped
+        : Expressions.substituteColumns(grouped, this::rebindSubquery);
+  }
+
+  private Expression rebindSubquery(Column column) {
+    Supplier<Subquery> binder = rebinders.get(column);
+    if (binder == null) {
+      return column;
+    }
+    isRebinding = true;
+    Expression value = reboundValues.computeIfAbsent(column, _ -> binder.get().value());
+    isRebinding = false;
+    return value;
+  }
+
+  /** Applies {@code rewrite} to the expressions of all steps, including those that it adds. */
+  void visitSteps(UnaryOperator<Expression> rewrite) {
+    int stepCount;
+    do {
+      stepCount = steps.size();
+      attachSteps(LogicalPlan.SINGLE_ROW, rewrite);
+    } while (stepCount < steps.size());
+  }
+
+  boolean hasSetFunction() {
+    return setFunction != null;
+  }
+
+  boolean readsSetFunction(Expression expression) {
+    return setFunctionColumn >= 0 && Expressions.collectColumns(expression).get(setFunctionColumn);
   }
 
   String getSubqueryName(ExpressionNode node) {
@@ -200,7 +249,11 @@ final class Clause {
   /** A subquery inside a window function precedes all window steps. */
   void addStep(Step step) {
     environment.context().getComplexity().countJoin();
-    steps.add(firstWindowIndex >= 0 && isInWindowCall() ? firstWindowIndex++ : steps.size(), step);
+    steps.add(
+        isRebinding
+            ? 0
+            : firstWindowIndex >= 0 && isInWindowCall() ? firstWindowIndex++ : steps.size(),
+        step);
   }
 
   void addWindowStep(Step step) {
@@ -234,20 +287,26 @@ final class Clause {
   }
 
   LogicalPlan attachSteps(LogicalPlan input, UnaryOperator<Expression> rewrite) {
+    return attachSteps(input, rewrite, UnaryOperator.identity());
+  }
+
+  /** {@code selectRows} is applied after all steps, and before the set-returning function. */
+  LogicalPlan attachSteps(
+      LogicalPlan input, UnaryOperator<Expression> rewrite, UnaryOperator<LogicalPlan> selectRows) {
     LogicalPlan plan = input;
-    for (Step step : steps) {
+    for (Step step : List.copyOf(steps)) {
       plan =
           step.attachTo(
               plan,
               expression -> {
-                if (setFunctionColumn >= 0
-                    && Expressions.collectColumns(expression).get(setFunctionColumn)) {
+                if (readsSetFunction(expression)) {
                   throw TermflowException.createUnsupported(
                       "a set-returning function in a window function or subquery comparison");
                 }
                 return rewrite.apply(expression);
               });
     }
+    plan = selectRows.apply(plan);
     return setFunction == null ? plan : setFunction.attachTo(plan, rewrite);
   }
 

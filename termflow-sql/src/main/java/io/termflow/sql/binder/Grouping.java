@@ -11,9 +11,11 @@ import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.sql.logical.AggregateFunction;
+import io.termflow.sql.logical.AggregateSignatures;
 import io.termflow.sql.logical.Assignment;
 import io.termflow.sql.logical.LogicalPlan;
 import io.termflow.sql.logical.OrderKey;
+import io.termflow.sql.optimizer.PlanDefect;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -223,7 +225,8 @@ final class Grouping {
           set.contains(key) ? setKeys.getLast().column() : Expressions.createNull(key.type()));
     }
     for (Call call : aggregates.keySet()) {
-      functions.add(call.createFunction(context.createColumn(call.type())));
+      functions.add(
+          maskDirectArguments(call, set).createFunction(context.createColumn(call.type())));
       outputs.add(functions.getLast().column());
     }
     for (List<Expression> arguments : groupingCalls.keySet()) {
@@ -234,6 +237,36 @@ final class Grouping {
       outputs.add(new Expression.Literal(Value.of(mask), DataType.INTEGER));
     }
     return context.createProject(new LogicalPlan.Aggregate(input, setKeys, functions), outputs);
+  }
+
+  /** The direct arguments of an ordered-set aggregate read the keys of its group. */
+  private Call maskDirectArguments(Call call, Set<Expression> set) {
+    if (!AggregateSignatures.isOrderedSetAggregate(call.name())) {
+      return call;
+    }
+    return new Call(
+        call.name(),
+        call.arguments().stream().map(argument -> maskKeys(argument, set)).toList(),
+        call.isDistinct(),
+        call.filter(),
+        call.order(),
+        call.type());
+  }
+
+  /** Replaces the keys that {@code set} lacks by NULL. */
+  private Expression maskKeys(Expression expression, Set<Expression> set) {
+    if (set.contains(expression) || expression instanceof Expression.Literal) {
+      return expression;
+    }
+    if (keys.containsKey(expression)) {
+      context.getAvoidedDefects().add(PlanDefect.PERCENTILE_OF_ABSENT_KEY);
+      return Expressions.createNull(expression.type());
+    }
+    return expression
+            instanceof Expression.Call(String name, List<Expression> arguments, DataType type)
+        ? new Expression.Call(
+            name, arguments.stream().map(argument -> maskKeys(argument, set)).toList(), type)
+        : expression;
   }
 
   private boolean isInputColumn(Column column) {

@@ -20,6 +20,7 @@ import io.termflow.sql.ast.QueryNode.SelectItem;
 import io.termflow.sql.ast.QueryNode.SortItem;
 import io.termflow.sql.logical.LogicalPlan;
 import io.termflow.sql.logical.OrderKey;
+import io.termflow.sql.optimizer.PlanDefect;
 import io.termflow.sql.parser.SqlLimits;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,7 +28,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -119,26 +122,39 @@ final class SelectBinder {
                 .toList());
 
     Map<Integer, Expression> untypedValues = new HashMap<>();
-    LogicalPlan plan = createOutputPlan(input, untypedValues);
+    BiFunction<LogicalPlan, List<? extends Expression>, LogicalPlan> selectFirstRows =
+        (rows, values) ->
+            new LogicalPlan.DistinctOn(
+                rows,
+                distinctOutputs.stream().distinct().<Expression>map(values::get).toList(),
+                createOrder(sortOutputs, values));
+    // PostgreSQL expands the set after ORDER BY and DISTINCT ON, unless one of their keys reads it.
+    boolean isSetPostponed =
+        outputClause.hasSetFunction()
+            && !distinctOutputs.isEmpty()
+            && !sortOutputs.isEmpty()
+            && Stream.concat(sortOutputs.stream(), distinctOutputs.stream())
+                .map(outputs::get)
+                .noneMatch(outputClause::readsSetFunction);
+    if (isSetPostponed) {
+      context.getAvoidedDefects().add(PlanDefect.DISTINCT_ON_ELEMENTS);
+    }
+    LogicalPlan plan =
+        createOutputPlan(
+            input, untypedValues, isSetPostponed ? selectFirstRows : (rows, _) -> rows);
     if (select.isDistinct() && distinctOutputs.isEmpty()) {
-      plan =
-          new LogicalPlan.Aggregate(plan, context.createAssignments(plan.getColumns()), List.of());
+      List<? extends Expression> keys = plan.getColumns();
+      if (keys.isEmpty()) {
+        // Without a key, an aggregate has a row even if its input has none.
+        context.getAvoidedDefects().add(PlanDefect.UNION_WITHOUT_COLUMNS);
+        keys = List.of(Expressions.TRUE);
+      }
+      plan = new LogicalPlan.Aggregate(plan, context.createAssignments(keys), List.of());
     }
     List<Column> columns = plan.getColumns();
-    List<OrderKey> order = new ArrayList<>();
-    for (SortItem item : query.order()) {
-      order.add(
-          new OrderKey(
-              columns.get(sortOutputs.get(order.size())),
-              item.isDescending(),
-              item.areNullsFirst()));
-    }
-    if (!distinctOutputs.isEmpty()) {
-      plan =
-          new LogicalPlan.DistinctOn(
-              plan,
-              distinctOutputs.stream().distinct().<Expression>map(columns::get).toList(),
-              order);
+    List<OrderKey> order = createOrder(sortOutputs, columns);
+    if (!distinctOutputs.isEmpty() && !isSetPostponed) {
+      plan = selectFirstRows.apply(plan, columns);
     }
     if (!order.isEmpty() || query.offset() != null || query.limit() != null) {
       plan =
@@ -153,6 +169,18 @@ final class SelectBinder {
       plan = context.createProject(plan, columns.subList(0, names.size()));
     }
     return new BoundRelation(plan, names, untypedValues);
+  }
+
+  private List<OrderKey> createOrder(List<Integer> sortOutputs, List<? extends Expression> values) {
+    List<OrderKey> order = new ArrayList<>();
+    for (SortItem item : query.order()) {
+      order.add(
+          new OrderKey(
+              values.get(sortOutputs.get(order.size())),
+              item.isDescending(),
+              item.areNullsFirst()));
+    }
+    return order;
   }
 
   /** A target has an empty name if it is an expression without an alias. */
@@ -288,15 +316,23 @@ final class SelectBinder {
 
   /**
    * Returns the plan through grouping, HAVING and window functions, with {@link #outputs} as its
-   * columns.
+   * columns. {@code selectRows} receives the rows before the set-returning function, and the
+   * outputs.
    */
-  private LogicalPlan createOutputPlan(LogicalPlan input, Map<Integer, Expression> untypedValues) {
+  private LogicalPlan createOutputPlan(
+      LogicalPlan input,
+      Map<Integer, Expression> untypedValues,
+      BiFunction<LogicalPlan, List<? extends Expression>, LogicalPlan> selectRows) {
     Clause havingClause = new Clause(environment, scope, "HAVING");
     havingClause.allowAggregates(grouping);
+    UnaryOperator<Expression> rewriteHaving =
+        value -> havingClause.rebindSubqueries(grouping.rewriteExpression(value));
+    UnaryOperator<Expression> rewriteOutput =
+        value -> outputClause.rebindSubqueries(grouping.rewriteExpression(value));
     Expression having =
         select.having() == null
             ? null
-            : grouping.rewriteExpression(
+            : rewriteHaving.apply(
                 new ExpressionBinder(havingClause).bindCondition(select.having(), "HAVING"));
     List<Expression> values = new ArrayList<>(outputs.size());
     for (Expression output : outputs) {
@@ -305,7 +341,7 @@ final class SelectBinder {
           output instanceof Expression.Parameter && BindContext.isUntyped(output)
               ? Expressions.createNull(DataType.TEXT)
               : context.resolveUnknown(output);
-      Expression value = grouping.rewriteOutput(typed);
+      Expression value = outputClause.rebindSubqueries(grouping.rewriteOutput(typed));
       if (BindContext.isUntyped(output) && value.equals(typed)) {
         untypedValues.put(values.size(), output);
       }
@@ -313,16 +349,15 @@ final class SelectBinder {
     }
     // Rewriting a step can add a key that depends on a primary key, so it precedes the grouping's
     // plan.
-    havingClause.attachSteps(input, grouping::rewriteExpression);
-    outputClause.attachSteps(input, grouping::rewriteExpression);
+    havingClause.visitSteps(rewriteHaving);
+    outputClause.visitSteps(rewriteOutput);
     LogicalPlan plan = grouping.createPlan(input);
     if (having != null) {
-      plan =
-          new LogicalPlan.Filter(
-              havingClause.attachSteps(plan, grouping::rewriteExpression), having);
+      plan = new LogicalPlan.Filter(havingClause.attachSteps(plan, rewriteHaving), having);
     }
     return context.createProject(
-        outputClause.attachSteps(plan, grouping::rewriteExpression), values);
+        outputClause.attachSteps(plan, rewriteOutput, rows -> selectRows.apply(rows, values)),
+        values);
   }
 
   private @Nullable Expression bindLimit(@Nullable ExpressionNode node, String construct) {

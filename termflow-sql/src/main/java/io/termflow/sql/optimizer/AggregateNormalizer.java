@@ -79,13 +79,18 @@ final class AggregateNormalizer {
                 .orElse(Branch.PLAIN);
     List<AggregateFunction> firstFunctions =
         Objects.requireNonNullElse(branches.remove(first), List.of());
-    LogicalPlan input =
-        branches.isEmpty() ? aggregate.input() : TieBreaking.makeDeterministic(aggregate.input());
+
     boolean needsFirstBranch =
         !plain.isEmpty()
             || !firstFunctions.isEmpty()
             || aggregate.keys().isEmpty()
             || branches.isEmpty();
+    LogicalPlan input =
+        branches.isEmpty() ? aggregate.input() : TieBreaking.makeDeterministic(aggregate.input());
+    if (branches.size() + (needsFirstBranch ? 1 : 0) > 1) {
+      input =
+          Failures.dropFailingRows(input, listOperands(aggregate.functions(), context), context);
+    }
     LogicalPlan plan =
         needsFirstBranch
             ? createBranch(input, aggregate.keys(), first, firstFunctions, plain)
@@ -109,6 +114,21 @@ final class AggregateNormalizer {
                           Assignment.getColumns(aggregate.keys()), Assignment.getColumns(keys))));
     }
     return new Project(requireNonNull(plan), results);
+  }
+
+  /** Returns what those of {@code functions} whose results are used evaluate on each input row. */
+  static List<Expression> listOperands(List<AggregateFunction> functions, PlannerContext context) {
+    return functions.stream()
+        .filter(function -> context.isUsed(function.column()))
+        .flatMap(
+            function ->
+                AggregateReducer.applyFilter(
+                    Lists.concatenate(
+                        function.arguments(),
+                        Lists.mapList(function.order(), OrderKey::expression)),
+                    function.filter())
+                    .stream())
+        .toList();
   }
 
   /** Returns whether DISTINCT reads the one stream of a join, by columns that are no join keys. */
@@ -195,12 +215,29 @@ final class AggregateNormalizer {
                 key.withExpression(
                     AggregateReducer.applyFilter(List.of(key.expression()), function.filter())
                         .getFirst()));
+    // Only whole distinct arguments are available to the calls, so the reducer must not split them.
+    List<Assignment> placeholders = Lists.mapList(distinctArguments, context::createAssignment);
+    BitSet knownIds =
+        Columns.addIds(
+            notNullIds,
+            placeholders.stream()
+                .filter(value -> PlanProperties.isNotNull(value.expression(), notNullIds))
+                .map(Assignment::column)
+                .toList());
     return new AggregateReducer(
             context,
-            notNullIds,
+            knownIds,
             (name, callArguments, type) ->
-                addCall(name, callArguments, type, distinctArguments, filteredOrder))
-        .reduceFunction(function.name(), filtered, function.column().type());
+                addCall(
+                    name,
+                    Lists.mapList(callArguments, Columns.createInliner(placeholders)),
+                    type,
+                    distinctArguments,
+                    filteredOrder))
+        .reduceFunction(
+            function.name(),
+            isDistinct ? List.copyOf(Assignment.getColumns(placeholders)) : filtered,
+            function.column().type());
   }
 
   private Column addCall(

@@ -193,12 +193,14 @@ final class AggregatePlanner {
             : TemporalBounds.roundUpToSecond(source.expiry());
     int expiryColumn = rowExpiry == null ? -1 : layout.addColumn(rowExpiry);
     Dataflow input = source.materializeColumns(layout, new BitSet());
-    if (functions.stream().allMatch(function -> Set.of("min", "max").contains(function.name()))) {
+    if (context.isEnabled(IgnoredDuplicates.class)
+        && functions.stream()
+            .allMatch(function -> Set.of("min", "max").contains(function.name()))) {
       BitSet usedColumns = new BitSet();
       usedColumns.set(0, layout.getExpressions().size());
       input = input.withNode(IgnoredDuplicates.markJoins(input.node(), usedColumns));
     }
-    if (!input.isAppendOnly()) {
+    if (!input.isAppendOnly() && context.isEnabled(AdditiveJoins.class)) {
       input = input.withNode(AdditiveJoins.markJoin(input.node(), groupKeys, calls));
     }
     List<Integer> partitionKeys =

@@ -164,9 +164,8 @@ final class AggregateReducer {
   private Expression reduceAverage(Expression argument, DataType type) {
     Expression sum = addSum(argument);
     // The count is 0 only if the sum is NULL, but excluding 0 proves that the division cannot fail.
-    return type.kind() == TypeKind.NUMERIC
-        ? createQuotient(toNumeric(sum), addCount(argument))
-        : context.createCall("/", sum, addCount(argument));
+    return createQuotient(
+        type.kind() == TypeKind.NUMERIC ? toNumeric(sum) : sum, addCount(argument));
   }
 
   private Expression reduceVariance(String name, Expression argument) {

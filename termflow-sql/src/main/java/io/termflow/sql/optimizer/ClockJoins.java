@@ -37,20 +37,10 @@ final class ClockJoins {
     if (Plans.getExpressions(node).stream().noneMatch(Expressions::containsNow)) {
       return node;
     }
-    Map<Expression, Assignment> values = new LinkedHashMap<>();
     if (node instanceof Filter filter) {
-      List<Expression> conjuncts = new ArrayList<>(Expressions.splitConjuncts(filter.predicate()));
-      List<Expression> unsolved =
-          Lists.extractItems(
-              conjuncts,
-              conjunct ->
-                  Expressions.containsNow(conjunct)
-                      && TemporalBounds.solvePredicate(conjunct, context) == null);
-      Expression condition = extractValues(Expressions.joinConjuncts(unsolved), values);
-      return unsolved.isEmpty()
-          ? node
-          : joinClock(Plans.addFilter(filter.input(), conjuncts), values, condition);
+      return rewriteFilter(filter);
     }
+    Map<Expression, Assignment> values = new LinkedHashMap<>();
     LogicalPlan rewritten =
         Plans.mapExpressions(node, expression -> extractValues(expression, values));
     if (rewritten instanceof Join join) {
@@ -62,6 +52,50 @@ final class ClockJoins {
           join.markColumn());
     }
     return Plans.mapInputs(rewritten, input -> joinClock(input, values, Expressions.TRUE));
+  }
+
+  /**
+   * A conjunct that can fail is applied after the join, so that it does not fail on an expired row.
+   */
+  private LogicalPlan rewriteFilter(Filter filter) {
+    List<Expression> below = new ArrayList<>(Expressions.splitConjuncts(filter.predicate()));
+    if (below.stream().noneMatch(this::needsClock)) {
+      return filter;
+    }
+    List<Expression> above =
+        Lists.extractItems(
+            below,
+            conjunct -> needsClock(conjunct) || !Failures.isSafeInside(conjunct, filter.input()));
+    List<Expression> condition =
+        Lists.extractItems(
+            above,
+            conjunct -> needsClock(conjunct) && Failures.isSafeInside(conjunct, filter.input()));
+
+    if (above.stream().anyMatch(Failures::hasPartialFunction)) {
+      context.avoidedDefects().add(PlanDefect.NEEDLESS_EVALUATION);
+    }
+    // A prefilter can treat a row and its retraction differently.
+    if (filter.input() instanceof LogicalPlan.Scan scan && scan.isAppendOnly()) {
+      above.stream()
+          .filter(conjunct -> !Expressions.containsNow(conjunct))
+          .forEach(
+              conjunct ->
+                  below.add(
+                      Expressions.createCall(Expressions.PREFILTER, DataType.BOOLEAN, conjunct)));
+    }
+    // An earlier conjunct can guard one that needs the clock and can fail.
+    while (above.stream().anyMatch(this::needsClock)) {
+      condition.add(above.removeFirst());
+    }
+    Map<Expression, Assignment> values = new LinkedHashMap<>();
+    Expression comparison = extractValues(Expressions.joinConjuncts(condition), values);
+    return Plans.addFilter(
+        joinClock(Plans.addFilter(filter.input(), below), values, comparison), above);
+  }
+
+  private boolean needsClock(Expression conjunct) {
+    return Expressions.containsNow(conjunct)
+        && TemporalBounds.solvePredicate(conjunct, context) == null;
   }
 
   private Expression extractValues(Expression expression, Map<Expression, Assignment> values) {

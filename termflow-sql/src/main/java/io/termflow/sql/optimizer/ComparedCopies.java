@@ -53,19 +53,23 @@ final class ComparedCopies {
   private record Output(Lineage rows, Map<Integer, Lineage> columnsById) {}
 
   private final Predicate<AggregateFunction> isTracked;
+  private final boolean requiresEqualPlans;
   private final BitSet comparedIds = new BitSet();
   private int copyCount;
 
-  private ComparedCopies(Predicate<AggregateFunction> isTracked) {
+  private ComparedCopies(Predicate<AggregateFunction> isTracked, boolean requiresEqualPlans) {
     this.isTracked = isTracked;
+    this.requiresEqualPlans = requiresEqualPlans;
   }
 
   /**
    * Returns the ids of the result columns of such calls, among those that satisfy {@code
-   * isTracked}.
+   * isTracked}. Different plans can select the same rows, so unless {@code requiresEqualPlans}
+   * holds, all calls of one function on the same columns count as copies.
    */
-  static BitSet findCalls(LogicalPlan plan, Predicate<AggregateFunction> isTracked) {
-    ComparedCopies search = new ComparedCopies(isTracked);
+  static BitSet findCalls(
+      LogicalPlan plan, Predicate<AggregateFunction> isTracked, boolean requiresEqualPlans) {
+    ComparedCopies search = new ComparedCopies(isTracked, requiresEqualPlans);
     if (search.hasTrackedCall(plan)) {
       search.traceNode(plan);
     }
@@ -98,7 +102,7 @@ final class ComparedCopies {
       }
       return new Output(inputs.getFirst().rows(), results);
     }
-    Lineage rows =
+    Lineage selection =
         Lineage.combineParts(
             node instanceof Scan scan ? scan.relationId() : node.getClass().getName(),
             Lists.concatenate(
@@ -106,6 +110,8 @@ final class ComparedCopies {
                 node instanceof Aggregate aggregate
                     ? operands.subList(0, aggregate.keys().size())
                     : operands));
+    Lineage rows =
+        requiresEqualPlans || node instanceof Scan ? selection : new Lineage(0, selection.copies());
     if (node instanceof Aggregate || node instanceof TopN || node instanceof Window) {
       // These compare the values of different rows, which can come from the inputs of a union.
       operands.forEach(this::recordComparison);
@@ -128,7 +134,11 @@ final class ComparedCopies {
                     .findFirst()
                     .orElse(Lineage.combineParts(index, List.of(rows)));
             case Union union -> traceUnionColumn(union, index, inputs);
-            default -> columns.getOrDefault(id, Lineage.combineParts(index, List.of(rows)));
+            default ->
+                columns.getOrDefault(
+                    id,
+                    Lineage.combineParts(
+                        requiresEqualPlans || node instanceof Scan ? index : 0, List.of(rows)));
           };
       results.put(
           id, new Lineage(value.hash(), Lineage.combineParts("", List.of(value, rows)).copies()));

@@ -66,11 +66,7 @@ final class DomainPushdown {
   /** Filters are exempt, because SQL leaves the order of conditions open. */
   private boolean hasPartialFunction(LogicalPlan plan) {
     return isCorrelated(plan)
-        && ((!(plan instanceof Filter)
-                && Plans.getExpressions(plan).stream()
-                    .anyMatch(
-                        expression ->
-                            Expressions.containsNode(expression, Failures::isPartialFunction)))
+        && ((!(plan instanceof Filter) && Failures.hasPartialFunction(plan))
             || Plans.getInputs(plan).stream().anyMatch(this::hasPartialFunction));
   }
 

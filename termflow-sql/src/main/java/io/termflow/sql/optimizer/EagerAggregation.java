@@ -10,7 +10,10 @@ import io.termflow.sql.logical.LogicalPlan.Aggregate;
 import io.termflow.sql.logical.LogicalPlan.Filter;
 import io.termflow.sql.logical.LogicalPlan.Join;
 import io.termflow.sql.logical.LogicalPlan.Project;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,9 +24,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class EagerAggregation {
   private final PlannerContext context;
+  private final boolean isOneOff;
 
-  EagerAggregation(PlannerContext context) {
+  EagerAggregation(PlannerContext context, boolean isOneOff) {
     this.context = context;
+    this.isOneOff = isOneOff;
   }
 
   LogicalPlan optimizePlan(LogicalPlan plan) {
@@ -54,7 +59,11 @@ final class EagerAggregation {
     if (!(filter.input() instanceof Join join)) {
       return null;
     }
-    LogicalPlan plan = null;
+    LogicalPlan plan = pushOperands(aggregate, filter.predicate(), join);
+    if (plan != null) {
+      context.avoidedDefects().add(PlanDefect.NEEDLESS_EVALUATION);
+      return plan;
+    }
     if (Streams.usesNow(join) && swapTables(join) instanceof Join swapped) {
       // Joining a table first whose columns the calls combine with the stream's spares operand
       // keys.
@@ -65,6 +74,55 @@ final class EagerAggregation {
     return plan != null || !join.kind().hasRightColumns()
         ? plan
         : pushToInput(aggregate, filter.predicate(), join, false, true);
+  }
+
+  /**
+   * Moves the columns of an inner join's input that can fail into the aggregate, which then does
+   * not evaluate them for rows without a match. Returns null if there are none, or if no aggregate
+   * can be pushed then.
+   */
+  private @Nullable LogicalPlan pushOperands(Aggregate aggregate, Expression predicate, Join join) {
+    for (boolean isLeft : List.of(true, false)) {
+      if (join.kind() == JoinKind.INNER
+          && (isLeft ? join.left() : join.right()) instanceof Project project) {
+        List<Assignment> kept = new ArrayList<>(project.assignments());
+        List<Assignment> moved =
+            Lists.extractItems(
+                kept,
+                output ->
+                    Failures.hasPartialFunction(output.expression())
+                        && !Columns.readsAny(
+                            join.condition(), Expressions.collectColumns(output.column())));
+        if (!Columns.collectIds(Plans.getExpressions(aggregate))
+            .intersects(Columns.collectIds(Assignment.getColumns(moved)))) {
+          continue;
+        }
+        BitSet operandIds = Columns.collectIds(Assignment.getExpressions(moved));
+        operandIds.andNot(Columns.collectIds(Assignment.getColumns(kept)));
+        kept.addAll(
+            Assignment.createIdentities(
+                project.input().getColumns().stream()
+                    .filter(column -> operandIds.get(column.index()))
+                    .toList()));
+        LogicalPlan operands = new Project(project.input(), kept);
+        LogicalPlan pairs =
+            new Join(
+                JoinKind.INNER,
+                isLeft ? operands : join.left(),
+                isLeft ? join.right() : operands,
+                join.condition());
+        UnaryOperator<Expression> inliner = Columns.createInliner(moved);
+        return pushAggregate(
+            (Aggregate)
+                Plans.mapExpressions(
+                    new Aggregate(
+                        Plans.addFilter(pairs, List.of(inliner.apply(predicate))),
+                        aggregate.keys(),
+                        aggregate.functions()),
+                    inliner));
+      }
+    }
+    return null;
   }
 
   /**
@@ -130,7 +188,16 @@ final class EagerAggregation {
     if (!lower.reducesRows()) {
       return null;
     }
-    LogicalPlan groups = optimizePlan(lower.createPlan());
+    Aggregate partials = lower.createPlan();
+    // These would fail for rows without a match too. A view without a window needs the rule to
+    // bound its state.
+    if ((isOneOff || Streams.usesNow(input))
+        && Plans.getExpressions(partials).stream()
+            .anyMatch(operand -> Failures.hasPartialFunctionInside(operand, input))) {
+      context.avoidedDefects().add(PlanDefect.NEEDLESS_EVALUATION);
+      return null;
+    }
+    LogicalPlan groups = optimizePlan(partials);
     LogicalPlan otherRows = optimizePlan(other);
     Join upperJoin =
         new Join(

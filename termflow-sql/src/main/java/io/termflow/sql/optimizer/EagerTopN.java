@@ -16,9 +16,15 @@ import java.util.List;
  * same rows, so only the first of them can be among the first results.
  */
 final class EagerTopN {
-  private EagerTopN() {}
+  private final PlannerContext context;
+  private final boolean isOneOff;
 
-  static LogicalPlan optimizePlan(LogicalPlan plan) {
+  EagerTopN(PlannerContext context, boolean isOneOff) {
+    this.context = context;
+    this.isOneOff = isOneOff;
+  }
+
+  LogicalPlan optimizePlan(LogicalPlan plan) {
     return Plans.rewriteNodes(
         plan,
         node ->
@@ -30,7 +36,7 @@ final class EagerTopN {
   /**
    * Returns {@code plan} without some rows that {@code topN}, which reads its columns, discards.
    */
-  private static LogicalPlan limitBelow(LogicalPlan plan, TopN topN) {
+  private LogicalPlan limitBelow(LogicalPlan plan, TopN topN) {
     if (plan instanceof Project project) {
       TopN inlined =
           (TopN) Plans.mapExpressions(topN, Columns.createInliner(project.assignments()));
@@ -52,7 +58,7 @@ final class EagerTopN {
         join.markColumn());
   }
 
-  private static LogicalPlan limitInput(LogicalPlan input, Join join, TopN topN) {
+  private LogicalPlan limitInput(LogicalPlan input, Join join, TopN topN) {
     BitSet ids = Columns.getOutputIds(input);
     List<Expression> keys = new ArrayList<>(topN.keys());
     // Every row of a preserved input has a result, so its first rows have the first results.
@@ -78,10 +84,20 @@ final class EagerTopN {
             topN.offset() + topN.limit(),
             null,
             topN.ranking());
-    return Streams.hasRowPerEvent(input)
-            && Plans.getExpressions(lower).stream()
-                .allMatch(key -> Failures.canEvaluateEarly(key, ids))
-        ? Plans.mapInputs(lower, _ -> limitBelow(input, lower))
-        : input;
+    if (!Streams.hasRowPerEvent(input)
+        || !Plans.getExpressions(lower).stream()
+            .allMatch(key -> Failures.canEvaluateEarly(key, ids))) {
+      return input;
+    }
+    // The keys would fail for rows without a match too. A view without a window needs the rule to
+    // bound its state.
+    if (!decidesOrder
+        && (isOneOff || Streams.usesNow(input))
+        && Plans.getExpressions(topN).stream()
+            .anyMatch(key -> Failures.hasPartialFunctionInside(key, input))) {
+      context.avoidedDefects().add(PlanDefect.NEEDLESS_EVALUATION);
+      return input;
+    }
+    return Plans.mapInputs(lower, _ -> limitBelow(input, lower));
   }
 }

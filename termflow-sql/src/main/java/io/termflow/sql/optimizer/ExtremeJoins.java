@@ -40,13 +40,17 @@ final class ExtremeJoins {
   private record Selection(
       long relationId, List<Expression> conjuncts, UnaryOperator<Expression> resolver) {}
 
-  private ExtremeJoins() {}
+  private final PlannerContext context;
 
-  static LogicalPlan optimizePlan(LogicalPlan plan) {
+  ExtremeJoins(PlannerContext context) {
+    this.context = context;
+  }
+
+  LogicalPlan optimizePlan(LogicalPlan plan) {
     return Plans.rewriteNodes(plan, node -> node instanceof Join join ? optimizeJoin(join) : node);
   }
 
-  private static LogicalPlan optimizeJoin(Join join) {
+  private LogicalPlan optimizeJoin(Join join) {
     if (join.kind() == JoinKind.ANTI) {
       LogicalPlan limited = limitAntiJoin(join);
       if (limited != null) {
@@ -169,8 +173,7 @@ final class ExtremeJoins {
             .containsAll(rows.conjuncts());
   }
 
-  private static LogicalPlan limitInput(
-      LogicalPlan input, LogicalPlan other, Expression condition) {
+  private LogicalPlan limitInput(LogicalPlan input, LogicalPlan other, Expression condition) {
     if (!Streams.isStream(input)
         || Columns.countNodes(condition) > Columns.MAX_INLINED_NODE_COUNT) {
       return input;
@@ -187,8 +190,7 @@ final class ExtremeJoins {
     };
   }
 
-  private static LogicalPlan limitToExtreme(
-      LogicalPlan input, Aggregate aggregate, Expression condition) {
+  private LogicalPlan limitToExtreme(LogicalPlan input, Aggregate aggregate, Expression condition) {
     Selection rows = findSelection(input);
     Selection aggregated = findSelection(aggregate.input());
     if (rows == null || aggregated == null || rows.relationId() != aggregated.relationId()) {
@@ -225,16 +227,33 @@ final class ExtremeJoins {
                     rows.conjuncts().contains(conjunct) || Columns.readsOnly(conjunct, keyIds))) {
       return input;
     }
-    return aggregate.functions().stream()
-        .filter(function -> function.name().equals("max") || function.name().equals("min"))
-        .flatMap(
-            function ->
-                findOperand
-                    .apply(new Assignment(function.column(), function.arguments().getFirst()))
-                    .map(value -> new OrderKey(value, function.name().equals("max"), false)))
-        .<LogicalPlan>map(order -> selectFirstRows(input, keys, order))
-        .findFirst()
-        .orElse(input);
+    LogicalPlan firstRows =
+        aggregate.functions().stream()
+            .filter(function -> function.name().equals("max") || function.name().equals("min"))
+            .flatMap(
+                function ->
+                    findOperand
+                        .apply(new Assignment(function.column(), function.arguments().getFirst()))
+                        .map(value -> new OrderKey(value, function.name().equals("max"), false)))
+            .<LogicalPlan>map(order -> selectFirstRows(input, keys, order))
+            .findFirst()
+            .orElse(input);
+    if (firstRows.equals(input)) {
+      return input;
+    }
+    // An aggregate without keys keeps its row if a conjunct removes all of its input.
+    if (keys.isEmpty()
+        && !rows.conjuncts().containsAll(aggregated.conjuncts())
+        && equalities.stream().anyMatch(EquiCondition::areNullsEqual)) {
+      context.avoidedDefects().add(PlanDefect.NULL_EXTREME);
+      return input;
+    }
+    // The aggregate can skip a first row, on which another of its arguments fails.
+    List<Expression> values = Lists.mapList(Plans.getExpressions(firstRows), rows.resolver());
+    List<Expression> operands =
+        Lists.mapList(Plans.getExpressions(aggregate), aggregated.resolver());
+    operands.removeAll(values);
+    return Failures.allowsPruning(operands, context) ? firstRows : input;
   }
 
   private static @Nullable Selection findSelection(LogicalPlan plan) {

@@ -14,11 +14,40 @@ import io.termflow.sql.logical.LogicalPlan.Union;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Decides which expressions can raise an error on a row that the query would have discarded. */
 final class Failures {
+  private static final Set<String> PARTIAL_FUNCTIONS =
+      Set.of(
+          Expressions.CHECK_SINGLE_ROW,
+          Expressions.JSON_ELEMENTS,
+          Expressions.JSON_MEMBERS,
+          "acos",
+          "acosd",
+          "acosh",
+          "asin",
+          "asind",
+          "atanh",
+          "chr",
+          "decode",
+          "json_array_length",
+          "jsonb_array_length",
+          "ln",
+          "log",
+          "log10",
+          "make_date",
+          "make_time",
+          "make_timestamp",
+          "make_timestamptz",
+          "sqrt",
+          "to_date",
+          "to_number",
+          "to_timestamp",
+          "width_bucket");
+
   private Failures() {}
 
   /**
@@ -27,8 +56,81 @@ final class Failures {
    * so the overflow of a timestamp does not count for it.
    */
   static boolean isSafeInside(Expression conjunct, LogicalPlan plan) {
-    Predicate<Expression> isUnsafeCall =
-        Expressions.containsNow(conjunct) ? Failures::isPartialFunction : Expressions::canFail;
+    return !containsInside(
+        conjunct,
+        plan,
+        Expressions.containsNow(conjunct) ? Failures::isPartialFunction : Expressions::canFail);
+  }
+
+  /**
+   * Like {@link #hasPartialFunction}, with the definitions of the columns of {@code plan} inlined.
+   */
+  static boolean hasPartialFunctionInside(Expression expression, LogicalPlan plan) {
+    return containsInside(expression, plan, Failures::isPartialFunction);
+  }
+
+  static boolean hasPartialFunction(Expression expression) {
+    return Expressions.containsNode(expression, Failures::isPartialFunction);
+  }
+
+  /** Returns whether ordinary values can make {@code node} itself fail. */
+  static boolean hasPartialFunction(LogicalPlan node) {
+    return Plans.getExpressions(node).stream().anyMatch(Failures::hasPartialFunction)
+        || isPartialTableFunction(node);
+  }
+
+  static boolean isPartialTableFunction(LogicalPlan node) {
+    return node instanceof LogicalPlan.TableFunction function
+        && (function.name().startsWith("jsonb_")
+            || (function.name().equals("generate_series")
+                && !Columns.readsNone(function.arguments().getLast())));
+  }
+
+  /** Returns a condition that is true for each row on which {@code expression} does not fail. */
+  static Expression createCheck(Expression expression) {
+    return Expressions.createIsNotNull(Expressions.createIsNull(expression));
+  }
+
+  /**
+   * Returns {@code input} without the rows on which one of {@code expressions} fails. A failing row
+   * is dropped by the operator that evaluates it, so a rewrite that copies {@code input} applies
+   * this to each copy.
+   */
+  static LogicalPlan dropFailingRows(
+      LogicalPlan input, List<Expression> expressions, PlannerContext context) {
+    List<Expression> checks =
+        expressions.stream()
+            .distinct()
+            .filter(expression -> !isSafeInside(expression, input))
+            .map(Failures::createCheck)
+            .toList();
+    if (checks.isEmpty()) {
+      return input;
+    }
+    context.recordSkipDefect(
+        PlanDefect.SKIPPED_ROW_COUNTED,
+        checks.stream().anyMatch(check -> hasPartialFunctionInside(check, input)));
+    // The fence keeps the checks above the joins of the input, which can discard a failing row.
+    return Plans.addFilter(LogicalPlan.TopN.createFence(input), checks);
+  }
+
+  /**
+   * Returns whether a rewrite may discard rows in favor of others on which {@code laterOperands}
+   * are yet to be evaluated. It may not if those can fail, because the preferred rows can then be
+   * skipped.
+   */
+  static boolean allowsPruning(List<Expression> laterOperands, PlannerContext context) {
+    if (laterOperands.stream().noneMatch(Failures::canFailInRange)) {
+      return true;
+    }
+    context.recordSkipDefect(
+        PlanDefect.SKIPPED_ROW_RANKED,
+        laterOperands.stream().anyMatch(Failures::hasPartialFunction));
+    return false;
+  }
+
+  private static boolean containsInside(
+      Expression root, LogicalPlan plan, Predicate<Expression> isUnsafeCall) {
     BitSet unsafeIds = new BitSet();
     Predicate<Expression> isUnsafe =
         expression ->
@@ -41,7 +143,7 @@ final class Failures {
         unsafeIds.set(definition.column().index());
       }
     }
-    return !isUnsafe.test(conjunct);
+    return isUnsafe.test(root);
   }
 
   /**
@@ -111,10 +213,12 @@ final class Failures {
               && !Expressions.containsNode(
                   operand, node -> Expressions.isCall(node, Expressions.NULLIF));
       case Expressions.CAST ->
-          !operand.type().isLong() && operand.type().kind() != TypeKind.NUMERIC;
-      case Expressions.CHECK_SINGLE_ROW, "sqrt", "ln", "log", "log10", "to_date", "to_timestamp" ->
-          true;
-      default -> false;
+          (!operand.type().isLong() && operand.type().kind() != TypeKind.NUMERIC)
+              || call.type().kind() == TypeKind.SMALLINT;
+      case "substr", "substring", "split_part", "power", "^", "timezone" ->
+          !Columns.readsNone(
+              call.name().equals("timezone") ? call.arguments().getFirst() : operand);
+      default -> PARTIAL_FUNCTIONS.contains(call.name());
     };
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.PlanNode;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 
@@ -43,19 +44,51 @@ final class FilterPlanner {
     if (conjuncts.isEmpty()) {
       return input;
     }
-    Expression predicate = input.resolveColumns(Expressions.joinConjuncts(conjuncts));
+    return addResolvedFilter(input, input.resolveColumns(Expressions.joinConjuncts(conjuncts)));
+  }
+
+  private static Dataflow addResolvedFilter(Dataflow input, Expression predicate) {
     Dataflow current = input.skipExpiredRows(List.of(predicate));
     return current.withNode(new PlanNode.Filter(current.node(), predicate));
   }
 
   private static Dataflow addBounds(
       Dataflow input, List<Expression> conjuncts, BitSet usedIds, PlannerContext context) {
+    List<Expression> remaining = new ArrayList<>(conjuncts);
+    List<Expression> infallible =
+        Lists.extractItems(
+            remaining,
+            conjunct ->
+                solveConjunct(input, conjunct, context).listBounds().stream()
+                    .noneMatch(TemporalBounds::canFailInRange));
+    Dataflow flow = applyBounds(input, infallible, Columns.addIds(usedIds, remaining), context);
+    while (!remaining.isEmpty()) {
+      Expression conjunct = remaining.removeFirst();
+      if (flow.expiry() != null) {
+        // A separate filter lets the failure of this bound expire with the earlier ones.
+        List<Expression> bounds = solveConjunct(flow, conjunct, context).listBounds();
+        if (bounds.stream().anyMatch(Failures::hasPartialFunction)) {
+          context.avoidedDefects().add(PlanDefect.NEEDLESS_EVALUATION);
+        }
+        flow =
+            addResolvedFilter(
+                flow, Expressions.joinConjuncts(Lists.mapList(bounds, Failures::createCheck)));
+      }
+      flow = applyBounds(flow, List.of(conjunct), Columns.addIds(usedIds, remaining), context);
+    }
+    return flow;
+  }
+
+  private static TemporalBounds solveConjunct(
+      Dataflow input, Expression conjunct, PlannerContext context) {
+    return requireNonNull(TemporalBounds.solvePredicate(input.resolveColumns(conjunct), context));
+  }
+
+  private static Dataflow applyBounds(
+      Dataflow input, List<Expression> conjuncts, BitSet usedIds, PlannerContext context) {
     TemporalBounds bounds = new TemporalBounds(null, input.expiry());
     for (Expression conjunct : conjuncts) {
-      bounds =
-          bounds.intersectBounds(
-              requireNonNull(
-                  TemporalBounds.solvePredicate(input.resolveColumns(conjunct), context)));
+      bounds = bounds.intersectBounds(solveConjunct(input, conjunct, context));
     }
     Dataflow flow = input.withExpiry(bounds.expiry());
     return bounds.validFrom() == null

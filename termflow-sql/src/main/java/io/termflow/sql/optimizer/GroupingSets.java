@@ -50,7 +50,8 @@ final class GroupingSets {
    */
   static @Nullable LogicalPlan mergeInputs(
       List<LogicalPlan> inputs, List<Column> columns, PlannerContext context) {
-    return inputs.getFirst() instanceof Project(Aggregate first, _)
+    return context.isEnabled(GroupingSets.class)
+            && inputs.getFirst() instanceof Project(Aggregate first, _)
             && Streams.hasRowPerEvent(first.input())
             && Plans.getExpressions(first).stream().noneMatch(Expressions::containsNow)
             && first.functions().stream()
@@ -64,6 +65,46 @@ final class GroupingSets {
                             && set.input().equals(first.input()))
         ? new GroupingSets(context, inputs).createPlan(columns)
         : null;
+  }
+
+  /**
+   * If the bound {@code inputs} of a union are grouping sets, makes their copies of the input have
+   * the same rows. Returns other inputs unchanged.
+   */
+  static List<LogicalPlan> alignCopies(List<LogicalPlan> inputs, PlannerContext context) {
+    List<LogicalPlan> sets = Lists.mapList(inputs, GroupingSets::skipProjections);
+    // The binder repeats column ids only in grouping sets.
+    if (!sets.stream().allMatch(Aggregate.class::isInstance)
+        || !Columns.getOutputIds(((Aggregate) sets.getFirst()).input())
+            .intersects(Columns.getOutputIds(((Aggregate) sets.getLast()).input()))) {
+      return inputs;
+    }
+    List<List<Expression>> keys =
+        Lists.mapList(sets, set -> Assignment.getExpressions(((Aggregate) set).keys()));
+    List<Expression> optionalKeys =
+        keys.stream()
+            .flatMap(List::stream)
+            .distinct()
+            .filter(key -> !keys.stream().allMatch(set -> set.contains(key)))
+            .toList();
+    return Lists.mapList(inputs, input -> alignCopy(input, optionalKeys, context));
+  }
+
+  private static LogicalPlan skipProjections(LogicalPlan plan) {
+    return plan instanceof Project project ? skipProjections(project.input()) : plan;
+  }
+
+  private static LogicalPlan alignCopy(
+      LogicalPlan plan, List<Expression> keys, PlannerContext context) {
+    if (!(plan instanceof Aggregate set)) {
+      return Plans.mapInputs(plan, input -> alignCopy(input, keys, context));
+    }
+    LogicalPlan copy = TieBreaking.makeDeterministic(set.input());
+    if (!copy.equals(set.input())) {
+      context.avoidedDefects().add(PlanDefect.GROUPING_SET_TIES);
+    }
+    return new Aggregate(
+        Failures.dropFailingRows(copy, keys, context), set.keys(), set.functions());
   }
 
   private LogicalPlan createPlan(List<Column> columns) {

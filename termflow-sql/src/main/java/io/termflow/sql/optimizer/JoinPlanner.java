@@ -1,5 +1,6 @@
 package io.termflow.sql.optimizer;
 
+import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.JoinKind;
@@ -77,12 +78,23 @@ final class JoinPlanner {
   }
 
   /**
-   * Stores the columns {@code keptIds}. On a side that is never padded with NULLs, an expression
-   * that can fail stays pending, so rows without a match raise no error.
+   * Stores the columns {@code keptIds}. An expression that can fail stays pending, so rows without
+   * a match raise no error.
    */
   static Dataflow materializeInput(
       Dataflow source, Layout layout, BitSet keptIds, boolean isNeverPadded) {
-    Map<Integer, Expression> definitions = source.addColumns(layout, keptIds, isNeverPadded);
+    Map<Integer, Expression> definitions = source.addColumns(layout, keptIds, true);
+    if (!isNeverPadded) {
+      // The marker is NULL in a padded row.
+      definitions.replaceAll(
+          (_, value) ->
+              value instanceof Expression.Column
+                  ? value
+                  : Expressions.createIf(
+                      new Expression.Column(layout.addColumn(Expressions.TRUE), DataType.BOOLEAN),
+                      value,
+                      Expressions.createNull(value.type())));
+    }
     return source.materializeColumns(layout, new BitSet()).withDefinitions(definitions);
   }
 

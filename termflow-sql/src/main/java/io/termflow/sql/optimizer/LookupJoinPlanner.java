@@ -99,8 +99,9 @@ final class LookupJoinPlanner {
             && source.definitions().values().stream()
                 .allMatch(value -> value instanceof Column || JoinOperands.isShiftedTime(value));
     return new Input(
-        JoinPlanner.materializeInput(
-            source, layout, listKeptIds(isLeft), !isClock && !isPadded(isLeft)),
+        isClock
+            ? source.materializeColumns(layout, listKeptIds(isLeft))
+            : JoinPlanner.materializeInput(source, layout, listKeptIds(isLeft), !isPadded(isLeft)),
         keys);
   }
 

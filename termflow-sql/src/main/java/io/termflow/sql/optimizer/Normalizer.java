@@ -130,6 +130,14 @@ final class Normalizer {
     List<Assignment> results = new ArrayList<>();
     BitSet notNullIds = PlanProperties.getNotNullIds(window.input());
     for (WindowFunction function : window.functions()) {
+      if (!context.isUsed(function.column())
+          && function.arguments().stream()
+              .anyMatch(argument -> !Failures.isSafeInside(argument, window.input()))) {
+        // PartitionAggregates would check these arguments on every row.
+        results.add(
+            new Assignment(function.column(), Expressions.createNull(function.column().type())));
+        continue;
+      }
       if (!AggregateSignatures.isAggregate(function.name())) {
         functions.add(function);
         continue;
@@ -173,12 +181,18 @@ final class Normalizer {
           merged != null
               ? merged
               : new Union(
-                  Lists.mapList(inputs, this::normalizePlan),
+                  Lists.mapList(GroupingSets.alignCopies(inputs, context), this::normalizePlan),
                   Lists.mapList(inputs, LogicalPlan::getColumns),
                   columns);
-      return operation.isAll()
-          ? union
-          : new Aggregate(union, Assignment.createIdentities(columns), List.of());
+      if (operation.isAll()) {
+        return union;
+      }
+      if (columns.isEmpty()) {
+        // Without a key, an aggregate has a row even if its input has none.
+        context.avoidedDefects().add(PlanDefect.UNION_WITHOUT_COLUMNS);
+        return new Aggregate(union, List.of(context.createAssignment(Expressions.TRUE)), List.of());
+      }
+      return new Aggregate(union, Assignment.createIdentities(columns), List.of());
     }
     LogicalPlan plan = countCopies(operation);
     return operation.kind() == SetOperation.Kind.EXCEPT ? TopN.createFence(plan) : plan;

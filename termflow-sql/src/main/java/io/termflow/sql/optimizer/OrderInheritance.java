@@ -1,7 +1,11 @@
 package io.termflow.sql.optimizer;
 
 import io.termflow.core.type.DataType;
+import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.Expression.Column;
+import io.termflow.dataflow.plan.JoinKind;
+import io.termflow.sql.ast.WindowNode;
 import io.termflow.sql.logical.AggregateFunction;
 import io.termflow.sql.logical.AggregateSignatures;
 import io.termflow.sql.logical.Assignment;
@@ -9,19 +13,30 @@ import io.termflow.sql.logical.ColumnAllocator;
 import io.termflow.sql.logical.LogicalPlan;
 import io.termflow.sql.logical.LogicalPlan.Aggregate;
 import io.termflow.sql.logical.LogicalPlan.Apply;
+import io.termflow.sql.logical.LogicalPlan.DistinctOn;
 import io.termflow.sql.logical.LogicalPlan.Filter;
+import io.termflow.sql.logical.LogicalPlan.Join;
 import io.termflow.sql.logical.LogicalPlan.Project;
+import io.termflow.sql.logical.LogicalPlan.SetOperation;
 import io.termflow.sql.logical.LogicalPlan.Sort;
+import io.termflow.sql.logical.LogicalPlan.TableFunction;
+import io.termflow.sql.logical.LogicalPlan.Values;
 import io.termflow.sql.logical.LogicalPlan.Window;
 import io.termflow.sql.logical.OrderKey;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives a LIMIT, string_agg or window that has no ORDER BY the order of its sorted subquery. SQL
- * does not promise that order, but PostgreSQL keeps it and queries rely on it.
+ * Gives a LIMIT, string_agg or window that has no ORDER BY the order of its input: that of a sorted
+ * subquery, of a set-returning function, of VALUES or of UNION ALL. SQL does not promise that
+ * order, but PostgreSQL keeps it and queries rely on it.
  */
 final class OrderInheritance {
   /** A plan with further columns, on which {@code order} is defined. */
@@ -29,18 +44,34 @@ final class OrderInheritance {
 
   private final ColumnAllocator allocator;
 
-  private OrderInheritance(ColumnAllocator allocator) {
+  private final BitSet unusedIds;
+  private final Set<PlanDefect> avoidedDefects;
+
+  /** Whether the last search found an order that has {@link PlanDefect#IGNORED_INPUT_ORDER}. */
+  private boolean hasNewSource;
+
+  private OrderInheritance(
+      LogicalPlan root, ColumnAllocator allocator, Set<PlanDefect> avoidedDefects) {
     this.allocator = allocator;
+    this.avoidedDefects = avoidedDefects;
+    unusedIds = Plans.collectUnusedIds(root);
   }
 
   static LogicalPlan rewritePlan(LogicalPlan root) {
-    OrderInheritance inheritance = new OrderInheritance(Plans.createAllocator(root));
+    return rewritePlan(root, EnumSet.noneOf(PlanDefect.class));
+  }
+
+  static LogicalPlan rewritePlan(LogicalPlan root, Set<PlanDefect> avoidedDefects) {
+    OrderInheritance inheritance =
+        new OrderInheritance(root, Plans.createAllocator(root), avoidedDefects);
     LogicalPlan plan = Plans.rewriteNodes(root, inheritance::rewriteNode);
     return plan instanceof Sort ? plan : inheritance.sortResult(plan);
   }
 
-  static LogicalPlan inheritOrders(LogicalPlan plan, ColumnAllocator allocator) {
-    return Plans.rewriteNodes(plan, new OrderInheritance(allocator)::rewriteNode);
+  static LogicalPlan inheritOrders(
+      LogicalPlan plan, ColumnAllocator allocator, Set<PlanDefect> avoidedDefects) {
+    return Plans.rewriteNodes(
+        plan, new OrderInheritance(plan, allocator, avoidedDefects)::rewriteNode);
   }
 
   private LogicalPlan sortResult(LogicalPlan plan) {
@@ -56,21 +87,35 @@ final class OrderInheritance {
   private LogicalPlan rewriteNode(LogicalPlan node) {
     boolean needsOrder =
         switch (node) {
-          case Sort sort -> sort.order().isEmpty();
+          case Sort sort -> sort.order().isEmpty() || (!sort.isWithTies() && expandsSet(sort));
+          case DistinctOn distinct ->
+              distinct.order().stream().allMatch(key -> distinct.keys().contains(key.expression()));
           case Window window -> window.order().isEmpty();
           case Aggregate aggregate ->
               aggregate.functions().stream().anyMatch(OrderInheritance::needsOrder);
           default -> false;
         };
+    hasNewSource = node instanceof DistinctOn;
     Ordered input =
-        needsOrder ? findOrder(Plans.getInputs(node).getFirst(), !(node instanceof Sort)) : null;
+        needsOrder ? findOrder(Plans.getInputs(node).getFirst(), dependsOnPositions(node)) : null;
     if (input == null) {
       return node;
+    }
+    if (node instanceof Sort sort
+        ? selectsRows(sort) && (hasNewSource || findOrder(sort.input(), false) == null)
+        : hasNewSource) {
+      avoidedDefects.add(PlanDefect.IGNORED_INPUT_ORDER);
     }
     LogicalPlan ordered =
         switch (node) {
           case Sort sort ->
-              new Sort(input.plan(), input.order(), sort.offset(), sort.limit(), false);
+              new Sort(
+                  input.plan(),
+                  Lists.concatenate(sort.order(), input.order()),
+                  sort.offset(),
+                  sort.limit(),
+                  false);
+          case DistinctOn distinct -> new DistinctOn(input.plan(), distinct.keys(), input.order());
           case Window window ->
               new Window(
                   input.plan(),
@@ -99,24 +144,165 @@ final class OrderInheritance {
     return new Project(ordered, Assignment.createIdentities(node.getColumns()));
   }
 
-  /** With {@code usesPositions}, the rows of one call of a set-returning function are ordered. */
-  private @Nullable Ordered findOrder(LogicalPlan plan, boolean usesPositions) {
-    if (usesPositions
-        && plan instanceof LogicalPlan.TableFunction function
-        && isSingleRow(function.input())) {
-      Expression.Column position =
-          Objects.requireNonNullElseGet(
-              function.ordinality(), () -> allocator.createColumn(DataType.BIGINT));
-      return new Ordered(
-          new LogicalPlan.TableFunction(
-              function.input(), function.name(), function.arguments(), function.column(), position),
-          List.of(new OrderKey(position, false, false)));
+  /** Returns whether {@code sort} orders a select list that has a set-returning function. */
+  private static boolean expandsSet(Sort sort) {
+    return sort.input() instanceof Project(TableFunction function, List<Assignment> outputs)
+        && !function.input().equals(LogicalPlan.SINGLE_ROW)
+        && outputs.stream()
+            .noneMatch(
+                output ->
+                    Columns.readsAny(
+                            output.expression(), Columns.collectIds(List.of(function.column())))
+                        && sort.order().stream()
+                            .anyMatch(key -> key.expression().equals(output.column())));
+  }
+
+  private static boolean selectsRows(Sort sort) {
+    return sort.limit() != null
+        || (sort.offset() != null && !sort.offset().equals(Expressions.createBigint(0)));
+  }
+
+  private static boolean dependsOnPositions(LogicalPlan node) {
+    return switch (node) {
+      case Sort sort -> selectsRows(sort) || !sort.order().isEmpty();
+      case Window window ->
+          window.functions().stream()
+              .anyMatch(
+                  call ->
+                      call.name().endsWith("_agg")
+                          || !AggregateSignatures.isAggregate(call.name())
+                          || call.frame().unit() == WindowNode.Unit.ROWS);
+      default -> true;
+    };
+  }
+
+  /** Returns the order in which PostgreSQL produces the rows of {@code plan} itself, or null. */
+  private @Nullable Ordered findPositions(LogicalPlan plan) {
+    Ordered ordered =
+        switch (plan) {
+          case TableFunction function -> {
+            Ordered input = separateRows(function.input());
+            Column position =
+                Objects.requireNonNullElseGet(
+                    function.ordinality(), () -> allocator.createColumn(DataType.BIGINT));
+            yield new Ordered(
+                new TableFunction(
+                    input.plan(),
+                    function.name(),
+                    function.arguments(),
+                    function.column(),
+                    position),
+                Lists.concatenate(input.order(), createOrder(List.of(position))));
+          }
+          case Apply apply when !SubqueryHoisting.isExpression(apply) ->
+              orderPairs(
+                  apply.left(),
+                  apply.right(),
+                  (left, right) -> new Apply(apply.kind(), left, right, apply.condition(), null));
+          case Join join
+              when join.kind() == JoinKind.INNER && join.condition().equals(Expressions.TRUE) ->
+              orderPairs(
+                  join.left(),
+                  join.right(),
+                  (left, right) -> new Join(join.kind(), left, right, join.condition()));
+          case Values values when values.rows().size() > 1 -> {
+            Column position = allocator.createColumn(DataType.BIGINT);
+            List<List<Expression>> rows = new ArrayList<>();
+            values
+                .rows()
+                .forEach(
+                    row ->
+                        rows.add(
+                            Lists.concatenate(
+                                row, List.of(Expressions.createBigint(rows.size())))));
+            yield new Ordered(
+                new Values(rows, Lists.concatenate(values.columns(), List.of(position))),
+                createOrder(List.of(position)));
+          }
+          case SetOperation union when isUnionAll(union) -> {
+            LogicalPlan numbered = numberInputs(union, new AtomicLong());
+            yield new Ordered(numbered, createOrder(List.of(numbered.getColumns().getLast())));
+          }
+          default -> null;
+        };
+    hasNewSource |=
+        ordered != null
+            && !(plan instanceof TableFunction function && isSingleRow(function.input()));
+    return ordered;
+  }
+
+  /** Orders as a nested loop does; returns null if neither input has an order. */
+  private @Nullable Ordered orderPairs(
+      LogicalPlan left, LogicalPlan right, BinaryOperator<LogicalPlan> createJoin) {
+    Ordered inner = findOrder(right, true);
+    Ordered outer = inner == null ? findOrder(left, true) : separateRows(left);
+    return outer == null
+        ? null
+        : new Ordered(
+            createJoin.apply(outer.plan(), inner == null ? right : inner.plan()),
+            Lists.concatenate(outer.order(), inner == null ? List.of() : inner.order()));
+  }
+
+  /** Returns an order of {@code plan} in which only rows tie that the query cannot distinguish. */
+  private Ordered separateRows(LogicalPlan plan) {
+    if (isSingleRow(plan)) {
+      return new Ordered(plan, List.of());
     }
-    if (plan instanceof Sort sort) {
+    Ordered known = Objects.requireNonNullElse(findOrder(plan, true), new Ordered(plan, List.of()));
+    List<BitSet> keys = PlanProperties.getUniqueKeys(plan);
+    List<Column> columns =
+        plan.getColumns().stream()
+            .filter(
+                column ->
+                    keys.isEmpty()
+                        ? !unusedIds.get(column.index())
+                        : keys.getFirst().get(column.index()))
+            .toList();
+    return new Ordered(known.plan(), Lists.concatenate(known.order(), createOrder(columns)));
+  }
+
+  /** Appends the index of each input of nested unions to its columns. */
+  private LogicalPlan numberInputs(LogicalPlan plan, AtomicLong nextIndex) {
+    List<Column> index = List.of(allocator.createColumn(DataType.BIGINT));
+    if (plan instanceof SetOperation union && isUnionAll(union)) {
+      return new SetOperation(
+          union.kind(),
+          true,
+          numberInputs(union.left(), nextIndex),
+          numberInputs(union.right(), nextIndex),
+          Lists.concatenate(union.columns(), index));
+    }
+    List<Assignment> added =
+        List.of(
+            new Assignment(
+                index.getFirst(), Expressions.createBigint(nextIndex.getAndIncrement())));
+    return plan instanceof Project project
+        ? new Project(project.input(), Lists.concatenate(project.assignments(), added))
+        : Plans.addColumns(plan, added);
+  }
+
+  private static boolean isUnionAll(SetOperation operation) {
+    return operation.kind() == SetOperation.Kind.UNION && operation.isAll();
+  }
+
+  private static List<OrderKey> createOrder(List<Column> columns) {
+    return Lists.mapList(columns, column -> new OrderKey(column, false, false));
+  }
+
+  /** Without {@code usesPositions}, only an ORDER BY defines an order. */
+  private @Nullable Ordered findOrder(LogicalPlan plan, boolean usesPositions) {
+    Ordered positions = usesPositions ? findPositions(plan) : null;
+    if (positions != null) {
+      return positions;
+    }
+    if (plan instanceof Sort sort && (!sort.order().isEmpty() || selectsRows(sort))) {
       return sort.order().isEmpty() ? null : new Ordered(sort, sort.order());
     }
     Ordered input =
-        plan instanceof Project || plan instanceof Filter || isSubqueryExpression(plan)
+        plan instanceof Sort
+                || plan instanceof Project
+                || plan instanceof Filter
+                || isSubqueryExpression(plan)
             ? findOrder(Plans.getInputs(plan).getFirst(), usesPositions)
             : null;
     if (input != null && plan instanceof Apply apply) {
@@ -153,9 +339,7 @@ final class OrderInheritance {
    * Returns whether {@code plan} only adds the value of a subquery to each row of its left input.
    */
   private static boolean isSubqueryExpression(LogicalPlan plan) {
-    return plan instanceof Apply apply
-        && apply.kind() != Apply.Kind.INNER
-        && apply.kind() != Apply.Kind.LEFT;
+    return plan instanceof Apply apply && SubqueryHoisting.isExpression(apply);
   }
 
   private static boolean needsOrder(AggregateFunction function) {

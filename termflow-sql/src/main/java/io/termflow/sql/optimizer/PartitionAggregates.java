@@ -110,7 +110,8 @@ final class PartitionAggregates {
   /** Applies {@code topN} to {@code plan}; before a join, if it reads none of the aggregates. */
   private LogicalPlan limitRows(LogicalPlan plan, LogicalPlan.TopN topN) {
     BitSet ids = Columns.collectIds(Plans.getExpressions(topN));
-    if (plan instanceof Window window && passesColumns(window, ids)) {
+    if (plan instanceof Window window
+        && Columns.containsAll(Columns.getOutputIds(window.input()), ids)) {
       return rewriteWindow(window, new ArrayList<>(), rows -> Plans.mapInputs(topN, _ -> rows));
     }
     if (plan instanceof LogicalPlan.Project(Window window, List<Assignment> assignments)
@@ -140,7 +141,10 @@ final class PartitionAggregates {
     LogicalPlan copy = skipWindows(input, Columns.collectIds(Plans.getExpressions(window)));
     // Another function of the window could break ties differently.
     List<WindowFunction> endValues =
-        remaining.stream().allMatch(function -> readsPartitionEnd(function, window))
+        remaining.stream()
+                .allMatch(
+                    function ->
+                        readsPartitionEnd(function, window) && !hasLazyArgument(function, window))
             ? List.copyOf(remaining)
             : List.of();
     remaining = endValues.isEmpty() ? remaining : List.of();
@@ -149,6 +153,8 @@ final class PartitionAggregates {
         || dependsOnArrivalOrder(copy)) {
       return Plans.addFilter(limiter.apply(Plans.mapInputs(window, this::optimizePlan)), conjuncts);
     }
+    List<Expression> operands = listEagerOperands(window);
+    input = Failures.dropFailingRows(input, operands, context);
     LogicalPlan rows =
         limiter.apply(
             optimizePlan(
@@ -160,7 +166,7 @@ final class PartitionAggregates {
                         window.order(),
                         remaining,
                         window.tieBreakers())));
-    LogicalPlan partitions = optimizePlan(copy);
+    LogicalPlan partitions = optimizePlan(Failures.dropFailingRows(copy, operands, context));
     for (String name : List.of(FIRST_VALUE, LAST_VALUE)) {
       if (endValues.stream().anyMatch(function -> function.name().equals(name))) {
         rows =
@@ -182,6 +188,23 @@ final class PartitionAggregates {
             Expressions.joinConjuncts(
                 Lists.concatenate(Expressions.splitConjuncts(join.condition()), residuals))),
         conjuncts.subList(residuals.size(), conjuncts.size()));
+  }
+
+  /** Returns what the window operator evaluates on each input row. */
+  private static List<Expression> listEagerOperands(Window window) {
+    return Plans.getExpressions(
+        new Window(
+            window.input(),
+            window.partitionKeys(),
+            window.order(),
+            window.functions().stream().filter(call -> !hasLazyArgument(call, window)).toList(),
+            window.tieBreakers()));
+  }
+
+  private static boolean hasLazyArgument(WindowFunction function, Window window) {
+    return WindowPlanner.VALUE_FUNCTIONS.contains(function.name())
+        && function.arguments().stream()
+            .anyMatch(argument -> Failures.hasPartialFunctionInside(argument, window.input()));
   }
 
   /** {@code createGroups} returns a plan with one row per partition, and the given key columns. */
@@ -245,7 +268,9 @@ final class PartitionAggregates {
    * Returns whether {@code plan} has the rows of its input, with the same values of {@code ids}.
    */
   private static boolean passesColumns(LogicalPlan plan, BitSet ids) {
-    return (plan instanceof Window
+    return ((plan instanceof Window window
+                && Plans.getExpressions(window).stream()
+                    .allMatch(operand -> Failures.isSafeInside(operand, window.input())))
             || (plan instanceof LogicalPlan.Project project
                 && project.assignments().stream()
                     .allMatch(

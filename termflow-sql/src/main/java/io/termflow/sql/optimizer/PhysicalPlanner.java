@@ -99,7 +99,9 @@ final class PhysicalPlanner {
     BitSet ids = Columns.collectIds(outputs);
     Dataflow flow = planNode(input, ids);
     if (rowCount >= 0 && !scans.pushLimit(flow, order, rowCount)) {
-      flow = TopNPlanner.planTopN(flow, new TopN(input, List.of(), order, 0, rowCount, null), ids);
+      flow =
+          TopNPlanner.planTopN(
+              flow, new TopN(input, List.of(), order, 0, rowCount, null), ids, context);
     }
     return new DataflowPlan(
         scans.listSources(),
@@ -139,6 +141,7 @@ final class PhysicalPlanner {
           case Union union -> planUnion(union, usedIds);
           case Join join -> planJoin(join, usedIds);
           case Aggregate aggregate -> planAggregate(aggregate, usedIds);
+          case TopN fence when fence.isFence() -> planNode(fence.input(), usedIds);
           case TopN topN
               when topN.offset() == 0
                   && topN.limit() > 0
@@ -150,11 +153,7 @@ final class PhysicalPlanner {
                           ? List.of()
                           : List.of(new Assignment(topN.rowNumber(), Expressions.createBigint(1)))),
                   usedIds);
-          case TopN topN ->
-              TopNPlanner.planTopN(
-                  TopNPruning.pruneGroups(planInput(topN.input(), topN, usedIds), topN),
-                  topN,
-                  usedIds);
+          case TopN topN -> planTopN(topN, usedIds);
           case Window window -> planWindow(window, usedIds);
           case TableFunction function -> planTableFunction(function, usedIds);
           case Apply _, Sort _, DistinctOn _, SetOperation _ ->
@@ -170,6 +169,18 @@ final class PhysicalPlanner {
     return planNode(input, Columns.addIds(usedIds, Plans.getExpressions(parent)));
   }
 
+  private Dataflow planTopN(TopN topN, BitSet usedIds) {
+    Dataflow input = planInput(topN.input(), topN, usedIds);
+    Dataflow pruned =
+        context.isEnabled(TopNPruning.class) ? TopNPruning.pruneGroups(input, topN) : input;
+    if (!pruned.equals(input)
+        && !Failures.allowsPruning(
+            Lists.mapList(Plans.getExpressions(topN), input::resolveColumns), context)) {
+      pruned = input;
+    }
+    return TopNPlanner.planTopN(pruned, topN, usedIds, context);
+  }
+
   private Dataflow planJoin(Join join, BitSet usedIds) {
     for (Expression conjunct : Expressions.splitConjuncts(join.condition())) {
       EquiCondition key = EquiCondition.matchJoinKey(conjunct, Columns.getOutputIds(join.left()));
@@ -177,19 +188,51 @@ final class PhysicalPlanner {
         joinKeyIds.or(Expressions.collectColumns(conjunct));
       }
     }
+    Dataflow left = planInput(join.left(), join, usedIds);
+    Dataflow right = planInput(join.right(), join, usedIds);
+    List<Expression> condition = new ArrayList<>(List.of(join.condition()));
+    if (join.kind().isRightPreserved()) {
+      condition.addAll(listChecks(join.left(), left, usedIds));
+    }
+    if (join.kind().isLeftPreserved() && join.kind().hasRightColumns()) {
+      condition.addAll(listChecks(join.right(), right, usedIds));
+    }
     JoinOperands inputs =
         new JoinOperands(
             context,
-            planInput(join.left(), join, usedIds),
-            planInput(join.right(), join, usedIds),
-            join);
+            left,
+            right,
+            new Join(
+                join.kind(),
+                join.left(),
+                join.right(),
+                Expressions.joinConjuncts(condition),
+                join.markColumn()));
     Dataflow lookupJoin =
-        isOneOff
+        isOneOff || !context.isEnabled(LookupJoinPlanner.class)
             ? null
             : LookupJoinPlanner.planJoin(inputs.left, inputs.right, inputs.join, usedIds);
     return lookupJoin != null
         ? lookupJoin
         : JoinPlanner.planJoin(inputs.left, inputs.right, inputs.join, usedIds);
+  }
+
+  /**
+   * Returns conditions that evaluate the columns of a padded join input that can fail. A failing
+   * row then counts only if it has a match, and if it is skipped, its match is padded.
+   */
+  private List<Expression> listChecks(LogicalPlan input, Dataflow flow, BitSet usedIds) {
+    List<Column> columns =
+        input.getColumns().stream()
+            .filter(
+                column ->
+                    usedIds.get(column.index())
+                        && Failures.canFailInRange(flow.resolveColumns(column)))
+            .toList();
+    if (columns.stream().map(flow::resolveColumns).anyMatch(Failures::hasPartialFunction)) {
+      context.avoidedDefects().add(PlanDefect.NEEDLESS_EVALUATION);
+    }
+    return Lists.mapList(columns, Failures::createCheck);
   }
 
   private Dataflow planFilter(Filter filter, BitSet usedIds) {
@@ -271,12 +314,7 @@ final class PhysicalPlanner {
 
   private Dataflow planAggregate(Aggregate original, BitSet usedIds) {
     Aggregate aggregate =
-        new Aggregate(
-            original.input(),
-            original.keys(),
-            original.functions().stream()
-                .filter(function -> usedIds.get(function.column().index()))
-                .toList());
+        (Aggregate) Plans.removeUnusedOutputs(original, column -> usedIds.get(column.index()));
     boolean isMergeable = aggregate.functions().stream().allMatch(PartialAggregation::isMergeable);
     if (isMergeable
         && !aggregate.keys().isEmpty()
@@ -300,14 +338,7 @@ final class PhysicalPlanner {
 
   private Dataflow planWindow(Window original, BitSet usedIds) {
     Window window =
-        new Window(
-            original.input(),
-            original.partitionKeys(),
-            original.order(),
-            original.functions().stream()
-                .filter(function -> usedIds.get(function.column().index()))
-                .toList(),
-            original.tieBreakers());
+        (Window) Plans.removeUnusedOutputs(original, column -> usedIds.get(column.index()));
     return window.functions().isEmpty()
         ? planNode(window.input(), usedIds)
         : new WindowPlanner(context)

@@ -14,14 +14,39 @@ public enum PlanDefect {
       "two evaluations of one floating-point sum or string_agg can differ where the query compares them"),
   IGNORED_RETRACTIONS(2, "the first rank of an inequality join can count a row more than once"),
   STALE_WINDOW_PREFIX(
-      3, Effect.UNLIKELY, "identical rows can have the rank or running total of an expired row");
+      3, Effect.UNLIKELY, "identical rows can have the rank or running total of an expired row"),
+  SKIPPED_ROW_RANKED(3, Effect.FAILING_ROWS, "a skipped row can displace other rows from a top-N"),
+  SKIPPED_ROW_COUNTED(
+      3, Effect.FAILING_ROWS, "a skipped row can count in some aggregates of its group"),
+  SKIPPED_OVERFLOW(
+      3, Effect.UNLIKELY, "a row that is skipped for an overflow can still affect other rows"),
+  DISTINCT_ON_ELEMENTS(3, "DISTINCT ON keeps only one row of a set-returning function"),
+  UNION_WITHOUT_COLUMNS(
+      3, "UNION or DISTINCT without columns has a row although its input has none"),
+  PERCENTILE_OF_ABSENT_KEY(
+      3, "a percentile takes its fraction from a key that its grouping set lacks"),
+  NULL_EXTREME(3, "a comparison with the NULL maximum or minimum of an empty subquery loses rows"),
+  ROUNDED_NOW(3, "a predicate on a rounded now() changes up to a second early or late"),
+  GROUPING_SET_TIES(3, Effect.UNLIKELY, "each grouping set can choose other rows among ties"),
+  CORRELATED_COPIES(
+      3,
+      Effect.UNLIKELY,
+      "two floating-point sums of the same rows can differ where the query compares them"),
+  IGNORED_INPUT_ORDER(
+      3,
+      Effect.UNLIKELY,
+      "LIMIT or an aggregate ignores the order of an array, a series or a list"),
+  NEEDLESS_EVALUATION(
+      3,
+      Effect.UNLIKELY,
+      "an expression can fail on a row for which PostgreSQL does not evaluate it");
 
   /** When the rows of a view with the defect can differ from those of a new view. */
   private enum Effect {
     WRONG_ROWS,
     /** Only if an expression fails on a row, which suspends the view unless it skips such rows. */
     FAILING_ROWS,
-    /** Only after a rare sequence of inputs, or in a choice that SQL leaves open. */
+    /** Only on rare inputs, or in a choice that SQL leaves open. */
     UNLIKELY
   }
 

@@ -24,8 +24,10 @@ import io.termflow.dataflow.plan.ScanSpec;
 import io.termflow.dataflow.plan.SortKey;
 import io.termflow.protocol.model.Relation;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -46,10 +48,22 @@ final class PlanExplainer {
   private final List<String> lines = new ArrayList<>();
   private final List<String> unboundedState = new ArrayList<>();
 
+  /** For each view that a plan reads, directly or not, whether its result is unbounded. */
+  private final Map<Long, Boolean> unboundedViews;
+
+  private final boolean isResultUnbounded;
+
   PlanExplainer(DataflowPlan plan, Function<Long, Relation> relations) {
+    this(plan, relations, new HashMap<>());
+  }
+
+  private PlanExplainer(
+      DataflowPlan plan, Function<Long, Relation> relations, Map<Long, Boolean> unboundedViews) {
     this.plan = plan;
     this.relations = relations;
-    if (describeNode(plan.root(), 0).isUnbounded()) {
+    this.unboundedViews = unboundedViews;
+    isResultUnbounded = describeNode(plan.root(), 0).isUnbounded();
+    if (isResultUnbounded) {
       unboundedState.add("the result keeps a row for each input row or group");
     }
   }
@@ -99,7 +113,15 @@ final class PlanExplainer {
   private boolean isUnbounded(Relation relation) {
     return switch (relation) {
       case Relation.Table table -> table.primaryKey().isEmpty();
-      case Relation.View _, Relation.PlainView _ -> false;
+      case Relation.View view -> {
+        Boolean isUnbounded = unboundedViews.get(view.id());
+        if (isUnbounded == null) {
+          isUnbounded = new PlanExplainer(view.plan(), relations, unboundedViews).isResultUnbounded;
+          unboundedViews.put(view.id(), isUnbounded);
+        }
+        yield isUnbounded;
+      }
+      case Relation.PlainView _ -> false;
     };
   }
 

@@ -8,19 +8,52 @@ import io.termflow.dataflow.window.WindowOperator;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.logical.ColumnAllocator;
 import io.termflow.sql.logical.LogicalPlan;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /** Turns logical plans into executable ones. The result has the root's columns, in order. */
 public final class Planner {
+  /** The rewrites that only reduce the cost of a view. */
+  private static final List<Class<?>> OPTIONAL_RULES =
+      List.of(
+          AdditiveJoins.class,
+          DimensionChains.class,
+          EagerAggregation.class,
+          EagerTopN.class,
+          ExistenceReduction.class,
+          ExtremeJoins.class,
+          GroupingSets.class,
+          IgnoredDuplicates.class,
+          LookupJoinPlanner.class,
+          NearestJoins.class,
+          OperandDomains.class,
+          PartitionAggregates.class,
+          RankLimits.class,
+          TopNPruning.class,
+          WindowedCalls.class);
+
   private Planner() {}
 
   /** Plans a materialized view, or refuses one that cannot be maintained with SQLSTATE 0A000. */
   public static DataflowPlan planView(LogicalPlan query, String timeZone) {
+    return planView(query, timeZone, _ -> false);
+  }
+
+  /**
+   * Plans a view without the optional rewrites whose names satisfy {@code isDisabled}, for tests.
+   */
+  public static DataflowPlan planView(
+      LogicalPlan query, String timeZone, Predicate<String> isDisabled) {
     LogicalPlan root = OrderInheritance.rewritePlan(query);
-    return planView(root, PlannerContext.create(root, timeZone));
+    PlannerContext context = PlannerContext.create(root, timeZone);
+    OPTIONAL_RULES.stream()
+        .filter(rule -> isDisabled.test(rule.getSimpleName()))
+        .forEach(context.disabledRules()::add);
+    return planView(root, context);
   }
 
   /**
@@ -29,9 +62,11 @@ public final class Planner {
    */
   public static List<PlanDefect> findDefects(
       LogicalPlan query, Set<PlanDefect> binderDefects, DataflowPlan stored) {
-    LogicalPlan root = OrderInheritance.rewritePlan(query);
+    Set<PlanDefect> orderDefects = EnumSet.noneOf(PlanDefect.class);
+    LogicalPlan root = OrderInheritance.rewritePlan(query, orderDefects);
     PlannerContext context = PlannerContext.create(root, stored.timeZone());
     context.avoidedDefects().addAll(binderDefects);
+    context.avoidedDefects().addAll(orderDefects);
     DataflowPlan current = planView(root, context);
     if (current.root().equals(stored.root()) && current.sources().equals(stored.sources())) {
       context.avoidedDefects().clear();
@@ -66,7 +101,7 @@ public final class Planner {
 
   private static DataflowPlan planView(LogicalPlan root, PlannerContext context) {
     List<Column> columns = root.getColumns();
-    LogicalPlan plan = optimizePlan(root, context);
+    LogicalPlan plan = optimizePlan(root, context, /* isOneOff= */ false);
     plan =
         applyRule(
             PartitionAggregates.class,
@@ -84,8 +119,10 @@ public final class Planner {
   }
 
   /** Makes the rows that a bound plan chooses among ties depend only on the rows of its inputs. */
-  public static LogicalPlan breakTies(LogicalPlan plan, ColumnAllocator allocator) {
-    return TieBreaking.makeDeterministic(OrderInheritance.inheritOrders(plan, allocator));
+  public static LogicalPlan breakTies(
+      LogicalPlan plan, ColumnAllocator allocator, Set<PlanDefect> avoidedDefects) {
+    return TieBreaking.makeDeterministic(
+        OrderInheritance.inheritOrders(plan, allocator, avoidedDefects));
   }
 
   /** Returns one line per operator. {@code relations} resolves the ids of the sources. */
@@ -99,8 +136,10 @@ public final class Planner {
     return new PlanExplainer(plan, relations).getUnboundedState();
   }
 
-  static LogicalPlan optimizePlan(LogicalPlan root, PlannerContext context) {
-    LogicalPlan normalized = new Normalizer(context).normalizePlan(root);
+  static LogicalPlan optimizePlan(LogicalPlan root, PlannerContext context, boolean isOneOff) {
+    LogicalPlan guarded = new SubqueryGuards(context, root).rewritePlan();
+    LogicalPlan normalized =
+        new Normalizer(context).normalizePlan(new SubqueryHoisting(context).rewritePlan(guarded));
     LogicalPlan plan =
         applyRule(
             ReproducibleAggregates.class,
@@ -109,13 +148,17 @@ public final class Planner {
             context);
     plan = new PredicatePushdown(context).optimizePlan(plan);
     plan = applyRule(DimensionChains.class, DimensionChains::optimizePlan, plan, context);
-    plan = applyRule(ExtremeJoins.class, ExtremeJoins::optimizePlan, plan, context);
+    plan = applyRule(ExtremeJoins.class, new ExtremeJoins(context)::optimizePlan, plan, context);
     plan =
         applyRule(
             ExistenceReduction.class, new ExistenceReduction(context)::optimizePlan, plan, context);
-    plan = applyRule(EagerTopN.class, EagerTopN::optimizePlan, plan, context);
+    plan =
+        applyRule(EagerTopN.class, new EagerTopN(context, isOneOff)::optimizePlan, plan, context);
     return applyRule(
-        EagerAggregation.class, new EagerAggregation(context)::optimizePlan, plan, context);
+        EagerAggregation.class,
+        new EagerAggregation(context, isOneOff)::optimizePlan,
+        plan,
+        context);
   }
 
   private static LogicalPlan applyRule(
@@ -123,7 +166,7 @@ public final class Planner {
       UnaryOperator<LogicalPlan> rewriter,
       LogicalPlan plan,
       PlannerContext context) {
-    LogicalPlan rewritten = rewriter.apply(plan);
+    LogicalPlan rewritten = context.isEnabled(rule) ? rewriter.apply(plan) : plan;
     if (!rewritten.equals(plan)) {
       context.appliedRules().add(rule);
     }

@@ -14,6 +14,7 @@ import io.termflow.sql.logical.Assignment;
 import io.termflow.sql.logical.ColumnAllocator;
 import io.termflow.sql.logical.LogicalPlan;
 import java.time.ZoneId;
+import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
@@ -24,13 +25,17 @@ import java.util.Set;
  *
  * @param avoidedDefects receives each defect whose correction this query needs
  * @param appliedRules receives the class of each optional rewrite that changes the plan
+ * @param disabledRules the optional rewrites that a test has turned off
+ * @param unusedIds the columns of the bound plan on which its result does not depend
  */
 record PlannerContext(
     ColumnAllocator allocator,
     ZoneId zone,
     FunctionResolver resolver,
     Set<PlanDefect> avoidedDefects,
-    Set<Class<?>> appliedRules) {
+    Set<Class<?>> appliedRules,
+    Set<Class<?>> disabledRules,
+    BitSet unusedIds) {
   static PlannerContext create(LogicalPlan root, String timeZone) {
     ZoneId zone = ZoneId.of(timeZone);
     return new PlannerContext(
@@ -38,7 +43,26 @@ record PlannerContext(
         zone,
         new FunctionResolver(zone),
         EnumSet.noneOf(PlanDefect.class),
-        new HashSet<>());
+        new HashSet<>(),
+        new HashSet<>(),
+        Plans.collectUnusedIds(root));
+  }
+
+  /**
+   * Records {@code defect}, which needs a skipped row; without a partial function only an overflow
+   * skips one.
+   */
+  void recordSkipDefect(PlanDefect defect, boolean hasPartialFunction) {
+    avoidedDefects.add(hasPartialFunction ? defect : PlanDefect.SKIPPED_OVERFLOW);
+  }
+
+  boolean isEnabled(Class<?> rule) {
+    return !disabledRules.contains(rule);
+  }
+
+  /** Returns true for a column that the planner created. */
+  boolean isUsed(Column column) {
+    return !unusedIds.get(column.index());
   }
 
   Column createColumn(DataType type) {

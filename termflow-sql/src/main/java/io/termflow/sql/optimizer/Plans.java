@@ -2,6 +2,7 @@ package io.termflow.sql.optimizer;
 
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
+import io.termflow.dataflow.plan.Expression.Column;
 import io.termflow.sql.logical.AggregateFunction;
 import io.termflow.sql.logical.Assignment;
 import io.termflow.sql.logical.ColumnAllocator;
@@ -27,6 +28,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -207,6 +209,60 @@ final class Plans {
     BitSet references = new BitSet();
     visitNodes(plan, node -> references.or(Columns.collectIds(getExpressions(node))));
     return references;
+  }
+
+  /** Returns the ids of the columns of a bound plan on which its result does not depend. */
+  static BitSet collectUnusedIds(LogicalPlan root) {
+    BitSet usedIds = Columns.getOutputIds(root);
+    addUsedIds(root, usedIds);
+    BitSet ids = new BitSet();
+    visitNodes(root, node -> ids.or(Columns.getOutputIds(node)));
+    ids.andNot(usedIds);
+    return ids;
+  }
+
+  private static void addUsedIds(LogicalPlan node, BitSet usedIds) {
+    usedIds.or(
+        Columns.collectIds(
+            getExpressions(removeUnusedOutputs(node, column -> usedIds.get(column.index())))));
+    if (node instanceof SetOperation operation) {
+      boolean isUnionAll = operation.isAll() && operation.kind() == SetOperation.Kind.UNION;
+      for (LogicalPlan input : getInputs(node)) {
+        List<Column> columns = input.getColumns();
+        for (int index = 0; index < columns.size(); index++) {
+          if (!isUnionAll || usedIds.get(operation.columns().get(index).index())) {
+            usedIds.set(columns.get(index).index());
+          }
+        }
+      }
+    }
+    // A subquery can name the columns of the left input.
+    getInputs(node).reversed().forEach(input -> addUsedIds(input, usedIds));
+  }
+
+  /** Returns {@code node} without the assignments and functions whose columns are not used. */
+  static LogicalPlan removeUnusedOutputs(LogicalPlan node, Predicate<Column> isUsed) {
+    return switch (node) {
+      case Project project ->
+          new Project(
+              project.input(),
+              project.assignments().stream()
+                  .filter(output -> isUsed.test(output.column()))
+                  .toList());
+      case Aggregate aggregate ->
+          new Aggregate(
+              aggregate.input(),
+              aggregate.keys(),
+              aggregate.functions().stream().filter(call -> isUsed.test(call.column())).toList());
+      case Window window ->
+          new Window(
+              window.input(),
+              window.partitionKeys(),
+              window.order(),
+              window.functions().stream().filter(call -> isUsed.test(call.column())).toList(),
+              window.tieBreakers());
+      default -> node;
+    };
   }
 
   /** Returns an allocator of ids that the tree does not use. */

@@ -72,7 +72,9 @@ final class PredicatePushdown {
       case TopN topN -> pushOnColumns(topN, conjuncts, collectKeyIds(topN.keys()));
       case Window window ->
           pushOnColumns(
-              RankLimits.limitWindow(window, conjuncts),
+              context.isEnabled(RankLimits.class)
+                  ? RankLimits.limitWindow(window, conjuncts)
+                  : window,
               conjuncts,
               collectKeyIds(window.partitionKeys()));
       case TableFunction function ->

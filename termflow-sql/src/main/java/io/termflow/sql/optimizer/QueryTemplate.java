@@ -149,7 +149,7 @@ final class QueryTemplate implements PreparedQuery {
     DataflowPlan plan =
         new PhysicalPlanner(context, true)
             .planQuery(
-                Planner.optimizePlan(input, context),
+                Planner.optimizePlan(input, context, /* isOneOff= */ true),
                 outputs,
                 order,
                 rows.limit() < 0 ? -1 : rows.offset() + rows.limit());

@@ -12,6 +12,7 @@ import io.termflow.sql.logical.WindowFunction;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Makes the {@link ComparedCopies} of an aggregate call agree. A floating-point sum depends on the
@@ -21,13 +22,20 @@ import java.util.List;
 final class ReproducibleAggregates {
   private final PlannerContext context;
 
+  /** The compared calls whose copies have equal plans; planner version 2 handled only these. */
+  private final BitSet identicalIds = new BitSet();
+
   ReproducibleAggregates(PlannerContext context) {
     this.context = context;
   }
 
   LogicalPlan rewritePlan(LogicalPlan plan) {
-    BitSet comparedIds =
-        ComparedCopies.findCalls(plan, call -> isFloatSum(call) || call.name().endsWith("_agg"));
+    Predicate<AggregateFunction> isTracked =
+        call -> isFloatSum(call) || call.name().endsWith("_agg");
+    BitSet comparedIds = ComparedCopies.findCalls(plan, isTracked, /* requiresEqualPlans= */ false);
+    if (!comparedIds.isEmpty()) {
+      identicalIds.or(ComparedCopies.findCalls(plan, isTracked, /* requiresEqualPlans= */ true));
+    }
     return comparedIds.isEmpty()
         ? plan
         : Plans.rewriteNodes(
@@ -43,7 +51,7 @@ final class ReproducibleAggregates {
               }
               return PartialAggregation.isMergeable(aggregate.functions().getFirst())
                   ? sumAsDecimals(aggregate, comparedIds)
-                  : breakTies(aggregate);
+                  : breakTies(aggregate, comparedIds);
             });
   }
 
@@ -52,7 +60,7 @@ final class ReproducibleAggregates {
   }
 
   private LogicalPlan sumAsDecimals(Aggregate aggregate, BitSet comparedIds) {
-    context.avoidedDefects().add(PlanDefect.DIFFERENT_COPIES);
+    recordDefect(aggregate, comparedIds);
     List<AggregateFunction> calls = new ArrayList<>(aggregate.functions());
     List<AggregateFunction> sums =
         Lists.extractItems(calls, call -> comparedIds.get(call.column().index()));
@@ -81,6 +89,9 @@ final class ReproducibleAggregates {
     List<Assignment> results = new ArrayList<>();
     for (WindowFunction sum :
         Lists.extractItems(calls, call -> comparedIds.get(call.column().index()))) {
+      if (!identicalIds.get(sum.column().index())) {
+        context.avoidedDefects().add(PlanDefect.CORRELATED_COPIES);
+      }
       AggregateReducer reducer =
           new AggregateReducer(
               context,
@@ -108,11 +119,11 @@ final class ReproducibleAggregates {
   }
 
   /** The calls of {@code aggregate} share one order. */
-  private LogicalPlan breakTies(Aggregate aggregate) {
+  private LogicalPlan breakTies(Aggregate aggregate, BitSet comparedIds) {
     if (aggregate.functions().size() == 1) {
       return aggregate;
     }
-    context.avoidedDefects().add(PlanDefect.DIFFERENT_COPIES);
+    recordDefect(aggregate, comparedIds);
     List<OrderKey> tieBreakers =
         aggregate.functions().stream()
             .flatMap(call -> call.arguments().stream())
@@ -131,5 +142,16 @@ final class ReproducibleAggregates {
                     false,
                     null,
                     Lists.concatenate(call.order(), tieBreakers))));
+  }
+
+  private void recordDefect(Aggregate aggregate, BitSet comparedIds) {
+    for (AggregateFunction call : aggregate.functions()) {
+      int id = call.column().index();
+      if (comparedIds.get(id)) {
+        context
+            .avoidedDefects()
+            .add(identicalIds.get(id) ? PlanDefect.DIFFERENT_COPIES : PlanDefect.CORRELATED_COPIES);
+      }
+    }
   }
 }

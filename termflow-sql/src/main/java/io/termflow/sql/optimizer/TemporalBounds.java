@@ -7,11 +7,16 @@ import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.plan.Expression.Call;
 import io.termflow.dataflow.plan.Expression.Literal;
+import io.termflow.dataflow.value.DateTimes;
 import io.termflow.dataflow.value.Interval;
 import io.termflow.dataflow.value.Intervals;
+import io.termflow.dataflow.value.Numerics;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 record TemporalBounds(@Nullable Expression validFrom, @Nullable Expression expiry) {
   private static final long SECOND_MICROS = 1_000_000;
   private static final long DAY_MICROS = 86_400 * SECOND_MICROS;
+  private static final Set<String> TIME_STEPS =
+      Set.of("+", "-", Expressions.ADD_SATURATING, Expressions.CAST, "date_bin", "date_trunc");
   private static final Map<String, Interval> TRUNCATION_UNITS =
       Map.of(
           "second",
@@ -112,7 +119,7 @@ record TemporalBounds(@Nullable Expression validFrom, @Nullable Expression expir
           && arguments.getLast() instanceof Literal
           && isMonotonic(arguments.get(1), key);
     }
-    Interval shift = Expressions.isCall(expiry, "+") ? getInterval(arguments.getLast()) : null;
+    Interval shift = isAddition(expiry) ? getInterval(arguments.getLast()) : null;
     return shift != null
         && shift.months() == 0
         && shift.days() == 0
@@ -169,7 +176,8 @@ record TemporalBounds(@Nullable Expression validFrom, @Nullable Expression expir
             Expressions.createCall(call.name(), call.type(), first, addMicros(value, -1));
         yield findFirstTime(
             arguments.getLast(),
-            Expressions.createCall("+", call.type(), previous, createInterval(unit)),
+            Expressions.createCall(
+                Expressions.ADD_SATURATING, call.type(), previous, createInterval(unit)),
             context);
       }
       case Expressions.CAST -> {
@@ -181,11 +189,77 @@ record TemporalBounds(@Nullable Expression validFrom, @Nullable Expression expir
             first,
             isFromDate
                 ? addSteps(Expressions.createCast(addMicros(value, -1), DataType.DATE), 1, context)
-                : Expressions.createCast(value, first.type()),
+                : removeRounding(call, value, context),
             context);
       }
       default -> null;
     };
+  }
+
+  /** Returns the least value of a cast's timestamp operand for which {@code cast >= value}. */
+  private static Expression removeRounding(Call cast, Expression value, PlannerContext context) {
+    Expression operand = cast.arguments().getFirst();
+    Expression least = value;
+    long unit = getRoundingUnit(cast.type());
+    if (unit > 1 && !isMultipleOf(operand, unit)) {
+      context.avoidedDefects().add(PlanDefect.ROUNDED_NOW);
+      DataType type = DataType.of(cast.type().kind());
+      Literal origin = new Literal(Value.of(DateTimes.POSTGRES_EPOCH_DAY * DAY_MICROS), type);
+      Expression previous =
+          Expressions.createCall(
+              "date_bin",
+              type,
+              createInterval(new Interval(0, 0, unit)),
+              addMicros(value, -1),
+              origin);
+      // A tie is rounded away from the origin.
+      least =
+          Expressions.createIf(
+              Expressions.createCall("<", DataType.BOOLEAN, previous, origin),
+              addMicros(previous, unit / 2 + 1),
+              addMicros(previous, unit / 2));
+    }
+    if (getRoundingUnit(operand.type()) > 1 && cast.type().kind() != TypeKind.DATE) {
+      // A cast to the type of the operand would round the bound too.
+      context.avoidedDefects().add(PlanDefect.ROUNDED_NOW);
+    }
+    return Expressions.createCast(least, DataType.of(operand.type().kind()));
+  }
+
+  /** Returns the microseconds to whose multiples a cast to {@code type} rounds. */
+  private static long getRoundingUnit(DataType type) {
+    return type.kind() == TypeKind.DATE || type.precision() < 0 || type.precision() >= 6
+        ? 1
+        : Numerics.getPowerOfTen(6 - type.precision());
+  }
+
+  /**
+   * Returns true only if {@code clock} is a multiple of {@code unit} whenever now() is a whole
+   * second.
+   */
+  private static boolean isMultipleOf(Expression clock, long unit) {
+    Interval interval = getInterval(clock);
+    return interval != null
+        ? interval.micros() % unit == 0
+        : clock instanceof Literal(Value.LongValue(long value), DataType type)
+            ? type.kind() == TypeKind.DATE || value % unit == 0
+            : Expressions.getArguments(clock).stream()
+                .allMatch(argument -> isMultipleOf(argument, unit));
+  }
+
+  /** Returns whether {@code bound} can fail other than at the ends of the range of timestamps. */
+  static boolean canFailInRange(Expression bound) {
+    return bound instanceof Call call
+            && isTime(call.type())
+            && TIME_STEPS.contains(call.name())
+            && call.arguments().stream()
+                .allMatch(argument -> argument instanceof Literal || isTime(argument.type()))
+        ? call.arguments().stream().anyMatch(TemporalBounds::canFailInRange)
+        : Expressions.canFail(bound);
+  }
+
+  List<Expression> listBounds() {
+    return Stream.of(validFrom, expiry).filter(Objects::nonNull).toList();
   }
 
   /** Returns a literal's length in the steps of {@code type}, or null if that length varies. */
@@ -210,13 +284,14 @@ record TemporalBounds(@Nullable Expression validFrom, @Nullable Expression expir
   /** Adds days to a date, or microseconds to a timestamp. */
   private static Expression addSteps(Expression time, long stepCount, PlannerContext context) {
     return time.type().kind() == TypeKind.DATE
-        ? context.createCall("+", time, new Literal(Value.of(stepCount), DataType.INTEGER))
+        ? context.createCall(
+            Expressions.ADD_SATURATING, time, new Literal(Value.of(stepCount), DataType.INTEGER))
         : addMicros(time, stepCount);
   }
 
   private static Expression addMicros(Expression time, long micros) {
     List<Expression> arguments = Expressions.getArguments(time);
-    Interval shift = Expressions.isCall(time, "+") ? getInterval(arguments.getLast()) : null;
+    Interval shift = isAddition(time) ? getInterval(arguments.getLast()) : null;
     if (shift != null
         && shift.months() == 0
         && shift.days() == 0
@@ -226,7 +301,15 @@ record TemporalBounds(@Nullable Expression validFrom, @Nullable Expression expir
     return micros == 0
         ? time
         : Expressions.createCall(
-            "+", time.type(), time, createInterval(new Interval(0, 0, micros)));
+            Expressions.ADD_SATURATING,
+            time.type(),
+            time,
+            createInterval(new Interval(0, 0, micros)));
+  }
+
+  private static boolean isAddition(Expression expression) {
+    return Expressions.isCall(expression, "+")
+        || Expressions.isCall(expression, Expressions.ADD_SATURATING);
   }
 
   /** Unlike least and greatest, the result is NULL if either bound is. */

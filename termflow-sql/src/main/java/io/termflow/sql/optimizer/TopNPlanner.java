@@ -16,7 +16,8 @@ import java.util.Map;
 final class TopNPlanner {
   private TopNPlanner() {}
 
-  static Dataflow planTopN(Dataflow source, LogicalPlan.TopN topN, BitSet usedIds) {
+  static Dataflow planTopN(
+      Dataflow source, LogicalPlan.TopN topN, BitSet usedIds, PlannerContext context) {
     Layout layout = new Layout();
     List<Integer> groupKeys = layout.addKeys(source, topN.keys()).stream().distinct().toList();
     List<SortKey> order = layout.addOrder(source, topN.order(), groupKeys);
@@ -24,9 +25,18 @@ final class TopNPlanner {
     Dataflow input = source.materializeColumns(layout, new BitSet()).colocateRows(groupKeys);
     Expression expiry = input.expiry();
     PlanNode node =
-        expiry == null && topN.offset() == 0 && topN.limit() == 1
+        expiry == null
+                && topN.offset() == 0
+                && topN.limit() == 1
+                && context.isEnabled(NearestJoins.class)
             ? NearestJoins.markJoin(input.node(), groupKeys, order)
             : input.node();
+    // A group key fails for all pairs of its bounding row, but an order key only for some.
+    if (!node.equals(input.node())
+        && !Failures.allowsPruning(
+            Lists.mapList(order, key -> layout.getExpressions().get(key.column())), context)) {
+      node = input.node();
+    }
     List<Integer> partitionKeys = input.partitionings().getFirst();
     // A nearest join retracts pairs, which only a top-1 without ties may ignore.
     boolean isAppendOnly =

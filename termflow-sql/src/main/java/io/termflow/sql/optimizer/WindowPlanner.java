@@ -20,19 +20,29 @@ import io.termflow.sql.logical.Assignment;
 import io.termflow.sql.logical.LogicalPlan;
 import io.termflow.sql.logical.OrderKey;
 import io.termflow.sql.logical.WindowFunction;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
 
 /** Plans window functions, and the aggregates that need all rows of a group in order. */
 final class WindowPlanner {
   private static final long MAX_FRAME_OFFSET = Integer.MAX_VALUE;
 
+  /** The provisional position of the first call, until the width of the layout is known. */
+  private static final int FIRST_CALL_POSITION = 1 << 20;
+
   private static final Set<String> RANKING_FUNCTIONS =
       Set.of("row_number", "rank", "dense_rank", "percent_rank", "cume_dist", "ntile");
+
+  /** The functions that return their first argument as one row of the partition has it. */
+  static final Set<String> VALUE_FUNCTIONS =
+      Set.of("lag", "lead", "first_value", "last_value", "nth_value");
 
   private final PlannerContext context;
   private final Layout layout = new Layout();
@@ -46,22 +56,23 @@ final class WindowPlanner {
         layout.addKeys(source, window.partitionKeys()).stream().distinct().toList();
     List<SortKey> order = layout.addOrder(source, window.order(), List.of());
     List<SortKey> tieBreakers = layout.addOrder(source, window.tieBreakers(), List.of());
-    List<WindowCall> calls =
+    List<WindowCall> calls = new ArrayList<>();
+    List<Expression> results =
         Lists.mapList(
-            window.functions(),
-            function ->
-                createCall(
-                    source,
-                    function.name(),
-                    function.arguments(),
-                    planFrame(source, function, window.order()),
-                    function.column()));
-    Dataflow input = source.materializeColumns(layout, usedIds).colocateRows(groupKeys);
-    Map<Integer, Expression> definitions = new TreeMap<>(input.definitions());
-    definitions.putAll(
-        Dataflow.definePositions(
-            Lists.mapList(window.functions(), WindowFunction::column),
-            layout.getExpressions().size()));
+            window.functions(), function -> planFunction(source, function, window.order(), calls));
+    Map<Integer, Expression> definitions = source.addColumns(layout, usedIds, true);
+    Dataflow input = source.materializeColumns(layout, new BitSet()).colocateRows(groupKeys);
+    int width = layout.getExpressions().size();
+    for (int index = 0; index < results.size(); index++) {
+      definitions.put(
+          window.functions().get(index).column().index(),
+          Expressions.remapColumns(
+              results.get(index),
+              position ->
+                  position < FIRST_CALL_POSITION
+                      ? position
+                      : position - FIRST_CALL_POSITION + width));
+    }
     return new Dataflow(
         new PlanNode.Window(
             input.node(),
@@ -77,6 +88,58 @@ final class WindowPlanner {
         null,
         false,
         input.partitionings());
+  }
+
+  /**
+   * Appends the calls that {@code function} needs, and returns its value. A value or default that
+   * can fail is computed above the window, and so only for the rows that are returned.
+   */
+  private Expression planFunction(
+      Dataflow source, WindowFunction function, List<OrderKey> order, List<WindowCall> calls) {
+    List<Expression> arguments = Lists.mapList(function.arguments(), source::resolveColumns);
+    WindowCall.Frame frame = planFrame(source, function, order);
+    BiFunction<List<Expression>, DataType, Expression> addCall =
+        (operands, type) -> {
+          calls.add(
+              new WindowCall(
+                  WindowCall.Kind.valueOf(function.name().toUpperCase(Locale.ROOT)),
+                  Lists.mapList(operands, layout::addColumn),
+                  frame,
+                  type));
+          return new Column(FIRST_CALL_POSITION + calls.size() - 1, type);
+        };
+    DataType type = function.column().type();
+    if (!VALUE_FUNCTIONS.contains(function.name())
+        || arguments.stream().noneMatch(Failures::hasPartialFunction)) {
+      return addCall.apply(arguments, type);
+    }
+    context.avoidedDefects().add(PlanDefect.NEEDLESS_EVALUATION);
+    List<Expression> offset = arguments.subList(1, Math.min(2, arguments.size()));
+    Map<Expression, Expression> values = new HashMap<>();
+    UnaryOperator<Expression> readValue =
+        operand ->
+            values.computeIfAbsent(
+                operand,
+                _ -> addCall.apply(Lists.concatenate(List.of(operand), offset), operand.type()));
+    UnaryOperator<Expression> storeColumns =
+        value ->
+            Expressions.substituteColumns(
+                value, column -> new Column(layout.addColumn(column), column.type()));
+    Expression missing = Expressions.createNull(type);
+    if (arguments.size() > 2) {
+      // A NULL offset yields NULL instead of the default.
+      missing =
+          Expressions.createIf(
+              Expressions.createIsNotNull(storeColumns.apply(offset.getFirst())),
+              storeColumns.apply(arguments.getLast()),
+              missing);
+    }
+    return Expressions.createCall(
+        Expressions.CASE,
+        type,
+        readValue.apply(Expressions.TRUE),
+        Expressions.substituteColumns(arguments.getFirst(), readValue::apply),
+        missing);
   }
 
   Dataflow planOrderedAggregate(Dataflow expiringSource, LogicalPlan.Aggregate aggregate) {

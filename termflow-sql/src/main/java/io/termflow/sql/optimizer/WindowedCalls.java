@@ -45,7 +45,10 @@ final class WindowedCalls {
     LogicalPlan input =
         callsByWindow.isEmpty()
             ? aggregate.input()
-            : TieBreaking.makeDeterministic(aggregate.input());
+            : Failures.dropFailingRows(
+                TieBreaking.makeDeterministic(aggregate.input()),
+                AggregateNormalizer.listOperands(plainCalls, context),
+                context);
     LogicalPlan plan =
         new AggregateNormalizer(context)
             .normalizeAggregate(new Aggregate(input, aggregate.keys(), plainCalls));
@@ -122,7 +125,8 @@ final class WindowedCalls {
   }
 
   private boolean isWindow(Expression conjunct) {
-    return TemporalBounds.solvePredicate(conjunct, context) != null
+    return context.isEnabled(WindowedCalls.class)
+        && TemporalBounds.solvePredicate(conjunct, context) != null
         && Streams.hasRowPerEvent(aggregate.input())
         && Failures.isSafeInside(conjunct, aggregate.input());
   }

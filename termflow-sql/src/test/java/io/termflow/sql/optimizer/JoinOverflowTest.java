@@ -1,9 +1,11 @@
 package io.termflow.sql.optimizer;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Value;
 import io.termflow.dataflow.failure.FailureReport;
 import java.math.BigInteger;
@@ -99,6 +101,55 @@ final class JoinOverflowTest {
       if (epoch % 2 == 0) {
         runner.restoreTasks(1 + epoch % 3);
       }
+    }
+  }
+
+  /** 70 ^ 10 pairs fit bigint, but four copies of each do not. */
+  @Test
+  void seriesOverPairsDoesNotWrap() {
+    PlanRunner runner =
+        new PlanRunner(
+            database,
+            database.planView(
+                "SELECT count(*) FROM " + buildSelfJoin("m") + ", generate_series(1, 4 * g)"),
+            1,
+            1);
+    insertRows(0, 40, 1);
+    assertEquals(0, runner.runFailingEpoch(START_MICROS).rowCount());
+    assertEquals(List.of(List.of(Value.of(4 * Math.powExact(40L, 10)))), runner.readRows());
+    // Only the sum over several epochs and terms overflows.
+    insertRows(40, 25, 1);
+    assertEquals(0, runner.runFailingEpoch(START_MICROS).rowCount());
+    runner.restoreTasks(1);
+    insertRows(65, 5, 1);
+    assertEquals(
+        SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+        assertThrows(TermflowException.class, () -> runner.runFailingEpoch(START_MICROS))
+            .getSqlState());
+  }
+
+  /** One key has nearly 2 ^ 63 pairs before the others get tasks, and shares, of their own. */
+  @Test
+  void increaseOfParallelismKeepsTheLimit() {
+    PlanRunner runner =
+        new PlanRunner(
+            database, database.planView("SELECT count(*) FROM " + buildSelfJoin("m")), 1, 1);
+    insertRows(0, 78, 0);
+    assertEquals(0, runner.runFailingEpoch(START_MICROS).rowCount());
+    runner.restoreTasks(3);
+    database.clearChanges();
+    assertOverflow(runner.runFailingEpoch(START_MICROS));
+    for (int key = 1; key <= 4; key++) {
+      insertRows(100 * key, 62, key);
+      assertOverflow(runner.runFailingEpoch(START_MICROS));
+      assertTrue(runner.readRows().getFirst().getFirst().getLong() >= 0);
+    }
+  }
+
+  private void insertRows(int firstId, int count, int key) {
+    database.clearChanges();
+    for (int id = firstId; id < firstId + count; id++) {
+      database.upsertRow("m", Integer.toString(id), Integer.toString(key));
     }
   }
 

@@ -80,7 +80,11 @@ public final class DifferentialRunner {
         .forEach(
             _ ->
                 DifferentialRun.runSeed(
-                    nextSeed.getAndIncrement(), scenarios, server, InProcessDatabase::new, report));
+                    nextSeed.getAndIncrement(),
+                    scenarios,
+                    server,
+                    zone -> new InProcessDatabase(zone, /* comparesRules= */ true),
+                    report));
   }
 
   /** Prints the report of {@code command}, and exits with status 1 if it found a defect. */

@@ -67,8 +67,18 @@ final class InProcessDatabase implements TestedDatabase, Catalog {
 
   private final List<Relation.PlainView> plainViews = new ArrayList<>();
 
+  private final boolean comparesRules;
+
   InProcessDatabase(ZoneId zone) {
+    this(zone, /* comparesRules= */ false);
+  }
+
+  /**
+   * With {@code comparesRules}, a view must equal one that is planned without some optional rules.
+   */
+  InProcessDatabase(ZoneId zone, boolean comparesRules) {
     this.zone = zone;
+    this.comparesRules = comparesRules;
     time =
         Instant.parse(
             zone.getId().equals("America/New_York")
@@ -240,11 +250,14 @@ final class InProcessDatabase implements TestedDatabase, Catalog {
         tasks.restoreTasks(nextTaskCount);
       }
       nextTaskCount = 0;
-      Answer rows = runEpoch(tasks, isFirstEpoch);
+      Answer rows = runEpoch(plan, tasks, isFirstEpoch);
       FailureReport failures = tasks.getFailureReport();
       hasEverFailed |= failures.rowCount() != 0;
       if (hasEverFailed) {
         compareWithNewView(rows, failures);
+      }
+      if (comparesRules && (hasEverFailed || random.nextInt(8) == 0)) {
+        compareWithFewerRules(rows);
       }
       if (failures.rowCount() == 0) {
         return rows;
@@ -257,7 +270,7 @@ final class InProcessDatabase implements TestedDatabase, Catalog {
     /** Neither the error nor the result without the failing rows may depend on earlier epochs. */
     private void compareWithNewView(Answer rows, FailureReport failures) {
       InProcessTasks newTasks = new InProcessTasks(plan, 1, random);
-      Answer expectedRows = runEpoch(newTasks, true);
+      Answer expectedRows = runEpoch(plan, newTasks, true);
       FailureReport expectedFailures = newTasks.getFailureReport();
       if (Long.signum(failures.rowCount()) != Long.signum(expectedFailures.rowCount())) {
         throw new IllegalStateException(
@@ -270,12 +283,31 @@ final class InProcessDatabase implements TestedDatabase, Catalog {
       }
     }
 
-    private Answer runEpoch(InProcessTasks target, boolean isFirstEpoch) {
-      for (int source = 0; source < plan.sources().size(); source++) {
-        distributeRows(target, plan.sources().get(source), source, isFirstEpoch, random);
+    /** No optional rule may change the rows of a view, including one that skips failing rows. */
+    private void compareWithFewerRules(Answer rows) {
+      boolean disablesAll = random.nextBoolean();
+      List<String> disabledRules = new ArrayList<>();
+      DataflowPlan plainPlan =
+          Planner.planView(
+              bindQuery(sql).plan(),
+              zone.getId(),
+              rule -> (disablesAll || random.nextBoolean()) && disabledRules.add(rule));
+      Answer expectedRows = runEpoch(plainPlan, new InProcessTasks(plainPlan, 1, random), true);
+      if (Outcome.compareAnswers(expectedRows, rows, false).isDefect()) {
+        throw new IllegalStateException(
+            "a view without "
+                + disabledRules
+                + " has other rows:\n"
+                + RowComparison.describeDifference(expectedRows, rows));
+      }
+    }
+
+    private Answer runEpoch(DataflowPlan targetPlan, InProcessTasks target, boolean isFirstEpoch) {
+      for (int source = 0; source < targetPlan.sources().size(); source++) {
+        distributeRows(target, targetPlan.sources().get(source), source, isFirstEpoch, random);
       }
       target.runEpoch(getTimeMicros());
-      return formatRows(target.readResult(), plan.root().getOutputTypes());
+      return formatRows(target.readResult(), targetPlan.root().getOutputTypes());
     }
 
     @Override

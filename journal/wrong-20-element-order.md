@@ -1,0 +1,22 @@
+# WRONG-20: LIMIT and aggregates sorted the elements of an array
+
+An independent tester of the SQL saw `(SELECT x FROM unnest(a) x LIMIT 1)` return the least element, and `string_agg` over
+`FROM t, unnest(a)` sort the elements. SQL leaves that order open, but PostgreSQL keeps it and queries rely on it.
+
+## Cause
+
+`OrderInheritance` used the positions of a set-returning function only for an aggregate or window directly above one call.
+
+## Fix
+
+`LIMIT`, `OFFSET`, `DISTINCT ON`, ordered aggregates and windows inherit the positions through lateral and cross joins, select lists
+and `WITH`. Outer rows are ordered by their unique key, or else by the columns that the query uses, so the elements of one row stay
+together. `VALUES` and `UNION ALL` have positions too. Stored plans are replaced, and keep serving if that is not possible.
+
+Two outer rows that the query cannot distinguish yield `a,a,b,b`, where PostgreSQL yields `a,b,a,b`. A multiset has no identity
+for such copies.
+
+## Tests and cost
+
+`limit_skips_first_array_element.sql`, `aggregate_reorders_unnested_elements.sql` and `PlannerCasesTest`. Such an operator stores the
+position and the outer row's key with each element.

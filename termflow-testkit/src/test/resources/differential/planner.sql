@@ -1,0 +1,75 @@
+-- The queries of PlannerCasesTest. Each gives PostgreSQL's result as a query and as a view.
+
+-- Set-returning functions
+SELECT DISTINCT ON (k) k, unnest(a) FROM t ORDER BY k, id DESC
+SELECT DISTINCT ON (k) k, generate_series(1, id), count(*) OVER () FROM t ORDER BY k, id DESC LIMIT 3
+SELECT DISTINCT ON (k) k, unnest(a) AS e FROM t ORDER BY k, e DESC
+SELECT DISTINCT ON (k) k, unnest(array_agg(id ORDER BY id)) FROM t GROUP BY k, d ORDER BY k, d
+SELECT id, unnest(a) FROM t ORDER BY id LIMIT 2 OFFSET 1
+SELECT id, (SELECT e FROM unnest(a) e WHERE e <> 7 LIMIT 1), (SELECT e FROM unnest(a) e OFFSET 2) FROM t
+SELECT * FROM generate_series(5, 1, -1) LIMIT 2
+SELECT id, array_agg(e), string_agg(e::text, '>') FROM t, unnest(a) e GROUP BY id
+SELECT id, array_agg(e) FROM t LEFT JOIN LATERAL unnest(a) e ON true GROUP BY id
+SELECT k, array_agg(e) FROM (SELECT k, unnest(a) AS e FROM t) s GROUP BY k
+SELECT id, jsonb_agg(e) FROM t, unnest(ARRAY[3, 1, 2]) e GROUP BY id
+WITH c AS (SELECT id, e FROM t, unnest(a) e) SELECT id, array_agg(e), (SELECT count(*) FROM c) FROM c GROUP BY id
+SELECT id, e, row_number() OVER (PARTITION BY id), lag(e) OVER (PARTITION BY id) FROM t, unnest(a) e
+SELECT ARRAY(SELECT unnest(a) FROM t WHERE id = 1)
+SELECT string_agg(x, '') FROM (VALUES ('c'), ('a'), ('b')) v (x)
+SELECT array_agg(x) FROM (SELECT 3 AS x UNION ALL SELECT 1 UNION ALL SELECT 2) v
+SELECT DISTINCT ON (k) k, id FROM (SELECT * FROM t ORDER BY k, id DESC) s
+
+-- Aggregates
+SELECT count(*) FROM (SELECT FROM t WHERE k > 9 UNION SELECT FROM u WHERE k > 9) s
+SELECT count(*) FROM (SELECT FROM t UNION SELECT FROM u) s
+SELECT (SELECT count(*) FROM (SELECT FROM t WHERE k > u.k UNION SELECT FROM t WHERE id > 9) s) FROM u
+SELECT k, d, percentile_disc(k / 2.0) WITHIN GROUP (ORDER BY id), percentile_cont(coalesce(d / 9.0, 1)) WITHIN GROUP (ORDER BY id) FROM t GROUP BY CUBE (k, d)
+SELECT count(*) FROM events WHERE n IS NOT DISTINCT FROM (SELECT min(n) FROM events WHERE 1 = 0)
+SELECT sum(CASE WHEN g = 1 THEN n ELSE -n END) FROM (SELECT grouping(label) AS g, sum(id) AS n FROM (SELECT DISTINCT ON (k) * FROM t) s GROUP BY ROLLUP (label)) r
+SELECT count(*) FROM (SELECT k, sum(x) AS total FROM events GROUP BY k) s WHERE total = (SELECT sum(x) FROM events o WHERE o.k >= s.k AND o.k <= s.k)
+SELECT regr_count(DISTINCT k, d), regr_sxx(DISTINCT k, d) FILTER (WHERE id < 3), var_pop(DISTINCT k::float8) FROM t
+SELECT count(DISTINCT at - '2000-01-01Z'), max(at - '2000-01-01Z') FROM events WHERE k = 1
+SELECT id > (SELECT max(k) FROM u), (SELECT max(k) FROM u), count(*) FROM t GROUP BY 1
+SELECT sum(id + (SELECT max(k) FROM u)) FROM t WHERE id > 9 HAVING (SELECT max(k) FROM u) > 0
+SELECT id > (SELECT min(k) FROM u), sum((SELECT min(k) FROM u)) OVER (), 1 IN (TABLE u), (SELECT min(k) FROM u) IN (TABLE u) FROM t GROUP BY ROLLUP (1, d > 0 AND (SELECT min(k) FROM u) IN (TABLE u))
+SELECT k, (SELECT grouping(k)), (SELECT sum(g) FROM generate_series(0, grouping(k)) g) FROM t GROUP BY ROLLUP (k)
+SELECT n FROM (SELECT count(DISTINCT k) AS n, count(DISTINCT d) AS m, sum(1 / d) AS unused FROM t) s
+SELECT n FROM (SELECT count(*) OVER () AS n, sum(1 / d) OVER () AS unused FROM t) s
+SELECT count(DISTINCT t.k), count(DISTINCT id), sum(10 / d) FROM t JOIN u ON u.k = t.k
+
+-- Times. The test's now() is 2027-01-31 23:59:30.
+SELECT count(*) FROM ticks WHERE at > (now() - INTERVAL '400 ms')::timestamptz(0)
+SELECT count(*) FROM ticks WHERE at <= (now() + INTERVAL '500 ms')::timestamptz(0)
+SELECT count(*) FROM ticks WHERE at >= (now() - INTERVAL '1449 ms')::timestamp(1)::timestamptz
+SELECT count(*) FROM ticks WHERE at - INTERVAL '10000 days' > (now() - INTERVAL '10000 days 500 ms')::timestamptz(0)
+SELECT count(*) FROM ticks WHERE at::timestamp > now()::timestamptz(0)::timestamp
+SELECT count(*), max(at) FROM events WHERE at > now() - INTERVAL '30 days'
+SELECT count(*) FROM events WHERE at::date >= current_date - 30 AND at >= date_trunc('year', now())
+SELECT count(*) FROM events WHERE at < now() + INTERVAL '30 days'
+SELECT id FROM t WHERE at > now() - INTERVAL '1 hour' AND due::timestamptz > now()
+SELECT count(*) FROM t WHERE at > now() - INTERVAL '1 hour' AND at > now() - INTERVAL '1 second' * (10 / d)
+SELECT id FROM t WHERE at > now() - INTERVAL '1 month' AND id * 100 / d / 2 > 1
+SELECT id FROM t WHERE (at > now() OR at IS NULL) AND due::timestamptz > now()
+SELECT count(*) FROM events WHERE at > now() - INTERVAL '1 month' AND 100 / (k + 1) / 2 > 1
+
+-- Rows that PostgreSQL does not evaluate. In table t, d is 0 only for the key 2, which table u lacks.
+SELECT * FROM (SELECT d, (SELECT sum(k / d) FROM u) FROM t) s WHERE d > 0
+SELECT (SELECT sum(k / d) FROM u) FROM t WHERE d * 2 > 0
+SELECT s.* FROM (SELECT k, (SELECT sum(k / d) FROM u) FROM t) s JOIN u USING (k)
+SELECT s.* FROM u, (SELECT k, (SELECT sum(k / d) FROM u) AS q FROM t) s WHERE s.k = u.k
+SELECT * FROM (SELECT d, q FROM t, LATERAL (SELECT sum(k / d) AS q FROM u) l) s WHERE d + 1 > 1
+SELECT id FROM (SELECT id, (SELECT sum(k / d) FROM u) FROM t) s
+SELECT CASE WHEN jsonb_typeof(j) = 'array' THEN (SELECT count(*) FROM jsonb_array_elements(j)) END FROM t
+SELECT CASE WHEN d = 0 THEN 0 WHEN EXISTS (SELECT FROM u WHERE k > 1 / d) THEN 1 ELSE (SELECT max(k / coalesce(d, 0)) FROM u) END FROM t
+SELECT id FROM t WHERE label = 'x' OR label::integer IN (TABLE u)
+SELECT label <> 'x' AND label::integer NOT IN (SELECT nullif(k, 3) FROM u) FROM t
+SELECT coalesce(nullif(d = 0, false)::integer, (SELECT k / d FROM u ORDER BY 1 LIMIT 1)) FROM t
+SELECT sum((SELECT sum(k / d) FROM u)) FILTER (WHERE d > 0) FROM t
+SELECT u.k, q, r FROM u LEFT JOIN (SELECT k, id / d AS q, label::integer AS r FROM t) s USING (k)
+SELECT u.k, q FROM u FULL JOIN (SELECT k, 10 / coalesce(d, 0) AS q FROM t WHERE d > 0) s USING (k)
+SELECT id, lag(id, 1, 10 / d) OVER (ORDER BY id), lag(10 / d) OVER (ORDER BY d DESC), lead(id, nullif(d, 0), 10 / d) OVER (ORDER BY id) FROM t
+SELECT id, first_value(10 / d) OVER (ORDER BY id), nth_value(label::integer + d, 2) OVER (ORDER BY id) FROM t
+SELECT q FROM (SELECT q, count(*) OVER (ORDER BY id) AS n FROM (SELECT id, 10 / d AS q FROM t) s) w WHERE n % 2 = 1 AND n < 0
+SELECT u.k, sum(q) FROM u JOIN (SELECT k, 10 / (k + 1) AS q FROM events) s USING (k) GROUP BY 1
+SELECT u.k, sum(q) FROM u LEFT JOIN (SELECT k, 10 / (k - 2) AS q FROM events WHERE at > now()) s USING (k) GROUP BY 1
+SELECT q FROM u JOIN (SELECT k, 10 / (k - 2) AS q FROM events WHERE at > now()) s USING (k) ORDER BY q LIMIT 1
