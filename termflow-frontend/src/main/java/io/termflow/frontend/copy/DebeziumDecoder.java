@@ -27,7 +27,6 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
@@ -50,19 +49,27 @@ final class DebeziumDecoder {
 
   private static final ObjectMapper JSON = new ObjectMapper();
 
-  /** The placeholder in an array of integers. */
-  private static final JsonNode UNAVAILABLE_INTEGERS =
-      JSON.valueToTree(UNAVAILABLE.chars().toArray());
+  /**
+   * The placeholder in an array of integers, and in one of dates after the conversion from Avro.
+   */
+  private static final Set<JsonNode> UNAVAILABLE_ARRAYS =
+      Set.of(
+          JSON.valueToTree(UNAVAILABLE.chars().toArray()),
+          JSON.valueToTree(UNAVAILABLE.chars().mapToObj(TemporalNumbers::formatDate).toList()));
 
   private static final Pattern BINLOG_NUMBER = Pattern.compile("\\.(\\d{1,8})$");
   private static final int BINLOG_OFFSET_BITS = 36;
 
   private final Relation.Table table;
   private final RecordDecoder rows;
+  private final Map<String, Integer> columnsByName = new HashMap<>();
 
   DebeziumDecoder(Relation.Table table, RecordDecoder rows) {
     this.table = table;
     this.rows = rows;
+    table
+        .listVisiblePositions()
+        .forEach(column -> columnsByName.put(table.columns().get(column).name(), column));
   }
 
   /** A change event; {@code schema} is missing unless the record is JSON with its schema. */
@@ -140,10 +147,7 @@ final class DebeziumDecoder {
     ObjectNode converted = JSON.createObjectNode();
     for (Map.Entry<String, JsonNode> member : row.properties()) {
       String name = member.getKey();
-      int column =
-          table.findPosition(name) >= 0
-              ? table.findPosition(name)
-              : table.findPosition(name.toLowerCase(Locale.ROOT));
+      int column = JsonRecordSplitter.findColumn(columnsByName, name);
       if (column < 0 || (isKeyOnly && !table.primaryKey().contains(column))) {
         continue;
       }
@@ -243,7 +247,7 @@ final class DebeziumDecoder {
     JsonNode scalar = value.isArray() && value.size() == 1 ? value.path(0) : value;
     return scalar.isTextual()
         ? UNAVAILABLE_TEXTS.contains(scalar.asText())
-        : value.equals(UNAVAILABLE_INTEGERS) || (scalar.size() == 1 && scalar.has(UNAVAILABLE));
+        : UNAVAILABLE_ARRAYS.contains(value) || (scalar.size() == 1 && scalar.has(UNAVAILABLE));
   }
 
   private static Map<String, JsonNode> mapFields(JsonNode structSchema) {

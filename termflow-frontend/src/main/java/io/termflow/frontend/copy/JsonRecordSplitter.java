@@ -13,12 +13,16 @@ import io.termflow.core.codec.ByteWriter;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.value.Utf8;
 import io.termflow.protocol.model.Relation;
+import io.termflow.sql.parser.SqlLimits;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * Maps the members of a JSON object to the columns of the same name, or else of the name that it
@@ -124,7 +128,7 @@ final class JsonRecordSplitter extends RecordSplitter {
     return NO_MATCH;
   }
 
-  /** Finds the column whose quoted name is the given bytes with ASCII letters in lower case. */
+  /** Finds the column for a quoted member name that is no column's exact name. */
   private int findFoldedColumn(byte[] data, int start, int end) {
     for (int column = 0; column < quotedNames.length; column++) {
       byte[] name = quotedNames[column];
@@ -138,7 +142,31 @@ final class JsonRecordSplitter extends RecordSplitter {
         }
       }
     }
-    return NO_MATCH;
+    boolean isFolded = end - start <= SqlLimits.MAX_IDENTIFIER_LENGTH;
+    for (int index = start; isFolded && index < end; index++) {
+      isFolded = data[index] >= 0;
+    }
+    return isFolded ? NO_MATCH : findColumn(columnsByName, Utf8.decode(data, start + 1, end - 1));
+  }
+
+  /**
+   * Returns the column that {@code member} names as a quoted identifier, as an unquoted one or in
+   * lower case, or -1.
+   */
+  static int findColumn(Map<String, Integer> columnsByName, String member) {
+    Integer exact = columnsByName.get(member);
+    if (exact != null) {
+      return exact;
+    }
+    StringBuilder unquoted = new StringBuilder();
+    member
+        .chars()
+        .forEach(unit -> unquoted.append((char) (unit < 0x80 ? foldCase((byte) unit) : unit)));
+    return Stream.of(member, unquoted.toString(), member.toLowerCase(Locale.ROOT))
+        .map(name -> columnsByName.get(SqlLimits.truncateIdentifier(name)))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(NO_MATCH);
   }
 
   private static int foldCase(byte character) {

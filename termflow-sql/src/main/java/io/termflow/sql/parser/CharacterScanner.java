@@ -3,7 +3,6 @@ package io.termflow.sql.parser;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.sql.grammar.PostgresParser;
-import java.nio.charset.StandardCharsets;
 import org.antlr.v4.runtime.Token;
 
 /** Splits a query string into tokens by PostgreSQL's lexical rules. */
@@ -157,7 +156,9 @@ final class CharacterScanner {
       }
     }
     return createToken(
-        SqlToken.findFixedType(word, PostgresParser.IDENTIFIER), truncateIdentifier(word), start);
+        SqlToken.findFixedType(word, PostgresParser.IDENTIFIER),
+        SqlLimits.truncateIdentifier(word),
+        start);
   }
 
   private SqlToken scanQuotedIdentifier() {
@@ -172,7 +173,7 @@ final class CharacterScanner {
     if (name.isEmpty()) {
       throw createError("zero-length delimited identifier", start);
     }
-    return createToken(PostgresParser.QUOTED_IDENTIFIER, truncateIdentifier(name), start);
+    return createToken(PostgresParser.QUOTED_IDENTIFIER, SqlLimits.truncateIdentifier(name), start);
   }
 
   /**
@@ -245,21 +246,6 @@ final class CharacterScanner {
     String written = sql.substring(start, position);
     String symbol = written.equals("!=") ? "<>" : written;
     return createToken(SqlToken.findFixedType(symbol, PostgresParser.OPERATOR), symbol, start);
-  }
-
-  private static String truncateIdentifier(String name) {
-    if (name.length() <= SqlLimits.MAX_IDENTIFIER_LENGTH / 3) {
-      return name;
-    }
-    byte[] bytes = name.getBytes(StandardCharsets.UTF_8);
-    if (bytes.length <= SqlLimits.MAX_IDENTIFIER_LENGTH) {
-      return name;
-    }
-    int length = SqlLimits.MAX_IDENTIFIER_LENGTH;
-    while ((bytes[length] & 0xc0) == 0x80) {
-      length--;
-    }
-    return new String(bytes, 0, length, StandardCharsets.UTF_8);
   }
 
   private void skipDigits() {

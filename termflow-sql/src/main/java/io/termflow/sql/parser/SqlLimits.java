@@ -2,6 +2,7 @@ package io.termflow.sql.parser;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import java.nio.charset.StandardCharsets;
 
 /** Limits that bound the time, memory and stack depth that one statement can use. */
 public final class SqlLimits {
@@ -40,5 +41,20 @@ public final class SqlLimits {
     return new TermflowException(
         SqlState.STATEMENT_TOO_COMPLEX,
         "statement is too complex: it has more than " + limit + " " + subject);
+  }
+
+  public static String truncateIdentifier(String name) {
+    if (name.length() <= MAX_IDENTIFIER_LENGTH / 3) {
+      return name;
+    }
+    byte[] bytes = name.getBytes(StandardCharsets.UTF_8);
+    if (bytes.length <= MAX_IDENTIFIER_LENGTH) {
+      return name;
+    }
+    int length = MAX_IDENTIFIER_LENGTH;
+    while ((bytes[length] & 0xc0) == 0x80) {
+      length--;
+    }
+    return new String(bytes, 0, length, StandardCharsets.UTF_8);
   }
 }
