@@ -139,6 +139,12 @@ final class ChangeRequests {
           SqlState.UNDEFINED_TABLE, "the subscribed materialized view was dropped");
     }
     String name = getName(view.viewId());
+    String conflict = ViewInputs.findRangeConflict(state, view);
+    if (conflict != null) {
+      throw new TermflowException(
+          SqlState.INPUT_RANGES_DIFFER,
+          "materialized view \"" + name + "\" cannot be read: " + conflict);
+    }
     long fromEpoch = request.fromEpoch();
     long servedEpoch = retained.getServedEpoch(view);
     long lag = servedEpoch - fromEpoch;

@@ -259,9 +259,7 @@ final class TaskRead {
     result.completeExceptionally(
         new TermflowException(
             SqlState.SERIALIZATION_FAILURE,
-            "epoch "
-                + read.epoch().epoch()
-                + " of materialized view \""
+            "the requested epoch of materialized view \""
                 + read.viewName()
                 + "\" is not available: "
                 + cause));

@@ -34,11 +34,13 @@ public final class CheckpointLocations {
   }
 
   /** Returns why the committed epoch cannot be restored now, or null if it can. */
-  static @Nullable Loss findLoss(NodeTable nodes, ViewRecord view) {
+  static @Nullable Loss findLoss(ClusterState state, ViewRecord view) {
+    NodeTable nodes = state.getNodes();
     CommittedEpoch committed = view.committed();
     if (committed == null) {
       return null;
     }
+    long clientEpoch = state.getClientEpoch(view.viewId(), committed.epoch());
     Loss loss = null;
     for (Checkpoint checkpoint : committed.checkpoints()) {
       for (Checkpoint.ChunkRange range : checkpoint.ranges()) {
@@ -49,13 +51,13 @@ public final class CheckpointLocations {
         if (holderIds.isEmpty()) {
           return new Loss(
               "the checkpoint of epoch "
-                  + committed.epoch()
+                  + clientEpoch
                   + " is lost, because the workers "
                   + range.holders()
                   + " returned without some of its chunks",
               true);
         } else if (holderIds.stream().noneMatch(nodeId -> nodes.getNode(nodeId).isAlive())) {
-          loss = new Loss(describeWait(committed.epoch(), holderIds), false);
+          loss = new Loss(describeWait(clientEpoch, holderIds), false);
         }
       }
     }

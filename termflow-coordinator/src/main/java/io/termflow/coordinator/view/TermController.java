@@ -26,6 +26,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +73,7 @@ final class TermController {
   private final int taskCount;
   private final long progressTimeoutMillis;
   private final Planner planner;
+  private final LongUnaryOperator clientEpochs;
   private final BitSet reportedTasks = new BitSet();
   private final NavigableMap<Long, OpenEpoch> openEpochs = new TreeMap<>();
   private Phase phase = Phase.ADOPTING;
@@ -82,7 +84,13 @@ final class TermController {
   private boolean hasTermCommitted;
   private boolean isEpochDue = true;
 
-  TermController(ViewRecord view, long progressTimeoutMillis, Planner planner) {
+  /** {@code clientEpochs} converts an epoch to the number that clients see, for messages. */
+  TermController(
+      ViewRecord view,
+      long progressTimeoutMillis,
+      Planner planner,
+      LongUnaryOperator clientEpochs) {
+    this.clientEpochs = clientEpochs;
     this.planner = planner;
     this.progressTimeoutMillis = progressTimeoutMillis;
     viewId = view.viewId();
@@ -294,7 +302,7 @@ final class TermController {
           "task "
               + acknowledgement.task().taskIndex()
               + " acknowledged epoch "
-              + acknowledgement.epoch()
+              + clientEpochs.applyAsLong(acknowledgement.epoch())
               + " with another time",
           actions);
       return;
@@ -345,7 +353,10 @@ final class TermController {
     }
     if (!isAccepted) {
       endWithFault(
-          "epoch " + (committedEpoch + 1) + " does not continue the committed offsets", actions);
+          "epoch "
+              + clientEpochs.applyAsLong(committedEpoch + 1)
+              + " does not continue the committed offsets",
+          actions);
       return;
     }
     openEpochs.remove(++committedEpoch);
@@ -363,7 +374,7 @@ final class TermController {
         && activeMillis - lastProgressMillis > progressTimeoutMillis) {
       endWithFault(
           "epoch "
-              + (committedEpoch + 1)
+              + clientEpochs.applyAsLong(committedEpoch + 1)
               + " made no progress for "
               + progressTimeoutMillis
               + " ms",

@@ -12,6 +12,7 @@ import io.termflow.coordinator.state.NodeRecord;
 import io.termflow.coordinator.state.NodeTable;
 import io.termflow.coordinator.state.RelationCatalog;
 import io.termflow.coordinator.state.RowFailure;
+import io.termflow.coordinator.state.ViewInputs;
 import io.termflow.coordinator.state.ViewRecord;
 import io.termflow.core.SqlState;
 import io.termflow.core.budget.ByteSizes;
@@ -86,7 +87,8 @@ final class TermDriver {
     unfinishedReset = context.state().findResetInProgress(view.viewId());
     urgentCommitEndMillis =
         context.clock().getMillis() + CoordinatorTiming.URGENT_COMMIT_PERIOD.getMillis();
-    controller = new TermController(view, progressTimeoutMillis, this::planEpoch);
+    controller =
+        new TermController(view, progressTimeoutMillis, this::planEpoch, this::getClientEpoch);
     services.getCutPlanner().handleTermStart(view.viewId());
   }
 
@@ -97,6 +99,10 @@ final class TermDriver {
     return services
         .getCutPlanner()
         .planEpoch(new CutPlanner.Request(view.viewId(), openEpoch, isRebuilding && isFirstEpoch));
+  }
+
+  private long getClientEpoch(long epoch) {
+    return context.state().getClientEpoch(initialView.viewId(), epoch);
   }
 
   boolean canOpenEpoch() {
@@ -112,12 +118,16 @@ final class TermDriver {
   }
 
   ViewProgress describeProgress(Map<Long, Long> committedOffsets, @Nullable String laggingInput) {
+    OpenBarrier barrier = controller.findOpenBarrier();
     return new ViewProgress(
         commitMicros,
         meter.getMaxBusyFraction(),
         meter.getTotalBusyFraction(),
         committedOffsets,
-        controller.findOpenBarrier(),
+        barrier == null
+            ? null
+            : new OpenBarrier(
+                getClientEpoch(barrier.epoch()), barrier.startMicros(), barrier.pendingTasks()),
         laggingInput,
         RowFailure.createDescriber(context.state().getCatalog(), initialView.viewId())
             .describeRows(failures));
@@ -132,10 +142,20 @@ final class TermDriver {
     isStopped = true;
   }
 
-  /** {@code task} is what the member's worker runs of this term. */
+  /**
+   * {@code task} is what the member's worker runs of this term. A rebuild that an earlier leader
+   * began starts again in a new term, because this driver would send changes to its empty tasks.
+   */
   void reportMember(int taskIndex, @Nullable RunningTask task) {
     sentPolicies.remove(taskIndex);
-    handleEvent(new TermEvent.MemberReported(taskIndex, task));
+    if (task != null
+        && task.isRebuilding()
+        && !isRebuilding
+        && requireNonNull(initialView.committed()).term() != getTerm()) {
+      handleEvent(new TermEvent.ResetRequired("the leader changed while the view was rebuilt"));
+    } else {
+      handleEvent(new TermEvent.MemberReported(taskIndex, task));
+    }
   }
 
   /** Speeds up the next commits for a waiting client. */
@@ -163,7 +183,8 @@ final class TermDriver {
             && CheckpointLocations.needsRebuild(context.state(), view))
         || CheckpointLocations.isInputLost(context.state(), view, epoch + 1)) {
       handleEvent(
-          new TermEvent.ResetRequired("a checkpoint that epoch " + (epoch + 1) + " needs is lost"));
+          new TermEvent.ResetRequired(
+              "a checkpoint that epoch " + getClientEpoch(epoch + 1) + " needs is lost"));
     }
   }
 
@@ -231,6 +252,9 @@ final class TermDriver {
       case TermAction.ProposeCommit proposal
           when findLimitFailure(proposal) instanceof TaskFailed failure ->
           handleEvent(new TermEvent.TaskStopped(failure));
+      case TermAction.ProposeCommit proposal
+          when findRangeFailure(proposal) instanceof TaskFailed failure ->
+          handleEvent(new TermEvent.TaskStopped(failure));
       case TermAction.ProposeCommit proposal ->
           context
               .proposer()
@@ -264,12 +288,27 @@ final class TermDriver {
             pin,
             false,
             outcome -> {
-              if (!outcome.isApplied()) {
+              if (!outcome.isApplied() && !isStopped) {
                 handleEvent(
                     new TermEvent.ResetRequired(
-                        "the inputs of epoch " + pin.epoch() + " cannot be pinned"));
+                        "the inputs of epoch "
+                            + getClientEpoch(pin.epoch())
+                            + " cannot be pinned"));
               }
             });
+  }
+
+  /** The first epoch fixes where the view starts in each table. */
+  private @Nullable TaskFailed findRangeFailure(TermAction.ProposeCommit proposal) {
+    String conflict =
+        proposal.commit().epoch() > 1
+            ? null
+            : ViewInputs.findRangeConflict(
+                context.state(), initialView.viewId(), proposal.commit().offsets());
+    return conflict == null
+        ? null
+        : new TaskFailed(
+            getTaskId(0), FailureKind.QUERY, SqlState.INPUT_RANGES_DIFFER, conflict, null);
   }
 
   private @Nullable TaskFailed findLimitFailure(TermAction.ProposeCommit proposal) {
@@ -306,7 +345,9 @@ final class TermDriver {
     if (!isRebuilding && CheckpointLocations.isLost(context.state().getNodes(), initialView)) {
       handleEvent(
           new TermEvent.ResetRequired(
-              "the checkpoint of epoch " + initialView.getCommittedEpoch() + " is lost"));
+              "the checkpoint of epoch "
+                  + getClientEpoch(initialView.getCommittedEpoch())
+                  + " is lost"));
     } else {
       sendToTask(taskIndex, createDeployment(taskIndex));
     }

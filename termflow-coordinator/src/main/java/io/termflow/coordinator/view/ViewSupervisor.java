@@ -333,6 +333,21 @@ final class ViewSupervisor {
 
   private void handleTaskFailure(ViewRecord view, TaskFailed failure) {
     String reporterId = view.members().get(failure.task().taskIndex()).nodeId();
+    if (failure.sqlState() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE
+        && view.committed() == null
+        && !context.state().listInputViews(viewId).isEmpty()) {
+      // The log no longer has the prefix of an input's last good epoch. A later epoch has another.
+      ViewRecord suspended = ViewInputs.findSuspendedInput(context.state(), viewId);
+      if (suspended != null) {
+        suspendView(
+            view,
+            SqlState.INPUT_SUSPENDED,
+            truncateText(
+                "it starts once its inputs have a prefix that the log retains, but "
+                    + ViewInputs.describeInputError(context.state(), suspended)));
+      }
+      return;
+    }
     switch (failure.kind()) {
       case QUERY ->
           suspendView(
@@ -341,7 +356,7 @@ final class ViewSupervisor {
               truncateText(
                   (CheckpointLocations.needsRebuild(context.state(), view)
                           ? "the checkpoint of epoch "
-                              + view.getCommittedEpoch()
+                              + getClientEpoch(view)
                               + " is lost, and rebuilding it from the log failed: "
                           : "")
                       + failure.error()));
@@ -355,7 +370,7 @@ final class ViewSupervisor {
         resetError =
             truncateText(
                 "the checkpoint of epoch "
-                    + view.getCommittedEpoch()
+                    + getClientEpoch(view)
                     + " is unavailable; waiting for a holder: "
                     + failure.error());
         // The reporter may be the one that is cut off.
@@ -412,7 +427,7 @@ final class ViewSupervisor {
     ViewRecord view = getView();
     CommittedEpoch committed = view.committed();
     List<String> ownerIds = committed == null ? List.of() : committed.owners();
-    CheckpointLocations.Loss loss = CheckpointLocations.findLoss(context.state().getNodes(), view);
+    CheckpointLocations.Loss loss = CheckpointLocations.findLoss(context.state(), view);
     if (view.isWaitingForCapacity()) {
       nextCapacityCheckMillis =
           context.clock().getMillis() + CoordinatorTiming.CAPACITY_CHECK_INTERVAL.getMillis();
@@ -539,8 +554,8 @@ final class ViewSupervisor {
               if (awaitedIds.isEmpty()) {
                 isCheckpointInDoubt = false;
                 services.schedulePlacement();
-              } else if (isCheckpointInDoubt) {
-                resetError = CheckpointLocations.describeWait(view.getCommittedEpoch(), awaitedIds);
+              } else if (isCheckpointInDoubt && context.state().findView(viewId) != null) {
+                resetError = CheckpointLocations.describeWait(getClientEpoch(view), awaitedIds);
               }
             },
             _ -> {});
@@ -601,6 +616,10 @@ final class ViewSupervisor {
 
   private long getStateLimitBytes() {
     return context.state().getCatalog().getView(viewId).stateLimitBytes();
+  }
+
+  private long getClientEpoch(ViewRecord view) {
+    return context.state().getClientEpoch(viewId, view.getCommittedEpoch());
   }
 
   String getName() {

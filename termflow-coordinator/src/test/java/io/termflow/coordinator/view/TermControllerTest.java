@@ -34,7 +34,8 @@ class TermControllerTest {
             new ViewRecord(
                 VIEW_ID, ViewState.RESETTING, TERM, members, 2, false, null, null, null, 0),
             10_000,
-            _ -> new EpochPlan(9_000_000, 9_000_000, EpochInput.UNBOUNDED));
+            _ -> new EpochPlan(9_000_000, 9_000_000, EpochInput.UNBOUNDED),
+            epoch -> epoch);
     sendEvent(controller, new TermEvent.MemberReported(0, createRunningTask(0, TIME_MICROS)));
     switch (phase) {
       case ADOPTING -> {}

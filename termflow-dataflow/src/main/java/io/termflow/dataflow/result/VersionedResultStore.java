@@ -179,7 +179,7 @@ public final class VersionedResultStore implements ResultStore {
     Long version = versionsByEpoch.get(epoch);
     if (version == null) {
       throw new TermflowException(
-          SqlState.SERIALIZATION_FAILURE, "epoch " + epoch + " of the result is not available");
+          SqlState.SERIALIZATION_FAILURE, "that epoch of the result is not available");
     }
     return version;
   }

@@ -4,6 +4,9 @@ import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.cluster.CatalogCache;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.cluster.ClusterGateway;
+import io.termflow.frontend.session.DefectiveViews;
+import io.termflow.protocol.message.MembershipMessage.ClusterStatus;
+import io.termflow.protocol.message.MembershipMessage.ViewStatus;
 import io.termflow.protocol.message.Message;
 import io.termflow.protocol.message.Request;
 import io.termflow.protocol.message.StatusMessage.ClusterProgress;
@@ -18,7 +21,11 @@ import java.util.Optional;
 import java.util.function.IntFunction;
 
 /** Probes the cluster over the frontend's own connections. */
-record GatewayProbe(ClusterGateway cluster, CatalogCache catalogCache, Address sqlAddress)
+record GatewayProbe(
+    ClusterGateway cluster,
+    CatalogCache catalogCache,
+    DefectiveViews defectiveViews,
+    Address sqlAddress)
     implements ClusterProbe {
   private static final long TIMEOUT_MILLIS = 3000;
 
@@ -34,7 +41,22 @@ record GatewayProbe(ClusterGateway cluster, CatalogCache catalogCache, Address s
 
   @Override
   public ClusterProgress getProgress() {
-    return cluster.callCoordinator(new GetClusterProgress(), createTimeout());
+    ClusterProgress progress = cluster.callCoordinator(new GetClusterProgress(), createTimeout());
+    CatalogVersion catalog = catalogCache.getAtLeast(progress.catalogVersion(), createTimeout());
+    ClusterStatus status = progress.status();
+    List<ViewStatus> views =
+        status.views().stream()
+            .map(
+                view ->
+                    view.lastError() == null
+                        ? view.withLastError(defectiveViews.findError(catalog, view.viewId()))
+                        : view)
+            .toList();
+    return new ClusterProgress(
+        progress.wallMicros(),
+        progress.catalogVersion(),
+        new ClusterStatus(status.nodes(), views, status.resets()),
+        progress.views());
   }
 
   @Override

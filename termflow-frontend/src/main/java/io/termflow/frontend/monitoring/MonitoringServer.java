@@ -155,7 +155,8 @@ public final class MonitoringServer implements AutoCloseable {
     LOGGER.info("serving the dashboard on {}", address);
     return new MonitoringServer(
         server,
-        new GatewayProbe(services.cluster(), services.catalogCache(), sqlAddress),
+        new GatewayProbe(
+            services.cluster(), services.catalogCache(), services.defectiveViews(), sqlAddress),
         security == null ? null : services.accessControl()::checkPassword,
         isServingSql,
         localMetrics);

@@ -11,66 +11,88 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Finds the views whose stored plan has a {@link PlanDefect}. It is thread-safe. */
 public final class DefectiveViews {
-  private record Warnings(CatalogVersion catalog, Map<Long, String> byViewId) {}
+  /** Why {@code view} and its dependents cannot be read. */
+  record Defect(Relation.View view, String message) {}
+
+  private record Defects(CatalogVersion catalog, Map<Long, Defect> byViewId) {}
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(DefectiveViews.class);
 
   /** Has only views of older planner versions. The plan of a view id never changes. */
-  private final Map<Long, List<String>> defectsByViewId = new ConcurrentHashMap<>();
+  private final Map<Long, List<PlanDefect>> defectsByViewId = new ConcurrentHashMap<>();
 
-  private volatile @Nullable Warnings cachedWarnings;
+  private volatile @Nullable Defects cachedDefects;
 
-  /** Returns the warning for the readers of a view, if it or one of its inputs has a defect. */
-  @Nullable String findWarning(CatalogVersion catalog, long viewId) {
-    Warnings warnings = cachedWarnings;
-    if (warnings == null || !warnings.catalog().isEquivalentTo(catalog)) {
-      warnings = new Warnings(catalog, collectWarnings(catalog));
-      cachedWarnings = warnings;
+  /** Returns the defect of the view, or of one of its inputs, that prevents reads of it. */
+  @Nullable Defect findDefect(CatalogVersion catalog, long viewId) {
+    Defects defects = cachedDefects;
+    if (defects == null || !defects.catalog().isEquivalentTo(catalog)) {
+      defects = new Defects(catalog, collectDefects(catalog));
+      cachedDefects = defects;
     }
-    return warnings.byViewId().get(viewId);
+    return defects.byViewId().get(viewId);
   }
 
-  /** Describes the defects in the plan of {@code view} itself. */
-  List<String> listDefects(CatalogVersion catalog, Relation.View view) {
+  /** Returns the message of {@link #findDefect}. */
+  public @Nullable String findError(CatalogVersion catalog, long viewId) {
+    Defect defect = findDefect(catalog, viewId);
+    return defect == null ? null : defect.message();
+  }
+
+  /** Returns the defects in the plan of {@code view} itself. */
+  List<PlanDefect> listDefects(CatalogVersion catalog, Relation.View view) {
     return view.plan().plannerVersion() == DataflowPlan.PLANNER_VERSION
         ? List.of()
-        : defectsByViewId.computeIfAbsent(view.id(), _ -> analyzePlan(catalog, view));
+        : defectsByViewId.computeIfAbsent(
+            view.id(), _ -> analyzePlan(catalog.getCommitted(), view));
   }
 
-  private static List<String> analyzePlan(CatalogVersion catalog, Relation.View view) {
+  /** A query that cannot be bound gives no evidence of a defect, and cannot be planned again. */
+  private static List<PlanDefect> analyzePlan(CatalogVersion catalog, Relation.View view) {
     try {
-      return ViewDefinition.findPlanDefects(view, SessionCatalog.createForStoredViews(catalog))
-          .stream()
-          .map(PlanDefect::getDescription)
-          .toList();
+      return ViewDefinition.findPlanDefects(view, SessionCatalog.createForStoredViews(catalog));
     } catch (TermflowException failure) {
-      return List.of("the check for defects failed: " + failure.getMessage());
+      LOGGER.warn(
+          "could not check the plan of materialized view {}: {}",
+          view.name(),
+          failure.getMessage());
+      return List.of();
     }
   }
 
   /** The catalog lists each view after its inputs. */
-  private Map<Long, String> collectWarnings(CatalogVersion catalog) {
-    Map<Long, String> warnings = new HashMap<>();
+  private Map<Long, Defect> collectDefects(CatalogVersion catalog) {
+    Map<Long, Defect> defects = new HashMap<>();
     for (Relation relation : catalog.getRelations()) {
       if (relation instanceof Relation.View view) {
-        List<String> defects = listDefects(catalog, view);
-        if (!defects.isEmpty()) {
-          warnings.put(
+        List<String> descriptions =
+            listDefects(catalog, view).stream()
+                .filter(defect -> defect.preventsReads(view.skipsFailingRows()))
+                .map(PlanDefect::getDescription)
+                .toList();
+        if (!descriptions.isEmpty()) {
+          defects.put(
               view.id(),
-              "rows can be wrong until materialized view \""
-                  + view.name()
-                  + "\" is replaced, because in the plan that an earlier release stored for it, "
-                  + String.join(", and ", defects));
+              new Defect(
+                  view,
+                  "rows can be wrong until materialized view \""
+                      + view.name()
+                      + "\" is replaced, because in the plan that an earlier release stored for it, "
+                      + String.join(", and ", descriptions)));
         }
         for (DataflowPlan.Source source : view.plan().sources()) {
-          String inherited = warnings.get(source.relationId());
+          Defect inherited = defects.get(source.relationId());
           if (inherited != null) {
-            warnings.putIfAbsent(view.id(), inherited);
+            defects.putIfAbsent(view.id(), inherited);
           }
         }
       }
     }
-    return warnings;
+    return defects;
   }
 }

@@ -187,16 +187,17 @@ final class Execution {
     }
   }
 
-  /** Sends a warning if a defect of a stored plan can affect the rows of {@code view}. */
-  void warnOfPlanDefects(Relation.View view) {
-    String warning = findPlanWarning(view.id());
-    if (warning != null) {
-      session.client.sendWarning(SqlState.WARNING, warning);
+  /** Throws if a defect of a stored plan can affect the rows of {@code view}. */
+  void checkPlanDefects(Relation.View view) {
+    DefectiveViews.Defect defect =
+        session.services.defectiveViews().findDefect(plan.catalog(), view.id());
+    if (defect != null) {
+      throw ViewRepair.awaitRepair(session.services, plan.catalog(), defect, cancellation);
     }
   }
 
   @Nullable String findPlanWarning(long viewId) {
-    return session.services.defectiveViews().findWarning(plan.catalog(), viewId);
+    return session.services.defectiveViews().findError(plan.catalog(), viewId);
   }
 
   /** Replaces the parameters and now() by their values. */

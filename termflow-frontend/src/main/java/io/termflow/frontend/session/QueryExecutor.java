@@ -103,6 +103,7 @@ final class QueryExecutor {
   }
 
   private ResultRows computeResult() {
+    execution.views.views().forEach(execution::checkPlanDefects);
     execution.awaitFirstCommits();
     execution.awaitPredecessors();
     sendViewWarnings();
@@ -215,7 +216,11 @@ final class QueryExecutor {
   private void sendViewWarnings() {
     for (Relation.View view : execution.views.views()) {
       ViewEpoch epoch = execution.getEpoch(view);
-      execution.warnOfPlanDefects(view);
+      if (epoch.errorState() == SqlState.INPUT_RANGES_DIFFER) {
+        throw new TermflowException(
+            epoch.errorState(),
+            "materialized view \"" + view.name() + "\" cannot be read: " + epoch.lastError());
+      }
       if (epoch.state() == ViewState.SUSPENDED) {
         session.client.sendWarning(
             SqlState.WARNING,

@@ -69,7 +69,7 @@ final class SubscribeExecutor {
     if (subscribe.fromEpoch() > 0 && sentEpoch == 0) {
       throw createReplacedError();
     }
-    execution.warnOfPlanDefects(subscribe.view());
+    execution.checkPlanDefects(subscribe.view());
     EpochSteps next = awaitStep(sentEpoch);
     client.beginCopyOut(
         subscribe.options().format() == CopyOptions.Format.BINARY, 2 + viewTypes.size());

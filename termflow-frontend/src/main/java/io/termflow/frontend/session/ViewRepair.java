@@ -1,5 +1,6 @@
 package io.termflow.frontend.session;
 
+import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.cluster.CatalogVersion;
@@ -22,6 +23,8 @@ public final class ViewRepair {
   private static final Logger LOGGER = LoggerFactory.getLogger(ViewRepair.class);
   private static final long MIN_RETRY_MILLIS = 2000;
   private static final long MAX_RETRY_MILLIS = 3_600_000;
+  private static final long READ_TIMEOUT_MILLIS = 30_000;
+  private static final long READ_POLL_MILLIS = 50;
 
   private final Services services;
   private final Cancellation cancellation = new Cancellation();
@@ -33,6 +36,49 @@ public final class ViewRepair {
   /** Starts a thread that ends when no view has a defect. */
   public static void startThread(Services services) {
     Thread.ofVirtual().name("view-repair").start(new ViewRepair(services)::repairUntilDone);
+  }
+
+  /**
+   * Returns the error for a reader of a view with {@code defect}. If the view can be replaced, this
+   * first waits for that, and the error makes the statement bind again.
+   */
+  static TermflowException awaitRepair(
+      Services services,
+      CatalogVersion catalog,
+      DefectiveViews.Defect defect,
+      Cancellation cancellation) {
+    try {
+      new ViewReplacement(
+              services,
+              catalog.getCommitted(),
+              cancellation,
+              _ -> {},
+              /* allowsRemovedRows= */ false)
+          .checkReplannable(defect.view());
+    } catch (TermflowException failure) {
+      if (failure.getSqlState() != SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE) {
+        return failure;
+      }
+      return new TermflowException(
+          failure.getSqlState(),
+          defect.message()
+              + "; run CREATE OR REPLACE MATERIALIZED VIEW for it, which is not automatic because "
+              + failure.getMessage());
+    }
+    long deadlineMillis = services.cluster().getMonotonicMillis() + READ_TIMEOUT_MILLIS;
+    while (services.catalogCache().getCurrent(cancellation).findRelation(defect.view().id())
+        != null) {
+      if (services.cluster().getMonotonicMillis() > deadlineMillis) {
+        return new TermflowException(
+            SqlState.WRITE_CONFLICT,
+            defect.message()
+                + "; its automatic replacement has not finished, so retry, or run CREATE OR REPLACE MATERIALIZED VIEW for it");
+      }
+      cancellation.throwIfCanceled();
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(READ_POLL_MILLIS));
+    }
+    return new TermflowException(
+        SqlState.STALE_CATALOG, "materialized view \"" + defect.view().name() + "\" was replaced");
   }
 
   private void repairUntilDone() {

@@ -81,6 +81,39 @@ final class ViewReplacement {
         view, (Relation.View) bindStoredView(view), 0, List.of(ViewProperty.values()));
   }
 
+  /** Throws if {@link #replanView} would fail for a reason that does not go away by itself. */
+  void checkReplannable(Relation.View view) {
+    List<Relation> oldViews = listWithDependents(view);
+    checkInputIsRetained(oldViews, view);
+    oldViews.forEach(this::checkBinding);
+  }
+
+  /**
+   * {@code definition} replaces the first of {@code oldViews}, and the others keep their queries.
+   */
+  private void checkInputIsRetained(List<Relation> oldViews, Relation.View definition) {
+    checkRemovedRows(
+        oldViews.getFirst(), cluster.getOffsets(listStreams(definition), cancellation));
+    for (Relation dependent : oldViews.subList(1, oldViews.size())) {
+      if (dependent instanceof Relation.View view) {
+        checkRemovedRows(view, cluster.getOffsets(listStreams(view), cancellation));
+      }
+    }
+  }
+
+  private void checkBinding(Relation view) {
+    String bindingError =
+        ViewDefinition.findBindingError(view, SessionCatalog.createForStoredViews(oldCatalog));
+    if (bindingError != null) {
+      throw new TermflowException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "view \""
+              + view.name()
+              + "\" cannot be computed again from its stored query, so replace or drop it first: "
+              + bindingError);
+    }
+  }
+
   private void replaceWithDependents(
       Relation.View replaced,
       Relation.View definition,
@@ -98,12 +131,7 @@ final class ViewReplacement {
                 + "\"");
       }
     }
-    checkRemovedRows(replaced, cluster.getOffsets(listStreams(definition), cancellation));
-    for (Relation dependent : oldViews.subList(1, oldViews.size())) {
-      if (dependent instanceof Relation.View view) {
-        checkRemovedRows(view, cluster.getOffsets(listStreams(view), cancellation));
-      }
-    }
+    checkInputIsRetained(oldViews, definition);
     dropAbandonedReplacements(cluster, oldViews, List.of(replaced));
     try {
       createReplacement(replaced, definition, parallelism);
@@ -231,16 +259,7 @@ final class ViewReplacement {
    * Binds the view's query to the replacements of its inputs, whose columns are matched by name.
    */
   private Relation bindStoredView(Relation view) {
-    String bindingError =
-        ViewDefinition.findBindingError(view, SessionCatalog.createForStoredViews(oldCatalog));
-    if (bindingError != null) {
-      throw new TermflowException(
-          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "view \""
-              + view.name()
-              + "\" cannot be computed again from its stored query, so replace or drop it first: "
-              + bindingError);
-    }
+    checkBinding(view);
     SessionCatalog names =
         SessionCatalog.createForStoredViews(
             oldCatalog.createProvisional(

@@ -248,7 +248,20 @@ public sealed interface MembershipMessage extends Message {
       long stalenessMillis,
       long stateBytes,
       @Nullable String lastError,
-      List<String> taskNodeIds) {}
+      List<String> taskNodeIds) {
+    public ViewStatus withLastError(@Nullable String error) {
+      return new ViewStatus(
+          viewId,
+          name,
+          state,
+          term,
+          committedEpoch,
+          stalenessMillis,
+          stateBytes,
+          error,
+          taskNodeIds);
+    }
+  }
 
   enum ResetOutcome {
     IN_PROGRESS,

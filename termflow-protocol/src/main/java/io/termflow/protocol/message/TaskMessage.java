@@ -201,6 +201,13 @@ public sealed interface TaskMessage extends Message {
    * has two times or inputs.
    *
    * @param openBarriers the received barriers that the worker does not know to be committed
+   * @param isRebuilding whether the task was deployed with an empty state, although its view had
+   *     committed an epoch
    */
-  record RunningTask(TaskId task, List<Barrier> openBarriers) {}
+  record RunningTask(TaskId task, List<Barrier> openBarriers, boolean isRebuilding) {
+    /** A task that was deployed with its view's committed state. */
+    public RunningTask(TaskId task, List<Barrier> openBarriers) {
+      this(task, openBarriers, false);
+    }
+  }
 }

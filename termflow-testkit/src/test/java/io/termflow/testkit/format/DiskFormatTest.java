@@ -1,6 +1,7 @@
 package io.termflow.testkit.format;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.termflow.benchmark.client.SqlClient;
@@ -106,12 +107,15 @@ final class DiskFormatTest {
 
       client.execute("CREATE MATERIALIZED VIEW new_dependent AS SELECT n FROM truncated_due");
       for (String view : List.of("truncated_due", "truncated_total", "new_dependent")) {
-        String warning = readWarning(client, view);
+        SQLException refusal = assertThrows(SQLException.class, () -> readWarning(client, view));
+        assertEquals("55000", refusal.getSQLState());
         assertTrue(
-            warning.contains("rows can be wrong until materialized view \"truncated_due\""),
-            warning);
+            refusal
+                .getMessage()
+                .contains("rows can be wrong until materialized view \"truncated_due\""),
+            refusal.getMessage());
+        assertTrue(refusal.getMessage().contains("allow_removed_rows"), refusal.getMessage());
       }
-      assertEquals(List.of("1", "2"), Fixture.queryLines(client, "SELECT id FROM truncated_due"));
       client.execute(
           "CREATE OR REPLACE MATERIALIZED VIEW truncated_due WITH (allow_removed_rows = true) AS SELECT id, (SELECT count(*) FROM days WHERE day <= DATE '2027-01-01' + period) AS n FROM payments");
       assertEquals("", readWarning(client, "truncated_total"));

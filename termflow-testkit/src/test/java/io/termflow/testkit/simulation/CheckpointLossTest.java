@@ -1,5 +1,6 @@
 package io.termflow.testkit.simulation;
 
+import io.termflow.protocol.message.CatalogMessage.GetEpochs;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -102,6 +103,47 @@ final class CheckpointLossTest {
         view.lastError().contains("waiting for one of the workers [worker-2]"), view::toString);
     ScenarioCluster.startWorker(cluster.workers.getLast());
     checkViewsRecover();
+  }
+
+  @Test
+  void dependentThatWaitsForItsRebuildStaysExactThroughAChangeOfLeader() {
+    cluster = new ScenarioCluster(1, 1, 12, 12);
+    cluster.createUpstreamViews();
+    long inputId = Workload.DEPENDENT_SHAPES.getFirst().view().listDependencyIds().getFirst();
+    IntStream.range(0, 24)
+        .forEach(_ -> cluster.createView(Workload.DEPENDENT_SHAPES.getFirst(), 1));
+    cluster.world.runFor(3000);
+    cluster.writer.stop();
+    cluster.world.runFor(3000);
+    List<String> holderIds =
+        cluster
+            .callCoordinator(new GetEpochs(List.of(inputId)))
+            .views()
+            .getFirst()
+            .committed()
+            .checkpoints()
+            .stream()
+            .flatMap(checkpoint -> checkpoint.ranges().stream())
+            .flatMap(range -> range.holders().stream())
+            .toList();
+    // The input is only unavailable, and the dependents without a copy on its holders are lost.
+    cluster.workers.forEach(SimulatedMachine::killProcess);
+    for (SimulatedMachine worker : cluster.workers) {
+      if (!holderIds.contains(worker.getName())) {
+        worker.replaceDisk(new SimulatedDisk());
+        ScenarioCluster.startWorker(worker);
+      }
+    }
+    for (int count = 0; count < 3; count++) {
+      cluster.world.runFor(10_000);
+      cluster.restartCoordinator(0);
+    }
+    cluster.world.runFor(10_000);
+    cluster.workers.stream()
+        .filter(worker -> holderIds.contains(worker.getName()))
+        .forEach(ScenarioCluster::startWorker);
+    cluster.world.runFor(60_000);
+    cluster.checkViewsAreCurrent();
   }
 
   @Test

@@ -33,6 +33,7 @@ final class ScenarioCluster {
   final SimulatedClient writer;
   final List<SimulatedMachine> workers = new ArrayList<>();
   final List<History.View> views = new ArrayList<>();
+  private final CommitObserver observer;
 
   ScenarioCluster(long seed, int coordinatorCount, int workerCount, int hostCount) {
     this(seed, coordinatorCount, workerCount, hostCount, _ -> {});
@@ -47,7 +48,7 @@ final class ScenarioCluster {
     world = new SimulatedCluster(seed, coordinatorCount, 1);
     administrator = createClient("administrator");
     writer = createClient("writer");
-    CommitObserver observer = new CommitObserver(world.getConsensus(), history);
+    observer = new CommitObserver(world.getConsensus(), history);
     for (int index = 0; index < coordinatorCount; index++) {
       CoordinatorNode.start(
           world.addMachine("coordinator-" + index, Role.COORDINATOR, "services").startProcess(),
@@ -75,6 +76,12 @@ final class ScenarioCluster {
 
   static void startWorker(SimulatedMachine machine) {
     WorkerNode.start(machine.startProcess());
+  }
+
+  void restartCoordinator(int index) {
+    SimulatedMachine coordinator = world.getMachine("coordinator-" + index);
+    coordinator.killProcess();
+    CoordinatorNode.start(coordinator.startProcess(), observer);
   }
 
   long changeCatalog(CatalogChange change) {

@@ -133,7 +133,7 @@ final class CheckpointResults implements Budget.Reclaimer {
     private TermflowException createShortageError() {
       return new TermflowException(
           SqlState.OUT_OF_MEMORY,
-          "the worker has no memory free to load epoch " + read.epoch() + " from its checkpoint");
+          "the worker has no memory free to load that epoch from its checkpoint");
     }
   }
 

@@ -192,7 +192,10 @@ final class Task implements Scheduler.Job {
   }
 
   RunningTask describeTask() {
-    return new RunningTask(deployment.task(), List.copyOf(openBarriers));
+    return new RunningTask(
+        deployment.task(),
+        List.copyOf(openBarriers),
+        RestoreMode.selectForEmptyState(deployment) instanceof RestoreMode.Rebuild);
   }
 
   TaskState getState() {
