@@ -1,9 +1,9 @@
 package io.termflow.testkit.simulation;
 
-import io.termflow.protocol.message.CatalogMessage.GetEpochs;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.termflow.protocol.message.CatalogMessage.GetEpochs;
 import io.termflow.protocol.message.CatalogMessage.GetMoveProgress;
 import io.termflow.protocol.message.CatalogMessage.MoveProgress;
 import io.termflow.protocol.message.CatalogMessage.SetDraining;
