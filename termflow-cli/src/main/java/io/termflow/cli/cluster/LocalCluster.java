@@ -1,5 +1,6 @@
 package io.termflow.cli.cluster;
 
+import io.termflow.protocol.system.DirectoryPermissions;
 import io.termflow.cli.cluster.ClusterLayout.Node;
 import io.termflow.cli.cluster.NodeProcess.Signal;
 import io.termflow.cli.command.CommandException;
@@ -179,8 +180,9 @@ public final class LocalCluster {
             + directory
             + " is already running; use termflow cluster stop, or termflow cluster start-node for one node");
     layout.nodes().forEach(node -> Ports.checkAvailable(createConfig(node)));
-    layout.write(directory.resolve("layout"));
-    Files.createDirectories(getLogDirectory());
+    DirectoryPermissions.restrictToOwner(directory);
+layout.write(directory.resolve("layout"));
+Files.createDirectories(getLogDirectory());
     Files.createDirectories(directory.resolve("pids"));
     Path runtime = directory.resolve("runtime");
     Directories.deleteTree(runtime);

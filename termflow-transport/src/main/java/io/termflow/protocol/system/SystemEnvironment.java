@@ -65,12 +65,13 @@ public final class SystemEnvironment implements NodeEnvironment, AutoCloseable {
     memoryBudget = NodeEnvironment.createMemoryBudget(config, getMemoryBytes());
   }
 
-  /** Creates the data directory if it is missing, and locks it. */
+  /** Creates the data directory if it is missing, restricts it to its owner, and locks it. */
   public static SystemEnvironment open(NodeConfig config) {
     Credentials.checkListenAddress(config, config.listenAddress());
     NodeTls tls = config.security() == null ? null : NodeTls.load(config);
     try {
       FileSystemDisk.createDirectory(config.dataDirectory());
+DirectoryPermissions.restrictToOwner(config.dataDirectory());
       FileChannel lockFile =
           FileChannel.open(
               config.dataDirectory().resolve("lock"),

@@ -1,5 +1,8 @@
 package io.termflow.protocol.system;
 
+import java.nio.file.attribute.PosixFilePermissions;
+import java.nio.file.Files;
+import java.io.IOException;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -51,6 +54,15 @@ class SystemEnvironmentTest {
       };
 
   @TempDir Path directory;
+
+  @Test
+  void newAndExistingDataDirectoriesAreOwnerOnly() throws IOException {
+    Files.setPosixFilePermissions(Files.createDirectory(directory.resolve("existing")), PosixFilePermissions.fromString("rwxrwxr-x"));
+    for (String nodeId : List.of("new", "existing")) {
+      openNode("cluster", nodeId).close();
+      assertEquals("rwx------", PosixFilePermissions.toString(Files.getPosixFilePermissions(directory.resolve(nodeId))));
+    }
+  }
 
   private SystemEnvironment openNode(String clusterId, String nodeId) {
     return openNode(directory, clusterId, nodeId);
