@@ -1,12 +1,12 @@
 package io.termflow.cli.cluster;
 
-import io.termflow.protocol.system.DirectoryPermissions;
 import io.termflow.cli.cluster.ClusterLayout.Node;
 import io.termflow.cli.cluster.NodeProcess.Signal;
 import io.termflow.cli.command.CommandException;
 import io.termflow.cli.node.NodeJvm;
 import io.termflow.protocol.model.Role;
 import io.termflow.protocol.runtime.NodeConfig;
+import io.termflow.protocol.system.DirectoryPermissions;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -181,8 +181,8 @@ public final class LocalCluster {
             + " is already running; use termflow cluster stop, or termflow cluster start-node for one node");
     layout.nodes().forEach(node -> Ports.checkAvailable(createConfig(node)));
     DirectoryPermissions.restrictToOwner(directory);
-layout.write(directory.resolve("layout"));
-Files.createDirectories(getLogDirectory());
+    layout.write(directory.resolve("layout"));
+    Files.createDirectories(getLogDirectory());
     Files.createDirectories(directory.resolve("pids"));
     Path runtime = directory.resolve("runtime");
     Directories.deleteTree(runtime);

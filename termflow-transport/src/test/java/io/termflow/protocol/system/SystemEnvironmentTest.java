@@ -1,8 +1,5 @@
 package io.termflow.protocol.system;
 
-import java.nio.file.attribute.PosixFilePermissions;
-import java.nio.file.Files;
-import java.io.IOException;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -23,7 +20,10 @@ import io.termflow.protocol.runtime.Connection;
 import io.termflow.protocol.runtime.EventLoop;
 import io.termflow.protocol.runtime.NodeConfig;
 import io.termflow.protocol.runtime.NodeEnvironment;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -57,10 +57,14 @@ class SystemEnvironmentTest {
 
   @Test
   void newAndExistingDataDirectoriesAreOwnerOnly() throws IOException {
-    Files.setPosixFilePermissions(Files.createDirectory(directory.resolve("existing")), PosixFilePermissions.fromString("rwxrwxr-x"));
+    Files.setPosixFilePermissions(
+        Files.createDirectory(directory.resolve("existing")),
+        PosixFilePermissions.fromString("rwxrwxr-x"));
     for (String nodeId : List.of("new", "existing")) {
       openNode("cluster", nodeId).close();
-      assertEquals("rwx------", PosixFilePermissions.toString(Files.getPosixFilePermissions(directory.resolve(nodeId))));
+      assertEquals(
+          "rwx------",
+          PosixFilePermissions.toString(Files.getPosixFilePermissions(directory.resolve(nodeId))));
     }
   }
 
