@@ -8,7 +8,7 @@ column and was acknowledged, and the column held NULL.
 **Cause.** Consecutive `INSERT`s shared a write if their table ids were equal. The write carried the first
 statement's definition, and merging the batches cut the wider rows to it.
 
-**Fix.** Rows share a write only under one definition.
+**Fix.** Buffered writes adopt the newest definition, and their earlier rows get the added column's value for existing rows.
 
 **Cost.** None measured.
 

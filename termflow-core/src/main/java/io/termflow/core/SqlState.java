@@ -113,4 +113,12 @@ public enum SqlState {
         && this != STALE_CATALOG
         && (code.startsWith("08") || code.startsWith("40") || code.startsWith("57P"));
   }
+
+  /**
+   * Returns whether the values of a statement's rows cause the error: a cardinality, data or
+   * constraint violation.
+   */
+  public boolean isDataError() {
+    return code.startsWith("21") || code.startsWith("22") || code.startsWith("23");
+  }
 }

@@ -200,13 +200,19 @@ class JdbcClientTest {
   }
 
   @Test
-  void pipelinedInsertsShareWritesAndStillCommitOneByOne() throws SQLException {
+  void pipelinedInsertsCommitTogetherAtEachSync() throws SQLException {
     insertBatch(-1);
     assertEquals("0:1000", query("SHOW termflow.last_write"));
     assertTrue(
         frontend.getLog().writeIds.size() < 100, frontend.getLog().writeIds.size() + " writes");
-    assertEquals("23502", assertThrows(SQLException.class, () -> insertBatch(700)).getSQLState());
-    assertEquals("1700", query("SELECT count(*) FROM t"));
+    // pgJDBC sends a Sync after every few hundred statements, and reports those before it as
+    // applied.
+    BatchUpdateException failure = assertThrows(BatchUpdateException.class, () -> insertBatch(700));
+    assertEquals("23502", failure.getSQLState());
+    assertEquals(
+        String.valueOf(
+            1000 + Arrays.stream(failure.getUpdateCounts()).filter(count -> count == 1).count()),
+        query("SELECT count(*) FROM t"));
     try (Statement statement = connection.createStatement()) {
       statement.execute(
           "INSERT INTO u VALUES (1); INSERT INTO t VALUES (1); INSERT INTO u VALUES (2); INSERT INTO u SELECT sum(a) FROM u; INSERT INTO u VALUES (4); SELECT sum(a) FROM u");
@@ -220,12 +226,14 @@ class JdbcClientTest {
   @Test
   void failedSharedWriteAcknowledgesNoInsert() throws SQLException {
     frontend.getLog().writeFailure = new TermflowException(SqlState.DISK_FULL, "scripted error");
-    for (int invalidIndex : List.of(-1, 3)) {
-      BatchUpdateException failure =
-          assertThrows(BatchUpdateException.class, () -> insertBatch(invalidIndex));
-      assertEquals("53100", failure.getSQLState());
-      assertTrue(failure.getMessage().startsWith("Batch entry 0 "), failure.getMessage());
-    }
+    BatchUpdateException failure = assertThrows(BatchUpdateException.class, () -> insertBatch(-1));
+    assertEquals("53100", failure.getSQLState());
+    assertTrue(failure.getMessage().startsWith("Batch entry 0 "), failure.getMessage());
+    failure = assertThrows(BatchUpdateException.class, () -> insertBatch(3));
+    assertEquals("23502", failure.getSQLState());
+    assertTrue(
+        Arrays.stream(failure.getUpdateCounts())
+            .allMatch(count -> count == Statement.EXECUTE_FAILED));
     assertEquals("0", query("SELECT count(*) FROM t"));
     frontend.getLog().writeFailure =
         new TermflowException(SqlState.STATEMENT_COMPLETION_UNKNOWN, "scripted error");
@@ -233,6 +241,23 @@ class JdbcClientTest {
     assertThrows(
         SQLException.class, () -> execute("INSERT INTO u VALUES (1); INSERT INTO u VALUES (2)"));
     assertFalse(connection.isValid(1));
+  }
+
+  @Test
+  void queryThatExceedsTheLimitOfATransactionCommitsInParts() throws SQLException {
+    String inserts = "INSERT INTO u SELECT * FROM generate_series(1, 100000);".repeat(20);
+    execute(inserts);
+    assertEquals("2000000", query("SELECT count(*) FROM u"));
+    assertFails("40003", inserts + "SELECT 1 / 0");
+    assertEquals(0, frontend.getReservedBytes());
+  }
+
+  @Test
+  void failedQueryRollsBackItsSettings() throws SQLException {
+    assertFails("22012", "SET application_name = 'changed'; SELECT 1 / 0");
+    assertNotEquals("changed", query("SHOW application_name"));
+    assertFails("25006", "SET TRANSACTION READ ONLY; INSERT INTO u VALUES (1)");
+    execute("INSERT INTO u VALUES (1)");
   }
 
   @Test

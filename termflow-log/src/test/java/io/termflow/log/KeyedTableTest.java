@@ -229,6 +229,35 @@ class KeyedTableTest {
   }
 
   @Test
+  void addsAColumnToRowsInMemoryAndOnDisk() {
+    SimulatedLog log = new SimulatedLog(1, 1);
+    List<Long> ids = LongStream.range(0, 20_000).boxed().toList();
+    for (int start = 0; start < ids.size(); start += 2_000) {
+      log.await(
+          log.client.write(TABLE, createInsert(ids.subList(start, start + 2_000), 5, null), null));
+    }
+    List<String> pageFiles = log.servers.getFirst().getDisk().listFiles("pages");
+    Relation.ColumnDefinition added =
+        new Relation.ColumnDefinition("added", DataType.BIGINT, false, null)
+            .withMissingValue(Expressions.createBigint(7));
+    Relation.Table altered =
+        TABLE.withSchema(
+            TABLE.name(), Stream.concat(TABLE.columns().stream(), Stream.of(added)).toList());
+    Expression hasDefault = ScanTest.compare("=", new Expression.Column(3, DataType.BIGINT), 7);
+    for (long limit : List.of(5_000L, 10_000L)) {
+      Mutation delete =
+          new DeleteRows(
+              Expressions.joinConjuncts(List.of(hasDefault, ScanTest.compare("<", ID, limit))),
+              "UTC");
+      assertEquals(5_000, log.await(log.client.write(altered, delete, null)).rowCount());
+    }
+    assertEquals(
+        pageFiles,
+        log.servers.getFirst().getDisk().listFiles("pages"),
+        "the index was loaded again");
+  }
+
+  @Test
   void refusesAnUpdateThatExceedsTheMemoryBudget() {
     SimulatedLog log = new SimulatedLog(1, 3);
     log.servers.forEach(server -> server.setMemoryBytes(24 << 20));

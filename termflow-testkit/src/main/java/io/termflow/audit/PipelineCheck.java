@@ -6,15 +6,15 @@ import io.termflow.audit.Report.Rule;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Checks that each statement of a pipeline behaves as if it committed by itself (P6). */
+/** Checks that the statements of a pipeline commit together, or not at all (P6). */
 final class PipelineCheck {
   private static final String NOT_NULL_VIOLATION = "23502";
 
   private PipelineCheck() {}
 
   /**
-   * The table must contain a prefix of each pipeline, whose length is exact if the outcome is
-   * known.
+   * The table must contain all statements of a pipeline that succeeded, none of one that failed,
+   * and either after an interruption.
    */
   static void checkPipelines(History history, Report report) {
     Map<Long, Integer> storedCounts = new HashMap<>();
@@ -34,15 +34,14 @@ final class PipelineCheck {
               || pipeline.sqlState().equals(WriteClient.DISK_FULL);
       String expectedSqlState =
           pipeline.validCount() < pipeline.statementCount() ? NOT_NULL_VIOLATION : "";
+      int committedCount = expectedSqlState.isEmpty() ? pipeline.statementCount() : 0;
       report.addCount(isInterrupted ? "pipelines interrupted" : "pipelines compared", 1);
       if (!isInterrupted && !pipeline.sqlState().equals(expectedSqlState)) {
         report.addViolation(
             Rule.P6_WRONG_OUTCOME,
             pipeline.endMicros(),
             pipeline + " must end with SQLSTATE \"" + expectedSqlState + "\"");
-      } else if (isInterrupted
-          ? storedCount > pipeline.validCount()
-          : storedCount != pipeline.validCount()) {
+      } else if (storedCount != committedCount && !(isInterrupted && storedCount == 0)) {
         report.addViolation(
             Rule.P6_LOST_OR_REPEATED,
             pipeline.endMicros(),

@@ -247,6 +247,14 @@ final class AuditTest {
     assertFound(Rule.P6_LOST_OR_REPEATED, new Event.StoredPipeline(sequence, 2, 2, 2, 2));
     assertFound(Rule.P6_LOST_OR_REPEATED, new Event.StoredPipeline(sequence, 3, 2, 2, 4));
     assertFound(Rule.P6_TORN_WRITE, new Event.StoredPipeline(sequence, 3, 2, 1, 2));
+    assertFound(
+        Rule.P6_LOST_OR_REPEATED,
+        new Event.Pipeline(sequence, 3, 2, laterMicros, "23502"),
+        new Event.StoredPipeline(sequence, 2, 1, 2, 2));
+    assertFound(
+        Rule.P6_LOST_OR_REPEATED,
+        new Event.Pipeline(sequence, 3, 3, laterMicros, "08006"),
+        new Event.StoredPipeline(sequence, 2, 1, 2, 2));
   }
 
   private static void assertFound(Rule rule, Event... addedEvents) {

@@ -1,7 +1,6 @@
 package io.termflow.frontend.session;
 
 import io.termflow.core.SqlState;
-import io.termflow.core.TermflowException;
 import io.termflow.core.codec.ByteWriter;
 import io.termflow.frontend.copy.CopyInput;
 import java.util.function.Consumer;
@@ -23,15 +22,4 @@ public interface ClientChannel {
 
   /** Sends all buffered messages now. */
   void flush();
-
-  /** Until one of the next two methods is called, all further output stays in the buffer. */
-  void withholdOutput();
-
-  void releaseOutput();
-
-  /** Returns an exception that reports {@code failure} and then closes the connection. */
-  TermflowException createFatalError(TermflowException failure);
-
-  /** Does nothing unless output is withheld. */
-  void discardWithheldOutput();
 }

@@ -30,7 +30,7 @@ public final class PendingWriteId {
   }
 
   /** Ends a simple query or a pipeline. */
-  public void finishBatch() {
+  void finishBatch() {
     isSetInBatch = false;
   }
 
@@ -56,6 +56,15 @@ public final class PendingWriteId {
     } else {
       hasReadStarted = true;
     }
+  }
+
+  public @Nullable WriteId peekId() {
+    return writeId;
+  }
+
+  /** Precedes another run of the statement that has consumed {@code id}. */
+  public void restoreId(@Nullable WriteId id) {
+    writeId = id;
   }
 
   @Nullable WriteId takeId() {

@@ -8,36 +8,40 @@ import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Value;
 import io.termflow.core.codec.RecordCodec;
 import io.termflow.dataflow.plan.ScanSpec;
-import io.termflow.frontend.cluster.ClusterGateway;
+import io.termflow.frontend.cluster.Cancellation;
+import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.memory.MemoryPool;
 import io.termflow.frontend.query.BatchSource;
 import io.termflow.protocol.message.LogMessage.CheckedMutation;
+import io.termflow.protocol.message.LogMessage.ConflictAction;
 import io.termflow.protocol.message.LogMessage.DeleteRows;
 import io.termflow.protocol.message.LogMessage.InsertRows;
 import io.termflow.protocol.message.LogMessage.Mutation;
 import io.termflow.protocol.message.LogMessage.MutationSequence;
 import io.termflow.protocol.message.LogMessage.MutationStep;
+import io.termflow.protocol.message.LogMessage.ProducerPosition;
 import io.termflow.protocol.message.LogMessage.ReturnRows;
+import io.termflow.protocol.message.LogMessage.ReturnedRows;
 import io.termflow.protocol.message.LogMessage.StatementOutcome;
+import io.termflow.protocol.message.LogMessage.StepReport;
 import io.termflow.protocol.message.LogMessage.WriteId;
+import io.termflow.protocol.message.LogMessage.WriteResult;
 import io.termflow.protocol.model.Relation;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The writes of a transaction block, which are all to one table and commit as one mutation. */
+/** The writes of a transaction to one table, which commit as one mutation. */
 final class PendingWrites {
   /** What a savepoint restores. */
-  record Position(
-      Relation.@Nullable Table table,
-      int batchCount,
-      int stepCount,
-      long appendedRowCount,
-      long rowCount,
-      long byteCount) {}
+  record Position(int statementCount, long rowCount, long byteCount) {}
 
-  static final Position START = new Position(null, 0, 0, 0, 0, 0);
+  private record DryRun(KeySteps.Selection selection, List<List<Value>> returned) {}
+
+  static final Position START = new Position(0, 0, 0);
 
   /** A dry run can repeat all earlier steps, so this allows 1,000 statements that each need one. */
   private static final int MAX_DRY_RUN_STEP_COUNT = 500_500;
@@ -47,29 +51,30 @@ final class PendingWrites {
   /** How much larger expressions are in memory than encoded. */
   private static final int STEP_MEMORY_FACTOR = 8;
 
-  private static final InsertRows APPEND = new InsertRows(List.of(), null, "Z");
+  private static final int INSERT_STEP_BYTES = 96;
 
+  private final Services services;
   private final MemoryPool.Reservation memory;
-  private final List<Batch> batches = new ArrayList<>();
-  private final List<Batch> smallBatches = new ArrayList<>();
-  private final List<MutationStep> steps = new ArrayList<>();
-  private final KeySteps keySteps = new KeySteps();
+  private final RowBuffer rows = new RowBuffer();
+  private final DeferredOutcomes outcomes = new DeferredOutcomes(this);
   private Relation.@Nullable Table table;
   private @Nullable WriteId writeId;
 
-  /** A savepoint does not restore these, because a repeat also runs the rolled-back statements. */
-  private final List<StatementOutcome> outcomes = new ArrayList<>();
+  /** One for each statement; null unless the table has a primary key. */
+  private @Nullable KeySteps steps;
 
-  /** The rows of INSERT and COPY statements after the last step. */
-  private long appendedRowCount;
+  /** An implicit transaction records the outcome of every statement with its write id. */
+  private boolean isImplicit;
 
-  private long rowCount;
+  private int statementCount;
   private long byteCount;
   private long stepBytes;
   private long dryRunStepCount;
 
-  PendingWrites(MemoryPool.Reservation memory) {
+  PendingWrites(Services services, MemoryPool.Reservation memory, boolean isImplicit) {
+    this.services = services;
     this.memory = memory;
+    this.isImplicit = isImplicit;
   }
 
   Relation.@Nullable Table getTable() {
@@ -80,24 +85,24 @@ final class PendingWrites {
     return writeId;
   }
 
-  /** Returns the sum of the row counts that the statements have reported. */
-  long getRowCount() {
-    return rowCount;
+  MemoryPool.Reservation getMemory() {
+    return memory;
   }
 
-  int getOutcomeCount() {
-    return outcomes.size();
+  int getStatementCount() {
+    return statementCount;
   }
 
-  void addOutcome(StatementOutcome outcome) {
-    outcomes.add(outcome);
+  void convertToBlock() {
+    isImplicit = false;
   }
 
-  /** Starts a write statement. The first one's id covers the block. */
+  /** Starts a write statement. The first one's id covers the transaction. */
   void beginStatement(Relation.Table target, @Nullable WriteId statementWriteId) {
     if (table == null) {
       table = target;
       writeId = statementWriteId;
+      steps = target.primaryKey().isEmpty() ? null : new KeySteps(target, rows, memory);
     } else if (table.id() != target.id()) {
       throw new TermflowException(
           SqlState.FEATURE_NOT_SUPPORTED,
@@ -110,162 +115,413 @@ final class PendingWrites {
       throw new TermflowException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "a transaction block is one write; set termflow.write_id before its first write statement");
-    } else if (!table.columns().equals(target.columns())) {
-      throw new TermflowException(
-          SqlState.WRITE_CONFLICT,
-          "table \"" + target.name() + "\" was altered during the transaction block");
     }
-  }
-
-  void appendRows(List<Batch> rows) {
-    long addedCount = addBatches(rows);
-    keySteps.markIncomplete();
-    appendedRowCount += addedCount;
-    rowCount += addedCount;
-  }
-
-  /** Completes a step, for which it can request a dry run of the block up to that step. */
-  interface StepResolver {
-    MutationStep resolveStep(MutationStep step, Supplier<KeySteps.DryRun> dryRun);
-  }
-
-  /** Adds an UPDATE, DELETE or INSERT ... ON CONFLICT, and returns its row count. */
-  long addStep(Mutation withoutRows, List<Batch> rows, StepResolver resolver) {
-    int encodedBytes = RecordCodec.encode(Mutation.class, withoutRows).length;
-    stepBytes += encodedBytes;
-    checkLimit(stepBytes, MAX_STEP_BYTES, "bytes of UPDATE, DELETE and ON CONFLICT expressions");
-    memory.reserveBytes((long) STEP_MEMORY_FACTOR * encodedBytes);
-    finishAppendStep();
-    long inputRowCount = addBatches(rows);
-    steps.add(new MutationStep(withoutRows, inputRowCount, CheckedMutation.DRY_RUN));
-    List<Value> key = KeySteps.findKey(requireNonNull(table), withoutRows, rows);
-    steps.set(
-        steps.size() - 1, resolver.resolveStep(steps.getLast(), () -> createDryRun(key, rows)));
-    long stepRowCount = steps.getLast().expectedRowCount();
-    keySteps.addStep(key, steps.getLast(), rows);
-    rowCount += stepRowCount;
-    return stepRowCount;
-  }
-
-  /** Ends the block's writes. */
-  Mutation createMutation(String timeZone) {
-    if (steps.isEmpty() && outcomes.isEmpty()) {
-      return new InsertRows(listBatches(), null, timeZone);
-    }
-    finishAppendStep();
-    return new MutationSequence(listBatches(), List.copyOf(steps), List.copyOf(outcomes));
-  }
-
-  /** Returns the rows that a query on the table sees in addition to the stored ones. */
-  List<Batch> getAppendedRows(long tableId) {
-    if (table == null || table.id() != tableId) {
-      return List.of();
-    }
-    return listBatches();
-  }
-
-  /** Returns whether an UPDATE, DELETE or upsert of the table is pending. */
-  boolean hasSteps(long tableId) {
-    return table != null && table.id() == tableId && !steps.isEmpty();
+    updateDefinition(target);
   }
 
   /**
-   * Returns the rows of {@code scan} after the block's writes: those that a DELETE would return.
+   * Continues with a newer definition of the table. Columns keep their positions and types, so the
+   * earlier statements count as preceding the schema change.
    */
-  BatchSource readRows(
-      ClusterGateway cluster, ScanSpec scan, MemoryPool.Reservation statementMemory) {
-    Relation.Table written = requireNonNull(table);
+  void updateDefinition(Relation.Table definition) {
+    if (definition.columns().size() > requireNonNull(table).columns().size()) {
+      rows.addMissingColumns(definition.listMissingValues());
+    }
+    table = definition;
+  }
+
+  void updateDefinition(CatalogVersion catalog) {
+    if (table != null && catalog.findRelation(table.id()) instanceof Relation.Table current) {
+      updateDefinition(current);
+    }
+  }
+
+  /**
+   * Adds a statement without RETURNING, or a plain insert. Returns the supplier of its row count
+   * and error, or null if it affects all of {@code input} and has no error before the commit.
+   *
+   * @param isInputConstant whether a repeat of the statement has the same number of input rows
+   */
+  @Nullable LongSupplier addStatement(
+      Mutation withoutRows, List<Batch> input, boolean isInputConstant) {
+    ConflictAction conflict = withoutRows instanceof InsertRows insert ? insert.onConflict() : null;
+    boolean isPlainInsert = withoutRows instanceof InsertRows && conflict == null;
+    boolean affectsAllRows =
+        isPlainInsert
+            || (conflict != null && conflict.filter() == null && !conflict.newValues().isEmpty());
+    boolean isProvisional = PendingTables.isProvisional(requireNonNull(table));
+    if (!affectsAllRows) {
+      checkIsCommitted();
+    }
+    long inputRowCount = addStep(withoutRows, input, affectsAllRows);
+    if (steps != null && isProvisional) {
+      steps.checkKeysAreNew(statementCount - 1);
+    }
+    // An unconditional upsert affects each of its rows, so a block's batch of them needs no dry
+    // run.
+    boolean needsDryRun =
+        steps != null && !isProvisional && (isImplicit || isPlainInsert || !affectsAllRows);
+    boolean isCountConstant = affectsAllRows && isInputConstant;
+    boolean isRecorded = writeId != null && (isImplicit || !isCountConstant);
+    return needsDryRun || isRecorded
+        ? outcomes.addStatement(
+            statementCount - 1,
+            affectsAllRows ? inputRowCount : DeferredOutcomes.UNKNOWN_COUNT,
+            isCountConstant,
+            needsDryRun,
+            isRecorded)
+        : null;
+  }
+
+  /**
+   * Adds an UPDATE, DELETE or upsert, and returns {@code columns} of its rows. The commit requires
+   * the same values.
+   */
+  ReturnedRows addReturningStatement(
+      Mutation withoutRows, List<Batch> input, List<Integer> columns) {
+    checkIsCommitted();
+    checkOutcomes();
+    Position start = getPosition();
+    long inputRowCount = addStep(new ReturnRows(withoutRows, columns, null), input, false);
+    ReturnedRows returned;
+    try {
+      returned =
+          new ReturnedRows(
+              executeDryRun(statementCount - 1, statementCount, StepReport.NONE, true).returned());
+    } catch (TransactionLimitException excess) {
+      restorePosition(start);
+      throw excess;
+    }
+    MutationStep request =
+        new MutationStep(
+            new ReturnRows(withoutRows, columns, returned.computeDigest()),
+            inputRowCount,
+            returned.rows().size());
+    requireNonNull(steps).setStep(statementCount - 1, new WriteStep(request, start.rowCount()));
+    return returned;
+  }
+
+  /** Throws the error of the first statement that fails. */
+  void checkOutcomes() {
+    outcomes.checkOutcomes();
+  }
+
+  /** Throws the error that a commit would report now, without determining any outcome. */
+  void checkCommit() {
+    if (steps != null) {
+      try {
+        executeDryRun(0, statementCount, StepReport.NONE, false);
+      } catch (TermflowException failure) {
+        if (findOriginal() == null) {
+          throw failure;
+        }
+      }
+    }
+  }
+
+  /**
+   * Commits the writes to {@code target}, which is the table, or the one created for a provisional
+   * table.
+   */
+  WriteResult commitWrites(Relation.Table target, String timeZone) {
+    boolean isSingle = isImplicit && statementCount == 1;
+    if (steps == null && !isSingle) {
+      checkOutcomes();
+    }
+    boolean reportsCounts =
+        steps != null
+            && isImplicit
+            && !isSingle
+            && (writeId != null || outcomes.hasUnknownCounts());
+    List<StatementOutcome> recorded =
+        isSingle || reportsCounts ? List.of() : outcomes.getRecorded();
+    KeySteps.Selection selection =
+        steps == null ? null : steps.selectAll(statementCount, !reportsCounts || writeId == null);
+    Mutation mutation;
+    if (!reportsCounts && recorded.isEmpty() && !hasChangedRows()) {
+      mutation = new InsertRows(rows.listAllRows(), null, timeZone);
+    } else {
+      mutation =
+          new MutationSequence(
+              rows.listAllRows(),
+              selection != null
+                  ? selection.requests()
+                  : List.of(
+                      new MutationStep(
+                          new InsertRows(List.of(), null, timeZone),
+                          rows.getRowCount(),
+                          rows.getRowCount())),
+              recorded,
+              reportsCounts ? StepReport.ROW_COUNTS : StepReport.NONE);
+    }
+    WriteResult result = services.cluster().write(target, mutation, writeId);
+    Map<Integer, Long> rowCounts = isSingle ? Map.of(0, result.rowCount()) : Map.of();
+    if (reportsCounts) {
+      List<List<Value>> report = requireNonNull(result.returned()).rows();
+      checkOriginalIsComplete(report.size() >= requireNonNull(selection).requests().size());
+      rowCounts = parseRowCounts(selection, report);
+    } else if (isImplicit) {
+      checkOriginalIsComplete(
+          result.rowCount() >= recorded.stream().mapToLong(StatementOutcome::rowCount).sum());
+    }
+    outcomes.completeOutcomes(rowCounts);
+    return result;
+  }
+
+  /** Returns whether an UPDATE, DELETE or upsert is pending. */
+  boolean hasChangedRows() {
+    return steps != null && !steps.hasOnlyPlainInserts();
+  }
+
+  /**
+   * Returns the rows that a query on the table sees in addition to the stored ones, unless {@link
+   * #hasChangedRows}.
+   */
+  List<Batch> getAppendedRows() {
+    return rows.listAllRows();
+  }
+
+  /**
+   * Removes those of {@code stored} whose key, in {@code keyColumns}, is that of an appended row.
+   */
+  Batch removeAppendedKeys(Batch stored, List<Integer> keyColumns) {
+    int[] kept = steps == null ? null : steps.findOtherKeys(stored.selectColumns(keyColumns));
+    return kept == null ? stored : stored.gather(kept, kept.length);
+  }
+
+  /**
+   * Returns the rows of {@code scan} after the writes: those that a DELETE would return. From now
+   * on, the commit requires that the statements which this read depends on write the same rows.
+   */
+  BatchSource readRows(ScanSpec scan, MemoryPool.Reservation statementMemory) {
+    checkIsCommitted();
+    KeySteps keySteps = requireNonNull(steps);
     Mutation read =
         new ReturnRows(new DeleteRows(scan.filter(), scan.timeZone()), scan.columns(), null);
-    finishAppendStep();
-    steps.add(new MutationStep(read, 0, CheckedMutation.DRY_RUN));
+    keySteps.addStep(
+        new WriteStep(new MutationStep(read, 0, CheckedMutation.DRY_RUN), rows.getRowCount()));
     try {
-      List<Batch> rows =
-          requireNonNull(
-                  createDryRun(KeySteps.findKey(written, read, List.of()), List.of())
-                      .execute(cluster, written)
-                      .returned())
-              .toBatches(scan.columns().stream().map(written.getColumnTypes()::get).toList());
-      rows.forEach(batch -> statementMemory.reserveBytes(batch.estimateBytes()));
-      return BatchSource.fromBatches(rows);
+      DryRun dryRun = executeDryRun(statementCount, statementCount + 1, StepReport.DIGESTS, true);
+      List<Integer> stepIndexes = dryRun.selection().stepIndexes();
+      int rowCount = dryRun.returned().size() - stepIndexes.size();
+      for (int index = 0; index < stepIndexes.size(); index++) {
+        int stepIndex = stepIndexes.get(index);
+        if (stepIndex != KeySteps.NO_STEP && !keySteps.getStep(stepIndex).isPlainInsert()) {
+          keySteps.setStep(
+              stepIndex,
+              keySteps
+                  .getStep(stepIndex)
+                  .withDigest(dryRun.returned().get(rowCount + index).getFirst().getString()));
+        }
+      }
+      List<Batch> batches =
+          new ReturnedRows(dryRun.returned().subList(0, rowCount))
+              .toBatches(
+                  scan.columns().stream()
+                      .map(requireNonNull(table).getColumnTypes()::get)
+                      .toList());
+      batches.forEach(batch -> statementMemory.reserveBytes(batch.estimateBytes()));
+      return BatchSource.fromBatches(batches);
+    } catch (TermflowException failure) {
+      throw failure.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED
+              || failure.getSqlState() == SqlState.OUT_OF_MEMORY
+          ? new TransactionLimitException(failure)
+          : failure;
     } finally {
-      steps.removeLast();
+      keySteps.truncateSteps(statementCount);
     }
   }
 
   Position getPosition() {
-    mergeSmallBatches();
-    return new Position(table, batches.size(), steps.size(), appendedRowCount, rowCount, byteCount);
+    return new Position(statementCount, rows.getRowCount(), byteCount);
   }
 
   void restorePosition(Position position) {
-    if (position.stepCount() < steps.size()) {
-      keySteps.markIncomplete();
-    }
-    smallBatches.clear();
-    batches.subList(position.batchCount(), batches.size()).clear();
-    steps.subList(position.stepCount(), steps.size()).clear();
-    table = position.table();
-    writeId = table == null ? null : writeId;
-    appendedRowCount = position.appendedRowCount();
-    rowCount = position.rowCount();
+    outcomes.discardUnresolved();
+    statementCount = position.statementCount();
     byteCount = position.byteCount();
+    if (statementCount == 0) {
+      if (steps != null) {
+        steps.releaseIndex();
+      }
+      table = null;
+      writeId = null;
+      steps = null;
+    } else if (steps != null) {
+      steps.truncateSteps(statementCount);
+    }
+    rows.truncateRows(position.rowCount());
   }
 
-  private KeySteps.DryRun createDryRun(@Nullable List<Value> key, List<Batch> rows) {
-    KeySteps.DryRun dryRun = keySteps.findDryRun(key, steps.getLast(), rows, rowCount);
-    if (dryRun == null) {
-      dryRun = new KeySteps.DryRun(new MutationSequence(listBatches(), List.copyOf(steps)), 0);
+  /** Returns the write that has the same write id, or null. */
+  @Nullable ProducerPosition findOriginal() {
+    WriteId id = writeId;
+    if (id == null) {
+      return null;
     }
-    dryRunStepCount += dryRun.sequence().steps().size();
-    checkLimit(
-        dryRunStepCount,
-        MAX_DRY_RUN_STEP_COUNT,
-        "statements in dry runs, of which each UPDATE, DELETE or conditional upsert needs one with all earlier writes");
-    return dryRun;
+    // The original of a block that creates the table has created the one with that name.
+    Relation stored =
+        PendingTables.isProvisional(requireNonNull(table))
+            ? services.catalogCache().getCached().findRelation(table.name())
+            : table;
+    return stored instanceof Relation.Table storedTable
+        ? services
+            .cluster()
+            .getPositions(List.of(storedTable), new Cancellation())
+            .producers()
+            .stream()
+            .filter(
+                position ->
+                    position.producer().equals(id.producer())
+                        && position.sequence() == id.sequence())
+            .findFirst()
+            .orElse(null)
+        : null;
+  }
+
+  /**
+   * Returns the row counts of the steps {@code [start, end)}, by step, except those of some plain
+   * inserts.
+   */
+  Map<Integer, Long> predictRowCounts(int start, int end) {
+    KeySteps keySteps = requireNonNull(steps);
+    boolean hasChange =
+        IntStream.range(start, end)
+            .anyMatch(stepIndex -> !keySteps.getStep(stepIndex).isPlainInsert());
+    DryRun dryRun = executeDryRun(start, end, StepReport.ROW_COUNTS, hasChange && !isImplicit);
+    return parseRowCounts(dryRun.selection(), dryRun.returned());
+  }
+
+  /** Makes the commit require the row count that a statement has reported. */
+  void expectRowCount(int stepIndex, long rowCount) {
+    if (steps != null && steps.getStep(stepIndex).request().expectedRowCount() < 0) {
+      steps.setStep(stepIndex, steps.getStep(stepIndex).withRowCount(rowCount));
+    }
+  }
+
+  private static Map<Integer, Long> parseRowCounts(
+      KeySteps.Selection selection, List<List<Value>> report) {
+    Map<Integer, Long> rowCounts = new HashMap<>();
+    for (int index = 0; index < selection.stepIndexes().size(); index++) {
+      rowCounts.put(selection.stepIndexes().get(index), report.get(index).getFirst().getLong());
+    }
+    return rowCounts;
+  }
+
+  private void checkOriginalIsComplete(boolean isComplete) {
+    if (!isComplete) {
+      throw new TermflowException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "termflow.write_id was used concurrently for a write of fewer statements to table \""
+              + requireNonNull(table).name()
+              + "\"; nothing was written");
+    }
+  }
+
+  private void checkIsCommitted() {
+    if (PendingTables.isProvisional(requireNonNull(table))) {
+      throw new TermflowException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "the result of this statement depends on table \""
+              + table.name()
+              + "\", whose creation is not committed; commit first");
+    }
+  }
+
+  /**
+   * Runs the steps {@code [start, end)} after the earlier ones. With {@code isLimited}, its size
+   * counts against the transaction's limit.
+   */
+  private DryRun executeDryRun(int start, int end, StepReport report, boolean isLimited) {
+    KeySteps keySteps = requireNonNull(steps);
+    KeySteps.Selection byKey = keySteps.selectByKey(start, end);
+    // A digest covers a whole step.
+    if (byKey != null && !(report == StepReport.DIGESTS && byKey.hasPartialChange())) {
+      try {
+        return executeSelection(byKey, report, isLimited);
+      } catch (TermflowException failure) {
+        if (!byKey.hasRestrictedScan() || !failure.getSqlState().isDataError()) {
+          throw failure;
+        }
+      }
+    }
+    return executeSelection(keySteps.selectAll(end, true), report, isLimited);
+  }
+
+  private DryRun executeSelection(
+      KeySteps.Selection selection, StepReport report, boolean isLimited) {
+    if (isLimited) {
+      dryRunStepCount += selection.requests().size();
+      checkLimit(
+          dryRunStepCount,
+          MAX_DRY_RUN_STEP_COUNT,
+          "statements in dry runs, of which each UPDATE, DELETE or conditional upsert needs one with all earlier writes");
+    }
+    Mutation sequence =
+        new MutationSequence(selection.rows(), selection.requests(), List.of(), report);
+    WriteResult result =
+        services
+            .cluster()
+            .write(
+                requireNonNull(table),
+                new CheckedMutation(sequence, CheckedMutation.DRY_RUN),
+                null);
+    return new DryRun(selection, requireNonNull(result.returned()).rows());
   }
 
   private static void checkLimit(long count, long limit, String unit) {
     if (count > limit) {
-      throw new TermflowException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "transaction block exceeds the limit of " + limit + " " + unit + "; commit more often");
+      throw new TransactionLimitException(
+          new TermflowException(
+              SqlState.PROGRAM_LIMIT_EXCEEDED,
+              "transaction block exceeds the limit of "
+                  + limit
+                  + " "
+                  + unit
+                  + "; commit more often"));
     }
   }
 
-  private void finishAppendStep() {
-    if (appendedRowCount > 0) {
-      steps.add(new MutationStep(APPEND, appendedRowCount, appendedRowCount));
-      appendedRowCount = 0;
+  /** Returns the number of input rows. If it exceeds a limit, nothing is added. */
+  private long addStep(Mutation withoutRows, List<Batch> input, boolean affectsAllRows) {
+    boolean isPlainInsert = withoutRows instanceof InsertRows insert && insert.onConflict() == null;
+    long encodedBytes = isPlainInsert ? 0 : RecordCodec.encode(Mutation.class, withoutRows).length;
+    long inputBytes = input.stream().mapToLong(Batch::estimateBytes).sum();
+    checkLimit(
+        stepBytes + encodedBytes,
+        MAX_STEP_BYTES,
+        "bytes of UPDATE, DELETE and ON CONFLICT expressions");
+    try {
+      WriteExecutor.checkWriteSize(requireNonNull(table), byteCount + inputBytes);
+      reserveBytes(
+          MemoryPool.WRITTEN_ROW_COPY_COUNT * inputBytes
+              + STEP_MEMORY_FACTOR * encodedBytes
+              + (steps == null ? 0 : INSERT_STEP_BYTES));
+    } catch (TermflowException excess) {
+      throw new TransactionLimitException(excess);
     }
+    stepBytes += encodedBytes;
+    byteCount += inputBytes;
+    statementCount++;
+    long rowOffset = rows.getRowCount();
+    input.forEach(rows::addBatch);
+    long inputRowCount = rows.getRowCount() - rowOffset;
+    if (steps != null) {
+      steps.addStep(
+          new WriteStep(
+              new MutationStep(
+                  withoutRows,
+                  inputRowCount,
+                  affectsAllRows ? inputRowCount : CheckedMutation.DRY_RUN),
+              rowOffset));
+    }
+    return inputRowCount;
   }
 
-  private long addBatches(List<Batch> rows) {
-    long addedCount = 0;
-    for (Batch batch : rows) {
-      addedCount += batch.rowCount();
-      byteCount += batch.estimateBytes();
-      WriteExecutor.checkWriteSize(requireNonNull(table), byteCount);
-      memory.reserveWrittenRows(batch);
-      smallBatches.add(batch);
-      if (batch.rowCount() >= Batch.TARGET_ROW_COUNT / 8
-          || smallBatches.size() >= Batch.TARGET_ROW_COUNT) {
-        mergeSmallBatches();
-      }
+  private void reserveBytes(long addedBytes) {
+    if (steps != null && memory.getReservedBytes() + addedBytes > memory.getLimitBytes()) {
+      steps.releaseIndex();
     }
-    return addedCount;
-  }
-
-  private List<Batch> listBatches() {
-    mergeSmallBatches();
-    return List.copyOf(batches);
-  }
-
-  /** Single-row INSERTs become large batches, which every later stage processes faster. */
-  private void mergeSmallBatches() {
-    if (!smallBatches.isEmpty()) {
-      batches.add(Batch.concatenate(smallBatches));
-      smallBatches.clear();
-    }
+    memory.reserveBytes(addedBytes);
   }
 }

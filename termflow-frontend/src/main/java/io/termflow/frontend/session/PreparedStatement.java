@@ -47,6 +47,18 @@ public final class PreparedStatement {
     return parsed.node != null && !parsed.node.returning().isEmpty();
   }
 
+  public boolean isWrite() {
+    StatementNode node = parsed.node;
+    return node instanceof StatementNode.Insert
+        || node instanceof StatementNode.Update
+        || node instanceof StatementNode.Delete
+        || node instanceof StatementNode.CopyFrom;
+  }
+
+  public boolean readsClientData() {
+    return parsed.node instanceof StatementNode.CopyFrom;
+  }
+
   public boolean returnsRows() {
     StatementNode node = parsed.node;
     return node instanceof StatementNode.Query

@@ -34,6 +34,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a statement's query over views, tables and system tables. */
@@ -104,6 +105,7 @@ final class QueryExecutor {
 
   private ResultRows computeResult() {
     execution.views.views().forEach(execution::checkPlanDefects);
+    session.implicit.prepareRead(query.relations());
     execution.awaitFirstCommits();
     execution.awaitPredecessors();
     sendViewWarnings();
@@ -112,7 +114,9 @@ final class QueryExecutor {
       try {
         return findOrComputeResult();
       } catch (TermflowException failure) {
-        if (failure.getSqlState() == SqlState.UNDEFINED_TABLE && session.isInTransaction()) {
+        if (failure instanceof TransactionLimitException && !session.isInTransaction()) {
+          session.implicit.commitAtLimit();
+        } else if (failure.getSqlState() == SqlState.UNDEFINED_TABLE && session.isInTransaction()) {
           checkReplacedViewIsPinned(failure);
         } else if (failure.getSqlState() != SqlState.SERIALIZATION_FAILURE
             || session.isInTransaction()
@@ -275,21 +279,42 @@ final class QueryExecutor {
 
   private BatchSource openTable(
       Relation.Table table, ScanSpec scan, Map<Long, List<PartitionRange>> tableRanges) {
-    Transaction transaction = session.transaction;
-    if (transaction != null && transaction.writes.hasSteps(table.id())) {
-      transaction.checkChangesAreReadable(table, session.getSettings());
-      return transaction.writes.readRows(cluster, scan, execution.memory);
+    PendingWrites writes = session.findPendingWrites(table);
+    if (writes != null && writes.hasChangedRows()) {
+      if (session.transaction != null) {
+        session.transaction.checkChangesAreReadable(table, session.getSettings());
+      }
+      return writes.readRows(scan, execution.memory);
     }
     List<PartitionRange> ranges =
         tableRanges.computeIfAbsent(
             table.id(), _ -> cluster.getOffsets(List.of(table), execution.cancellation));
-    BatchSource rows =
-        TableSource.open(cluster, execution.cancellation, runner, table, scan, ranges);
-    return session.transaction == null
-        ? rows
-        : rows.concatenate(
-            BatchSource.fromBatches(session.transaction.writes.getAppendedRows(table.id()))
-                .applyScan(scan));
+    if (writes == null) {
+      return TableSource.open(cluster, execution.cancellation, runner, table, scan, ranges);
+    }
+    // A concurrent write, or the original of a repeat, can have stored a key that the transaction
+    // inserts.
+    List<Integer> columns =
+        Stream.concat(scan.columns().stream(), table.primaryKey().stream()).distinct().toList();
+    BatchSource stored =
+        TableSource.open(
+            cluster,
+            execution.cancellation,
+            runner,
+            table,
+            new ScanSpec(columns, scan.filter(), List.of(), -1, scan.timeZone()),
+            ranges);
+    BatchSource visible =
+        () -> {
+          Batch batch = stored.readBatch();
+          return batch == null
+              ? null
+              : writes
+                  .removeAppendedKeys(
+                      batch, table.primaryKey().stream().map(columns::indexOf).toList())
+                  .selectColumns(scan.columns().stream().map(columns::indexOf).toList());
+        };
+    return visible.concatenate(BatchSource.fromBatches(writes.getAppendedRows()).applyScan(scan));
   }
 
   private BatchSource readView(Relation.View view, ScanSpec scan) {

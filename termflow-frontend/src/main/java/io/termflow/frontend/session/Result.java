@@ -5,6 +5,7 @@ import io.termflow.core.batch.Value;
 import io.termflow.frontend.memory.MemoryPool;
 import io.termflow.frontend.read.ResultRows;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,14 +13,29 @@ import org.jspecify.annotations.Nullable;
  *
  * @param commandTag empty for an empty statement; {@link #SELECT_TAG} lacks its row count
  * @param columns null if the statement returns no rows
+ * @param deferredTag for a write whose outcome is not known yet, replaces {@code commandTag}; it
+ *     throws the statement's error
  */
 public record Result(
     String commandTag,
     @Nullable List<ResultColumn> columns,
     ResultRows rows,
-    MemoryPool.@Nullable Reservation memory)
+    MemoryPool.@Nullable Reservation memory,
+    @Nullable Supplier<String> deferredTag)
     implements AutoCloseable {
   public static final String SELECT_TAG = "SELECT";
+
+  public Result(
+      String commandTag,
+      @Nullable List<ResultColumn> columns,
+      ResultRows rows,
+      MemoryPool.@Nullable Reservation memory) {
+    this(commandTag, columns, rows, memory, null);
+  }
+
+  Result withDeferredTag(Supplier<String> tag) {
+    return new Result(commandTag, columns, rows, memory, tag);
+  }
 
   static Result fromTag(String commandTag) {
     return new Result(commandTag, null, ResultRows.NONE, null);

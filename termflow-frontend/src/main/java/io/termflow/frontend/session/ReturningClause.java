@@ -1,18 +1,15 @@
 package io.termflow.frontend.session;
 
-import static java.util.Objects.requireNonNull;
-
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
+import io.termflow.core.batch.Value;
 import io.termflow.core.type.DataType;
 import io.termflow.dataflow.expression.CompiledExpression;
 import io.termflow.dataflow.expression.ExpressionCompiler;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.frontend.read.ResultRows;
 import io.termflow.protocol.message.LogMessage.Mutation;
-import io.termflow.protocol.message.LogMessage.MutationStep;
-import io.termflow.protocol.message.LogMessage.ReturnRows;
 import io.termflow.protocol.message.LogMessage.ReturnedRows;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.binder.BoundStatement.ReturnedColumn;
@@ -95,31 +92,24 @@ final class ReturningClause {
   /** Adds {@code mutation} of {@code rows} to {@code writes}, and returns its row count. */
   long addStep(PendingWrites writes, Relation.Table table, Mutation mutation, List<Batch> rows) {
     List<DataType> types = readColumns.stream().map(table.getColumnTypes()::get).toList();
-    return writes.addStep(
-        new ReturnRows(mutation, readColumns, null),
-        rows,
-        (step, dryRun) -> {
-          ReturnedRows returned =
-              requireNonNull(dryRun.get().execute(execution.cluster, table).returned());
-          evaluateRows(returned.toBatches(types));
-          return new MutationStep(
-              new ReturnRows(mutation, readColumns, returned.computeDigest()),
-              step.inputRowCount(),
-              returned.rows().size());
-        });
+    ReturnedRows returned = writes.addReturningStatement(mutation, rows, readColumns);
+    evaluateRows(returned.toBatches(types));
+    return returned.rows().size();
   }
 
   /** Commits the statement, and repeats it for as long as concurrent writes change its rows. */
   long writeMutation(Relation.Table table, Mutation mutation, List<Batch> rows) {
+    Stream<List<Value>> found = WriteStep.findKeys(table, mutation, rows);
+    List<List<Value>> keys = found == null ? List.of() : found.limit(2).toList();
     ReentrantLock lock =
         LOCKS.get(
-            Math.floorMod(
-                Objects.hash(table.id(), KeySteps.findKey(table, mutation, rows)), LOCKS.size()));
+            Math.floorMod(Objects.hash(table.id(), keys.size() == 1 ? keys : null), LOCKS.size()));
     execution.cancellation.acquireLock(lock);
     try {
       while (true) {
         execution.memory.releaseAll();
-        PendingWrites writes = new PendingWrites(execution.memory);
+        PendingWrites writes =
+            new PendingWrites(execution.session.services, execution.memory, false);
         writes.beginStatement(table, null);
         long rowCount = addStep(writes, table, mutation, rows);
         execution.cancellation.throwIfCanceled();
@@ -127,9 +117,7 @@ final class ReturningClause {
           execution
               .session
               .getSettings()
-              .setLastWrite(
-                  execution.cluster.write(
-                      table, writes.createMutation(execution.session.getZone().getId()), null));
+              .setLastWrite(writes.commitWrites(table, execution.session.getZone().getId()));
           return rowCount;
         } catch (TermflowException failure) {
           if (failure.getSqlState() != SqlState.WRITE_CONFLICT) {

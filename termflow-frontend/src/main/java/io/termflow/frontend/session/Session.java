@@ -9,8 +9,10 @@ import io.termflow.frontend.cluster.Cancellation;
 import io.termflow.frontend.compatibility.ClientQueries;
 import io.termflow.frontend.memory.MemoryPool;
 import io.termflow.frontend.security.Privileges;
+import io.termflow.protocol.model.Relation;
 import io.termflow.sql.ast.StatementNode;
 import io.termflow.sql.ast.UtilityStatement;
+import io.termflow.sql.binder.BoundStatement;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.stream.Stream;
@@ -25,7 +27,14 @@ public final class Session implements AutoCloseable {
   /** A connection's COPY statements tend to have similar sizes. */
   long lastCopyRowCount;
 
-  final PipelinedInserts pipelinedInserts = new PipelinedInserts(this);
+  final StatementBatch batch;
+  final ImplicitTransaction implicit = new ImplicitTransaction(this);
+
+  /** Numbers the savepoints of the session, from 1. */
+  long savepointCount;
+
+  /** The number of the savepoint that the latest statement has rolled back to, or 0. */
+  long restoredSavepoint;
 
   private final Settings settings;
   private final Cancellation cancellation;
@@ -34,13 +43,24 @@ public final class Session implements AutoCloseable {
   private final PreparedStatements preparedStatements;
 
   public Session(
-      Services services, Settings settings, ClientChannel client, Cancellation cancellation) {
+      Services services,
+      Settings settings,
+      ClientChannel client,
+      StatementBatch batch,
+      Cancellation cancellation) {
+    this.batch = batch;
     this.services = services;
     this.settings = settings;
     this.client = client;
     this.cancellation = cancellation;
     preparedStatements = new PreparedStatements(services.memoryPool().createSessionReservation());
     binder = new StatementBinder(this, services.catalogCache());
+    settings.setLastWriteListener(
+        () -> {
+          if (!implicit.isEmpty()) {
+            implicit.commitEarly();
+          }
+        });
   }
 
   public MemoryPool.Reservation createReservation() {
@@ -75,21 +95,60 @@ public final class Session implements AutoCloseable {
     return transaction != null && transaction.isFailed;
   }
 
-  /** Marks the transaction block, if there is one, as failed. */
+  public ImplicitTransaction getImplicitTransaction() {
+    return implicit;
+  }
+
+  public boolean hasSavepoints() {
+    return transaction != null && transaction.hasSavepoints();
+  }
+
+  public long getSavepointCount() {
+    return savepointCount;
+  }
+
+  /**
+   * Returns, once, the number of the savepoint that the latest statement has rolled back to, or 0.
+   */
+  public long takeRestoredSavepoint() {
+    long number = restoredSavepoint;
+    restoredSavepoint = 0;
+    return number;
+  }
+
+  /** Marks the transaction block as failed, or rolls back the implicit transaction. */
   public void abortTransaction() {
     if (transaction != null) {
       transaction.markFailed();
+    } else {
+      implicit.discardWrites();
+      settings.finishTransaction(false);
     }
   }
 
-  /** While set, an INSERT outside a transaction block can wait for {@link #writePipelinedRows}. */
-  public void setInPipeline(boolean isInPipeline) {
-    pipelinedInserts.isInPipeline = isInPipeline;
+  /** Follows the commit or abort of a {@link StatementBatch}. */
+  public void finishBatch() {
+    implicit.finishBatch();
+    pendingWriteId.finishBatch();
+    if (transaction == null) {
+      settings.finishTransaction(true);
+      pendingWriteId.finishTransaction(true);
+    }
   }
 
-  /** A failure is that of the first waiting INSERT, and all later output was discarded. */
-  public void writePipelinedRows() {
-    pipelinedInserts.writeRows();
+  /**
+   * Returns the transaction's writes to {@code table}, once they are known not to fail; null if
+   * there are none.
+   */
+  @Nullable PendingWrites findPendingWrites(Relation.Table table) {
+    PendingWrites writes =
+        transaction != null ? transaction.writes : implicit.findWrites(table.id());
+    if (writes == null || writes.getTable() == null || writes.getTable().id() != table.id()) {
+      return null;
+    }
+    writes.updateDefinition(table);
+    writes.checkOutcomes();
+    return writes;
   }
 
   /** Parses a simple query. Each statement is bound when it runs. */
@@ -141,15 +200,25 @@ public final class Session implements AutoCloseable {
   }
 
   /** Starts sending more rows of a statement that has run. */
-  public void resumeStatement() {
+  public void resumeStatement(PreparedStatement statement) {
     cancellation.beginStatement(settings.getStatementTimeoutMillis());
+    StatementNode node = statement.parsed.node;
+    if (isTransactionFailed()
+        && node != null
+        && !(node instanceof UtilityStatement.Commit
+            || node instanceof UtilityStatement.Rollback
+            || node instanceof UtilityStatement.RollbackToSavepoint)) {
+      throw new TermflowException(
+          SqlState.IN_FAILED_SQL_TRANSACTION,
+          "current transaction is aborted, commands ignored until end of transaction block");
+    }
   }
 
   /** {@code isDescribed} tells whether the client receives the columns of this result. */
   public Result executeStatement(
       PreparedStatement statement, List<RawParameter> parameters, boolean isDescribed) {
-    if (!(statement.parsed.node instanceof StatementNode.Insert)) {
-      writePipelinedRows();
+    if (transaction != null && !statement.isWrite()) {
+      batch.releaseResponses();
     }
     beginStatement(statement);
     if (statement.parsed.node == null) {
@@ -157,6 +226,7 @@ public final class Session implements AutoCloseable {
     }
     if (statement.parsed.node instanceof UtilityStatement utility) {
       authorizeUtility(utility);
+      finishEarlierWrites(utility, null);
       return new UtilityExecutor(this).executeStatement(utility);
     }
     MemoryPool.Reservation memory = createReservation();
@@ -175,7 +245,8 @@ public final class Session implements AutoCloseable {
       if (result.columns() == null) {
         memory.close();
       }
-      return new Result(result.commandTag(), result.columns(), result.rows(), memory);
+      return new Result(
+          result.commandTag(), result.columns(), result.rows(), memory, result.deferredTag());
     } catch (RuntimeException | Error failure) {
       memory.close();
       throw failure;
@@ -189,8 +260,7 @@ public final class Session implements AutoCloseable {
     if (described != null
         && !described.equals(columns)
         && (columns == null || !removeModifiers(described).equals(removeModifiers(columns)))) {
-      throw new TermflowException(
-          SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
+      throw new ResultTypeChangedException();
     }
   }
 
@@ -213,6 +283,7 @@ public final class Session implements AutoCloseable {
             statement,
             ReturningClause.describeColumns(execution.plan.binding().statement().returning()));
       }
+      finishEarlierWrites(node, execution.plan.binding().statement());
       try {
         return UnknownOutcomes.applyStatement(
             node, () -> StatementDispatcher.dispatchOrDefer(execution));
@@ -232,9 +303,42 @@ public final class Session implements AutoCloseable {
     }
   }
 
+  /**
+   * Commits the writes of the implicit transaction if the statement needs that. {@code bound} is
+   * null for a utility statement.
+   */
+  private void finishEarlierWrites(StatementNode node, @Nullable BoundStatement bound) {
+    if (transaction != null) {
+      transaction.commitInheritedWrites(this, node, bound);
+      return;
+    }
+    switch (node) {
+      // These have effects that a failed write cannot undo, but they need no rows and remove none.
+      case StatementNode.CreateTable _,
+          StatementNode.CreatePlainView _,
+          StatementNode.Comment _,
+          UtilityStatement.Deallocate _,
+          UtilityStatement.Rollback _ ->
+          batch.releaseResponses();
+      case UtilityStatement.Commit _ -> batch.commitWrites(this);
+      case UtilityStatement.Flush _, UtilityStatement.Discard _, UtilityStatement.RoleStatement _ ->
+          implicit.commitEarly();
+      case UtilityStatement _,
+          StatementNode.Query _,
+          StatementNode.CopyTo _,
+          StatementNode.Explain _,
+          StatementNode.ExplainView _,
+          StatementNode.Insert _,
+          StatementNode.Update _,
+          StatementNode.Delete _,
+          StatementNode.CopyFrom _ -> {}
+      default -> implicit.commitEarly();
+    }
+  }
+
   @Override
   public void close() {
-    pipelinedInserts.close();
+    implicit.discardWrites();
     preparedStatements.removeAll();
     if (transaction != null) {
       transaction.close();
@@ -293,18 +397,8 @@ public final class Session implements AutoCloseable {
   }
 
   private void beginStatement(PreparedStatement statement) {
-    resumeStatement();
-    StatementNode node = statement.parsed.node;
-    pendingWriteId.recordStatement(node);
-    if (isTransactionFailed()
-        && node != null
-        && !(node instanceof UtilityStatement.Commit
-            || node instanceof UtilityStatement.Rollback
-            || node instanceof UtilityStatement.RollbackToSavepoint)) {
-      throw new TermflowException(
-          SqlState.IN_FAILED_SQL_TRANSACTION,
-          "current transaction is aborted, commands ignored until end of transaction block");
-    }
+    pendingWriteId.recordStatement(statement.parsed.node);
+    resumeStatement(statement);
     if (transaction != null && requiresCatalog(statement)) {
       transaction.checkNothingDeferred();
     }

@@ -37,6 +37,7 @@ public final class Settings {
   private @Nullable Map<String, String> reportedValues;
   private ZoneId zone = TimeZones.parseZone("UTC");
   private String lastWrite = "";
+  private Runnable lastWriteListener = () -> {};
 
   private final SqlRole role;
 
@@ -78,6 +79,8 @@ public final class Settings {
           }
         });
     settings.startupValues = settings.values;
+    settings.sessionValues = settings.values;
+    settings.beginTransaction();
     return settings;
   }
 
@@ -106,6 +109,11 @@ public final class Settings {
     return Long.parseLong(values.getOrDefault("statement_timeout", "0"));
   }
 
+  /** {@code listener} runs before termflow.last_write is read. */
+  void setLastWriteListener(Runnable listener) {
+    lastWriteListener = listener;
+  }
+
   void setLastWrite(WriteResult result) {
     lastWrite = result.partition() + ":" + result.endOffset();
   }
@@ -127,6 +135,7 @@ public final class Settings {
   @Nullable String findValue(String name) {
     String key = name.toLowerCase(Locale.ROOT);
     if (key.equals("termflow.last_write")) {
+      lastWriteListener.run();
       return lastWrite;
     }
     if (key.startsWith("transaction_") && !values.containsKey(key)) {
@@ -215,6 +224,7 @@ public final class Settings {
 
   void finishTransaction(boolean isCommitted) {
     sessionValues = isCommitted ? sessionValues : rollbackValues;
+    beginTransaction();
     installValues(sessionValues);
   }
 

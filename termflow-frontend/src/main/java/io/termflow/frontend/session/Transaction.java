@@ -4,7 +4,6 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.frontend.cluster.CatalogVersion;
 import io.termflow.frontend.memory.MemoryPool;
-import io.termflow.protocol.message.LogMessage.Mutation;
 import io.termflow.protocol.message.LogMessage.RecordWriteId;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.message.Message;
@@ -12,6 +11,7 @@ import io.termflow.protocol.model.PartitionRange;
 import io.termflow.protocol.model.Relation;
 import io.termflow.sql.ast.StatementNode;
 import io.termflow.sql.ast.UtilityStatement;
+import io.termflow.sql.binder.BoundStatement;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -29,6 +29,7 @@ final class Transaction implements AutoCloseable {
 
   private record Savepoint(
       String name,
+      long number,
       PendingWrites.Position writes,
       PendingTables tables,
       @Nullable String deferredCommand,
@@ -52,10 +53,63 @@ final class Transaction implements AutoCloseable {
   private @Nullable String deferredCommand;
   private Runnable deferredAction = () -> {};
 
-  Transaction(long startMicros, MemoryPool.Reservation memory) {
+  /** The end of the writes that preceded BEGIN in its query or pipeline. */
+  private PendingWrites.Position inheritedEnd;
+
+  Transaction(long startMicros, PendingWrites writes) {
     this.startMicros = startMicros;
-    this.memory = memory;
-    writes = new PendingWrites(memory);
+    this.writes = writes;
+    memory = writes.getMemory();
+    inheritedEnd = writes.getPosition();
+  }
+
+  /**
+   * Commits the writes that preceded BEGIN if they are the block's only ones, and the statement
+   * cannot be atomic with them.
+   */
+  void commitInheritedWrites(Session session, StatementNode node, @Nullable BoundStatement bound) {
+    Relation.Table table = writes.getTable();
+    if (table == null || isFailed || !inheritedEnd.equals(writes.getPosition())) {
+      return;
+    }
+    Relation.Table target =
+        switch (bound) {
+          case BoundStatement.Insert insert -> insert.table();
+          case BoundStatement.Update update -> update.table();
+          case BoundStatement.Delete delete -> delete.table();
+          case BoundStatement.CopyFrom copy -> copy.table();
+          case null, default -> null;
+        };
+    boolean isCompatible =
+        switch (node) {
+          case UtilityStatement.Flush _ -> false;
+          case UtilityStatement _ -> true;
+          case StatementNode.Query _, StatementNode.CopyTo _, StatementNode.Explain _ ->
+              !writes.hasChangedRows()
+                  || !session
+                      .getSettings()
+                      .getValue("transaction_isolation")
+                      .equals("repeatable read");
+          default ->
+              target != null
+                  && target.id() == table.id()
+                  && session.getPendingWriteId().peekId() == null;
+        };
+    if (!isCompatible) {
+      commitChanges(session);
+      session.implicit.recordEarlyCommit();
+      inheritedEnd = PendingWrites.START;
+      writes.restorePosition(inheritedEnd);
+      savepoints.replaceAll(
+          saved ->
+              new Savepoint(
+                  saved.name(),
+                  saved.number(),
+                  inheritedEnd,
+                  saved.tables(),
+                  saved.deferredCommand(),
+                  saved.settings()));
+    }
   }
 
   /** Returns {@code committed} with the block's own drops and tables. */
@@ -106,7 +160,6 @@ final class Transaction implements AutoCloseable {
 
   /** The dry run that reads the block's changes sees the latest rows, and a repeat's original. */
   void checkChangesAreReadable(Relation.Table table, Settings settings) {
-    writes.beginStatement(table, null);
     if (writes.getWriteId() != null
         || settings.getValue("transaction_isolation").equals("repeatable read")) {
       throw new TermflowException(
@@ -145,7 +198,11 @@ final class Transaction implements AutoCloseable {
 
   void commitChanges(Session session) {
     Consumer<Relation.Table> writer =
-        table -> writeMutation(session, table, writes.createMutation(session.getZone().getId()));
+        table ->
+            session
+                .getSettings()
+                .setLastWrite(writes.commitWrites(table, session.getZone().getId()));
+    writes.updateDefinition(session.services.catalogCache().getCached());
     Relation.Table written = writes.getTable();
     if (deferredCommand == null && tables.isEmpty()) {
       if (written != null) {
@@ -156,7 +213,13 @@ final class Transaction implements AutoCloseable {
     Relation.Table original = written == null ? null : findTableWithWriteId(session, written);
     if (original != null) {
       // The log reports the original's position, or refuses an older id.
-      writeMutation(session, original, new RecordWriteId(0, List.of()));
+      session
+          .getSettings()
+          .setLastWrite(
+              session
+                  .services
+                  .cluster()
+                  .write(original, new RecordWriteId(0, List.of()), writes.getWriteId()));
       return;
     }
     UnknownOutcomes.applyStatement(
@@ -169,12 +232,6 @@ final class Transaction implements AutoCloseable {
           }
           return Message.DONE;
         });
-  }
-
-  private void writeMutation(Session session, Relation.Table table, Mutation mutation) {
-    session
-        .getSettings()
-        .setLastWrite(session.services.cluster().write(table, mutation, writes.getWriteId()));
   }
 
   /**
@@ -193,17 +250,23 @@ final class Transaction implements AutoCloseable {
     return sequence >= writeId.sequence() ? replaced : null;
   }
 
-  void createSavepoint(String name, Settings settings) {
+  boolean hasSavepoints() {
+    return !savepoints.isEmpty();
+  }
+
+  void createSavepoint(String name, long number, Settings settings) {
     Settings.Savepoint values = settings.createSavepoint();
     memory.reserveBytes(SAVEPOINT_BYTES + 2L * (name.length() + values.toString().length()));
-    savepoints.add(new Savepoint(name, writes.getPosition(), tables, deferredCommand, values));
+    savepoints.add(
+        new Savepoint(name, number, writes.getPosition(), tables, deferredCommand, values));
   }
 
   void releaseSavepoint(String name) {
     savepoints.subList(findSavepoint(name), savepoints.size()).clear();
   }
 
-  void rollBackToSavepoint(String name, Settings settings) {
+  /** Returns the number of the savepoint. */
+  long rollBackToSavepoint(String name, Settings settings) {
     savepoints.subList(findSavepoint(name) + 1, savepoints.size()).clear();
     Savepoint savepoint = savepoints.getLast();
     writes.restorePosition(savepoint.writes());
@@ -212,6 +275,7 @@ final class Transaction implements AutoCloseable {
     deferredCommand = savepoint.deferredCommand();
     settings.restoreSavepoint(savepoint.settings());
     isFailed = false;
+    return savepoint.number();
   }
 
   private int findSavepoint(String name) {
@@ -234,8 +298,8 @@ final class Transaction implements AutoCloseable {
 
   @Override
   public void close() {
-    memory.close();
-    deferredAction = () -> {};
     writes.restorePosition(PendingWrites.START);
+    deferredAction = () -> {};
+    memory.close();
   }
 }

@@ -48,7 +48,7 @@ final class UtilityExecutor {
       case UtilityStatement.Deallocate deallocate -> deallocateStatement(deallocate.name());
       case UtilityStatement.Discard discard -> discardState(discard.target());
       case UtilityStatement.CreateSavepoint(String name) -> {
-        getTransaction("SAVEPOINT").createSavepoint(name, settings);
+        getTransaction("SAVEPOINT").createSavepoint(name, ++session.savepointCount, settings);
         session.getPendingWriteId().handleSavepoint();
         yield Result.fromTag("SAVEPOINT");
       }
@@ -57,7 +57,8 @@ final class UtilityExecutor {
         yield Result.fromTag("RELEASE");
       }
       case UtilityStatement.RollbackToSavepoint(String name) -> {
-        getTransaction("ROLLBACK TO SAVEPOINT").rollBackToSavepoint(name, settings);
+        session.restoredSavepoint =
+            getTransaction("ROLLBACK TO SAVEPOINT").rollBackToSavepoint(name, settings);
         session.getPendingWriteId().handleRollbackToSavepoint();
         yield Result.fromTag("ROLLBACK");
       }
@@ -78,7 +79,11 @@ final class UtilityExecutor {
   }
 
   private Result setVariable(String tag, String name, @Nullable String value, boolean isLocal) {
-    if (isLocal && !session.isInTransaction()) {
+    // An implicit transaction pins nothing, so it has no isolation level.
+    if (isLocal
+        && !session.isInTransaction()
+        && (name.equals("transaction_isolation")
+            || (session.batch.isFirstStatement() && session.batch.isLastStatement()))) {
       session.client.sendWarning(
           SqlState.NO_ACTIVE_SQL_TRANSACTION, "SET LOCAL can only be used in transaction blocks");
     } else if (name.equals(PendingWriteId.SETTING_NAME)) {
@@ -126,9 +131,13 @@ final class UtilityExecutor {
       session.client.sendWarning(
           SqlState.ACTIVE_SQL_TRANSACTION, "there is already a transaction in progress");
     } else {
+      PendingWrites inherited = session.implicit.transferToBlock();
       session.transaction =
           new Transaction(
-              cluster.getWallMicros(), session.services.memoryPool().createReservation());
+              cluster.getWallMicros(),
+              inherited != null
+                  ? inherited
+                  : new PendingWrites(session.services, session.createReservation(), false));
       settings.beginTransaction();
     }
     return setModes(begin.commandTag(), begin.modes(), false);
@@ -140,6 +149,9 @@ final class UtilityExecutor {
     if (transaction == null) {
       session.client.sendWarning(
           SqlState.NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress");
+      if (!isCommit) {
+        session.abortTransaction();
+      }
     } else {
       session.transaction = null;
       boolean isCommitted = false;

@@ -20,9 +20,6 @@ import io.termflow.protocol.message.LogMessage.EncodedBatch;
 import io.termflow.protocol.message.LogMessage.InsertEncodedRows;
 import io.termflow.protocol.message.LogMessage.InsertRows;
 import io.termflow.protocol.message.LogMessage.Mutation;
-import io.termflow.protocol.message.LogMessage.MutationStep;
-import io.termflow.protocol.message.LogMessage.ProducerPosition;
-import io.termflow.protocol.message.LogMessage.StatementOutcome;
 import io.termflow.protocol.message.LogMessage.UpdateRows;
 import io.termflow.protocol.message.LogMessage.WriteId;
 import io.termflow.protocol.message.LogMessage.WriteResult;
@@ -33,8 +30,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -62,15 +59,6 @@ final class WriteExecutor {
     Relation.Table table = insert.table();
     ConflictAction conflict = insert.onConflict();
     session.checkWritable("INSERT");
-    boolean canMerge =
-        session.transaction == null
-            && writeId == null
-            && insert.returning().isEmpty()
-            && !(insert.source() instanceof BoundStatement.QueryRows);
-    if (!canMerge) {
-      session.writePipelinedRows();
-    }
-
     BatchSource batches =
         switch (insert.source()) {
           case BoundStatement.ConstantRows(Batch constants) ->
@@ -106,14 +94,12 @@ final class WriteExecutor {
                   substituteAll(conflict.newValues()), substituteFilter(conflict.filter())),
               timeZone));
     }
-    if (!insert.returning().isEmpty()) {
-      ReturningClause returning = createReturningClause();
+    ReturningClause returning = insert.returning().isEmpty() ? null : createReturningClause();
+    if (returning != null) {
       returning.evaluateRows(
           rows.stream().map(batch -> batch.selectColumns(returning.getReadColumns())).toList());
-      return returning.createResult("INSERT 0 " + appendRows(table));
     }
-    boolean isMerged = canMerge && session.pipelinedInserts.tryAddRows(table, rows, rowBytes);
-    return Result.fromTag("INSERT 0 " + (isMerged ? countRows() : appendRows(table)));
+    return appendRows("INSERT 0", table, returning);
   }
 
   private ReturningClause createReturningClause() {
@@ -174,6 +160,10 @@ final class WriteExecutor {
   Result executeCopyFrom(BoundStatement.CopyFrom copy) {
     session.checkWritable("COPY FROM");
     Relation.Table table = copy.table();
+    boolean commitsAlone =
+        session.transaction == null
+            && session.implicit.isEmpty()
+            && session.batch.isKnownLastStatement();
     CopyInput input =
         session.client.beginCopyIn(
             copy.options().format() == CopyOptions.Format.BINARY, copy.columns().size());
@@ -191,7 +181,7 @@ final class WriteExecutor {
         fields = execution.memory.runStep(decoder::readBatch)) {
       Batch batch = addDefaults(table, copy.columns(), fields);
       checkNotNull(table, batch);
-      if (session.transaction == null) {
+      if (commitsAlone) {
         encodedRows.addAll(encodeRows(table, batch));
       } else {
         addRows(table, batch);
@@ -201,10 +191,11 @@ final class WriteExecutor {
     if (warning != null) {
       session.client.sendWarning(SqlState.WARNING, warning);
     }
-    session.lastCopyRowCount =
-        session.transaction == null
-            ? writeMutation(table, new InsertEncodedRows(encodedRows, timeZone))
-            : appendRows(table);
+    if (!commitsAlone) {
+      session.lastCopyRowCount = countRows();
+      return appendRows("COPY", table, null);
+    }
+    session.lastCopyRowCount = writeMutation(table, new InsertEncodedRows(encodedRows, timeZone));
     return Result.fromTag("COPY " + session.lastCopyRowCount);
   }
 
@@ -239,24 +230,21 @@ final class WriteExecutor {
     rows.add(batch);
   }
 
-  /** Writes the rows, or buffers them until COMMIT, and returns their number. */
-  private long appendRows(Relation.Table table) {
-    if (session.transaction == null) {
-      return writeMutation(table, new InsertRows(rows, null, timeZone));
-    }
-    execution.memory.releaseAll();
-    session.transaction.beginWrite(table, writeId);
-    session.transaction.writes.appendRows(rows);
-    return resolveInsertedRowCount(table, session.transaction.writes);
-  }
-
-  /** The query of a repeated INSERT can yield other rows than that of its original. */
-  private long resolveInsertedRowCount(Relation.Table table, PendingWrites writes) {
-    return writes.getWriteId() != null
-            && execution.plan.binding().statement() instanceof BoundStatement.Insert insert
-            && insert.source() instanceof BoundStatement.QueryRows
-        ? resolveRowCount(table, writes, this::countRows)
-        : countRows();
+  /**
+   * Writes the rows, or buffers them until their transaction commits. {@code returning} has its
+   * result already.
+   */
+  private Result appendRows(String tag, Relation.Table table, @Nullable ReturningClause returning) {
+    Function<String, Result> resultFactory =
+        returning == null ? Result::fromTag : returning::createResult;
+    return commitsAlone(table)
+        ? resultFactory.apply(
+            tag + " " + writeMutation(table, new InsertRows(rows, null, timeZone)))
+        : bufferWrite(
+            table,
+            writes ->
+                addStatement(
+                    writes, new InsertRows(List.of(), null, timeZone), tag, resultFactory));
   }
 
   private long countRows() {
@@ -266,105 +254,78 @@ final class WriteExecutor {
   /** Runs an UPDATE, DELETE or upsert, whose {@code mutation} lacks {@link #rows}. */
   private Result executeMutation(
       String command, String tag, Relation.Table table, Mutation mutation) {
-    Transaction transaction = session.transaction;
     ReturningClause returning =
         execution.plan.binding().statement().returning().isEmpty() ? null : createReturningClause();
-    long rowCount;
-    if (transaction != null) {
-      transaction.checkDeferrable(command, table, session.getSettings());
-      transaction.beginWrite(table, writeId);
-      execution.memory.releaseAll();
-      rowCount =
-          returning == null
-              ? deferMutation(transaction.writes, table, mutation)
-              : returning.addStep(transaction.writes, table, mutation, rows);
-    } else if (returning != null) {
-      rowCount = returning.writeMutation(table, mutation, rows);
-    } else {
-      rowCount =
-          writeMutation(
-              table,
-              mutation instanceof InsertRows insert
-                  ? new InsertRows(rows, insert.onConflict(), timeZone)
-                  : mutation);
+    if (session.transaction != null) {
+      session.transaction.checkDeferrable(command, table, session.getSettings());
     }
-    return returning == null
-        ? Result.fromTag(tag + " " + rowCount)
-        : returning.createResult(tag + " " + rowCount);
+    if (!commitsAlone(table)) {
+      return bufferWrite(
+          table,
+          writes ->
+              returning == null
+                  ? addStatement(writes, mutation, tag, Result::fromTag)
+                  : returning.createResult(
+                      tag + " " + returning.addStep(writes, table, mutation, rows)));
+    }
+    if (returning != null) {
+      return returning.createResult(tag + " " + returning.writeMutation(table, mutation, rows));
+    }
+    return Result.fromTag(
+        tag
+            + " "
+            + writeMutation(
+                table,
+                mutation instanceof InsertRows insert
+                    ? new InsertRows(rows, insert.onConflict(), timeZone)
+                    : mutation));
   }
 
-  /** A dry run yields the row count, which COMMIT then requires. */
-  private long deferMutation(PendingWrites writes, Relation.Table table, Mutation mutation) {
-    ConflictAction conflict = mutation instanceof InsertRows insert ? insert.onConflict() : null;
-    // An unconditional upsert affects each of its rows, so a batch of them needs no dry runs.
-    boolean affectsAllRows =
-        conflict != null && conflict.filter() == null && !conflict.newValues().isEmpty();
-    return writes.addStep(
-        mutation,
-        rows,
-        (step, dryRunSupplier) -> {
-          KeySteps.DryRun dryRun = affectsAllRows ? null : dryRunSupplier.get();
-          long rowCount =
-              dryRun == null
-                  ? resolveInsertedRowCount(table, writes)
-                  : resolveRowCount(
-                      table,
-                      writes,
-                      () ->
-                          dryRun.execute(execution.cluster, table).rowCount()
-                              + dryRun.omittedRowCount()
-                              - writes.getRowCount());
-          return new MutationStep(mutation, step.inputRowCount(), rowCount);
-        });
+  /** Returns whether the statement is the only write of its transaction, and its last statement. */
+  private boolean commitsAlone(Relation.Table table) {
+    if (session.transaction != null) {
+      return false;
+    }
+    session.implicit.prepareWrite(
+        table, writeId, !execution.plan.binding().statement().returning().isEmpty());
+    return session.implicit.isEmpty() && session.batch.isLastStatement();
   }
 
   /**
-   * A repeat reports its original's count or error, because its dry run sees the original's
-   * changes. The id is looked up last, so that an original which commits meanwhile is found too.
+   * Passes the transaction's writes to {@code addition}. An implicit transaction that reaches a
+   * limit commits, and another one starts.
    */
-  private long resolveRowCount(
-      Relation.Table table, PendingWrites writes, LongSupplier prediction) {
-
-    StatementOutcome outcome;
-    TermflowException failure = null;
+  private Result bufferWrite(Relation.Table table, Function<PendingWrites, Result> addition) {
+    execution.cancellation.throwIfCanceled();
+    execution.memory.releaseAll();
+    Transaction transaction = session.transaction;
+    if (transaction != null) {
+      transaction.beginWrite(table, writeId);
+      return addition.apply(transaction.writes);
+    }
+    boolean hasEarlierWrites = !session.implicit.isEmpty();
     try {
-      outcome = new StatementOutcome(prediction.getAsLong(), null);
-    } catch (TermflowException thrown) {
-      failure = thrown;
-      outcome = new StatementOutcome(0, thrown.getSqlState());
+      return addition.apply(session.implicit.beginWrite(table, writeId));
+    } catch (TransactionLimitException excess) {
+      if (!hasEarlierWrites) {
+        throw excess;
+      }
+      session.implicit.commitAtLimit();
+      return addition.apply(session.implicit.beginWrite(table, writeId));
     }
-    outcome = findOriginalOutcome(table, writes).orElse(outcome);
-    writes.addOutcome(outcome);
-    SqlState error = outcome.error();
-    if (error == null) {
-      return outcome.rowCount();
-    }
-    throw failure != null && failure.getSqlState() == error
-        ? failure
-        : new TermflowException(
-            error,
-            "this statement on table \""
-                + table.name()
-                + "\" failed in the original transaction block with the same termflow.write_id");
   }
 
-  /** Returns what the statement being added reported in the block's original. */
-  private Optional<StatementOutcome> findOriginalOutcome(
-      Relation.Table table, PendingWrites writes) {
-    WriteId blockId = writes.getWriteId();
-    // The original of a block that creates the table has created the one with that name.
-    if (blockId != null
-        && execution.plan.catalog().getCommitted().findRelation(table.name())
-            instanceof Relation.Table stored) {
-      for (ProducerPosition position :
-          execution.cluster.getPositions(List.of(stored), execution.cancellation).producers()) {
-        if (position.producer().equals(blockId.producer())
-            && position.sequence() == blockId.sequence()) {
-          return Optional.of(position.getOutcome(writes.getOutcomeCount()));
-        }
-      }
-    }
-    return Optional.empty();
+  private Result addStatement(
+      PendingWrites writes, Mutation mutation, String tag, Function<String, Result> resultFactory) {
+    // The query of a repeated INSERT can yield other rows than that of its original.
+    boolean isInputConstant =
+        !(execution.plan.binding().statement() instanceof BoundStatement.Insert insert
+            && insert.source() instanceof BoundStatement.QueryRows);
+    LongSupplier rowCount = writes.addStatement(mutation, rows, isInputConstant);
+    Result result = resultFactory.apply(tag + " " + countRows());
+    return rowCount == null
+        ? result
+        : result.withDeferredTag(() -> tag + " " + rowCount.getAsLong());
   }
 
   private long writeMutation(Relation.Table table, Mutation mutation) {
@@ -417,6 +378,10 @@ final class WriteExecutor {
   }
 
   private @Nullable Expression substituteFilter(@Nullable Expression filter) {
-    return filter == null ? null : execution.substituteValues(filter);
+    // A key lookup needs literals, and clients cast their parameters.
+    return filter == null
+        ? null
+        : execution.memory.runStep(
+            () -> Expressions.foldConstants(execution.substituteValues(filter), session.getZone()));
   }
 }

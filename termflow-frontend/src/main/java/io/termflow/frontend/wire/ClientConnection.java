@@ -166,13 +166,17 @@ final class ClientConnection implements Runnable {
 
   private void serveSession(SqlRole role, Map<String, String> parameters) {
     server.acquireSessionSlot();
-    try (Session session =
+    try (WithheldResponses responses =
+            new WithheldResponses(
+                reader, writer, server.getServices().memoryPool().createReservation());
+        Session session =
             new Session(
                 server.getServices(),
                 Settings.fromStartup(role, parameters),
                 new WireChannel(reader, writer),
+                responses,
                 cancellation);
-        QueryProtocol protocol = new QueryProtocol(reader, writer, session)) {
+        QueryProtocol protocol = new QueryProtocol(reader, writer, session, responses)) {
       isStarted = true;
       writer.beginMessage('R').writeInt(0).finishMessage();
       writer
@@ -191,7 +195,7 @@ final class ClientConnection implements Runnable {
       LOGGER.error("connection failed with an internal error", failure);
     }
     try {
-      writer.sendError("FATAL", failure);
+      writer.sendError("FATAL", failure, null);
     } catch (FatalException disconnected) {
       LOGGER.debug("could not report a fatal error to the client", disconnected);
     }

@@ -43,15 +43,31 @@ final class MessageReader {
 
   /** Skips the rest of the current message, and returns the type of the next one. */
   char readMessageType() {
+    skipBody();
+    char type = (char) readByte();
+    readLength(Integer.MAX_VALUE);
+    return type;
+  }
+
+  /**
+   * Waits for the next message, and returns whether it is a Sync, or a Flush that was received with
+   * a following Sync.
+   */
+  boolean isSyncNext() {
+    skipBody();
+    fillBuffer();
+    int afterFlush = position + 1 + Integer.BYTES;
+    return buffer[position] == 'S'
+        || (buffer[position] == 'H' && afterFlush < end && buffer[afterFlush] == 'S');
+  }
+
+  private void skipBody() {
     while (remainingBytes > 0) {
       fillBuffer();
       int byteCount = Math.min(remainingBytes, end - position);
       position += byteCount;
       remainingBytes -= byteCount;
     }
-    char type = (char) readByte();
-    readLength(Integer.MAX_VALUE);
-    return type;
   }
 
   /** Returns the unread length of the current message. */

@@ -1,6 +1,5 @@
 package io.termflow.frontend.wire;
 
-import io.termflow.core.Checks;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
@@ -9,11 +8,13 @@ import io.termflow.core.type.DataType;
 import io.termflow.dataflow.value.ValueFormat;
 import io.termflow.frontend.copy.RowEncoder;
 import io.termflow.frontend.session.ResultColumn;
+import io.termflow.frontend.session.ResultTypeChangedException;
 import io.termflow.frontend.system.PostgresTypes;
 import io.termflow.sql.parser.SyntaxException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,9 @@ final class MessageWriter {
 
   /** The start of the messages that must not be sent yet, or -1. */
   private int withheldStart = -1;
+
+  private Runnable overflowHandler = () -> {};
+  private Runnable flushHandler = () -> {};
 
   private volatile boolean isWriting;
   private volatile long writeStartNanos;
@@ -81,8 +85,13 @@ final class MessageWriter {
 
   private void acceptMessages() {
     finishedLength = buffer.getLength();
-    if (finishedLength >= FLUSH_BYTES && withheldStart < 0) {
+    if (finishedLength < FLUSH_BYTES) {
+      return;
+    }
+    if (withheldStart < 0) {
       flush();
+    } else if (finishedLength - withheldStart >= FLUSH_BYTES) {
+      overflowHandler.run();
     }
   }
 
@@ -101,8 +110,14 @@ final class MessageWriter {
     writeReport('N', severity, code, message).writeByte(0).finishMessage();
   }
 
-  void sendError(String severity, TermflowException error) {
+  void sendError(String severity, TermflowException error, @Nullable String detail) {
     writeReport('E', severity, error.getSqlState().getCode(), error.getMessage());
+    if (detail != null) {
+      writeByte('D').writeString(detail);
+    }
+    if (error instanceof ResultTypeChangedException) {
+      writeByte('R').writeString(ResultTypeChangedException.ROUTINE);
+    }
     if (error instanceof SyntaxException syntax) {
       writeByte('P').writeString(String.valueOf(syntax.getPosition()));
     }
@@ -174,27 +189,34 @@ final class MessageWriter {
     }
   }
 
-  void withholdOutput() {
+  void sendCommandComplete(String tag) {
+    beginMessage('C').writeString(tag).finishMessage();
+  }
+
+  /**
+   * Keeps all further output for {@link #takeWithheldOutput}, which {@code onOverflow} must call.
+   * {@code onFlush} must call {@link #releaseOutput}.
+   */
+  void withholdOutput(Runnable onOverflow, Runnable onFlush) {
     withheldStart = finishedLength;
+    overflowHandler = onOverflow;
+    flushHandler = onFlush;
+  }
+
+  byte[] takeWithheldOutput() {
+    byte[] messages = Arrays.copyOfRange(buffer.getBuffer(), withheldStart, finishedLength);
+    finishedLength = withheldStart;
+    return messages;
   }
 
   void releaseOutput() {
     withheldStart = -1;
   }
 
-  void discardWithheldOutput() {
-    if (withheldStart >= 0) {
-      finishedLength = withheldStart;
-      withheldStart = -1;
-    }
-  }
-
-  boolean isFull() {
-    return finishedLength >= FLUSH_BYTES;
-  }
-
   void flush() {
-    Checks.checkState(withheldStart < 0, "withheld output cannot be flushed");
+    if (withheldStart >= 0) {
+      flushHandler.run();
+    }
     if (finishedLength == 0) {
       return;
     }

@@ -1,5 +1,7 @@
 package io.termflow.frontend.wire;
 
+import static java.util.Objects.requireNonNull;
+
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
@@ -17,6 +19,7 @@ import io.termflow.frontend.session.UnknownOutcomes;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A statement with its parameters. It runs once, and its rows can be fetched in parts. */
@@ -38,6 +41,8 @@ final class Portal implements AutoCloseable {
   private @Nullable Batch batch;
 
   private int nextRow;
+  private boolean hasStarted;
+  private long savepointCount;
 
   Portal(
       Session session,
@@ -48,6 +53,7 @@ final class Portal implements AutoCloseable {
     this.statement = statement;
     this.parameters = parameters;
     this.resultFormats = resultFormats;
+    savepointCount = session.getSavepointCount();
     long parameterBytes = 0;
     for (RawParameter parameter : parameters) {
       byte[] value = parameter.bytes();
@@ -72,13 +78,74 @@ final class Portal implements AutoCloseable {
         resultFormats);
   }
 
-  /** Sends up to {@code maxRowCount} rows, or all if that is not positive. */
-  void executeStatement(MessageWriter writer, int maxRowCount) {
+  /** Runs the statement, or continues it. {@link #sendResult} follows. */
+  void startStatement() {
     if (result != null && result.columns() == null) {
       throw new TermflowException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "portal has already run");
     }
-    Result current = computeResult(false);
+    computeResult(false);
+    hasStarted = true;
+  }
+
+  /**
+   * Returns whether a new portal would produce all of the output that the next execution of this
+   * one does.
+   */
+  boolean isRepeatable() {
+    return !hasStarted && !statement.readsClientData();
+  }
+
+  /** The result does not retain this portal's rows. */
+  Supplier<Portal> createFactory() {
+    return createFactory(session, statement, parameters, resultFormats);
+  }
+
+  private static Supplier<Portal> createFactory(
+      Session session,
+      PreparedStatement statement,
+      List<RawParameter> parameters,
+      FormatCodes resultFormats) {
+    return () -> new Portal(session, statement, parameters, resultFormats);
+  }
+
+  long getParameterBytes() {
+    return parameterMemory.getReservedBytes();
+  }
+
+  /**
+   * Returns how many savepoints the session had created when this portal was bound, or when it ran.
+   */
+  long getSavepointCount() {
+    return savepointCount;
+  }
+
+  boolean isWrite() {
+    return statement.isWrite();
+  }
+
+  boolean hasDeferredTag() {
+    return result != null && result.deferredTag() != null;
+  }
+
+  boolean isSuspended() {
+    return batch != null;
+  }
+
+  /**
+   * Sends up to {@code maxRowCount} rows, or all if that is not positive. If the result has a
+   * deferred tag, this returns it instead of sending CommandComplete.
+   */
+  @Nullable Supplier<String> sendResult(MessageWriter writer, int maxRowCount) {
+    Result current = requireNonNull(result);
+    Supplier<String> deferredTag = current.deferredTag();
+    if (deferredTag != null
+        && current.columns() != null
+        && maxRowCount > 0
+        && current.rows().getRowCount() > maxRowCount) {
+      // A suspended portal has no CommandComplete, in whose place an error could be reported.
+      var _ = deferredTag.get();
+    }
     String tag = current.commandTag();
     if (current.columns() != null) {
       long rowCount;
@@ -92,6 +159,7 @@ final class Portal implements AutoCloseable {
       } catch (TermflowException failure) {
         throw statement.hasReturning()
                 && !session.isInTransaction()
+                && session.getImplicitTransaction().isEmpty()
                 && !(failure instanceof FatalException)
             ? UnknownOutcomes.createError(
                 "the write was applied, but its result cannot be sent", failure)
@@ -99,24 +167,29 @@ final class Portal implements AutoCloseable {
       }
       if (batch != null) {
         writer.sendEmptyMessage('s');
-        return;
+        return null;
       }
       tag = tag.equals(Result.SELECT_TAG) ? tag + " " + rowCount : tag;
       result = new Result(current.commandTag(), current.columns(), ResultRows.NONE, null);
       current.close();
     }
+    if (deferredTag != null) {
+      return deferredTag;
+    }
     if (tag.isEmpty()) {
       writer.sendEmptyMessage('I');
     } else {
-      writer.beginMessage('C').writeString(tag).finishMessage();
+      writer.sendCommandComplete(tag);
     }
+    return null;
   }
 
   private Result computeResult(boolean isDescribing) {
     if (result == null) {
       result = session.executeStatement(statement, parameters, isDescribing);
+      savepointCount = session.getSavepointCount();
     } else {
-      session.resumeStatement();
+      session.resumeStatement(statement);
     }
     return result;
   }

@@ -4,6 +4,7 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.frontend.limits.Limits;
 import io.termflow.frontend.memory.MemoryPool;
+import io.termflow.frontend.session.ImplicitTransaction;
 import io.termflow.frontend.session.PreparedStatement;
 import io.termflow.frontend.session.RawParameter;
 import io.termflow.frontend.session.ResultColumn;
@@ -24,6 +25,7 @@ final class QueryProtocol implements AutoCloseable {
   private final MessageReader reader;
   private final MessageWriter writer;
   private final Session session;
+  private final WithheldResponses responses;
   private final Map<String, Portal> portals = new HashMap<>();
 
   /** After an error in the extended protocol, messages are ignored up to the next Sync. */
@@ -32,7 +34,9 @@ final class QueryProtocol implements AutoCloseable {
   /** Whether the next skipped Execute belongs to the statement that failed. */
   private boolean isFailedExecutePending;
 
-  QueryProtocol(MessageReader reader, MessageWriter writer, Session session) {
+  QueryProtocol(
+      MessageReader reader, MessageWriter writer, Session session, WithheldResponses responses) {
+    this.responses = responses;
     this.reader = reader;
     this.writer = writer;
     this.session = session;
@@ -43,15 +47,10 @@ final class QueryProtocol implements AutoCloseable {
     sendReadyForQuery();
     while (true) {
       char type = reader.readMessageType();
-      if (type != 'P' && type != 'B' && type != 'D' && type != 'E') {
-        writePipelinedRows();
-      }
       if (type == 'X') {
         return;
-      } else if (type == 'S') {
+      } else if (type == 'S' || !isSkippingToSync) {
         isSkippingToSync = false;
-        sendReadyForQuery();
-      } else if (!isSkippingToSync) {
         serveMessage(type);
       } else if (type == 'E') {
         if (!isFailedExecutePending) {
@@ -64,27 +63,23 @@ final class QueryProtocol implements AutoCloseable {
   }
 
   private void serveMessage(char type) {
-    boolean isSimple = type == 'Q' || type == 'F';
-    session.setInPipeline(!isSimple);
+    boolean endsBatch = type == 'Q' || type == 'F' || type == 'S';
     session.getPendingWriteId().beginMessage();
     try (MemoryPool.Reservation memory = session.createReservation()) {
       memory.reserveBytes(estimateMessageBytes(type));
       handleMessage(type);
+      if (endsBatch) {
+        responses.commitWrites(session);
+      }
     } catch (FatalException fatal) {
       throw fatal;
     } catch (RuntimeException | StackOverflowError | OutOfMemoryError failure) {
-      // If the earlier INSERTs fail, this message counts as skipped.
-      writePipelinedRows();
-      if (!isSkippingToSync) {
-        reportError(failure);
-      }
-      isSkippingToSync = !isSimple;
+      reportError(responses.handleFailure(failure));
+      isSkippingToSync = !endsBatch;
       isFailedExecutePending = type != 'E';
     }
-    if (isSimple) {
+    if (endsBatch) {
       sendReadyForQuery();
-    } else if (!reader.hasBufferedMessage() || writer.isFull()) {
-      writePipelinedRows();
     }
   }
 
@@ -97,17 +92,6 @@ final class QueryProtocol implements AutoCloseable {
     return type == 'Q' || type == 'P' ? MemoryPool.estimateStatementBytes(length) : 2L * length;
   }
 
-  private void writePipelinedRows() {
-    try {
-      session.writePipelinedRows();
-    } catch (FatalException fatal) {
-      throw fatal;
-    } catch (RuntimeException failure) {
-      reportError(failure);
-      isSkippingToSync = true;
-    }
-  }
-
   private void handleMessage(char type) {
     switch (type) {
       case 'Q' -> handleQuery(reader.readBody().readString());
@@ -116,7 +100,8 @@ final class QueryProtocol implements AutoCloseable {
       case 'D' -> handleDescribe(reader.readBody());
       case 'E' -> handleExecute(reader.readBody());
       case 'C' -> handleClose(reader.readBody());
-      case 'H' -> writer.flush();
+      case 'H' -> handleFlush();
+      case 'S' -> {}
       case 'F' -> throw TermflowException.createUnsupported("the function call protocol");
       case 'd', 'c', 'f' -> {} // The rest of a COPY that has failed.
       default ->
@@ -125,11 +110,21 @@ final class QueryProtocol implements AutoCloseable {
     }
   }
 
+  /** A Sync that was received with the Flush sends the output, after it has committed. */
+  private void handleFlush() {
+    if (!reader.hasBufferedMessage() || !reader.isSyncNext()) {
+      writer.flush();
+    }
+  }
+
   private void handleQuery(String sql) {
-    for (PreparedStatement statement : session.parseScript(sql)) {
-      try (Portal portal = new Portal(session, statement, List.of(), FormatCodes.TEXT)) {
+    List<PreparedStatement> statements = session.parseScript(sql);
+    for (int index = 0; index < statements.size(); index++) {
+      responses.setRemainingStatementCount(statements.size() - 1 - index);
+      try (Portal portal =
+          new Portal(session, statements.get(index), List.of(), FormatCodes.TEXT)) {
         if (portal.returnsRows()) {
-          portal.sendDescription(writer);
+          responses.describePortal(session, portal);
         }
         executePortal(portal, 0);
       }
@@ -143,11 +138,12 @@ final class QueryProtocol implements AutoCloseable {
     for (int count = body.readUnsignedShort(); count > 0; count--) {
       oids.add(body.readInt());
     }
-    if (!name.isEmpty()) {
-      // A failed INSERT must skip this message, or the client would repeat the name.
-      session.writePipelinedRows();
-    }
+    responses.reserveBytes(MemoryPool.estimateStatementBytes(sql.length()));
     session.prepareStatement(name, sql, oids);
+    if (!name.isEmpty()) {
+      // If an earlier write fails, this message counts as skipped, and the client repeats the name.
+      responses.addUndoAction(() -> session.getPreparedStatements().removeStatement(name));
+    }
     writer.sendEmptyMessage('1');
   }
 
@@ -188,7 +184,7 @@ final class QueryProtocol implements AutoCloseable {
 
   private void handleDescribe(MessageBody body) {
     if (readIsPortal(body)) {
-      getPortal(body.readString()).sendDescription(writer);
+      responses.describePortal(session, getPortal(body.readString()));
       return;
     }
     PreparedStatement statement = session.getPreparedStatements().getStatement(body.readString());
@@ -202,14 +198,26 @@ final class QueryProtocol implements AutoCloseable {
   }
 
   private void handleExecute(MessageBody body) {
-    executePortal(getPortal(body.readString()), body.readInt());
+    String name = body.readString();
+    Portal portal = getPortal(name);
+    try {
+      executePortal(portal, body.readInt());
+    } catch (RuntimeException | Error failure) {
+      closePortal(name);
+      throw failure;
+    }
   }
 
   private void executePortal(Portal portal, int maxRowCount) {
     boolean wasInTransaction = session.isInTransaction();
-    portal.executeStatement(writer, maxRowCount);
+    responses.executePortal(session, portal, maxRowCount);
+    long restoredSavepoint = session.takeRestoredSavepoint();
     if (wasInTransaction && !session.isInTransaction()) {
       closePortals();
+    } else if (restoredSavepoint > 0) {
+      List.copyOf(portals.keySet()).stream()
+          .filter(name -> getPortal(name).getSavepointCount() >= restoredSavepoint)
+          .forEach(this::closePortal);
     }
   }
 
@@ -217,6 +225,8 @@ final class QueryProtocol implements AutoCloseable {
     if (readIsPortal(body)) {
       closePortal(body.readString());
     } else {
+      // The client must not be told that this message was skipped.
+      responses.releaseResponses();
       session.getPreparedStatements().removeStatement(body.readString());
     }
     writer.sendEmptyMessage('3');
@@ -261,12 +271,21 @@ final class QueryProtocol implements AutoCloseable {
     }
     session.abortTransaction();
     session.getPendingWriteId().handleError();
-    closePortals();
-    writer.sendError("ERROR", error);
+    if (!session.hasSavepoints()) {
+      closePortals();
+    }
+    ImplicitTransaction implicit = session.getImplicitTransaction();
+    writer.sendError(
+        "ERROR",
+        implicit.describeFailure(error),
+        implicit.hasCommittedEarly()
+            ? "Earlier writes of this query or pipeline were committed."
+            : null);
   }
 
   private void sendReadyForQuery() {
-    session.getPendingWriteId().finishBatch();
+    session.finishBatch();
+    responses.finishBatch();
     if (!session.isInTransaction()) {
       closePortals();
     }

@@ -53,26 +53,6 @@ final class WireChannel implements ClientChannel {
     writer.flush();
   }
 
-  @Override
-  public void withholdOutput() {
-    writer.withholdOutput();
-  }
-
-  @Override
-  public void releaseOutput() {
-    writer.releaseOutput();
-  }
-
-  @Override
-  public void discardWithheldOutput() {
-    writer.discardWithheldOutput();
-  }
-
-  @Override
-  public TermflowException createFatalError(TermflowException failure) {
-    return new FatalException(failure.getSqlState(), String.valueOf(failure.getMessage()));
-  }
-
   private void sendCopyResponse(char type, boolean isBinary, int columnCount) {
     int format = isBinary ? 1 : 0;
     writer.beginMessage(type).writeByte(format).writeShort(columnCount);

@@ -124,7 +124,7 @@ public final class RemoteLogClient implements LogClient {
       case InsertRows insert -> new InsertRows(List.of(), insert.onConflict(), insert.timeZone());
       case InsertEncodedRows insert -> new InsertRows(List.of(), null, insert.timeZone());
       case MutationSequence sequence ->
-          new MutationSequence(List.of(), sequence.steps(), sequence.outcomes());
+          new MutationSequence(List.of(), sequence.steps(), sequence.outcomes(), sequence.report());
       case CheckedMutation checked ->
           new CheckedMutation(removeRows(checked.mutation()), checked.expectedRowCount());
       default -> mutation;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
+import io.termflow.core.batch.Value;
 import io.termflow.log.client.EncodedBatches;
 import io.termflow.log.limits.LogLimits;
 import io.termflow.log.state.LogCommand;
@@ -18,6 +19,7 @@ import io.termflow.protocol.message.LogMessage.Continuation;
 import io.termflow.protocol.message.LogMessage.Mutation;
 import io.termflow.protocol.message.LogMessage.RecordWriteId;
 import io.termflow.protocol.message.LogMessage.ReturnedRows;
+import io.termflow.protocol.message.LogMessage.StatementOutcome;
 import io.termflow.protocol.message.LogMessage.StoreBlock;
 import io.termflow.protocol.message.LogMessage.TruncateRows;
 import io.termflow.protocol.message.LogMessage.WriteId;
@@ -172,7 +174,9 @@ final class StatementWriter {
                     SqlState.INTERNAL_ERROR,
                     "the result of write " + statement.request().writeId() + " is missing");
               }
-              return result.withReturned(submitted.join().returned());
+              return statement.request().mutation().storesRowCounts()
+                  ? result
+                  : result.withReturned(submitted.join().returned());
             });
   }
 
@@ -212,7 +216,14 @@ final class StatementWriter {
     if (!Objects.equals(last.kafkaPosition(), writeId.getPosition())) {
       checkContinuation(statement);
     }
-    return last.result();
+    return statement.request().mutation().storesRowCounts()
+        ? requireNonNull(last.result())
+            .withReturned(
+                new ReturnedRows(
+                    last.outcomes().stream()
+                        .map(outcome -> List.of(Value.of(outcome.rowCount())))
+                        .toList()))
+        : last.result();
   }
 
   private void checkContinuation(Statement statement) {
@@ -413,7 +424,18 @@ final class StatementWriter {
                 baseRowCount,
                 payload,
                 blocks,
-                request.isGeneratedId() ? List.of() : request.mutation().listOutcomes(),
+                listOutcomes(request, outcome),
                 position)));
+  }
+
+  /** The counts of a report are stored for a generated id too, because the response can be lost. */
+  private static List<StatementOutcome> listOutcomes(
+      WriteStatement request, KeyedTable.Outcome outcome) {
+    if (request.mutation().storesRowCounts()) {
+      return requireNonNull(outcome.returned()).rows().stream()
+          .map(row -> new StatementOutcome(row.getFirst().getLong(), null))
+          .toList();
+    }
+    return request.isGeneratedId() ? List.of() : request.mutation().listOutcomes();
   }
 }

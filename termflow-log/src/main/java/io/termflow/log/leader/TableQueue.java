@@ -90,8 +90,15 @@ final class TableQueue {
   }
 
   CompletableFuture<KeyedTable> loadTable(Relation.Table definition) {
-    if (table != null && table.isLoaded() && !table.needsReload(definition)) {
-      return CompletableFuture.completedFuture(table);
+    KeyedTable loaded = table;
+    if (loaded != null && loaded.isLoaded() && !loaded.isClosed()) {
+      return loaded.isOlderThan(definition)
+          ? loop.runBlocking(
+              () -> {
+                loaded.updateDefinition(definition);
+                return loaded;
+              })
+          : CompletableFuture.completedFuture(loaded);
     }
     // The table is loaded from the log, so the statements before this one must be applied.
     return appender

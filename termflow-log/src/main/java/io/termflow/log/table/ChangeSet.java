@@ -15,9 +15,14 @@ import io.termflow.dataflow.value.ValueFormat;
 import io.termflow.log.limits.LogLimits;
 import io.termflow.log.limits.StatementMemory;
 import io.termflow.protocol.message.LogMessage.ConflictAction;
+import io.termflow.protocol.message.LogMessage.InsertRows;
 import io.termflow.protocol.message.LogMessage.MergeRows;
+import io.termflow.protocol.message.LogMessage.Mutation;
+import io.termflow.protocol.message.LogMessage.MutationStep;
 import io.termflow.protocol.message.LogMessage.ReturnRows;
 import io.termflow.protocol.message.LogMessage.ReturnedRows;
+import io.termflow.protocol.message.LogMessage.UpdateRows;
+import io.termflow.protocol.model.KeyLookup;
 import io.termflow.protocol.model.Relation;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -193,6 +198,49 @@ final class ChangeSet {
         ? returnedRows
         : new ReturnedRows(
             skippedRowIndexes.stream().map(index -> List.of(Value.of(index))).toList());
+  }
+
+  void setReturnedRows(ReturnedRows report) {
+    returnedRows = report;
+  }
+
+  /**
+   * Covers the keys of the affected rows, and the columns that {@code mutation} computes. Columns
+   * that were added since it was bound are excluded.
+   */
+  String computeDigest(Mutation mutation) {
+    int computedCount =
+        switch (mutation instanceof ReturnRows returning ? returning.mutation() : mutation) {
+          case UpdateRows update -> update.newValues().size();
+          case InsertRows insert when insert.onConflict() != null ->
+              insert.onConflict().newValues().size();
+          default -> 0;
+        };
+    List<Integer> columns =
+        computedCount == 0
+            ? table.primaryKey()
+            : IntStream.range(0, computedCount).boxed().toList();
+    String digest = "";
+    for (Value[] row : affectedRows) {
+      digest =
+          new ReturnedRows(
+                  List.of(
+                      List.of(Value.of(digest)),
+                      columns.stream().map(column -> row[column]).toList()))
+              .computeDigest();
+    }
+    return digest;
+  }
+
+  void checkDigest(MutationStep step) {
+    if (step.expectedDigest() != null
+        && !step.expectedDigest().equals(computeDigest(step.mutation()))) {
+      throw new TermflowException(
+          SqlState.WRITE_CONFLICT,
+          "could not serialize access to table \""
+              + table.name()
+              + "\" due to a concurrent write: the transaction has read its own changes, which would now differ");
+    }
   }
 
   void collectReturnedRows(ReturnRows step) {

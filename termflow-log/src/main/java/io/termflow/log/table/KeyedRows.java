@@ -9,6 +9,7 @@ import io.termflow.core.batch.Vector;
 import io.termflow.core.codec.BatchCodec;
 import io.termflow.core.codec.ByteReader;
 import io.termflow.core.codec.ByteWriter;
+import io.termflow.dataflow.plan.Expression;
 import io.termflow.dataflow.value.ValueOrder;
 import io.termflow.protocol.model.Relation;
 import java.util.ArrayList;
@@ -51,7 +52,7 @@ final class KeyedRows {
   /** Excludes the threads of other tables, which evict this table's pages. */
   final ReentrantLock lock = new ReentrantLock();
 
-  private final Relation.Table table;
+  private Relation.Table table;
   private final int[] keyColumns;
   private final ValueOrder[] keyOrders;
   private final PageCache cache;
@@ -80,6 +81,11 @@ final class KeyedRows {
 
   Relation.Table getTable() {
     return table;
+  }
+
+  /** A page gets the added columns when it is next used. */
+  void setTable(Relation.Table definition) {
+    table = definition;
   }
 
   long getRowCount() {
@@ -174,6 +180,7 @@ final class KeyedRows {
       }
       Page page = residentPages.getFirst();
       if (page.slot == null) {
+        addMissingColumns(page, requireNonNull(page.rows));
         ByteWriter output = new ByteWriter((int) page.byteCount);
         BatchCodec.writeBatch(output, RowBatcher.createBatch(table, requireNonNull(page.rows)));
         page.slot = file.writePage(output);
@@ -227,9 +234,25 @@ final class KeyedRows {
       page.rows = rows;
       addResidentBytes(page.byteCount);
     }
+    addMissingColumns(page, rows);
     residentPages.addLast(page);
     cache.evictExcess(this);
     return rows;
+  }
+
+  private void addMissingColumns(Page page, List<Value[]> rows) {
+    if (rows.isEmpty() || rows.getFirst().length == table.columns().size()) {
+      return;
+    }
+    Value[] missingValues =
+        table.listMissingValues().stream().map(Expression.Literal::value).toArray(Value[]::new);
+    rows.replaceAll(
+        row -> {
+          Value[] extended = missingValues.clone();
+          System.arraycopy(row, 0, extended, 0, row.length);
+          recordChange(page, estimateBytes(extended) - estimateBytes(row));
+          return extended;
+        });
   }
 
   private void recordChange(Page page, long byteCount) {

@@ -4,6 +4,7 @@ import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.Batch;
 import io.termflow.core.batch.Value;
+import io.termflow.dataflow.plan.Expression;
 import io.termflow.log.block.Block;
 import io.termflow.log.client.EncodedBatches;
 import io.termflow.log.limits.LogLimits;
@@ -25,9 +26,11 @@ import io.termflow.protocol.message.LogMessage.MutationStep;
 import io.termflow.protocol.message.LogMessage.RecordWriteId;
 import io.termflow.protocol.message.LogMessage.ReturnRows;
 import io.termflow.protocol.message.LogMessage.ReturnedRows;
+import io.termflow.protocol.message.LogMessage.StepReport;
 import io.termflow.protocol.message.LogMessage.StoredBlock;
 import io.termflow.protocol.message.LogMessage.TruncateRows;
 import io.termflow.protocol.message.LogMessage.UpdateRows;
+import io.termflow.protocol.model.KeyLookup;
 import io.termflow.protocol.model.Relation;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -74,7 +77,7 @@ public final class KeyedTable {
   }
 
   private final KeyedRows rows;
-  private final Relation.Table table;
+  private volatile Relation.Table table;
 
   private final LogUsage usage;
   private volatile @Nullable BaseCopy base;
@@ -118,13 +121,51 @@ public final class KeyedTable {
 
   /** Returns whether the table was only preloaded, and the log still has the rest. */
   public boolean canContinueLoading(Relation.Table definition, PartitionBounds bounds) {
-    return !isLoaded && !needsReload(definition) && loadedOffset >= bounds.floorOffset();
+    return !isLoaded
+        && !isClosed
+        && !isOlderThan(definition)
+        && loadedOffset >= bounds.floorOffset();
   }
 
-  /** Returns whether the rows were discarded, or {@code definition} can be a newer one. */
-  public boolean needsReload(Relation.Table definition) {
-    return isClosed
-        || (definition.columns().size() >= table.columns().size() && !definition.equals(table));
+  /**
+   * Returns whether {@code definition} can be a newer one. Columns are only added or marked as
+   * dropped.
+   */
+  public boolean isOlderThan(Relation.Table definition) {
+    int addedCount = definition.columns().size() - table.columns().size();
+    return addedCount > 0
+        || (addedCount == 0
+            && !definition.equals(table)
+            && countDroppedColumns(definition) >= countDroppedColumns(table));
+  }
+
+  private static long countDroppedColumns(Relation.Table definition) {
+    return definition.columns().stream().filter(Relation.ColumnDefinition::isDropped).count();
+  }
+
+  /**
+   * Continues with a newer definition, without reading a row. It blocks, and no statement may be in
+   * progress.
+   */
+  public void updateDefinition(Relation.Table definition) {
+    changeRows(
+        () -> {
+          if (definition.columns().size() > table.columns().size()) {
+            // A base in progress has the old columns.
+            abortBase();
+            Value[] addedValues =
+                definition.listMissingValues().stream()
+                    .skip(table.columns().size())
+                    .map(Expression.Literal::value)
+                    .toArray(Value[]::new);
+            usage.recordGrowth(
+                rows.getRowCount()
+                    * (KeyedRows.estimateBytes(addedValues)
+                        - KeyedRows.estimateBytes(new Value[0])));
+          }
+          table = definition;
+          rows.setTable(definition);
+        });
   }
 
   /** Discards the rows, which blocks. */
@@ -327,7 +368,8 @@ public final class KeyedTable {
         encoded,
         mutation instanceof RecordWriteId(long rowCount, _)
             ? rowCount
-            : changes.getAffectedRowCount());
+            : changes.getAffectedRowCount(),
+        mutation.storesRowCounts() ? changes.getReturnedRows() : null);
   }
 
   private ChangeSet computeChanges(
@@ -378,12 +420,21 @@ public final class KeyedTable {
       MutationSequence sequence, InputRows input, StatementMemory memory) {
     ChangeSet total = new ChangeSet(rows, "Z", memory);
     ChangeSet latest = new ChangeSet(rows, "Z", memory);
+    List<List<Value>> report = new ArrayList<>();
     try {
       for (MutationStep step : sequence.steps()) {
         changeRows(latest::applyChanges);
         total.addChanges(latest);
         latest = computeChanges(step.mutation(), input, step.inputRowCount(), memory);
         latest.checkRowCount(step.expectedRowCount());
+        latest.checkDigest(step);
+        if (sequence.report() != StepReport.NONE) {
+          report.add(
+              List.of(
+                  sequence.report() == StepReport.DIGESTS
+                      ? Value.of(latest.computeDigest(step.mutation()))
+                      : Value.of(latest.getAffectedRowCount())));
+        }
       }
     } finally {
       if (!isClosed) {
@@ -391,6 +442,12 @@ public final class KeyedTable {
       }
     }
     total.addChanges(latest);
+    if (sequence.report() == StepReport.DIGESTS) {
+      report.addAll(0, total.getReturnedRows().rows());
+    }
+    if (sequence.report() != StepReport.NONE) {
+      total.setReturnedRows(new ReturnedRows(report));
+    }
     return total;
   }
 

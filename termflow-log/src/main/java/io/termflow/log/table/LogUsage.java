@@ -36,6 +36,11 @@ final class LogUsage {
     hasOversizedDeadRow |= rowBytes > LogLimits.MAX_ROW_BYTES;
   }
 
+  /** Records that the current rows have grown by an added column. */
+  void recordGrowth(long byteCount) {
+    liveBytes += byteCount;
+  }
+
   /** Records the encoded size of the recorded rows. */
   void recordEncodedBytes(long byteCount) {
     encodedBytes += byteCount;

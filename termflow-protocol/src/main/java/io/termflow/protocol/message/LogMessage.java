@@ -99,6 +99,12 @@ public sealed interface LogMessage extends Message {
       };
     }
 
+    /** Returns whether this is a write, not a dry run, with {@link StepReport#ROW_COUNTS}. */
+    default boolean storesRowCounts() {
+      return this instanceof MutationSequence sequence
+          && sequence.report() == StepReport.ROW_COUNTS;
+    }
+
     default boolean isDryRun() {
       return this instanceof CheckedMutation checked
           && checked.expectedRowCount() == CheckedMutation.DRY_RUN;
@@ -144,19 +150,45 @@ public sealed interface LogMessage extends Message {
    *     stored rows, including those that failed or were rolled back to a savepoint
    */
   record MutationSequence(
-      List<Batch> rows, List<MutationStep> steps, List<StatementOutcome> outcomes)
+      List<Batch> rows,
+      List<MutationStep> steps,
+      List<StatementOutcome> outcomes,
+      StepReport report)
       implements Mutation {
     public MutationSequence(List<Batch> rows, List<MutationStep> steps) {
       this(rows, steps, List.of());
     }
+
+    public MutationSequence(
+        List<Batch> rows, List<MutationStep> steps, List<StatementOutcome> outcomes) {
+      this(rows, steps, outcomes, StepReport.NONE);
+    }
+  }
+
+  /** What {@link WriteResult#returned} has for a {@link MutationSequence}. */
+  enum StepReport {
+    NONE,
+    /** A row with the row count of each step. A write stores the counts as its outcomes. */
+    ROW_COUNTS,
+    /** The rows of the final {@link ReturnRows}, and then a row with the digest of each step. */
+    DIGESTS
   }
 
   /**
    * {@code mutation} has no rows of its own, and inserts the sequence's next {@code inputRowCount}.
    * The sequence fails with 40001 unless it affects {@code expectedRowCount} rows, or that is
-   * negative.
+   * negative. It also fails unless the rows that the step writes have {@code expectedDigest}, or
+   * that is null.
    */
-  record MutationStep(Mutation mutation, long inputRowCount, long expectedRowCount) {}
+  record MutationStep(
+      Mutation mutation,
+      long inputRowCount,
+      long expectedRowCount,
+      @Nullable String expectedDigest) {
+    public MutationStep(Mutation mutation, long inputRowCount, long expectedRowCount) {
+      this(mutation, inputRowCount, expectedRowCount, null);
+    }
+  }
 
   /**
    * A step with RETURNING, which reads {@code columns} of the rows that {@code mutation} affects.

@@ -1,22 +1,22 @@
-package io.termflow.log.table;
+package io.termflow.protocol.model;
 
 import io.termflow.core.batch.Value;
 import io.termflow.core.type.TypeKind;
 import io.termflow.dataflow.expression.Expressions;
 import io.termflow.dataflow.plan.Expression;
-import io.termflow.protocol.model.Relation;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the keys to which a filter's equalities and IN lists restrict a statement. */
-final class KeyLookup {
-  private static final int MAX_KEY_COUNT = 1024;
+public final class KeyLookup {
+  public static final int MAX_KEY_COUNT = 1024;
 
   private KeyLookup() {}
 
   /** Returns rows that hold only the candidate keys, or null if the whole table must be scanned. */
-  static @Nullable List<Value[]> findKeys(Relation.Table table, @Nullable Expression filter) {
+  public static @Nullable List<Value[]> findKeys(
+      Relation.Table table, @Nullable Expression filter) {
     if (filter == null) {
       return null;
     }

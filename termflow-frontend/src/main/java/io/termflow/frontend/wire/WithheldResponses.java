@@ -1,0 +1,358 @@
+package io.termflow.frontend.wire;
+
+import io.termflow.core.SqlState;
+import io.termflow.core.TermflowException;
+import io.termflow.frontend.memory.MemoryPool;
+import io.termflow.frontend.session.PendingWriteId;
+import io.termflow.frontend.session.Session;
+import io.termflow.frontend.session.StatementBatch;
+import io.termflow.protocol.message.LogMessage.WriteId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Withholds the responses of a batch from its first buffered write until the client needs them. The
+ * writes thus get their outcomes together. While the client has seen nothing of an implicit
+ * transaction, a write conflict runs its statements again.
+ */
+final class WithheldResponses implements StatementBatch, AutoCloseable {
+  private static final long MAX_BYTES = 16 << 20;
+  private static final int RESPONSE_BYTES = 256;
+  private static final int MAX_ATTEMPT_COUNT = 200;
+  private static final long MAX_BACKOFF_NANOS = 5_000_000;
+
+  /** The output of one execution, or of the messages between two. */
+  private static final class Response {
+    final List<byte[]> parts = new ArrayList<>();
+
+    /** Creates a portal that runs the statement again; null for other messages. */
+    @Nullable Supplier<Portal> portalFactory;
+
+    /**
+     * Returns the tag of the CommandComplete that follows the parts, or throws the statement's
+     * error.
+     */
+    @Nullable Supplier<String> deferredTag;
+
+    /** Reverts a message that the client is told was skipped. */
+    @Nullable Runnable undoAction;
+  }
+
+  private final MessageReader reader;
+  private final MessageWriter writer;
+  private final MemoryPool.Reservation memory;
+  private final List<Response> responses = new ArrayList<>();
+
+  /** Receives the writer's output; null unless responses are withheld. */
+  private @Nullable Response current;
+
+  /** Its responses are discarded, so a statement that is bound again must not commit again. */
+  private @Nullable TermflowException commitFailure;
+
+  private boolean canRepeat;
+  private boolean isRepeating;
+
+  /** Whether the implicit transaction has writes of statements before the running one. */
+  private boolean hasEarlierWrites;
+
+  private int startedStatementCount;
+
+  /** The statements of a simple query after the running one; -1 in the extended protocol. */
+  private int remainingStatementCount = -1;
+
+  WithheldResponses(MessageReader reader, MessageWriter writer, MemoryPool.Reservation memory) {
+    this.reader = reader;
+    this.writer = writer;
+    this.memory = memory;
+  }
+
+  void setRemainingStatementCount(int count) {
+    remainingStatementCount = count;
+  }
+
+  void finishBatch() {
+    startedStatementCount = 0;
+    remainingStatementCount = -1;
+  }
+
+  @Override
+  public boolean isLastStatement() {
+    return !isRepeating
+        && (remainingStatementCount < 0 ? reader.isSyncNext() : remainingStatementCount == 0);
+  }
+
+  @Override
+  public boolean isKnownLastStatement() {
+    return (remainingStatementCount >= 0 || reader.hasBufferedMessage()) && isLastStatement();
+  }
+
+  @Override
+  public boolean isFirstStatement() {
+    return startedStatementCount == 0;
+  }
+
+  void describePortal(Session session, Portal portal) {
+    runWithRetries(session, () -> portal.sendDescription(writer));
+  }
+
+  void executePortal(Session session, Portal portal, int maxRowCount) {
+    hasEarlierWrites = !session.getImplicitTransaction().isEmpty();
+    boolean isRepeatable = portal.isRepeatable();
+    runWithRetries(session, portal::startStatement);
+    startedStatementCount++;
+    if (current == null) {
+      if (!portal.hasDeferredTag()
+          && (!portal.isWrite() || session.getImplicitTransaction().isEmpty())) {
+        portal.sendResult(writer, maxRowCount);
+        return;
+      }
+      canRepeat = !hasEarlierWrites && !session.isInTransaction();
+      writer.withholdOutput(this::collectOutput, this::releaseResponses);
+    }
+    Response response = addResponse();
+    response.portalFactory = portal.createFactory();
+    canRepeat &= isRepeatable;
+    Supplier<String> deferredTag = portal.sendResult(writer, maxRowCount);
+    canRepeat &= !portal.isSuspended();
+    if (current == null) {
+      sendDeferredTag(deferredTag);
+    } else {
+      response.deferredTag = deferredTag;
+      addResponse();
+      reserveBytes(RESPONSE_BYTES + portal.getParameterBytes());
+    }
+  }
+
+  /** Runs {@code undoAction} if the response of the current message is discarded. */
+  void addUndoAction(Runnable undoAction) {
+    if (current != null) {
+      addResponse().undoAction = undoAction;
+    }
+  }
+
+  /**
+   * Accounts for memory that the withheld responses retain, and releases them if it is too much.
+   */
+  void reserveBytes(long byteCount) {
+    if (current == null || isRepeating) {
+      return;
+    }
+    try {
+      memory.reserveBytes(byteCount);
+    } catch (TermflowException shortage) {
+      releaseResponses();
+    }
+    if (memory.getReservedBytes() > Math.min(MAX_BYTES, memory.getLimitBytes() / 8)) {
+      releaseResponses();
+    }
+  }
+
+  @Override
+  public void releaseResponses() {
+    checkNotRepeating();
+    if (current == null) {
+      return;
+    }
+    int successCount = 0;
+    try {
+      for (Response response : responses) {
+        if (response.deferredTag != null) {
+          var _ = response.deferredTag.get();
+        }
+        successCount++;
+      }
+    } finally {
+      sendResponses(successCount);
+    }
+  }
+
+  @Override
+  public void commitWrites(Session session) {
+    checkNotRepeating();
+    if (commitFailure == null) {
+      try {
+        runWithRetries(session, session.getImplicitTransaction()::commitWrites);
+      } catch (TermflowException failure) {
+        commitFailure = attributeFailure(failure);
+      }
+    }
+    if (commitFailure != null) {
+      throw commitFailure;
+    }
+    hasEarlierWrites = false;
+    releaseResponses();
+  }
+
+  /**
+   * Ends the withholding after an error. Returns the error to report, which is that of an earlier
+   * statement if one has failed.
+   */
+  Throwable handleFailure(Throwable failure) {
+    commitFailure = null;
+    try {
+      if (failure instanceof TermflowException error && !dependsOnStatement(error)) {
+        sendResponses(0);
+      } else {
+        releaseResponses();
+      }
+      return failure;
+    } catch (FatalException fatal) {
+      throw fatal;
+    } catch (RuntimeException earlierFailure) {
+      return earlierFailure;
+    }
+  }
+
+  /** Discards the responses of statements that will not commit. */
+  @Override
+  public void close() {
+    sendResponses(0);
+    memory.close();
+  }
+
+  private static boolean dependsOnStatement(TermflowException failure) {
+    String code = failure.getSqlState().getCode();
+    return !code.startsWith("08") && !code.startsWith("40") && !code.startsWith("57");
+  }
+
+  /**
+   * Reports a failed commit as the error of the statement that causes it, or else of the first
+   * withheld one.
+   */
+  private TermflowException attributeFailure(TermflowException failure) {
+    for (int index = 0; index < responses.size() && failure.getSqlState().isDataError(); index++) {
+      Supplier<String> deferredTag = responses.get(index).deferredTag;
+      try {
+        var _ = deferredTag == null ? "" : deferredTag.get();
+      } catch (TermflowException statementFailure) {
+        sendResponses(index);
+        return statementFailure.getSqlState().isDataError() ? statementFailure : failure;
+      }
+    }
+    long statementCount =
+        responses.stream().filter(response -> response.portalFactory != null).count();
+    sendResponses(0);
+    // An error would tell the client that the later statements were skipped.
+    return statementCount > 1 && failure.getSqlState() == SqlState.STATEMENT_COMPLETION_UNKNOWN
+        ? new FatalException(failure.getSqlState(), failure.getMessage())
+        : failure;
+  }
+
+  private void runWithRetries(Session session, Runnable action) {
+    PendingWriteId pendingWriteId = session.getPendingWriteId();
+    WriteId writeId = pendingWriteId.peekId();
+    for (int attempt = 1; ; attempt++) {
+      try {
+        if (attempt > 1) {
+          repeatStatements(session);
+          pendingWriteId.restoreId(writeId);
+        }
+        action.run();
+        return;
+      } catch (TermflowException failure) {
+        if (failure.getSqlState() != SqlState.WRITE_CONFLICT
+            || current == null
+            || !canRepeat
+            || attempt == MAX_ATTEMPT_COUNT) {
+          throw failure;
+        }
+        session.getCancellation().throwIfCanceled();
+        LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(MAX_BACKOFF_NANOS));
+      }
+    }
+  }
+
+  private void repeatStatements(Session session) {
+    Response last = responses.getLast();
+    selectResponse(last);
+    session.getImplicitTransaction().restartTransaction();
+    isRepeating = true;
+    try {
+      for (Response response : responses) {
+        if (response.portalFactory != null) {
+          response.parts.clear();
+          selectResponse(response);
+          try (Portal portal = response.portalFactory.get()) {
+            portal.startStatement();
+            response.deferredTag = portal.sendResult(writer, 0);
+          } catch (RuntimeException | Error failure) {
+            response.deferredTag =
+                () -> {
+                  throw failure;
+                };
+            throw failure;
+          } finally {
+            selectResponse(last);
+          }
+        }
+      }
+    } finally {
+      isRepeating = false;
+    }
+  }
+
+  /**
+   * A repeated statement cannot end the transaction, because the responses of the later ones exist
+   * already.
+   */
+  private void checkNotRepeating() {
+    if (isRepeating) {
+      canRepeat = false;
+      throw new TermflowException(
+          SqlState.WRITE_CONFLICT, "could not serialize access due to a concurrent write");
+    }
+  }
+
+  private Response addResponse() {
+    responses.add(new Response());
+    selectResponse(responses.getLast());
+    return responses.getLast();
+  }
+
+  /** Directs all further output to {@code response}. */
+  private void selectResponse(Response response) {
+    if (current != null) {
+      current.parts.add(writer.takeWithheldOutput());
+    }
+    current = response;
+  }
+
+  private void collectOutput() {
+    if (current != null) {
+      selectResponse(current);
+      reserveBytes(current.parts.getLast().length);
+    }
+  }
+
+  /** Sends the first {@code count} responses, whose outcomes are known, and discards the others. */
+  private void sendResponses(int count) {
+    if (current == null) {
+      return;
+    }
+    selectResponse(current);
+    current = null;
+    writer.releaseOutput();
+    List<Response> withheld = List.copyOf(responses);
+    responses.clear();
+    memory.releaseAll();
+    for (Response response : withheld.subList(count, withheld.size())) {
+      if (response.undoAction != null) {
+        response.undoAction.run();
+      }
+    }
+    for (Response response : withheld.subList(0, count)) {
+      response.parts.forEach(writer::sendMessages);
+      sendDeferredTag(response.deferredTag);
+    }
+  }
+
+  private void sendDeferredTag(@Nullable Supplier<String> deferredTag) {
+    if (deferredTag != null) {
+      writer.sendCommandComplete(deferredTag.get());
+    }
+  }
+}

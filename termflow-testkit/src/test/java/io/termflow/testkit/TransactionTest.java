@@ -1,0 +1,353 @@
+package io.termflow.testkit;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.termflow.cli.cluster.ClusterLayout;
+import io.termflow.cli.cluster.ClusterSize;
+import io.termflow.cli.cluster.LocalCluster;
+import io.termflow.cli.cluster.Ports;
+import io.termflow.protocol.model.Address;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.BatchUpdateException;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Implicit transactions and transaction blocks on a real cluster, with write ids and concurrent
+ * writers.
+ */
+@Timeout(value = 5, unit = TimeUnit.MINUTES)
+final class TransactionTest {
+  @TempDir static Path directory;
+  private static Address address;
+
+  private Connection connection;
+  private Connection other;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    ClusterLayout layout =
+        ClusterLayout.create(new ClusterSize(1, 1, 1, 1, 1), Ports.findFreeRange(1), false);
+    LocalCluster.start(directory, layout);
+    address = layout.getSqlAddresses().getFirst();
+  }
+
+  @AfterAll
+  static void killCluster() throws IOException {
+    if (LocalCluster.exists(directory)) {
+      LocalCluster.open(directory).killAll();
+    }
+  }
+
+  @BeforeEach
+  void createTables() throws SQLException {
+    connection = openConnection("extended");
+    other = openConnection("extended");
+    execute(
+        "DROP TABLE IF EXISTS events, items, created CASCADE; CREATE TABLE events (id int NOT NULL) WITH (partitions = 1); CREATE TABLE items (id int PRIMARY KEY, amount int)");
+  }
+
+  @AfterEach
+  void closeConnections() throws SQLException {
+    connection.close();
+    other.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"simple", "extended"})
+  void writeIdCoversTheLaterWritesOfItsQuery(String mode) throws SQLException {
+    useQueryMode(mode);
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertEquals(
+          "0;1", execute("SET LOCAL termflow.write_id = 'p:1'; INSERT INTO events VALUES (1)"));
+      assertEquals("", execute("SHOW termflow.write_id"));
+    }
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertEquals(
+          "0;1;2;0:4",
+          execute(
+              "SET termflow.write_id = 'p:2'; INSERT INTO events VALUES (2); INSERT INTO events SELECT id + 2 FROM generate_series(1, 2) id; SHOW termflow.last_write"));
+      assertEquals(
+          "0;2;2;1;0",
+          execute(
+              "SET termflow.write_id = 'p:2'; INSERT INTO items VALUES (1, 0), (2, 0); UPDATE items SET amount = 1 WHERE amount = 0; DELETE FROM items WHERE id = 1; DELETE FROM items WHERE id = 1"));
+    }
+    assertEquals("1,2,3,4;2|1", execute("SELECT id FROM events ORDER BY id; TABLE items"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"events", "items"})
+  void writeAfterARepeatIsNotDiscarded(String table) throws SQLException {
+    String original = "SET termflow.write_id = 'p:1'; INSERT INTO %1$s VALUES (1)";
+    execute(original.formatted(table));
+    execute(
+        (original
+                + "; INSERT INTO %1$s VALUES (2); SET termflow.write_id = 'p:2'; INSERT INTO %1$s VALUES (3); SET termflow.write_id = 'p:3'; INSERT INTO %1$s VALUES (4)")
+            .formatted(table));
+    assertEquals("1,2,3,4", execute("SELECT id FROM " + table + " ORDER BY id"));
+  }
+
+  @Test
+  void failedBatchLeavesNoRowInAnyTable() throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      for (String sql :
+          List.of(
+              "INSERT INTO events VALUES (1)",
+              "INSERT INTO items VALUES (1, 1)",
+              "CREATE TABLE created (id int)",
+              "INSERT INTO created VALUES (1)",
+              "INSERT INTO items VALUES (1, 2)",
+              "INSERT INTO events VALUES (2)")) {
+        statement.addBatch(sql);
+      }
+      BatchUpdateException failure =
+          assertThrows(BatchUpdateException.class, statement::executeBatch);
+      assertEquals("23505", failure.getSQLState());
+      assertTrue(failure.getMessage().startsWith("Batch entry 4 "), failure.getMessage());
+    }
+    assertEquals(";;", execute("TABLE events; TABLE items; TABLE created"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"simple", "extended"})
+  void statementThatNeedsEarlierWritesCommitsThem(String mode) throws SQLException {
+    useQueryMode(mode);
+    assertEquals(
+        "1;0;1;1;0;3",
+        execute(
+            "INSERT INTO events VALUES (1); CREATE MATERIALIZED VIEW total AS SELECT sum(id) FROM events; TABLE total; INSERT INTO events VALUES (2); FLUSH; TABLE total"));
+    SQLException failure =
+        assertThrows(
+            SQLException.class,
+            () ->
+                execute(
+                    "INSERT INTO events VALUES (3); FLUSH; INSERT INTO events VALUES (4); SELECT 1 / 0"));
+    assertTrue(failure.getMessage().contains("were committed"), failure.getMessage());
+    execute(
+        "INSERT INTO events VALUES (5); BEGIN; SAVEPOINT started; INSERT INTO items VALUES (1, 1); ROLLBACK TO started; INSERT INTO items VALUES (2, 2); COMMIT");
+    assertEquals("1,2,3,5;2|2", execute("SELECT id FROM events ORDER BY id; TABLE items"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"simple", "extended"})
+  void conflictingQueriesRunAgainInsteadOfFailing(String mode) throws Exception {
+    execute("INSERT INTO items VALUES (0, 0)");
+    Set<String> numbers = ConcurrentHashMap.newKeySet();
+    Callable<Integer> client =
+        () -> {
+          int insertedCount = 0;
+          try (Connection own = openConnection(mode)) {
+            for (int id = 1; id <= 50; id++) {
+              String[] results =
+                  execute(
+                          own,
+                          "INSERT INTO items VALUES ("
+                              + id
+                              + ", 0) ON CONFLICT DO NOTHING; UPDATE items SET amount = amount + 1 WHERE id = 0; INSERT INTO events VALUES (1); SELECT amount FROM items WHERE id = 0")
+                      .split(";", -1);
+              insertedCount += Integer.parseInt(results[0]);
+              numbers.add(results[3]);
+              execute(
+                  own,
+                  "UPDATE items SET amount = amount + 1 WHERE id = 1 RETURNING amount; DELETE FROM items WHERE id < 0");
+            }
+          }
+          return insertedCount;
+        };
+    int insertedCount = 0;
+    try (ExecutorService clients = Executors.newCachedThreadPool()) {
+      for (Future<Integer> result : clients.invokeAll(Collections.nCopies(3, client))) {
+        insertedCount += result.get();
+      }
+    }
+    assertEquals(50, insertedCount);
+    assertEquals(150, numbers.size());
+    assertEquals(
+        "150,150;150",
+        execute("SELECT amount FROM items WHERE id < 2; SELECT count(*) FROM events"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE items SET amount = amount - 1 WHERE id = 1; SELECT 1 FROM items WHERE id = 1 AND amount > 100",
+        "UPDATE items SET amount = amount - 1; SAVEPOINT read; DELETE FROM items WHERE id = 2; TABLE items; ROLLBACK TO read",
+        "INSERT INTO items VALUES (1, 0), (3, 0) ON CONFLICT (id) DO UPDATE SET amount = items.amount + 1; SELECT amount FROM items WHERE id = 1",
+        "UPDATE items SET amount = amount + 1 WHERE id = 1; INSERT INTO items SELECT 9, amount FROM items WHERE id = 1",
+        "DELETE FROM items WHERE amount = 10; TABLE items"
+      })
+  void commitFailsIfOwnChangesThatWereReadWouldDiffer(String statements) throws SQLException {
+    execute("INSERT INTO items VALUES (1, 10), (2, 20)");
+    execute("BEGIN; " + statements);
+    execute(other, "UPDATE items SET amount = 30 - amount");
+    assertFails("40001", "COMMIT");
+  }
+
+  @Test
+  void readOfOwnChangesIgnoresOtherRowsAndAddedColumns() throws SQLException {
+    execute("INSERT INTO items VALUES (1, 10), (2, 20)");
+    assertEquals(
+        "0;1;31",
+        execute(
+            "BEGIN; UPDATE items SET amount = amount + 1 WHERE id = 1; SELECT sum(amount) FROM items"));
+    execute(
+        other,
+        "UPDATE items SET amount = 0 WHERE id = 2; ALTER TABLE items ADD COLUMN note text DEFAULT 'none'");
+    execute("INSERT INTO items VALUES (3, 30, 'new'); COMMIT");
+    assertEquals("1|11|none,2|0|none,3|30|new", execute("SELECT * FROM items ORDER BY id"));
+  }
+
+  @Test
+  void blockNeverSeesAKeyTwice() throws SQLException {
+    execute("BEGIN; INSERT INTO items VALUES (1, 1)");
+    execute(other, "INSERT INTO items VALUES (1, 2)");
+    assertEquals("1", execute("SELECT amount FROM items"));
+    assertFails("23505", "COMMIT");
+    execute(
+        "BEGIN; CREATE TABLE created (id numeric PRIMARY KEY); INSERT INTO created VALUES (1.0); SAVEPOINT loaded");
+    for (String rows : List.of("(1.00)", "(2), (2)")) {
+      assertFails("23505", "INSERT INTO created VALUES " + rows);
+      execute("ROLLBACK TO loaded");
+    }
+    assertEquals(
+        "1;0;1.0,2",
+        execute("INSERT INTO created VALUES (2); COMMIT; SELECT id FROM created ORDER BY id"));
+  }
+
+  @Test
+  void repeatedBlockReportsTheDuplicateKeysOfItsOriginal() throws SQLException {
+    execute("INSERT INTO items VALUES (2, 0)");
+    for (int attempt = 0; attempt < 2; attempt++) {
+      execute(
+          "BEGIN; SET termflow.write_id = 'p:1'; INSERT INTO items VALUES (1, 0); SAVEPOINT loaded");
+      assertFails("23505", "INSERT INTO items VALUES (2, 1)");
+      assertEquals(
+          "0;1;1;0",
+          execute(
+              "ROLLBACK TO loaded; INSERT INTO items VALUES (3, 0); DELETE FROM items WHERE id = 2; COMMIT"));
+    }
+    assertEquals("1,3", execute("SELECT id FROM items ORDER BY id"));
+  }
+
+  @Test
+  void rollbackToSavepointClosesLaterCursors() throws SQLException {
+    connection.setAutoCommit(false);
+    execute("SAVEPOINT started; INSERT INTO events SELECT generate_series(1, 4)");
+    try (Statement statement = connection.createStatement()) {
+      statement.setFetchSize(1);
+      ResultSet rows = statement.executeQuery("TABLE events");
+      assertTrue(rows.next());
+      execute("ROLLBACK TO started");
+      assertEquals("34000", assertThrows(SQLException.class, rows::next).getSQLState());
+    }
+  }
+
+  @Test
+  void blockHasNoLimitOnUpdatesByKeyAmongOtherWrites() throws SQLException {
+    execute(
+        "CREATE TABLE created (region varchar(9), id int, amount int, PRIMARY KEY (region, id))");
+    connection.setAutoCommit(false);
+    execute("DELETE FROM created; INSERT INTO created SELECT 'north', generate_series(1, 1100), 0");
+    try (PreparedStatement update =
+        connection.prepareStatement(
+            "UPDATE created SET amount = 1 WHERE region = ?::varchar AND id = ?::bigint")) {
+      for (short id = 1; id <= 1100; id++) {
+        update.setString(1, "north");
+        update.setShort(2, id);
+        assertEquals(1, update.executeUpdate());
+      }
+    }
+    connection.commit();
+    assertEquals("1100", execute("SELECT sum(amount) FROM created"));
+  }
+
+  @Test
+  void batchOfUpdatesWithoutKeyReportsEachRowCount() throws SQLException {
+    execute("INSERT INTO items SELECT id, id / 2 FROM generate_series(0, 99) id");
+    int[] expectedCounts = new int[1500];
+    try (PreparedStatement update =
+        connection.prepareStatement("UPDATE items SET amount = -1 WHERE amount = ?")) {
+      for (int amount = 0; amount < expectedCounts.length; amount++) {
+        update.setInt(1, amount);
+        update.addBatch();
+        expectedCounts[amount] = amount < 50 ? 2 : 0;
+      }
+      assertArrayEquals(expectedCounts, update.executeBatch());
+    }
+  }
+
+  private void useQueryMode(String mode) throws SQLException {
+    connection.close();
+    connection = openConnection(mode);
+  }
+
+  private void assertFails(String sqlState, String sql) {
+    SQLException failure = assertThrows(SQLException.class, () -> execute(sql));
+    assertEquals(sqlState, failure.getSQLState(), failure.getMessage());
+  }
+
+  private String execute(String sql) throws SQLException {
+    return execute(connection, sql);
+  }
+
+  /** Returns the row count or the rows of each statement, separated by semicolons. */
+  private static String execute(Connection target, String sql) throws SQLException {
+    List<String> results = new ArrayList<>();
+    try (Statement statement = target.createStatement()) {
+      for (boolean hasRows = statement.execute(sql);
+          hasRows || statement.getUpdateCount() >= 0;
+          hasRows = statement.getMoreResults()) {
+        results.add(
+            hasRows
+                ? formatRows(statement.getResultSet())
+                : String.valueOf(statement.getUpdateCount()));
+      }
+    }
+    return String.join(";", results);
+  }
+
+  private static String formatRows(ResultSet rows) throws SQLException {
+    StringJoiner text = new StringJoiner(",");
+    while (rows.next()) {
+      StringJoiner row = new StringJoiner("|");
+      for (int column = 1; column <= rows.getMetaData().getColumnCount(); column++) {
+        row.add(rows.getString(column));
+      }
+      text.add(row.toString());
+    }
+    return text.toString();
+  }
+
+  private static Connection openConnection(String mode) throws SQLException {
+    return DriverManager.getConnection(
+        "jdbc:postgresql://" + address + "/termflow?user=termflow&preferQueryMode=" + mode);
+  }
+}
