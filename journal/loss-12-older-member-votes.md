@@ -19,11 +19,14 @@ can tell an older directory from a crash at that time.
 Waiting for all members after every restart would need no such record, but a majority could then not
 resume while one machine stays down. The birth times remain as a second check.
 
-**Remaining.** The coordinators do not wait for the log servers before an epoch's commit, or if none
-answers. [The documentation](../docs/coordinator.md#restarted-members) has the four failures that this needs.
+**Remaining.** With every role on three machines, one can be down, one behind, and one rolled back as a whole
+(`rolled_back_machine_loses_writes.py`). The two that run then have exactly the disks that a power loss at the
+time of the copy would have left, and after that they must resume. No check can give both results. The coordinators also
+do not wait for the log servers before an epoch's commit, or if none answers.
 
 **Cost.** A write waits for the slowest member, for at most 10 ms, and while one lags or is down for a commit
-of the coordinators; with both down it fails with `40003`. A catalog change waits for a sync on the log
+of the coordinators; with both down it fails with `40003`. For single-row inserts on one connection, with three
+of each role on four busy cores, the median was 6.3 ms (6.9 ms before), and 6.8 ms with a member down (3.5 ms before); one run each. A catalog change waits for a sync on the log
 servers. A restarted log group needs the coordinators before it elects, and a restarted majority of the
 coordinators needs a log server. The formats are `COORDINATOR_STATE` 5 and `COORDINATOR_POSITION` 3.
 

@@ -17,7 +17,8 @@ although it lacks the writes of that outage. No third node with a disk takes par
 remedy is to fail every write in progress when the coordinator stops. The coordinator has the same gap
 for catalog changes while no log server answers, and for its last 2 s of epochs.
 
-**Cost.** Each write to a single log server waits for a commit of the coordinator.
+**Cost.** Each write to a single log server waits for a commit of the coordinator. In one run on four busy cores, the
+median of single-row inserts on one connection rose from 2.1 to 3.5 ms. An idle server writes one entry per second.
 
 **Tests.** `OlderDiskTest.copyThatLacksOnlyTheLastChangeIsRefusedAfterAPowerLoss`, and in `reproductions/log/`:
 `old_log_copy_reuses_offsets.py` and `old_coordinator_copy_reuses_table_id.py`.

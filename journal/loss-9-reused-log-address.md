@@ -14,6 +14,9 @@ connection that expects another one. Group ids are never reused. The refusal is 
 reads the layout again. This also covers one address that moves to another group, and a group that was
 never added.
 
+The membership commands had the same gap: a repeated removal of a dead node removed whichever node had its
+address by then. Such a node now counts as removed.
+
 **Cost.** A restarted log server answers clients only after it has registered. The protocol version is 3.
 
-**Test.** `reproductions/operations/reused_log_address_loses_writes.py`.
+**Tests.** `reused_log_address_loses_writes.py` and `repeated_removal_hits_reused_address.py` in `reproductions/operations/`.

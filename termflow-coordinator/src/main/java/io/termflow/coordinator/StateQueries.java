@@ -98,11 +98,13 @@ final class StateQueries {
     return state.getNodes().getLogLayout().findGroup(node.info().address());
   }
 
-  /** Returns false for a node that waits to be added, or was removed. */
+  /** Returns false for a node that waits to be added, or was removed or replaced. */
   private boolean isMember(NodeRecord node) {
     return switch (node.info().role()) {
-      case LOG -> findLogGroup(node) != null;
-      case COORDINATOR -> coordinators.getMembers().contains(node.info().address());
+      case LOG -> findLogGroup(node) != null && !state.getNodes().isReplaced(node);
+      case COORDINATOR ->
+          coordinators.getMembers().contains(node.info().address())
+              && !state.getNodes().isReplaced(node);
       case WORKER, FRONTEND -> true;
     };
   }

@@ -56,7 +56,8 @@ final class RegistrationCheck {
               + "; restore their current directories, or start this node with an empty one");
     }
     NodeRecord record = state.getNodes().findNode(node.nodeId());
-    NodeInfo previous = record == null ? null : record.info();
+    NodeInfo previous =
+        record == null || state.getNodes().isReplaced(record) ? null : record.info();
     if (previous != null && previous.role() != node.role()) {
       return;
     }

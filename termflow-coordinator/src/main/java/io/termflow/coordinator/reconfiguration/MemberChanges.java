@@ -15,6 +15,7 @@ import io.termflow.protocol.runtime.EventLoop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Adds and removes one coordinator or log server. Each method can be repeated at any point. */
 final class MemberChanges {
@@ -49,6 +50,9 @@ final class MemberChanges {
   }
 
   CompletableFuture<?> removeCoordinator(NodeInfo node) {
+    if (isReplaced(node)) {
+      return CompletableFuture.completedFuture(true);
+    }
     checkRemoval(node, proposer.getCoordinators(), 1);
     return proposer.setMembership(node.address(), false);
   }
@@ -57,7 +61,7 @@ final class MemberChanges {
    * The layout lists a server before its group does, so that clients can always find the leader.
    */
   CompletableFuture<?> addLogServer(NodeInfo node, NodeInfo groupMember) {
-    Integer group = layout.findGroup(groupMember.address());
+    Integer group = findLogGroup(groupMember);
     if (group == null || layout.isSingleServer(groupMember.address())) {
       throw MembershipCommands.createRefusal(
           "log server " + groupMember.nodeId() + " is in no replicated group; use add_log_group");
@@ -89,7 +93,7 @@ final class MemberChanges {
   }
 
   CompletableFuture<?> removeLogServer(NodeInfo node) {
-    Integer group = layout.findGroup(node.address());
+    Integer group = findLogGroup(node);
     if (group == null) {
       return CompletableFuture.completedFuture(true);
     }
@@ -128,6 +132,15 @@ final class MemberChanges {
                 throw createWait("the servers of log group " + group + " stop changing");
               }
             });
+  }
+
+  /** Returns null also for a server whose address now belongs to another node. */
+  @Nullable Integer findLogGroup(NodeInfo server) {
+    return isReplaced(server) ? null : layout.findGroup(server.address());
+  }
+
+  private boolean isReplaced(NodeInfo node) {
+    return nodes.isReplaced(nodes.getNode(node.nodeId()));
   }
 
   private void checkAddition(NodeInfo node, List<Address> members) {

@@ -137,7 +137,7 @@ public final class MembershipCommands {
   }
 
   private CompletableFuture<MembershipProgress> addLogGroup(NodeInfo server, boolean isFirstStep) {
-    Integer group = layout.findGroup(server.address());
+    Integer group = members.findLogGroup(server);
     if (isFirstStep) {
       return (group == null
               ? findNewGroup(server)
@@ -172,7 +172,7 @@ public final class MembershipCommands {
 
   private CompletableFuture<MembershipProgress> removeLogGroup(
       NodeInfo server, boolean isFirstStep) {
-    Integer group = layout.findGroup(server.address());
+    Integer group = members.findLogGroup(server);
     if (group != null && !layout.isDraining(group)) {
       if (!isFirstStep) {
         throw createRefusal("another command has added log group " + group + " again");

@@ -61,6 +61,16 @@ public final class NodeTable {
     return requireNonNull(nodes.get(nodeId), nodeId);
   }
 
+  /** Returns whether a node with another id has taken over the address of the dead {@code node}. */
+  public boolean isReplaced(NodeRecord node) {
+    return !node.isAlive()
+        && nodes.values().stream()
+            .anyMatch(
+                other ->
+                    other.info().address().equals(node.info().address())
+                        && (other.isAlive() || other.storageIndex() > node.storageIndex()));
+  }
+
   public boolean isAlive(Member member) {
     NodeRecord node = nodes.get(member.nodeId());
     return node != null && node.isAlive() && node.incarnation() == member.incarnation();
