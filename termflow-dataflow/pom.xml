@@ -24,11 +24,6 @@
       <artifactId>jackson-core</artifactId>
       <version>2.22.3</version>
     </dependency>
-    <dependency>
-      <groupId>com.google.re2j</groupId>
-      <artifactId>re2j</artifactId>
-      <version>1.8</version>
-    </dependency>
   </dependencies>
 
   <profiles>

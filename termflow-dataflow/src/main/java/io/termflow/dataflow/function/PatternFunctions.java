@@ -172,7 +172,11 @@ final class PatternFunctions {
     StringBuilder result = new StringBuilder("^(?:");
     boolean isEscaped = false;
     int bracketDepth = 0;
+    // A bracket's first member can be ].
+    boolean isFirstMember = false;
+    boolean canNegate = false;
     for (int codePoint : pattern.codePoints().toArray()) {
+      boolean opensBracket = false;
       if (isEscaped) {
         if (codePoint == '"' && bracketDepth == 0) {
           throw TermflowException.createUnsupported(
@@ -188,9 +192,14 @@ final class PatternFunctions {
               case '\\', '.', '^', '$' -> "\\" + Character.toString(codePoint);
               default -> Character.toString(codePoint);
             });
-        bracketDepth =
-            Math.max(0, bracketDepth + (codePoint == '[' ? 1 : codePoint == ']' ? -1 : 0));
+        if (codePoint == '[') {
+          opensBracket = bracketDepth++ == 0;
+        } else if (codePoint == ']' && bracketDepth > 0 && !isFirstMember) {
+          bracketDepth--;
+        }
       }
+      isFirstMember = opensBracket || (canNegate && codePoint == '^');
+      canNegate = opensBracket;
       isEscaped = !isEscaped && codePoint == escape;
     }
     return result.append(")$").toString();

@@ -1,5 +1,6 @@
 package io.termflow.dataflow.function;
 
+import io.termflow.dataflow.regex.CharacterClasses;
 import io.termflow.core.SqlState;
 import io.termflow.core.TermflowException;
 import io.termflow.core.batch.BytesVectorBuilder;
@@ -48,7 +49,7 @@ final class TextOperations {
         codePoint -> {
           int mapped =
               isInWord[0] ? Character.toLowerCase(codePoint) : Character.toUpperCase(codePoint);
-          isInWord[0] = Character.isLetterOrDigit(codePoint);
+          isInWord[0] = CharacterClasses.isAlphanumeric(codePoint);
           return mapped;
         });
   }
